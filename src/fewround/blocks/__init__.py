@@ -1,0 +1,1 @@
+"""Parquet files on a worker: inventory, decoding and the column cache."""

@@ -1,0 +1,58 @@
+"""Refusals: the stated reasons for which a job returns no answer."""
+
+import difflib
+from collections.abc import Iterable
+from typing import Literal
+
+from msgspec import Struct
+
+ReasonCode = Literal[
+    "separation",
+    "aliasing",
+    "ill_conditioned",
+    "not_converged",
+    "invalid_model",
+    "null_value",
+    "invalid_value",
+    "unreadable_block",
+    "unreachable_blocks",
+    "uncommitted_changes",
+    "limit_exceeded",
+]
+
+RETRYABLE_CODES = frozenset({"unreadable_block", "unreachable_blocks", "uncommitted_changes"})
+
+
+class Reason(Struct, frozen=True):
+    """Why a job is delayed or refused. `terms` has the coefficients, columns or paths at fault."""
+
+    code: ReasonCode
+    message: str
+    retryable: bool
+    terms: tuple[str, ...]
+
+
+def create_reason(code: ReasonCode, message: str, terms: Iterable[str] = ()) -> Reason:
+    return Reason(code, message, code in RETRYABLE_CODES, tuple(terms))
+
+
+class RefusalError(Exception):
+    """A request that has no valid answer. `message` says what to do next."""
+
+    def __init__(self, code: ReasonCode, message: str, terms: Iterable[str] = ()) -> None:
+        super().__init__(message)
+        self.reason = create_reason(code, message, terms)
+
+
+def suggest_match(name: str, candidates: Iterable[str]) -> str:
+    """Return " Did you mean 'x'?" for the candidate nearest to `name`, or an empty string."""
+    by_lowercase = {candidate.lower(): candidate for candidate in candidates}
+    matches = difflib.get_close_matches(name.lower(), by_lowercase, n=1)
+    return f" Did you mean {by_lowercase[matches[0]]!r}?" if matches else ""
+
+
+def abbreviate_names(names: Iterable[str], limit: int = 10) -> str:
+    """Join the first `limit` names for a message, and count the others."""
+    listed = list(names)
+    suffix = f" and {len(listed) - limit} more" if len(listed) > limit else ""
+    return ", ".join(listed[:limit]) + suffix

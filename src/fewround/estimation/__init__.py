@@ -1,0 +1,1 @@
+"""Local fits, the pilot, Newton rounds, the certificate and inference. No I/O."""

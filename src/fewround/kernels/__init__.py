@@ -1,0 +1,1 @@
+"""Numba passes over encoded columns. No I/O."""

@@ -1,0 +1,1 @@
+"""Formulas, expressions, designs and families. No I/O."""

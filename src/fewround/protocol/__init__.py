@@ -1,0 +1,1 @@
+"""Typed messages and documents, and their codec. No I/O."""

@@ -1,0 +1,101 @@
+"""Request and response bodies of the HTTP API."""
+
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct
+
+from fewround.errors import Reason
+from fewround.protocol.datasets import DatasetName, RowCount
+from fewround.protocol.specification import FitOptions, ModelSpecification
+
+FORMAT_VERSION = 1
+
+IdempotencyKey = Annotated[str, Meta(min_length=1, max_length=200)]
+JobState = Literal["queued", "running", "delayed", "complete", "refused", "cancelled", "failed"]
+FINAL_STATES = frozenset({"complete", "refused", "cancelled", "failed"})
+
+
+class Submission(Struct, frozen=True, kw_only=True, tag_field="kind", forbid_unknown_fields=True):
+    """The fields that every kind of job has."""
+
+    dataset: DatasetName
+    snapshot: str | None = None  # an id or "latest"; None also requires that all is committed
+    priority: Annotated[int, Meta(ge=-1000, le=1000)] = 0  # a higher value runs first
+    idempotency_key: IdempotencyKey | None = None
+    delay_timeout: Annotated[float, Meta(ge=0)] = 1800.0
+
+
+class FitSubmission(Submission, frozen=True, kw_only=True, tag="fit"):
+    model: ModelSpecification
+    options: FitOptions = FitOptions()
+    start: str | None = None  # the job whose estimate is the starting point
+    design_from: str | None = None  # the job whose levels and references are kept
+
+
+class EvaluationSubmission(Submission, frozen=True, kw_only=True, tag="evaluate"):
+    job_id: str
+    where: str | None = None  # replaces the fit's filter
+    by: tuple[str, ...] = ()  # columns or factor expressions, besides the model's own
+
+
+class RecomputationSubmission(Submission, frozen=True, kw_only=True, tag="recompute"):
+    fit: dict[str, Any]  # a result document without "manifest" and "covariance"
+
+
+AnySubmission = FitSubmission | EvaluationSubmission | RecomputationSubmission
+
+
+class Progress(Struct, frozen=True):
+    phase: str  # the name of the current exchange
+    round_count: int  # rounds started
+    covered_row_count: int
+    row_count: int
+
+
+class JobStatus(Struct, frozen=True, kw_only=True):
+    """A job without its result. The store keeps it, without `progress`."""
+
+    job_id: str
+    kind: str
+    dataset: str
+    snapshot: str
+    status: JobState
+    submitted_at: float  # Unix seconds
+    finished_at: float | None = None
+    formula: str | None = None
+    priority: int = 0
+    idempotency_key: str | None = None
+    submission_digest: str = ""  # detects a key that is reused for another request
+    progress: Progress | None = None
+    reason: Reason | None = None  # of a delayed or refused job
+    error: str | None = None  # of a failed job
+
+
+class DatasetCreation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    name: DatasetName
+    worker_count: Annotated[int, Meta(ge=1)]
+    replica_count: Annotated[int, Meta(ge=1)] = 1
+    worker_local_paths: bool = False
+
+
+class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    dry_run: bool = False
+    expect_rows: RowCount | None = None
+    files: dict[str, str | None] | None = None  # each path with its expected hash, if known
+    remove: tuple[str, ...] = ()  # globs
+    reinstate: tuple[str, ...] = ()  # globs
+
+
+class WorkerStatus(Struct, frozen=True):
+    name: str
+    state: Literal["ready", "late", "missing"]
+    task_count: int
+
+
+class ClusterStatus(Struct, frozen=True, kw_only=True):
+    leader: str
+    epoch: int
+    version: str
+    workers: list[WorkerStatus]
+    jobs: list[JobStatus]  # those that are not final
+    datasets: list[str]

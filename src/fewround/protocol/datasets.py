@@ -1,0 +1,65 @@
+"""Files as workers report them, and the datasets and snapshots made from them."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+# One path component that is neither hidden nor a reference to a parent directory.
+DatasetName = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z")]
+RowCount = Annotated[int, Meta(ge=0, le=2**53)]
+
+
+class Piece(Struct, frozen=True, array_like=True, gc=False):
+    """The rows of a parent block that a file written by `block split` holds."""
+
+    parent_row_count: RowCount
+    start: RowCount
+    stop: RowCount
+
+
+class FileEntry(Struct, frozen=True, array_like=True, gc=False):
+    """A readable file. For a piece, `block_id` is the parent's identity."""
+
+    path: str  # relative to the dataset's directory, with forward slashes
+    block_id: str  # 32 hexadecimal digits
+    row_count: RowCount
+    changed_at: float = 0.0  # status change time in Unix seconds, by the worker's clock
+    piece: Piece | None = None
+
+
+class FileProblem(Struct, frozen=True, array_like=True):
+    """A file or directory that cannot be served, such as a truncated file or a Delta table."""
+
+    path: str
+    message: str
+    changed_at: float = 0.0
+
+
+class Inventory(Struct, frozen=True):
+    """What one worker has of one dataset, in path order."""
+
+    files: tuple[FileEntry, ...] = ()
+    problems: tuple[FileProblem, ...] = ()
+
+
+class Block(Struct, frozen=True, array_like=True, gc=False):
+    id: str
+    path: str
+    row_count: int
+
+
+class Snapshot(Struct, frozen=True):
+    """An immutable list of blocks. Blocks with rows have distinct identities."""
+
+    dataset: str
+    id: str
+    blocks: tuple[Block, ...]
+
+
+class StoreMark(Struct, frozen=True):
+    """A point in a store's history. Workers persist it to detect an old or empty store."""
+
+    store_id: str
+    created_at: float  # when the store was created or explicitly restored
+    term_id: str  # random for each leadership term
+    revision: int  # increases with every write and every term

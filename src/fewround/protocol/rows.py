@@ -1,0 +1,61 @@
+"""Rows as computations receive them on a worker. These types never cross the network."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Literal, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+ColumnKind = Literal["integer", "float", "boolean", "string", "date", "timestamp", "unsupported"]
+
+
+@dataclass(frozen=True, slots=True)
+class Column:
+    """One column of a batch, in a compact lossless form. Arrays are contiguous and not modified.
+
+    Without `dictionary`, `values` has each row's value in any integer or float dtype. With it,
+    `values` has uint8, uint16 or uint32 indices into `dictionary`. Strings always have a
+    dictionary, of dtype object. Booleans are uint8, decimals are floats, dates are days and
+    timestamps are microseconds since 1970. A null row holds an arbitrary valid value or index.
+    """
+
+    kind: ColumnKind
+    values: NDArray[Any]
+    dictionary: NDArray[Any] | None = None
+    nulls: NDArray[np.bool_] | None = None  # None if no row is null
+    # True if every dictionary entry occurs in a row that is not null.
+    is_dictionary_exact: bool = False
+    # The exact minimum and maximum of a column without dictionary, nulls or NaN, if known.
+    bounds: tuple[float, float] | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Batch:
+    """Rows `start` to `start + row_count` of a block. `row_count` is positive."""
+
+    block_id: str
+    start: int
+    row_count: int
+    columns: Mapping[str, Column]  # the requested columns that the block has
+    column_names: Sequence[str]  # every column that the block has
+
+
+class RowSource(Protocol):
+    """The rows of one task. They may exceed memory, so a pass holds one batch at a time."""
+
+    @property
+    def row_count(self) -> int: ...
+
+    @property
+    def memo(self) -> dict[Any, Any]:
+        """Disposable state that later exchanges of the same job over the same rows may find."""
+
+    def iterate_batches(self, column_names: Sequence[str]) -> Iterator[Batch]:
+        """Yield every row once, in the same order on each call."""
+
+    def check_interrupt(self) -> None:
+        """Block while a task of higher priority runs, and raise if this task is cancelled.
+
+        `iterate_batches` calls it; a pass over rows kept in `memo` calls it between batches.
+        """

@@ -1,0 +1,27 @@
+"""What a user asks to fit."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+
+class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A model as the user wrote it: the `model` object of the API and of a model file."""
+
+    formula: str
+    family: str = "poisson"
+    link: str | None = None  # None selects the family's link
+    power: float | None = None  # Tweedie
+    shape: float | None = None  # negative binomial: variance = mean + mean**2 / shape
+    exposure: str | None = None
+    offset: str | None = None
+    weights: str | None = None
+    where: str | None = None
+    dispersion: Literal["pearson"] | None = None  # "pearson" gives quasi-likelihood errors
+
+
+class FitOptions(Struct, frozen=True, kw_only=True):
+    """Settings of the estimator. They do not change the pooled answer."""
+
+    tolerance: Annotated[float, Meta(ge=1e-5, le=1)] = 0.01
+    order: Literal[0, 1, 2] | None = None  # None selects the default for the data

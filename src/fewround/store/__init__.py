@@ -1,0 +1,1 @@
+"""Durable coordinator state on SQLite or etcd."""

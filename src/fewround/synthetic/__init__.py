@@ -1,0 +1,1 @@
+"""Seeded data from a known model, and partitioning of a user's file."""
