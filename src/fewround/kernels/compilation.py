@@ -1,0 +1,5 @@
+"""Compilation of the kernels."""
+
+
+def compile_kernels() -> None:
+    """Compile every kernel, or load it from the cache."""

@@ -1,0 +1,323 @@
+"""The response distributions. A new family is two functions and one entry in `FAMILIES`.
+
+A row function takes `(response, predictor, exposure, parameter)`, where `predictor` includes the
+offset but not `log(exposure)`. It returns, for a unit weight and unit dispersion:
+
+    score                  -f'
+    observed information   f''
+    expected information   E[f'']
+    deviance               2 f
+    Pearson term           (response - mean)**2 / variance
+
+where the loss f is half the unit deviance and derivatives are in the predictor. Row functions
+have no branches, so they accept NumPy arrays, and the kernels compile them to vector instructions.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fewround.errors import RefusalError, suggest_match
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.specification import ModelSpecification
+
+RowTerms = tuple[Any, Any, Any, Any, Any]
+
+# The lower limit on means and on arguments of `log`, so that 0 * log(0) is 0.
+TINY = 1e-300
+
+
+def exp(value: Any) -> Any:
+    """`np.exp`, for which the kernels substitute a vectorizable implementation."""
+    return np.exp(value)
+
+
+def log(value: Any) -> Any:
+    """`np.log` of at least `TINY`, for which the kernels substitute a vectorizable one."""
+    return np.log(np.maximum(value, TINY))
+
+
+def evaluate_poisson(response: Any, predictor: Any, exposure: Any, _: float) -> RowTerms:
+    mean = exposure * exp(predictor) + TINY
+    residual = response - mean
+    precision = 1.0 / mean
+    deviance = 2.0 * (response * log(response * precision) - residual)
+    return residual, mean, mean, deviance, residual * precision * residual
+
+
+def evaluate_binomial(response: Any, predictor: Any, exposure: Any, _: float) -> RowTerms:
+    odds = exposure * exp(predictor) + TINY
+    complement = 1.0 / (1.0 + odds)
+    mean = odds * complement
+    variance = mean * complement
+    precision = 1.0 / variance
+    failure = 1.0 - response
+    residual = response * complement - failure * mean  # no cancellation as the mean nears 1
+    deviance = 2.0 * (
+        response * log(response * complement * precision) + failure * log(failure * (1.0 + odds))
+    )
+    return residual, variance, variance, deviance, residual * precision * residual
+
+
+def evaluate_gamma(response: Any, predictor: Any, exposure: Any, _: float) -> RowTerms:
+    ratio = response / (exposure * exp(predictor) + TINY)
+    score = ratio - 1.0
+    return score, ratio, 1.0, 2.0 * (score - log(ratio)), score * score
+
+
+def evaluate_tweedie(response: Any, predictor: Any, exposure: Any, power: float) -> RowTerms:
+    mean = exposure * exp(predictor) + TINY
+    order = 2.0 - power
+    expected = exp(order * (predictor + log(exposure)))  # mean**(2 - power)
+    ratio = response / mean
+    score = expected * (ratio - 1.0)
+    observed = expected * (order + (power - 1.0) * ratio)
+    saturated = exp(order * log(response)) * (response > 0.0)
+    deviance = (order * ratio * expected + (power - 1.0) * expected - saturated) * (
+        2.0 / (order * (power - 1.0))
+    )
+    return score, observed, expected, deviance, score * (ratio - 1.0)
+
+
+def evaluate_gaussian(response: Any, predictor: Any, _exposure: Any, _: float) -> RowTerms:
+    residual = response - predictor
+    return residual, 1.0, 1.0, residual * residual, residual * residual
+
+
+def evaluate_negative_binomial(
+    response: Any, predictor: Any, exposure: Any, shape: float
+) -> RowTerms:
+    mean = exposure * exp(predictor) + TINY
+    precision = 1.0 / mean
+    reciprocal = 1.0 / (mean + shape)
+    ratio = (response + shape) * reciprocal
+    residual = response - mean
+    score = residual * shape * reciprocal
+    expected = mean * shape * reciprocal
+    deviance = 2.0 * (response * log(response * precision) - (response + shape) * log(ratio))
+    return score, expected * ratio, expected, deviance, score * precision * residual
+
+
+# Saturated log-likelihoods take `(response, weights, dispersion, parameter)` and return each row's
+# log-likelihood at mean = response. They import SciPy on first use to keep this module light.
+
+
+def saturate_poisson(response: FloatArray, weights: Any, _dispersion: float, _: float) -> Any:
+    from scipy.special import gammaln
+
+    return weights * (response * (log(response) - 1.0) - gammaln(response + 1.0))
+
+
+def saturate_binomial(response: FloatArray, weights: Any, _dispersion: float, _: float) -> Any:
+    from scipy.special import gammaln
+
+    failure = 1.0 - response
+    entropy = response * log(response) + failure * log(failure)
+    return weights * (entropy - gammaln(response + 1.0) - gammaln(failure + 1.0))
+
+
+def saturate_gamma(response: FloatArray, weights: Any, dispersion: float, _: float) -> Any:
+    from scipy.special import gammaln
+
+    shape = weights / dispersion
+    return shape * (log(shape) - 1.0) - gammaln(shape) - log(response)
+
+
+def saturate_tweedie(response: FloatArray, weights: Any, dispersion: float, power: float) -> Any:
+    from scipy.special import log_wright_bessel
+
+    shape = (2.0 - power) / (power - 1.0)
+    rate = weights * response ** (2.0 - power) / (dispersion * (2.0 - power))
+    series = log_wright_bessel(shape, 0.0, rate * (rate * shape) ** shape)
+    return series - rate * (1.0 + shape) - log(response)
+
+
+def saturate_gaussian(response: FloatArray, weights: Any, dispersion: float, _: float) -> Any:
+    return np.broadcast_to(-0.5 * log(2.0 * math.pi * dispersion / weights), response.shape)
+
+
+def saturate_negative_binomial(
+    response: FloatArray, weights: Any, _dispersion: float, shape: float
+) -> Any:
+    from scipy.special import gammaln
+
+    combinations = gammaln(response + shape) - gammaln(shape) - gammaln(response + 1.0)
+    kernel = response * log(response / shape) - (response + shape) * np.log1p(response / shape)
+    return weights * (combinations + kernel)
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Family:
+    """A distribution with its link. Every loss satisfies |f'''| <= `curvature_rate` * f''."""
+
+    name: str
+    link: Literal["log", "logit", "identity"]
+    row_function: Callable[[Any, Any, Any, float], RowTerms]
+    saturated_function: Callable[[FloatArray, Any, float, float], Any]
+    domain: str  # completes "The response must be ..."
+    minimum: float = 0.0
+    maximum: float = math.inf
+    # The limits of the domain that a response may equal. Only rows at a boundary can be separated:
+    # their loss falls without a minimum as the predictor goes to -inf (lower) or +inf (upper).
+    lower_boundary: float | None = None
+    upper_boundary: float | None = None
+    has_fixed_dispersion: bool = False
+    is_canonical: bool = False  # the observed information is the expected information
+    curvature_rate: float = 1.0
+    parameter_name: Literal["power", "shape"] | None = None
+    parameter_range: tuple[float, float] = (0.0, math.inf)  # an open interval
+    parameter: float = 0.0
+
+    def evaluate_rows(self, response: Any, predictor: Any, exposure: Any = 1.0) -> RowTerms:
+        """Return the score, observed and expected information, deviance and Pearson term."""
+        return self.row_function(response, predictor, exposure, self.parameter)
+
+    def find_valid_responses(self, response: NDArray[Any]) -> NDArray[np.bool_]:
+        """Return which responses are in the domain, an interval. NaN and infinities are not."""
+        is_valid: NDArray[np.bool_] = (response > self.minimum) & (response < self.maximum)
+        for boundary in (self.lower_boundary, self.upper_boundary):
+            if boundary is not None:
+                is_valid |= response == boundary
+        return is_valid
+
+    def compute_mean(self, predictor: Any) -> Any:
+        """Apply the inverse link to a predictor that includes the offset and log(exposure)."""
+        if self.link == "logit":
+            return np.exp(-np.logaddexp(0.0, -predictor))
+        return np.exp(predictor) if self.link == "log" else predictor
+
+    def apply_link(self, mean: Any) -> Any:
+        if self.link == "logit":
+            return np.log(mean) - np.log1p(-mean)
+        return np.log(mean) if self.link == "log" else mean
+
+    def compute_log_likelihood(
+        self, deviance: float, saturated_log_likelihood: float, dispersion: float
+    ) -> float:
+        """Combine the deviance with the saturated log-likelihood at the same `dispersion`."""
+        scale = 1.0 if self.has_fixed_dispersion else dispersion
+        return saturated_log_likelihood - deviance / (2.0 * scale)
+
+    def get_likelihood_dispersion(
+        self, deviance: float, row_count: int, dispersion: float
+    ) -> float:
+        """Return the dispersion at which statsmodels evaluates the log-likelihood."""
+        if self.has_fixed_dispersion:
+            return 1.0
+        return deviance / row_count if self.link == "identity" else dispersion
+
+
+FAMILIES = (
+    Family(
+        name="poisson",
+        link="log",
+        row_function=evaluate_poisson,
+        saturated_function=saturate_poisson,
+        domain="zero or positive",
+        lower_boundary=0.0,
+        has_fixed_dispersion=True,
+        is_canonical=True,
+    ),
+    Family(
+        name="binomial",
+        link="logit",
+        row_function=evaluate_binomial,
+        saturated_function=saturate_binomial,
+        domain="between 0 and 1",
+        maximum=1.0,
+        lower_boundary=0.0,
+        upper_boundary=1.0,
+        has_fixed_dispersion=True,
+        is_canonical=True,
+    ),
+    Family(
+        name="gamma",
+        link="log",
+        row_function=evaluate_gamma,
+        saturated_function=saturate_gamma,
+        domain="positive",
+    ),
+    Family(
+        name="tweedie",
+        link="log",
+        row_function=evaluate_tweedie,
+        saturated_function=saturate_tweedie,
+        domain="zero or positive",
+        lower_boundary=0.0,
+        parameter_name="power",
+        parameter_range=(1.0, 2.0),
+    ),
+    Family(
+        name="gaussian",
+        link="identity",
+        row_function=evaluate_gaussian,
+        saturated_function=saturate_gaussian,
+        domain="finite",
+        minimum=-math.inf,
+        is_canonical=True,
+        curvature_rate=0.0,
+    ),
+    Family(
+        name="negative_binomial",
+        link="log",
+        row_function=evaluate_negative_binomial,
+        saturated_function=saturate_negative_binomial,
+        domain="zero or positive",
+        lower_boundary=0.0,
+        parameter_name="shape",
+    ),
+)
+FAMILIES_BY_NAME = {family.name: family for family in FAMILIES}
+
+
+def get_family(specification: ModelSpecification) -> Family:
+    """Return the family of a model, or refuse its family, link, power, shape or exposure."""
+    name = specification.family
+    family = FAMILIES_BY_NAME.get(name)
+    if family is None:
+        raise RefusalError(
+            "invalid_model",
+            f"Unknown family {name!r}.{suggest_match(name, FAMILIES_BY_NAME)}"
+            f" The families are {', '.join(FAMILIES_BY_NAME)}.",
+            ["family"],
+        )
+    if specification.link not in (None, family.link):
+        raise RefusalError(
+            "invalid_model",
+            f"The {name} family has the {family.link} link, not {specification.link!r}."
+            " Omit the link, or choose another family.",
+            ["link"],
+        )
+    if specification.exposure is not None and family.link == "identity":
+        raise RefusalError(
+            "invalid_model",
+            f"Exposure multiplies the mean, which the identity link of the {name} family cannot"
+            " express. Pass the column as weights or as an offset.",
+            ["exposure"],
+        )
+    return _bind_parameter(family, specification)
+
+
+def _bind_parameter(family: Family, specification: ModelSpecification) -> Family:
+    for name, value in (("power", specification.power), ("shape", specification.shape)):
+        if name != family.parameter_name:
+            if value is not None:
+                message = f"The {family.name} family has no {name}. Omit it, or change the family."
+                raise RefusalError("invalid_model", message, [name])
+            continue
+        lower, upper = family.parameter_range
+        if value is None or not lower < value < upper:
+            limit = "finite" if math.isinf(upper) else f"less than {upper:g}"
+            given = "none was given" if value is None else f"it is {value:g}"
+            raise RefusalError(
+                "invalid_model",
+                f"The {family.name} family needs a {name} that is greater than {lower:g}"
+                f" and {limit}, but {given}.",
+                [name],
+            )
+        family = replace(family, parameter=float(value))
+    return family
