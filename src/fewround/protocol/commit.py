@@ -1,0 +1,99 @@
+"""Responses of the HTTP API to a commit and to a request for a dataset's description."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+ObstacleCode = Literal[
+    "silent_members",
+    "too_few_workers",
+    "unreadable_files",
+    "missing_blocks",
+    "under_replicated",
+    "conflicting_versions",
+    "duplicate_files",
+    "tombstoned_versions",
+    "unexpected_row_count",
+    "missing_listed_files",
+]
+
+
+class Obstacle(Struct, frozen=True):
+    """A cause of a refused commit. `message` is complete: it has examples and the remedy."""
+
+    code: ObstacleCode
+    message: str
+    paths: tuple[str, ...] = ()
+    workers: tuple[str, ...] = ()
+
+
+class BlockLocation(Struct, frozen=True, gc=False):
+    """A block or a copy of one. `id` is its hash."""
+
+    path: str
+    id: str
+    row_count: int
+    workers: tuple[str, ...]  # those that hold it now
+    last_workers: tuple[str, ...] = ()  # those that held it at the last commit
+
+
+class Change(Struct, frozen=True, gc=False):
+    """A difference between two snapshots. A removal has the removed block's id and rows."""
+
+    kind: Literal["added", "replaced", "removed", "renamed", "reinstated"]
+    path: str
+    id: str
+    row_count: int
+    previous_path: str | None = None  # of a renamed block
+    previous_id: str | None = None  # of the block that this one replaces
+    previous_row_count: int | None = None
+
+
+class CommitOutcome(Struct, frozen=True, kw_only=True):
+    """What a commit did. A dry run that would be refused has the status "refused"."""
+
+    status: Literal["committed", "unchanged", "dry_run", "refused"]
+    dataset: str
+    snapshot: str | None  # the latest snapshot after the request
+    previous_snapshot: str | None
+    block_count: int  # of the new or proposed snapshot
+    row_count: int
+    previous_row_count: int
+    changes: list[Change] = []  # applied only if the status is "committed"
+    obstacles: list[Obstacle] = []  # not empty exactly if the status is "refused"
+    tombstoned: list[BlockLocation] = []  # copies of removed or replaced blocks, left out
+    uncommitted: list[str] = []  # paths of other files that were left out
+    silent_workers: list[str] = []
+
+
+class SnapshotSummary(Struct, frozen=True, gc=False):
+    id: str
+    committed_at: float  # Unix seconds
+    block_count: int
+    row_count: int
+
+
+class UnreadableFile(Struct, frozen=True):
+    path: str
+    worker: str
+    message: str
+
+
+class DatasetDescription(Struct, frozen=True, kw_only=True):
+    """A dataset's settings, and its latest snapshot compared with what the workers hold."""
+
+    name: str
+    worker_count: int
+    replica_count: int
+    worker_local_paths: bool
+    members: list[str]
+    silent_workers: list[str]
+    snapshot: str | None  # the latest
+    block_count: int
+    row_count: int
+    snapshots: list[SnapshotSummary]  # newest first
+    missing: list[BlockLocation]  # some rows are on no worker that answered
+    under_replicated: list[BlockLocation]
+    uncommitted: list[BlockLocation]
+    tombstoned: list[BlockLocation]
+    unreadable: list[UnreadableFile]

@@ -1,0 +1,79 @@
+"""The key-value store with leadership that SQLite and etcd implement."""
+
+from collections.abc import AsyncIterator, Mapping, Sequence
+from typing import Protocol
+
+# The limits of one write. etcd accepts 1.5 MiB and 128 operations, and adds some of its own.
+MAXIMUM_WRITE_BYTES = 2**20
+MAXIMUM_WRITE_KEY_COUNT = 100
+
+
+class StoreError(Exception):
+    """The store cannot do what was requested."""
+
+
+class LeadershipLostError(StoreError):
+    """The term has ended, or a write's outcome is unknown. All state must be loaded again."""
+
+
+class StoreFullError(StoreError):
+    """The store has no space. Nothing was written."""
+
+
+class StoreUnavailableError(StoreError):
+    """A read failed. It can be retried."""
+
+
+class StoreFormatError(StoreError):
+    """The content cannot be used: another format version, corruption or a partial restore."""
+
+
+class ConflictError(StoreError):
+    """A write contradicts what is stored. Nothing was written."""
+
+
+class Store(Protocol):
+    """Ordered ASCII keys with binary values, and at most one writer at a time."""
+
+    @property
+    def term(self) -> int:
+        """The number of times that this object has acquired leadership."""
+
+    async def acquire_leadership(self, name: str) -> None:
+        """End the current term, if any, and block until this process leads a new one."""
+
+    async def wait_for_leadership_loss(self) -> None:
+        """Block until the current term is known to have ended."""
+
+    async def confirm_leadership(self) -> None:
+        """Return only if no other leader has begun before this call."""
+
+    async def close(self) -> None:
+        """Give up leadership and release all resources. The object can lead again."""
+
+    def iterate_range(
+        self, start: str, stop: str, page_size: int
+    ) -> AsyncIterator[list[tuple[str, bytes]]]:
+        """Yield pages of the entries with `start <= key < stop`, all from one point in time.
+
+        Leadership is not required.
+        """
+
+    async def write(
+        self,
+        term: int,
+        values: Mapping[str, bytes],
+        deleted_prefixes: Sequence[str] = (),
+        *,
+        use_reserve: bool = False,
+    ) -> None:
+        """Apply the changes atomically and durably, unless `term` has ended.
+
+        No key in `values` may have one of the `deleted_prefixes`. `use_reserve` admits a small
+        write to a full store, so that a term can begin and jobs can be deleted.
+        """
+
+
+def get_prefix_stop(prefix: str) -> str:
+    """Return the exclusive upper bound of the keys that begin with `prefix`."""
+    return prefix + "\x7f"

@@ -1,0 +1,83 @@
+"""The values that the store holds, encoded as MessagePack, and their keys."""
+
+import xxhash
+from msgspec import Struct
+
+from fewround.protocol.commit import SnapshotSummary
+
+STORE_FORMAT_VERSION = 1
+
+HEAD_KEY = "head"
+TERM_PREFIX = "terms/"  # + term id: the last revision of a term that has ended
+JOB_PREFIX = "jobs/"  # + job id/: JobStatus
+DATASET_PREFIX = "datasets/"  # + name: DatasetRecord, without `snapshots`
+SNAPSHOT_PREFIX = "snapshots/"  # + name/sequence/: SnapshotRecord
+
+# Blobs: compressed, split into chunks under the prefix, and never overwritten.
+SUBMISSION_PREFIX = "submissions/"  # + job id/
+RESULT_PREFIX = "results/"  # + job id/
+CHANGE_PREFIX = "changes/"  # + name/sequence/: BlockChanges
+IDENTITY_PREFIX = "identities/"  # + name/sequence/: the identities added, 16 bytes each
+
+
+class Head(Struct, frozen=True, kw_only=True):
+    """The store's identity and the latest point in its history. Every write replaces it."""
+
+    format_version: int = STORE_FORMAT_VERSION
+    store_id: str
+    created_at: float
+    is_restored: bool = False  # an operator has declared that it supersedes all older stores
+    is_restoring: bool = False  # a restore has begun and not finished
+    term_id: str = ""
+    epoch: int = 0
+    revision: int = 0
+    staged_prefixes: tuple[str, ...] = ()  # blobs of a write that has not finished
+
+
+class HeldBlock(Struct, frozen=True, array_like=True, gc=False):
+    """A committed block with the workers that held it at the last commit."""
+
+    id: str
+    path: str
+    row_count: int
+    holders: tuple[str, ...]
+
+
+class BlockChanges(Struct, frozen=True, array_like=True):
+    """An entry of a dataset's change log. A checkpoint lists every block as `updated`."""
+
+    removed: list[str]  # identities
+    updated: list[HeldBlock]
+
+
+class SnapshotRecord(Struct, frozen=True, array_like=True):
+    """A snapshot is the result of the log entries from `checkpoint_sequence` to `sequence`."""
+
+    summary: SnapshotSummary
+    checkpoint_sequence: int
+    sequence: int
+
+
+class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    name: str
+    worker_count: int
+    replica_count: int
+    worker_local_paths: bool
+    members: tuple[str, ...] = ()
+    latest_snapshot: str | None = None
+    snapshots: dict[str, SnapshotRecord] = {}  # by id, oldest first
+    sequence: int = 0  # of the last log entry; an entry that changes only holders has no snapshot
+    checkpoint_sequence: int = 0
+    replay_cost: int = 0  # of the log entries after the checkpoint, in blocks
+
+
+def get_identity(block_id: str, path: str, row_count: int) -> str:
+    """Return a block's unique key in a snapshot.
+
+    Empty files with one schema have equal bytes, so their identity includes the path.
+    """
+    return block_id if row_count else xxhash.xxh3_128_hexdigest(f"{block_id}/{path}".encode())
+
+
+def format_sequence_key(prefix: str, name: str, sequence: int) -> str:
+    return f"{prefix}{name}/{sequence:010d}/"

@@ -1,0 +1,292 @@
+"""Datasets, snapshots, jobs and results: the coordinator's durable state for one term."""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Callable, Coroutine, Iterable, Mapping, Set
+from functools import wraps
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from fewround.errors import suggest_match
+from fewround.protocol.api import FINAL_STATES, AnySubmission, DatasetCreation, JobStatus
+from fewround.protocol.datasets import Snapshot, StoreMark
+from fewround.store.changelog import BlockTable, create_entry, create_snapshot, replay_entries
+from fewround.store.identities import IdentitySet, pack_identities
+from fewround.store.interface import ConflictError, Store, StoreFormatError
+from fewround.store.records import (
+    CHANGE_PREFIX,
+    DATASET_PREFIX,
+    IDENTITY_PREFIX,
+    JOB_PREFIX,
+    RESULT_PREFIX,
+    SNAPSHOT_PREFIX,
+    SUBMISSION_PREFIX,
+    DatasetRecord,
+    SnapshotRecord,
+    format_sequence_key,
+)
+from fewround.store.term import Term, compress_blob
+
+_CACHED_SNAPSHOT_COUNT = 8
+
+_Parameters = ParamSpec("_Parameters")
+_Result = TypeVar("_Result")
+_Method = Callable[Concatenate["Repository", _Parameters], Coroutine[Any, Any, _Result]]
+
+
+def _serialize_write(method: _Method[_Parameters, _Result]) -> _Method[_Parameters, _Result]:
+    """Run calls one at a time, in order, and to their end even if the caller is cancelled."""
+
+    @wraps(method)
+    async def run_shielded(
+        self: "Repository", /, *arguments: _Parameters.args, **keywords: _Parameters.kwargs
+    ) -> _Result:
+        async def run_locked() -> _Result:
+            async with self._write_lock:
+                return await method(self, *arguments, **keywords)
+
+        return await asyncio.shield(run_locked())
+
+    return run_shielded
+
+
+class Repository:
+    """The state in memory changes only after the write is durable.
+
+    An unknown dataset, snapshot or job raises `KeyError`.
+    """
+
+    def __init__(
+        self, term: Term, datasets: dict[str, DatasetRecord], jobs: dict[str, JobStatus]
+    ) -> None:
+        self._term = term
+        self._datasets = datasets
+        self._jobs = jobs
+        self._write_lock = asyncio.Lock()
+        self._cache_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._blocks: dict[str, tuple[int, BlockTable]] = {}  # with their sequence
+        self._committed_ids: dict[str, IdentitySet] = {}
+        self._snapshots: dict[tuple[str, str], Snapshot] = {}  # least recently used first
+
+    @classmethod
+    async def open(cls, store: Store) -> Self:
+        """Begin a term. This process must have acquired the leadership of `store`."""
+        term = await Term.begin(store)
+        datasets, snapshots, jobs = await asyncio.gather(
+            term.read_records(DATASET_PREFIX, DatasetRecord),
+            term.read_records(SNAPSHOT_PREFIX, SnapshotRecord),
+            term.read_records(JOB_PREFIX, JobStatus),
+        )
+        await term.confirm_leadership()  # no other leader wrote between the reads
+        for key, snapshot in snapshots.items():
+            datasets[key.partition("/")[0]].snapshots[snapshot.summary.id] = snapshot
+        ordered_jobs = sorted(jobs.values(), key=lambda job: job.submitted_at)
+        return cls(term, datasets, {job.job_id: job for job in ordered_jobs})
+
+    @property
+    def epoch(self) -> int:
+        return self._term.head.epoch
+
+    @property
+    def mark(self) -> StoreMark:
+        return self._term.mark
+
+    @property
+    def datasets(self) -> Mapping[str, DatasetRecord]:
+        return self._datasets
+
+    @property
+    def jobs(self) -> Mapping[str, JobStatus]:
+        return self._jobs
+
+    def is_behind(self, mark: StoreMark) -> bool:
+        """Return whether `mark` is outside this store's history, as a later term's mark is."""
+        return self._term.is_behind(mark)
+
+    async def confirm_leadership(self) -> None:
+        """Return only if this object's state was current at some time during the call."""
+        await self._term.confirm_leadership()
+
+    @_serialize_write
+    async def create_dataset(self, creation: DatasetCreation) -> None:
+        """Create a dataset. Repeating the call with the same settings has no effect."""
+        settings = asdict(creation)
+        existing = self._datasets.get(creation.name)
+        if existing is None:
+            await self._save_dataset(DatasetRecord(**settings))
+        elif existing != replace(existing, **settings):
+            raise ConflictError(
+                f"Dataset {creation.name!r} exists with worker_count={existing.worker_count}, "
+                f"replica_count={existing.replica_count} and "
+                f"worker_local_paths={existing.worker_local_paths}. Choose another name."
+            )
+
+    @_serialize_write
+    async def retire_worker(self, name: str, worker: str) -> None:
+        dataset = self._datasets[name]
+        if worker not in dataset.members:
+            raise KeyError(
+                f"Worker {worker!r} is not a member of dataset {name!r}."
+                + suggest_match(worker, dataset.members)
+            )
+        members = tuple(member for member in dataset.members if member != worker)
+        await self._save_dataset(replace(dataset, members=members))
+
+    async def load_blocks(self, dataset: DatasetRecord) -> BlockTable:
+        """Return the blocks of `dataset`'s latest snapshot, with their last holders."""
+        async with self._cache_locks[CHANGE_PREFIX + dataset.name]:
+            sequence, blocks = self._blocks.get(dataset.name, (0, {}))
+            if sequence != dataset.sequence:
+                blocks = await self._replay_log(
+                    dataset.name, dataset.checkpoint_sequence, dataset.sequence
+                )
+                self._blocks.setdefault(dataset.name, (dataset.sequence, blocks))
+            return blocks
+
+    async def load_snapshot(self, name: str, snapshot_id: str) -> Snapshot:
+        """Return a snapshot: the same object while it is among those used most recently."""
+        dataset = self._datasets[name]
+        record = dataset.snapshots[snapshot_id]
+        key = (name, snapshot_id)
+        async with self._cache_locks[SNAPSHOT_PREFIX + name]:
+            snapshot = self._snapshots.pop(key, None)
+            if snapshot is None:
+                blocks = await (
+                    self.load_blocks(dataset)
+                    if snapshot_id == dataset.latest_snapshot
+                    else self._replay_log(name, record.checkpoint_sequence, record.sequence)
+                )
+                snapshot = create_snapshot(name, snapshot_id, blocks)
+            self._snapshots[key] = snapshot
+            if len(self._snapshots) > _CACHED_SNAPSHOT_COUNT:
+                del self._snapshots[next(iter(self._snapshots))]
+            return snapshot
+
+    async def load_committed_ids(self, name: str) -> Set[str]:
+        """Return every identity ever committed. Later commits add to the same object."""
+        return await self._load_identity_set(name)
+
+    @_serialize_write
+    async def commit_snapshot(
+        self, expected: DatasetRecord, blocks: BlockTable, members: Iterable[str]
+    ) -> DatasetRecord:
+        """Advance the dataset from `expected`, or raise `ConflictError` if it has changed.
+
+        There is a new snapshot only if `blocks` differs in more than its holders.
+        """
+        name = expected.name
+        if self._datasets[name] is not expected:
+            raise ConflictError(f"Dataset {name!r} changed during the commit. Commit again.")
+        previous = await self.load_blocks(expected)
+        dataset = replace(expected, members=tuple(sorted(members)))
+        if dataset == expected and blocks == previous and expected.latest_snapshot is not None:
+            return expected
+        committed_ids = await self._load_identity_set(name)
+        entry = create_entry(dataset, previous, blocks, committed_ids, time.time())
+        sequence = entry.dataset.sequence
+        records = _create_dataset_records(entry.dataset)
+        if entry.snapshot is not None:
+            records[format_sequence_key(SNAPSHOT_PREFIX, name, sequence)] = entry.snapshot
+        contents = {
+            CHANGE_PREFIX: msgspec.msgpack.encode(entry.changes),
+            IDENTITY_PREFIX: pack_identities(entry.new_identities),
+        }
+        blobs = {
+            format_sequence_key(prefix, name, sequence): await compress_blob(content)
+            for prefix, content in contents.items()
+        }
+        await self._term.write(records, blobs)
+        self._datasets[name] = entry.dataset
+        self._blocks[name] = (sequence, blocks)
+        committed_ids.add_new(entry.new_identities)
+        return entry.dataset
+
+    @_serialize_write
+    async def save_job(self, status: JobStatus, submission: AnySubmission) -> None:
+        """Save an unfinished job. A job that has finished in the meantime stays as it is."""
+        if self._is_final(status.job_id):
+            return
+        blobs = {}
+        if status.job_id not in self._jobs:
+            content = msgspec.json.encode(submission)
+            blobs[f"{SUBMISSION_PREFIX}{status.job_id}/"] = await compress_blob(content)
+        await self._save_status(status, blobs)
+
+    async def load_submission(self, job_id: str) -> AnySubmission:
+        content = await self._read_job_blob(SUBMISSION_PREFIX, job_id)
+        submission: AnySubmission = msgspec.json.decode(content, type=AnySubmission)
+        return submission
+
+    @_serialize_write
+    async def finish_job(self, status: JobStatus, result: bytes) -> None:
+        """Save a job's final status with its result, which can never be replaced."""
+        job_id = status.job_id
+        if self._is_final(job_id):
+            raise ConflictError(f"Job {job_id} is already {self._jobs[job_id].status}.")
+        blobs = {f"{RESULT_PREFIX}{job_id}/": await compress_blob(result)}
+        await self._save_status(status, blobs, f"{SUBMISSION_PREFIX}{job_id}/")
+
+    async def load_result(self, job_id: str) -> bytes:
+        return await self._read_job_blob(RESULT_PREFIX, job_id)
+
+    @_serialize_write
+    async def delete_job(self, job_id: str) -> None:
+        """Delete a job with its result. This works in a full store."""
+        if job_id not in self._jobs:
+            raise KeyError(job_id)
+        prefixes = (JOB_PREFIX, SUBMISSION_PREFIX, RESULT_PREFIX)
+        await self._term.write({}, {}, [f"{prefix}{job_id}/" for prefix in prefixes])
+        del self._jobs[job_id]
+
+    def _is_final(self, job_id: str) -> bool:
+        return job_id in self._jobs and self._jobs[job_id].status in FINAL_STATES
+
+    async def _save_status(
+        self, status: JobStatus, blobs: Mapping[str, bytes], *deleted_prefixes: str
+    ) -> None:
+        status = replace(status, progress=None)
+        await self._term.write({f"{JOB_PREFIX}{status.job_id}/": status}, blobs, deleted_prefixes)
+        self._jobs[status.job_id] = status
+
+    async def _save_dataset(self, dataset: DatasetRecord) -> None:
+        await self._term.write(_create_dataset_records(dataset), {})
+        self._datasets[dataset.name] = dataset
+
+    async def _read_job_blob(self, prefix: str, job_id: str) -> bytes:
+        if job_id in self._jobs:
+            key = f"{prefix}{job_id}/"
+            if blobs := await self._term.read_blobs(key, key):
+                return blobs[0]
+            await self.confirm_leadership()  # a later leader may have deleted it
+        raise KeyError(job_id)
+
+    async def _read_log(self, prefix: str, name: str, first: int, last: int) -> list[bytes]:
+        entries = await self._term.read_blobs(
+            format_sequence_key(prefix, name, first), format_sequence_key(prefix, name, last)
+        )
+        if len(entries) != last - first + 1:
+            raise StoreFormatError(
+                f"The store has {len(entries)} of the entries {first} to {last} of "
+                f"{prefix}{name}. Restore a backup."
+            )
+        return entries
+
+    async def _replay_log(self, name: str, first: int, last: int) -> BlockTable:
+        if last == 0:
+            return {}
+        return replay_entries(await self._read_log(CHANGE_PREFIX, name, first, last))
+
+    async def _load_identity_set(self, name: str) -> IdentitySet:
+        async with self._cache_locks[IDENTITY_PREFIX + name]:
+            if name not in self._committed_ids:
+                last = self._datasets[name].sequence
+                entries = await self._read_log(IDENTITY_PREFIX, name, 1, last) if last else []
+                self._committed_ids[name] = await asyncio.to_thread(IdentitySet, b"".join(entries))
+            return self._committed_ids[name]
+
+
+def _create_dataset_records(dataset: DatasetRecord) -> dict[str, object]:
+    return {DATASET_PREFIX + dataset.name: replace(dataset, snapshots={})}

@@ -1,0 +1,187 @@
+"""The embedded store: one SQLite file, with a file lock as leadership."""
+
+import asyncio
+import errno
+import fcntl
+import os
+import sqlite3
+from collections.abc import AsyncIterator, Mapping, Sequence
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import structlog
+
+from fewround.store.interface import (
+    LeadershipLostError,
+    StoreFormatError,
+    StoreFullError,
+    StoreUnavailableError,
+    get_prefix_stop,
+)
+
+DATABASE_NAME = "store.sqlite"
+_RESERVE_BYTES = 4 * 2**20
+_LOCK_POLL_SECONDS = 0.1
+_SCHEMA = """
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+PRAGMA fullfsync = ON;
+PRAGMA secure_delete = OFF;
+CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL);
+"""
+
+_logger = structlog.get_logger()
+
+
+class SqliteStore:
+    """A `Store` in `directory`.
+
+    A deletion needs disk space for the write-ahead log. The file `store.reserve` holds that
+    space: it is removed when the disk is full, and ordinary writes fail until it fits again.
+    """
+
+    def __init__(self, directory: Path) -> None:
+        self.term = 0
+        self._path = directory.absolute() / DATABASE_NAME
+        self._reserve_path = self._path.with_suffix(".reserve")
+        self._connection: sqlite3.Connection | None = None
+        self._resources = ExitStack()
+        self._connection_lock = asyncio.Lock()
+        self._term_ended = asyncio.Event()
+        self._term_ended.set()
+
+    async def acquire_leadership(self, name: str) -> None:
+        await self.close()
+        self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        lock_file = self._resources.enter_context(self._path.with_suffix(".lock").open("ab"))
+        while True:
+            try:
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                await asyncio.sleep(_LOCK_POLL_SECONDS)
+        while self._connection is None:
+            try:
+                self._connection = await asyncio.to_thread(self._connect)
+            except sqlite3.OperationalError as error:
+                _logger.warning("store_unavailable", path=str(self._path), error=str(error))
+                self._reserve_path.unlink(missing_ok=True)
+                await asyncio.sleep(1)
+            except sqlite3.DatabaseError as error:
+                raise self._create_corruption_error(error) from error
+        self._resources.callback(self._connection.close)
+        self.term += 1
+        self._term_ended = asyncio.Event()
+
+    async def wait_for_leadership_loss(self) -> None:
+        await self._term_ended.wait()
+
+    async def confirm_leadership(self) -> None:
+        if self._term_ended.is_set():
+            raise LeadershipLostError(f"This process does not lead the store {self._path}.")
+
+    async def close(self) -> None:
+        self._term_ended.set()
+        async with self._connection_lock:
+            self._connection = None
+            await asyncio.to_thread(self._resources.pop_all().close)
+
+    async def iterate_range(
+        self, start: str, stop: str, page_size: int
+    ) -> AsyncIterator[list[tuple[str, bytes]]]:
+        query = "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key"
+        uri = f"{self._path.as_uri()}?mode=rw"
+        try:
+            # The last reference closes the connection: after a cancellation, that of the thread.
+            connection = sqlite3.connect(uri, uri=True, check_same_thread=False)
+            cursor = await asyncio.to_thread(connection.execute, query, (start, stop))
+            while page := await asyncio.to_thread(cursor.fetchmany, page_size):
+                yield page
+            connection.close()
+        except sqlite3.OperationalError as error:
+            raise StoreUnavailableError(f"Cannot read the store {self._path}: {error}.") from error
+        except sqlite3.DatabaseError as error:
+            raise self._create_corruption_error(error) from error
+
+    async def write(
+        self,
+        term: int,
+        values: Mapping[str, bytes],
+        deleted_prefixes: Sequence[str] = (),
+        *,
+        use_reserve: bool = False,
+    ) -> None:
+        await asyncio.shield(self._write_in_term(term, values, deleted_prefixes, use_reserve))
+
+    async def _write_in_term(
+        self, term: int, values: Mapping[str, bytes], prefixes: Sequence[str], use_reserve: bool
+    ) -> None:
+        async with self._connection_lock:
+            if term != self.term or self._term_ended.is_set():
+                raise LeadershipLostError(f"Term {term} of the store {self._path} has ended.")
+            try:
+                await asyncio.to_thread(self._write_with_reserve, values, prefixes, use_reserve)
+            except (sqlite3.Error, OSError) as error:
+                if _is_disk_full(error):
+                    raise StoreFullError(
+                        f"The disk of the store {self._path} is full. Nothing was written. "
+                        "Free disk space, or remove old jobs with `fewround delete JOB`."
+                    ) from error
+                self._term_ended.set()
+                raise LeadershipLostError(f"A write to {self._path} failed: {error}.") from error
+
+    def _write_with_reserve(
+        self, values: Mapping[str, bytes], prefixes: Sequence[str], use_reserve: bool
+    ) -> None:
+        if not use_reserve:
+            self._create_reserve()
+        try:
+            self._commit(values, prefixes)
+        except sqlite3.Error as error:
+            if not (use_reserve and _is_disk_full(error)):
+                raise
+            self._reserve_path.unlink(missing_ok=True)
+            self._commit(values, prefixes)
+
+    def _commit(self, values: Mapping[str, bytes], prefixes: Sequence[str]) -> None:
+        assert self._connection is not None
+        with self._connection as connection:
+            ranges = [(prefix, get_prefix_stop(prefix)) for prefix in prefixes]
+            connection.executemany("DELETE FROM entries WHERE key >= ? AND key < ?", ranges)
+            connection.executemany("REPLACE INTO entries VALUES (?, ?)", values.items())
+
+    def _create_reserve(self) -> None:
+        if self._reserve_path.exists():
+            return
+        assert self._connection is not None
+        # Moving the log into the database's free pages returns the log's space to the disk.
+        self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        try:
+            self._reserve_path.write_bytes(os.urandom(_RESERVE_BYTES))  # incompressible
+        except OSError:
+            self._reserve_path.unlink(missing_ok=True)
+            raise
+
+    def _connect(self) -> sqlite3.Connection:
+        with ExitStack() as stack:
+            connection = sqlite3.connect(self._path, check_same_thread=False)
+            stack.enter_context(closing(connection))
+            connection.executescript(_SCHEMA)
+            stack.pop_all()
+        for directory in self._path.parents[:2]:  # a new state directory must survive power loss
+            descriptor = os.open(directory, os.O_RDONLY)
+            os.fsync(descriptor)
+            os.close(descriptor)
+        return connection
+
+    def _create_corruption_error(self, error: sqlite3.Error) -> StoreFormatError:
+        return StoreFormatError(
+            f"The store {self._path} is corrupt: {error}. Move it and its -wal file away, "
+            "then run `fewround store restore` with a backup."
+        )
+
+
+def _is_disk_full(error: sqlite3.Error | OSError) -> bool:
+    if isinstance(error, OSError):
+        return error.errno in (errno.ENOSPC, errno.EDQUOT)
+    return error.sqlite_errorcode == sqlite3.SQLITE_FULL
