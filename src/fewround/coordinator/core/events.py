@@ -1,0 +1,127 @@
+"""The inputs and outputs of the coordinator core."""
+
+from collections.abc import Mapping, Set
+
+from msgspec import Struct
+
+from fewround.errors import Reason
+from fewround.protocol.aggregate import Aggregate
+from fewround.protocol.datasets import Inventory, Snapshot
+from fewround.protocol.messages import (
+    Cancellation,
+    Contribution,
+    Heartbeat,
+    RowRange,
+    Scan,
+    ScanReply,
+    Task,
+    TaskFailure,
+    Token,
+)
+
+
+class WorkerConnected(Struct, frozen=True):
+    worker: str
+    cached_block_ids: tuple[str, ...] = ()
+
+
+class WorkerDisconnected(Struct, frozen=True):
+    worker: str
+
+
+class MessageReceived(Struct, frozen=True):
+    worker: str
+    message: Heartbeat | ScanReply | Contribution | TaskFailure
+
+
+class TimeElapsed(Struct, frozen=True):
+    seconds: float
+
+
+class JobOpened(Struct, frozen=True, kw_only=True):
+    job_id: str
+    snapshot: Snapshot
+    committed_ids: Set[str] | None  # any other file refuses the job; None ignores other files
+    priority: int
+    submitted_at: float
+    age: float  # seconds since submission; positive for a job resumed by a new leader
+    delay_timeout: float
+
+
+class ExchangeRequested(Struct, frozen=True, kw_only=True):
+    job_id: str
+    request: bytes
+    sum_shapes: Mapping[str, tuple[int, ...]]
+    accepts_quorum: bool
+
+
+class JobClosed(Struct, frozen=True):
+    """The job's program ended or the job was cancelled."""
+
+    job_id: str
+
+
+class InventoriesRequested(Struct, frozen=True):
+    request_id: str
+    dataset: str
+
+
+Event = (
+    WorkerConnected
+    | WorkerDisconnected
+    | MessageReceived
+    | TimeElapsed
+    | JobOpened
+    | ExchangeRequested
+    | JobClosed
+    | InventoriesRequested
+)
+
+
+class Send(Struct, frozen=True):
+    worker: str
+    message: Scan | Task | Cancellation
+
+
+class AcceptedContribution(Struct, frozen=True):
+    worker: str
+    token: Token  # as the worker sent it
+    ranges: tuple[RowRange, ...]
+    aggregate: Aggregate
+
+
+class StartProgram(Struct, frozen=True):
+    """The holders are known and the job is admitted: its first exchange may be requested."""
+
+    job_id: str
+    scanned_workers: list[str]
+
+
+class ResumeProgram(Struct, frozen=True):
+    """An exchange has closed. `contributions` is in the order in which to add them."""
+
+    job_id: str
+    token: Token
+    contributions: list[AcceptedContribution]
+    row_count: int
+    discarded: dict[str, int]
+
+
+class RefuseJob(Struct, frozen=True):
+    job_id: str
+    reason: Reason
+
+
+class FailJob(Struct, frozen=True):
+    job_id: str
+    error: str
+
+
+class ReportInventories(Struct, frozen=True):
+    """A fresh inventory of every worker that is not silent."""
+
+    request_id: str
+    inventories: dict[str, Inventory]
+
+
+Instruction = Send | StartProgram | ResumeProgram | RefuseJob | FailJob | ReportInventories

@@ -1,0 +1,243 @@
+"""One exchange in progress: its tasks, their hedges and its ledger."""
+
+import statistics
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+from msgspec import Raw
+
+from fewround.coordinator.core.events import (
+    AcceptedContribution,
+    ExchangeRequested,
+    JobOpened,
+    Send,
+)
+from fewround.coordinator.core.holdings import Holdings
+from fewround.coordinator.core.ledger import Discard, Ledger, RowSet
+from fewround.coordinator.core.roster import Liveness, Roster
+from fewround.coordinator.core.scheduler import Candidate, Owners, assign_ranges
+from fewround.coordinator.core.survey import RETRANSMISSION_SECONDS
+from fewround.protocol.messages import (
+    Cancellation,
+    Contribution,
+    RowRange,
+    Task,
+    TaskFailure,
+    Token,
+    count_rows,
+)
+
+_QUORUM_SHARE = 0.75
+# A responsive worker's task is hedged after _SLOW_FACTOR times the median time for its row count,
+# plus _SLOW_SLACK_SECONDS. The slack keeps a few uncached files from triggering a hedge.
+_SLOW_FACTOR = 2.0
+_SLOW_SLACK_SECONDS = 0.5
+_RETRY_SECONDS = 1.0
+_MINIMUM_TIMED_SECONDS = 0.05  # shorter tasks measure overhead, not speed
+
+
+@dataclass(slots=True)
+class _Assignment:
+    worker: str
+    task: Task
+    row_count: int
+    assigned_at: float
+    sent_at: float
+    is_slow: bool = False
+    is_hedged: bool = False  # its rows are offered to other holders
+
+
+class ExchangeRun:
+    """Keeps a task running for every uncovered row that has a responsive holder."""
+
+    def __init__(
+        self,
+        job: JobOpened,
+        request: ExchangeRequested,
+        token: Token,
+        rows: RowSet,
+        roster: Roster,
+        holdings: Holdings,
+    ) -> None:
+        self.ledger = Ledger(token, rows)
+        self.accepted: dict[int, AcceptedContribution] = {}
+        self.outstanding: dict[int, _Assignment] = {}
+        self.unreachable: list[RowRange] = []
+        self.failure_counts: Counter[str] = Counter()  # by worker, without unreadable blocks
+        self.failure_messages: dict[str, str] = {}  # by worker
+        self.rows_per_second: dict[str, float] = {}
+        self._job = job
+        self._request = request
+        self._roster = roster
+        self._holdings = holdings
+        self._assignments: list[_Assignment] = []
+        self._seconds_per_row: list[float] = []
+        # By worker and block id (None for every block), when it may be tried again.
+        self._exclusions: dict[tuple[str, str | None], float] = {}
+        self._has_hedges = False
+        # The roster version that the tasks reflect; None once they need another review.
+        self._scheduled_version: int | None = None
+
+    def start_tasks(self, plan: Iterable[AcceptedContribution], owners: Owners) -> list[Send]:
+        """Repeat the previous exchange's assignment where possible, since it is cached."""
+        instructions = [
+            self._create_task(entry.worker, entry.ranges)
+            for entry in plan
+            if self._roster.get_liveness(entry.worker) is Liveness.READY
+        ]
+        return instructions + self._schedule_rows(owners)
+
+    def record_contribution(self, worker: str, message: Contribution) -> Discard | None:
+        """Count a contribution, or return why it is discarded."""
+        if not self.ledger.is_current(message.token) or not self._is_assigned(worker, message):
+            return Discard.STALE
+        if message.index in self.accepted:
+            return Discard.DUPLICATE
+        assignment = self._assignments[message.index]
+        shapes = {name: array.shape for name, array in message.aggregate.sums.items()}
+        if not message.aggregate.errors and (
+            message.row_count != assignment.row_count or shapes != self._request.sum_shapes
+        ):
+            problem = "its reply does not have the requested rows and arrays"
+            self.record_failure(worker, TaskFailure(message.token, message.index, None, problem))
+            return None
+        self.outstanding.pop(message.index, None)
+        if not self.ledger.accept(assignment.task.ranges):
+            self._scheduled_version = None
+            return Discard.OVERLAP
+        self.accepted[message.index] = AcceptedContribution(
+            worker, message.token, assignment.task.ranges, message.aggregate
+        )
+        elapsed = self._roster.now - assignment.assigned_at
+        self._seconds_per_row.append(elapsed / assignment.row_count)
+        if message.seconds > _MINIMUM_TIMED_SECONDS:
+            self.rows_per_second.setdefault(worker, assignment.row_count / message.seconds)
+        if self.unreachable or self._has_hedges:
+            self._scheduled_version = None
+        return None
+
+    def record_failure(self, worker: str, message: TaskFailure) -> None:
+        if not self.ledger.is_current(message.token) or not self._is_assigned(worker, message):
+            return
+        if self.outstanding.pop(message.index, None):
+            self._exclusions[worker, message.block_id] = self._roster.now + _RETRY_SECONDS
+            self.failure_messages[worker] = message.message
+            self.failure_counts[worker] += message.block_id is None
+            self._scheduled_version = None
+
+    def drop_worker(self, worker: str) -> None:
+        """Forget the tasks of a closed connection; the worker cancels them itself."""
+        self.outstanding = {
+            index: entry for index, entry in self.outstanding.items() if entry.worker != worker
+        }
+
+    def check_timeouts(self) -> list[Send]:
+        """Hedge late tasks, retransmit old ones and assign the rows that have no task."""
+        now = self._roster.now
+        instructions = []
+        seconds_per_row = None
+        if len(self._seconds_per_row) >= len(self.outstanding) > 0:
+            seconds_per_row = _SLOW_FACTOR * statistics.median(self._seconds_per_row)
+        for entry in self.outstanding.values():
+            self._roster.check_reply(entry.worker, entry.assigned_at)
+            if now - entry.sent_at > RETRANSMISSION_SECONDS:
+                entry.sent_at = now
+                instructions.append(Send(entry.worker, entry.task))
+            if seconds_per_row is not None and not entry.is_slow:
+                timeout = seconds_per_row * entry.row_count + _SLOW_SLACK_SECONDS
+                if now - entry.assigned_at > timeout:
+                    entry.is_slow = True
+                    self._scheduled_version = None
+        if any(retry_at <= now for retry_at in self._exclusions.values()):
+            self._exclusions = {key: at for key, at in self._exclusions.items() if at > now}
+            self._scheduled_version = None
+        if self._scheduled_version != self._roster.version:
+            instructions += self._cancel_overlapping_tasks() + self._schedule_rows({})
+        return instructions
+
+    def has_quorum(self, snapshot_row_count: int) -> bool:
+        """Return whether the exchange may close without the rows of late and absent workers."""
+        return (
+            self._request.accepts_quorum
+            and self.ledger.covered_row_count >= _QUORUM_SHARE * snapshot_row_count
+            and self._scheduled_version == self._roster.version
+            and all(entry.is_slow or entry.is_hedged for entry in self.outstanding.values())
+        )
+
+    def cancel_tasks(self, indices: Iterable[int]) -> list[Send]:
+        return [
+            Send(self.outstanding.pop(index).worker, Cancellation(self.ledger.token, index))
+            for index in list(indices)
+        ]
+
+    def _is_assigned(self, worker: str, message: Contribution | TaskFailure) -> bool:
+        is_known = 0 <= message.index < len(self._assignments)
+        return is_known and self._assignments[message.index].worker == worker
+
+    def _cancel_overlapping_tasks(self) -> list[Send]:
+        return self.cancel_tasks(
+            index
+            for index, entry in self.outstanding.items()
+            if not self.ledger.is_disjoint(entry.task.ranges)
+        )
+
+    def _schedule_rows(self, owners: Owners) -> list[Send]:
+        self._scheduled_version = self._roster.version
+        ready = set(self._roster.list_workers(Liveness.READY))
+        pending = self.ledger.uncovered.copy()
+        running: set[tuple[str, str]] = set()  # workers and blocks of the hedged tasks
+        for entry in self.outstanding.values():
+            entry.is_hedged = entry.worker not in ready or (
+                entry.is_slow and self._has_other_holders(entry, ready)
+            )
+            if entry.is_hedged:
+                running.update((entry.worker, block_id) for block_id, _, _ in entry.task.ranges)
+            else:
+                pending.remove(entry.task.ranges)
+
+        candidates: list[Candidate] = []
+        self.unreachable = []
+        for pending_range in pending:
+            for row_range, holders in self._holdings.find_holders(pending_range):
+                if self._exclusions:
+                    holders = [name for name in holders if not self._is_excluded(name, row_range)]
+                idle = [name for name in holders if name in ready]
+                if running:
+                    idle = [name for name in idle if (name, row_range[0]) not in running]
+                if idle:
+                    candidates.append((row_range, idle))
+                elif not any(map(self._is_reachable, holders)):
+                    self.unreachable.append(row_range)
+        self._has_hedges |= bool(running)
+        assigned = assign_ranges(candidates, self._roster.speeds, owners)
+        return [self._create_task(worker, sorted(ranges)) for worker, ranges in assigned.items()]
+
+    def _has_other_holders(self, entry: _Assignment, ready: set[str]) -> bool:
+        """A partial hedge would invalidate the slow task without replacing all of it."""
+        return all(
+            any(name != entry.worker and name in ready for name in holders)
+            for row_range in entry.task.ranges
+            for _, holders in self._holdings.find_holders(row_range)
+        )
+
+    def _is_reachable(self, worker: str) -> bool:
+        return self._roster.get_liveness(worker) in (Liveness.READY, Liveness.LATE)
+
+    def _is_excluded(self, worker: str, row_range: RowRange) -> bool:
+        return (worker, None) in self._exclusions or (worker, row_range[0]) in self._exclusions
+
+    def _create_task(self, worker: str, ranges: Sequence[RowRange]) -> Send:
+        task = Task(
+            self.ledger.token,
+            len(self._assignments),
+            (-self._job.priority, self._job.submitted_at),
+            self._job.snapshot.dataset,
+            tuple(ranges),
+            Raw(self._request.request),
+        )
+        now = self._roster.now
+        assignment = _Assignment(worker, task, count_rows(ranges), now, now)
+        self._assignments.append(assignment)
+        self.outstanding[task.index] = assignment
+        return Send(worker, task)

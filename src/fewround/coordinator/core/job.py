@@ -1,0 +1,183 @@
+"""One job in progress: its survey of the holders, its current exchange and its delay."""
+
+import math
+from collections import Counter
+
+import xxhash
+
+from fewround.coordinator.core.events import (
+    AcceptedContribution,
+    ExchangeRequested,
+    FailJob,
+    Instruction,
+    JobOpened,
+    RefuseJob,
+    ResumeProgram,
+    Send,
+    StartProgram,
+)
+from fewround.coordinator.core.exchange import ExchangeRun
+from fewround.coordinator.core.holdings import Holdings
+from fewround.coordinator.core.ledger import Discard, RowSet
+from fewround.coordinator.core.reasons import (
+    describe_pending_scans,
+    describe_uncommitted_paths,
+    describe_unreachable_rows,
+    find_uncommitted_paths,
+)
+from fewround.coordinator.core.roster import LATE_SECONDS, SILENT_SECONDS, Liveness, Roster
+from fewround.coordinator.core.scheduler import Owners
+from fewround.coordinator.core.survey import Survey
+from fewround.errors import Reason
+from fewround.protocol.messages import Contribution, ScanReply, TaskFailure, Token
+
+_RESCAN_SECONDS = 1.0
+_MAXIMUM_FAILURE_COUNT = 3
+# Files changed this soon after submission count as present at submission.
+_SUBMISSION_MARGIN_SECONDS = 1.0
+
+
+class JobRun:
+    def __init__(self, job: JobOpened, survey: Survey, roster: Roster, holdings: Holdings) -> None:
+        self.job = job
+        self.survey = survey
+        self.exchange: ExchangeRun | None = None
+        self.is_started = False
+        self.delay_reason: Reason | None = None
+        self.row_count = sum([block.row_count for block in job.snapshot.blocks])
+        self._roster = roster
+        self._holdings = holdings
+        self._rows = RowSet(
+            {
+                block.id: ((block.id, 0, block.row_count),)
+                for block in job.snapshot.blocks
+                if block.row_count
+            }
+        )
+        self._opened_at = self._rescanned_at = roster.now
+        self._delayed_seconds = 0.0
+        self._described_ranges: object = None
+        self._exchange_count = 0
+        self._plan: list[AcceptedContribution] = []
+        self._discarded: Counter[Discard] = Counter()
+        self._uncommitted_paths: dict[str, list[str]] = {}
+
+    def start_exchange(self, request: ExchangeRequested, epoch: int, owners: Owners) -> list[Send]:
+        snapshot = self.job.snapshot
+        digest = xxhash.xxh3_64_hexdigest(
+            f"{snapshot.dataset}/{snapshot.id}/".encode() + request.request
+        )
+        token = Token(epoch, self.job.job_id, self._exchange_count, digest)
+        self._exchange_count += 1
+        self.exchange = ExchangeRun(
+            self.job, request, token, self._rows, self._roster, self._holdings
+        )
+        return self.exchange.start_tasks(self._plan, owners)
+
+    def record_scan(self, worker: str, reply: ScanReply) -> None:
+        """Check a worker's first scan for the files that were uncommitted at submission."""
+        requested_at = self.survey.record_reply(worker, reply)
+        if requested_at is None or self.job.committed_ids is None:
+            return
+        age = self.job.age + requested_at - self._opened_at - _SUBMISSION_MARGIN_SECONDS
+        cutoff = reply.received_at - age if age > 0 else math.inf
+        inventory = self._holdings.inventories[worker]
+        paths = find_uncommitted_paths(inventory, self.job.snapshot, self.job.committed_ids, cutoff)
+        if paths:
+            self._uncommitted_paths[worker] = paths
+
+    def record_contribution(self, worker: str, message: Contribution) -> Discard | None:
+        discard: Discard | None = Discard.STALE
+        if self.exchange:
+            discard = self.exchange.record_contribution(worker, message)
+        if discard:
+            self._discarded[discard] += 1
+        return discard
+
+    def record_failure(self, worker: str, message: TaskFailure) -> list[Send]:
+        if self.exchange:
+            self.exchange.record_failure(worker, message)
+        return [self.survey.request_scan(worker)]
+
+    def drop_worker(self, worker: str) -> None:
+        self.survey.pending.pop(worker, None)
+        if self.exchange:
+            self.exchange.drop_worker(worker)
+
+    def check_timeouts(self, elapsed_seconds: float) -> list[Send]:
+        instructions = self.survey.check_timeouts()
+        if self.exchange:
+            instructions += self.exchange.check_timeouts()
+        self._update_delay_reason()
+        if self.delay_reason:
+            self._delayed_seconds += elapsed_seconds
+            if self.is_started and self._roster.now - self._rescanned_at > _RESCAN_SECONDS:
+                self._rescanned_at = self._roster.now
+                instructions += [
+                    self.survey.request_scan(worker)
+                    for worker in self._roster.list_workers(Liveness.READY)
+                    if worker in self.survey.answered
+                ]
+        return instructions
+
+    def advance(self, is_admitted: bool) -> list[Instruction]:
+        """Take the next step, if the job's state allows one."""
+        job_id = self.job.job_id
+        if self.delay_reason and self._delayed_seconds > self.job.delay_timeout:
+            return [RefuseJob(job_id, self.delay_reason)]
+        if self._is_waiting_for_scans():
+            return []
+        if self._uncommitted_paths:
+            reason = describe_uncommitted_paths(self.job.snapshot, self._uncommitted_paths)
+            return [RefuseJob(job_id, reason)]
+        if not self.is_started and is_admitted:
+            self.is_started = True
+            return [StartProgram(job_id, sorted(self.survey.answered))]
+        if not self.exchange:
+            return []
+        if self.exchange.ledger.is_tiled() or self.exchange.has_quorum(self.row_count):
+            return self._close_exchange(self.exchange)
+        for worker, count in self.exchange.failure_counts.items():
+            if count >= _MAXIMUM_FAILURE_COUNT and self.exchange.unreachable:
+                cause = self.exchange.failure_messages[worker]
+                return [FailJob(job_id, f"A task failed {count} times on {worker}: {cause}")]
+        return []
+
+    def cancel_tasks(self) -> list[Send]:
+        return self.exchange.cancel_tasks(self.exchange.outstanding) if self.exchange else []
+
+    def _is_waiting_for_scans(self) -> bool:
+        """A responsive worker may be hashing the very files that must refuse the job."""
+        is_required = self.job.committed_ids is not None or not self.is_started
+        if self.job.committed_ids is None and self._roster.now - self._opened_at > LATE_SECONDS:
+            is_required = False
+        return is_required and self.survey.is_waiting_for(Liveness.READY)
+
+    def _update_delay_reason(self) -> None:
+        if self.exchange and self.exchange.unreachable:
+            if self.exchange.unreachable is not self._described_ranges:
+                self._described_ranges = self.exchange.unreachable
+                self.delay_reason = describe_unreachable_rows(
+                    self.job.snapshot,
+                    self.exchange.unreachable,
+                    self._holdings,
+                    self.exchange.failure_messages,
+                )
+        elif self._roster.now - self._opened_at > SILENT_SECONDS and self._is_waiting_for_scans():
+            self.delay_reason = describe_pending_scans(self.job.snapshot, list(self.survey.pending))
+        else:
+            self.delay_reason = None
+
+    def _close_exchange(self, exchange: ExchangeRun) -> list[Instruction]:
+        cancellations = self.cancel_tasks()
+        self._plan = sorted(exchange.accepted.values(), key=lambda entry: entry.ranges[0])
+        self._roster.record_speeds(exchange.rows_per_second)
+        discarded = {discard.value: self._discarded.pop(discard, 0) for discard in Discard}
+        ledger = exchange.ledger
+        self.exchange, self.delay_reason, self._delayed_seconds = None, None, 0.0
+        return [
+            *cancellations,
+            ResumeProgram(
+                self.job.job_id, ledger.token, self._plan, ledger.covered_row_count, discarded
+            ),
+        ]

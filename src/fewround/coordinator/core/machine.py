@@ -1,0 +1,136 @@
+"""The coordinator core: `handle_event` is the only entry point that changes its state."""
+
+import itertools
+from collections import Counter, defaultdict
+
+from fewround.coordinator.core.events import (
+    Event,
+    ExchangeRequested,
+    FailJob,
+    Instruction,
+    InventoriesRequested,
+    JobClosed,
+    JobOpened,
+    MessageReceived,
+    RefuseJob,
+    ReportInventories,
+    TimeElapsed,
+    WorkerConnected,
+    WorkerDisconnected,
+)
+from fewround.coordinator.core.holdings import Holdings
+from fewround.coordinator.core.job import JobRun
+from fewround.coordinator.core.ledger import Discard
+from fewround.coordinator.core.roster import Liveness, Roster
+from fewround.coordinator.core.scheduler import Owners
+from fewround.coordinator.core.survey import Survey
+from fewround.protocol.messages import Contribution, ScanReply, TaskFailure
+
+# A job waits while this many jobs of at least its priority run. Several jobs keep the workers busy
+# during each other's fan-in; the limit bounds the memory of the workers' samples.
+MAXIMUM_RUNNING_JOB_COUNT = 3
+
+
+class Core:
+    """The state of one leadership term. None of it is durable: a new leader repeats the jobs."""
+
+    def __init__(self, epoch: int) -> None:
+        self.epoch = epoch
+        self.roster = Roster()
+        self.jobs: dict[str, JobRun] = {}
+        self.discard_counts: Counter[Discard] = Counter()
+        self._holdings: defaultdict[str, Holdings] = defaultdict(Holdings)
+        self._surveys: dict[str, Survey] = {}  # those that no job owns, by request id
+        self._owners: Owners = {}
+        self._scan_ids = itertools.count(1)
+
+    def handle_event(self, event: Event) -> list[Instruction]:
+        instructions: list[Instruction] = []
+        match event:
+            case MessageReceived():
+                instructions += self._handle_message(event)
+            case TimeElapsed(seconds):
+                self.roster.advance_clock(seconds)
+                for survey in self._surveys.values():
+                    instructions += survey.check_timeouts()
+                for run in self.jobs.values():
+                    instructions += run.check_timeouts(seconds)
+            case WorkerConnected(worker, cached_block_ids):
+                self.roster.add_worker(worker)
+                for block_id in cached_block_ids:
+                    self._owners.setdefault((block_id, 0), worker)
+                instructions += [survey.request_scan(worker) for survey in self._list_surveys()]
+            case WorkerDisconnected(worker):
+                self.roster.remove_worker(worker)
+                for survey in self._surveys.values():
+                    survey.pending.pop(worker, None)
+                for run in self.jobs.values():
+                    run.drop_worker(worker)
+            case JobOpened():
+                dataset = event.snapshot.dataset
+                survey = self._create_survey(dataset, event.job_id)
+                self.jobs[event.job_id] = JobRun(
+                    event, survey, self.roster, self._holdings[dataset]
+                )
+                instructions += survey.request_all_scans()
+            case ExchangeRequested() if event.job_id in self.jobs:
+                run = self.jobs[event.job_id]
+                instructions += run.start_exchange(event, self.epoch, self._owners)
+            case JobClosed(job_id) if job_id in self.jobs:
+                instructions += self.jobs.pop(job_id).cancel_tasks()
+            case InventoriesRequested(request_id, dataset):
+                self._surveys[request_id] = self._create_survey(dataset, None)
+                instructions += self._surveys[request_id].request_all_scans()
+        return instructions + self._advance_jobs() + self._close_surveys()
+
+    def _handle_message(self, event: MessageReceived) -> list[Instruction]:
+        worker, message = event.worker, event.message
+        self.roster.record_message(worker)
+        match message:
+            case Contribution():
+                run = self.jobs.get(message.token.job_id)
+                discard = run.record_contribution(worker, message) if run else Discard.STALE
+                if discard:
+                    self.discard_counts[discard] += 1
+            case TaskFailure() if message.token.job_id in self.jobs:
+                return [*self.jobs[message.token.job_id].record_failure(worker, message)]
+            case ScanReply() if message.dataset in self._holdings:
+                holdings = self._holdings[message.dataset]
+                self.roster.version += holdings.record_scan(worker, message)
+                if worker in holdings.inventories:
+                    for survey in self._surveys.values():
+                        survey.record_reply(worker, message)
+                    for run in self.jobs.values():
+                        run.record_scan(worker, message)
+        return []
+
+    def _advance_jobs(self) -> list[Instruction]:
+        instructions: list[Instruction] = []
+        running_count = 0
+        for run in sorted(self.jobs.values(), key=_rank_job):
+            for instruction in run.advance(running_count < MAXIMUM_RUNNING_JOB_COUNT):
+                instructions.append(instruction)
+                if isinstance(instruction, RefuseJob | FailJob):
+                    instructions += self.jobs.pop(instruction.job_id).cancel_tasks()
+            running_count += run.is_started and not run.delay_reason
+        return instructions
+
+    def _close_surveys(self) -> list[Instruction]:
+        instructions: list[Instruction] = []
+        for request_id, survey in list(self._surveys.items()):
+            if not survey.is_waiting_for(Liveness.READY, Liveness.LATE):
+                del self._surveys[request_id]
+                known = self._holdings[survey.dataset].inventories
+                inventories = {worker: known[worker] for worker in sorted(survey.answered)}
+                instructions.append(ReportInventories(request_id, inventories))
+        return instructions
+
+    def _create_survey(self, dataset: str, job_id: str | None) -> Survey:
+        return Survey(dataset, job_id, self.roster, self._holdings[dataset], self._scan_ids)
+
+    def _list_surveys(self) -> list[Survey]:
+        return [*self._surveys.values(), *(run.survey for run in self.jobs.values())]
+
+
+def _rank_job(run: JobRun) -> tuple[int, bool, float]:
+    return -run.job.priority, not run.is_started, run.job.submitted_at

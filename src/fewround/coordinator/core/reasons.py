@@ -1,0 +1,86 @@
+"""The reasons for which the cluster's state delays or refuses a job."""
+
+from collections.abc import Mapping, Sequence, Set
+
+from fewround.coordinator.core.holdings import Holdings
+from fewround.errors import Reason, abbreviate_names, create_reason
+from fewround.protocol.datasets import Inventory, Snapshot
+from fewround.protocol.messages import RowRange, count_rows
+
+
+def find_uncommitted_paths(
+    inventory: Inventory, snapshot: Snapshot, committed_ids: Set[str], cutoff: float
+) -> list[str]:
+    """List the files that no commit has seen and that were last changed before `cutoff`.
+
+    An unreadable file at a committed path is a damaged copy, which another holder can replace.
+    """
+    paths = [
+        file.path
+        for file in inventory.files
+        if file.block_id not in committed_ids and file.changed_at <= cutoff
+    ]
+    if inventory.problems:
+        committed_paths = {block.path for block in snapshot.blocks}
+        paths += [
+            problem.path
+            for problem in inventory.problems
+            if problem.path not in committed_paths and problem.changed_at <= cutoff
+        ]
+    return paths
+
+
+def describe_uncommitted_paths(snapshot: Snapshot, paths: Mapping[str, list[str]]) -> Reason:
+    """`paths` has each worker's uncommitted paths."""
+    located = (f"{path} on {worker}" for worker in sorted(paths) for path in paths[worker])
+    message = (
+        f"Dataset {snapshot.dataset!r} has files that are not committed: "
+        f"{abbreviate_names(located)}. Run `fewround dataset commit {snapshot.dataset}` to "
+        f"include them, or pass `--snapshot {snapshot.id}` to fit without them."
+    )
+    terms = sorted({path for worker_paths in paths.values() for path in worker_paths})
+    return create_reason("uncommitted_changes", message, terms)
+
+
+def describe_unreachable_rows(
+    snapshot: Snapshot,
+    ranges: Sequence[RowRange],
+    holdings: Holdings,
+    failure_messages: Mapping[str, str],
+) -> Reason:
+    block_ids = {block_id for block_id, _, _ in ranges}
+    paths = sorted(block.path for block in snapshot.blocks if block.id in block_ids)
+    holders = sorted(
+        {name for rows in ranges for _, names in holdings.find_holders(rows) for name in names}
+    )
+    path_set = set(paths)
+    problems = [
+        f"{problem.path} on {worker} ({problem.message})"
+        for worker, inventory in sorted(holdings.inventories.items())
+        for problem in inventory.problems
+        if problem.path in path_set
+    ]
+    failures = [
+        f"{name} ({failure_messages[name]})" for name in holders if name in failure_messages
+    ]
+    message = (
+        f"No reachable worker can read {count_rows(ranges):,} rows of {abbreviate_names(paths)}."
+    )
+    if holders:
+        message += f" Last held by: {abbreviate_names(holders)}."
+    if problems or failures:
+        message += f" Unreadable: {abbreviate_names(problems + failures, limit=3)}."
+    message += (
+        " Restart the workers that hold these files, or restore the committed files on any "
+        f"worker; `fewround dataset show {snapshot.dataset}` lists their hashes."
+    )
+    return create_reason("unreadable_block" if problems else "unreachable_blocks", message, paths)
+
+
+def describe_pending_scans(snapshot: Snapshot, workers: Sequence[str]) -> Reason:
+    message = (
+        f"Workers {abbreviate_names(workers)} are still listing and hashing the files of dataset "
+        f"{snapshot.dataset!r}. Check their disks, or pass `--snapshot {snapshot.id}` to fit "
+        "without the check for uncommitted files."
+    )
+    return create_reason("unreachable_blocks", message, workers)

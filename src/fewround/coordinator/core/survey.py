@@ -1,0 +1,59 @@
+"""One scan of a dataset on every worker."""
+
+from collections.abc import Iterator
+
+from fewround.coordinator.core.events import Send
+from fewround.coordinator.core.holdings import Holdings
+from fewround.coordinator.core.roster import Liveness, Roster
+from fewround.protocol.messages import Scan, ScanReply
+
+RETRANSMISSION_SECONDS = 10.0
+
+
+class Survey:
+    """Tracks which workers have scanned the dataset since the survey began."""
+
+    def __init__(
+        self,
+        dataset: str,
+        job_id: str | None,
+        roster: Roster,
+        holdings: Holdings,
+        scan_ids: Iterator[int],
+    ) -> None:
+        self.dataset = dataset
+        self.pending: dict[str, float] = {}  # by worker, when its scan was requested
+        self.answered: set[str] = set()
+        self._job_id = job_id
+        self._roster = roster
+        self._holdings = holdings
+        self._scan_ids = scan_ids
+        self._first_scan_id = next(scan_ids)
+
+    def request_scan(self, worker: str) -> Send:
+        if worker not in self.answered:
+            self.pending[worker] = self._roster.now
+        version = self._holdings.versions.get(worker)
+        return Send(worker, Scan(next(self._scan_ids), self.dataset, version, self._job_id))
+
+    def request_all_scans(self) -> list[Send]:
+        return [self.request_scan(worker) for worker in self._roster.list_workers(*Liveness)]
+
+    def record_reply(self, worker: str, reply: ScanReply) -> float | None:
+        """Return when the scan was requested, if `reply` is the worker's first fresh one."""
+        is_fresh = reply.dataset == self.dataset and reply.scan_id > self._first_scan_id
+        if not is_fresh or worker not in self.pending:
+            return None
+        self.answered.add(worker)
+        return self.pending.pop(worker)
+
+    def check_timeouts(self) -> list[Send]:
+        instructions = []
+        for worker, requested_at in self.pending.items():
+            self._roster.check_reply(worker, requested_at)
+            if self._roster.now - requested_at > RETRANSMISSION_SECONDS:
+                instructions.append(self.request_scan(worker))
+        return instructions
+
+    def is_waiting_for(self, *states: Liveness) -> bool:
+        return any(self._roster.get_liveness(worker) in states for worker in self.pending)

@@ -1,0 +1,115 @@
+"""Messages on the WebSocket between a worker and a coordinator."""
+
+import math
+from collections.abc import Iterable
+
+from msgspec import Raw, Struct
+
+from fewround.protocol.aggregate import Aggregate
+from fewround.protocol.codec import create_decoder
+from fewround.protocol.datasets import DatasetName, Inventory, StoreMark
+
+PROTOCOL_VERSION = "1"
+CONNECT_PATH = "/v1/workers/connect"
+# A ping is sent after this many idle seconds; a connection without a reply is closed.
+PING_SECONDS = 10.0
+BUSY_HEARTBEAT_SECONDS = 0.15
+IDLE_HEARTBEAT_SECONDS = 1.0
+
+RowRange = tuple[str, int, int]  # block id, start, stop
+
+
+class Token(Struct, frozen=True, array_like=True, gc=False):
+    """Identifies one exchange. `digest` covers the snapshot, the design and the estimate."""
+
+    epoch: int
+    job_id: str
+    exchange_index: int
+    digest: str
+
+
+class _Message(Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class Welcome(_Message, frozen=True):
+    """The coordinator now leads. The worker replies with `Hello`."""
+
+
+class Bulletin(_Message, frozen=True):
+    """The store's position, and the jobs whose state a worker should keep."""
+
+    mark: StoreMark
+    active_job_ids: frozenset[str]
+
+
+class Scan(_Message, frozen=True):
+    """A request to list a dataset's directory."""
+
+    scan_id: int  # increases within a leadership term
+    dataset: DatasetName
+    known_version: str | None
+    job_id: str | None
+
+
+class Task(_Message, frozen=True):
+    token: Token
+    index: int  # unique within the exchange
+    rank: tuple[int, float]  # the lowest rank runs first
+    dataset: DatasetName
+    ranges: tuple[RowRange, ...]
+    request: Raw
+
+
+class Cancellation(_Message, frozen=True):
+    token: Token
+    index: int
+
+
+class Hello(_Message, frozen=True):
+    mark: StoreMark | None
+    cached_block_ids: tuple[str, ...]
+
+
+class Heartbeat(_Message, frozen=True):
+    pass
+
+
+class ScanReply(_Message, frozen=True):
+    scan_id: int
+    dataset: DatasetName
+    job_id: str | None
+    received_at: float  # Unix seconds, by the worker's clock
+    version: str
+    inventory: Inventory | None  # None if `version` is the scan's `known_version`
+
+
+class Contribution(_Message, frozen=True):
+    token: Token
+    index: int
+    row_count: int
+    seconds: float  # of computation, without time spent waiting for other tasks
+    aggregate: Aggregate
+
+    def __post_init__(self) -> None:
+        numbers = (self.seconds, *self.aggregate.minima.values(), *self.aggregate.maxima.values())
+        if not all(map(math.isfinite, numbers)):
+            raise ValueError("contribution has a value that is not finite")
+
+
+class TaskFailure(_Message, frozen=True):
+    token: Token
+    index: int
+    block_id: str | None  # the block that the worker cannot read; None for any other cause
+    message: str
+
+
+CoordinatorMessage = Welcome | Bulletin | Scan | Task | Cancellation
+WorkerMessage = Hello | Heartbeat | ScanReply | Contribution | TaskFailure
+
+decode_coordinator_message = create_decoder(CoordinatorMessage).decode
+decode_worker_message = create_decoder(WorkerMessage).decode
+
+
+def count_rows(ranges: Iterable[RowRange]) -> int:
+    return sum([stop - start for _, start, stop in ranges])
