@@ -1,1 +1,1 @@
-"""Parquet files on a worker: inventory, decoding and the column cache."""
+"""Parquet files on a worker: their identity, decoding, the column cache and splitting."""

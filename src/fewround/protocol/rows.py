@@ -17,7 +17,8 @@ class Column:
     Without `dictionary`, `values` has each row's value in any integer or float dtype. With it,
     `values` has uint8, uint16 or uint32 indices into `dictionary`. Strings always have a
     dictionary, of dtype object. Booleans are uint8, decimals are floats, dates are days and
-    timestamps are microseconds since 1970. A null row holds an arbitrary valid value or index.
+    timestamps are microseconds since 1970. A null row holds an arbitrary valid value or index,
+    and the kind of a column whose rows are all null is arbitrary too.
     """
 
     kind: ColumnKind
@@ -28,6 +29,9 @@ class Column:
     is_dictionary_exact: bool = False
     # The exact minimum and maximum of a column without dictionary, nulls or NaN, if known.
     bounds: tuple[float, float] | None = None
+    # True for the value of a Hive directory. Its kind is "integer" if `str(value)` is the text in
+    # the path; it stands for that text if the column is a string in any other block.
+    is_partition: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,0 +1,114 @@
+"""A file's identity, and reads that return only the bytes from which it was computed."""
+
+import errno
+import io
+import os
+import stat
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from fewround.blocks.columns import allocate_array
+from fewround.blocks.partitions import Partitions
+
+EXTENT_BYTES = 2**17  # the bytes under one checksum: small enough to stay in the L2 cache
+_CHECKSUM_BYTES = 8
+
+Signature = tuple[int, int, int, int, int]
+
+
+class FileChangedError(Exception):
+    """The bytes of a file are no longer those that were hashed."""
+
+
+def get_signature(status: os.stat_result) -> Signature:
+    return (status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
+
+
+@contextmanager
+def open_regular_file(path: Path | str) -> Iterator[int]:
+    """Yield a descriptor. A FIFO that has replaced the file raises instead of blocking."""
+    descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+    try:
+        if not stat.S_ISREG(os.fstat(descriptor).st_mode):
+            raise OSError(errno.EINVAL, "not a regular file")
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def hash_file(descriptor: int, size: int, partitions: Partitions) -> tuple[str, bytes]:
+    """Return the block identity of the first `size` bytes, and the checksum of each extent."""
+    identity = xxhash.xxh3_128()
+    checksums = bytearray()
+    buffer = memoryview(bytearray(min(size, EXTENT_BYTES)))
+    for offset in range(0, size, EXTENT_BYTES):
+        extent = buffer[: size - offset]
+        _read_exactly(descriptor, extent, offset)
+        identity.update(extent)
+        checksums += xxhash.xxh3_64_digest(extent)
+    if partitions:
+        identity.update(msgspec.json.encode(partitions))
+    return identity.hexdigest(), bytes(checksums)
+
+
+def _read_exactly(descriptor: int, buffer: memoryview, offset: int) -> None:
+    while buffer:
+        byte_count = os.preadv(descriptor, [buffer], offset)
+        if not byte_count:
+            raise FileChangedError
+        buffer, offset = buffer[byte_count:], offset + byte_count
+
+
+class VerifiedFile(io.RawIOBase):
+    """A read-only file that copies each extent into memory and checks it before returning it."""
+
+    def __init__(self, descriptor: int, size: int, checksums: bytes) -> None:
+        self.size = size
+        self._descriptor = descriptor
+        self._checksums = checksums
+        self._position = 0
+        self._window_start = 0
+        self._window: NDArray[np.uint8] = np.empty(0, np.uint8)  # the extents read last
+
+    def read_range(self, start: int, stop: int) -> NDArray[np.uint8]:
+        """Return bytes `start` to `stop`, or to the end of the file. Do not modify them."""
+        if start < 0:
+            raise ValueError(f"negative file offset {start}")
+        stop = min(stop, self.size)
+        if start >= stop:
+            return self._window[:0]
+        if start < self._window_start or stop > self._window_start + len(self._window):
+            self._load_window(start - start % EXTENT_BYTES, stop + -stop % EXTENT_BYTES)
+        return self._window[start - self._window_start : stop - self._window_start]
+
+    def read_footer_size(self) -> int:
+        """Return the size of the Parquet footer, which precedes the file's last 8 bytes."""
+        return int.from_bytes(self.read_range(self.size - 8, self.size - 4).data, "little")
+
+    def _load_window(self, start: int, stop: int) -> None:
+        window = allocate_array(min(stop, self.size) - start, np.uint8)
+        for offset in range(start, stop, EXTENT_BYTES):
+            extent = window.data[offset - start : offset - start + EXTENT_BYTES]
+            _read_exactly(self._descriptor, extent, offset)
+            index = offset // EXTENT_BYTES * _CHECKSUM_BYTES
+            if xxhash.xxh3_64_digest(extent) != self._checksums[index : index + _CHECKSUM_BYTES]:
+                raise FileChangedError
+        self._window_start, self._window = start, window
+
+    def readable(self) -> bool:
+        return True
+
+    def read(self, size: int = -1, /) -> bytes:
+        data = self.read_range(self._position, self.size if size < 0 else self._position + size)
+        self._position += len(data)
+        return data.tobytes()
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        self._position = offset + (0, self._position, self.size)[whence]
+        return self._position

@@ -1,0 +1,198 @@
+"""Compact, lossless columns, made from Arrow arrays or from decoded Parquet pages."""
+
+import sys
+from dataclasses import replace
+from typing import Any
+
+import numba
+import numpy as np
+import pyarrow as pa
+from numpy.typing import DTypeLike, NDArray
+
+from fewround.protocol.rows import Column, ColumnKind
+
+Nulls = NDArray[np.bool_] | None
+
+_MICROSECONDS_PER_UNIT = {"s": 1_000_000, "ms": 1_000, "us": 1}
+_EXACT_DECIMAL_PRECISION = 15  # every integer with this many digits is a float64
+
+
+def allocate_array(length: int, dtype: DTypeLike) -> NDArray[Any]:
+    """Return an uninitialized array from Arrow's pool, which reuses memory and uses huge pages."""
+    return np.frombuffer(pa.allocate_buffer(length * np.dtype(dtype).itemsize), dtype)
+
+
+def select_index_dtype(entry_count: int) -> np.dtype[Any]:
+    return np.min_scalar_type(max(entry_count - 1, 0))
+
+
+def convert_column(array: pa.Array | pa.ChunkedArray) -> Column:
+    """Convert an Arrow array of any type. Text that is not UTF-8 raises `ValueError`."""
+    if isinstance(array, pa.ChunkedArray):
+        array = array.combine_chunks()
+    if array.null_count == len(array):
+        return create_null_column(len(array))
+    if isinstance(array, pa.ExtensionArray):
+        array = array.storage
+    if pa.types.is_dictionary(array.type):
+        if _is_text(array.type.value_type) and not array.dictionary.null_count:
+            return _convert_text(array)
+        return convert_column(array.dictionary_decode())
+    if _is_text(array.type):
+        return _convert_text(array.dictionary_encode())
+    kind = get_numeric_kind(array.type)
+    if kind is None:
+        return create_unsupported_column(len(array))
+    nulls = _get_nulls(array)
+    if nulls is not None:
+        array = array.fill_null(array[int(nulls.argmin())])
+    return create_numeric_column(kind, _convert_numbers(array), nulls)
+
+
+def get_numeric_kind(arrow_type: pa.DataType) -> ColumnKind | None:
+    if pa.types.is_integer(arrow_type):
+        return "integer"
+    if pa.types.is_floating(arrow_type) or pa.types.is_decimal(arrow_type):
+        return "float"
+    if pa.types.is_boolean(arrow_type):
+        return "boolean"
+    if pa.types.is_date(arrow_type):
+        return "date"
+    return "timestamp" if pa.types.is_timestamp(arrow_type) else None
+
+
+def create_null_column(row_count: int) -> Column:
+    return Column("integer", np.zeros(row_count, np.uint8), nulls=np.ones(row_count, np.bool_))
+
+
+def create_unsupported_column(row_count: int) -> Column:
+    return Column("unsupported", np.zeros(row_count, np.uint8))
+
+
+def create_numeric_column(kind: ColumnKind, values: NDArray[Any], nulls: Nulls) -> Column:
+    """Store `values` in the fewest bytes. A null row must repeat the value of another row."""
+    minimum, maximum = values.min().item(), values.max().item()
+    if values.dtype.kind != "f":
+        if maximum - minimum < 256:
+            indices = allocate_array(len(values), np.uint8)
+            np.subtract(values, minimum, out=indices, casting="unsafe")
+            dictionary = np.array(range(minimum, maximum + 1), values.dtype)
+            return create_dictionary_column(kind, indices, dictionary, nulls)
+        values = _narrow_integers(values, minimum, maximum)
+    has_bounds = nulls is None and not np.isnan(minimum)
+    return Column(kind, values, nulls=nulls, bounds=(minimum, maximum) if has_bounds else None)
+
+
+def create_dictionary_column(
+    kind: ColumnKind, indices: NDArray[Any], dictionary: NDArray[Any], nulls: Nulls
+) -> Column:
+    """Drop the unused entries of `dictionary`. A null row must repeat the index of another row."""
+    is_used = np.zeros(len(dictionary), np.bool_)
+    used_count = _mark_used_entries(indices, is_used)
+    dtype = select_index_dtype(used_count)
+    if used_count < len(dictionary) or dtype != indices.dtype:
+        new_indices = (is_used.cumsum() - 1).astype(dtype)
+        indices = gather_values(new_indices, indices)
+        dictionary = dictionary[is_used]
+    return Column(kind, indices, dictionary, nulls, is_dictionary_exact=True)
+
+
+def gather_values(dictionary: NDArray[Any], indices: NDArray[Any]) -> NDArray[Any]:
+    output = allocate_array(len(indices), dictionary.dtype)
+    return dictionary.take(indices, out=output, mode="clip")  # "raise" would buffer the output
+
+
+def slice_column(column: Column, start: int, stop: int) -> Column:
+    """Return a view of rows `start` to `stop`."""
+    if stop - start == len(column.values):
+        return column
+    nulls = None if column.nulls is None else column.nulls[start:stop]
+    return replace(
+        column,
+        values=column.values[start:stop],
+        nulls=nulls if nulls is not None and nulls.any() else None,
+        is_dictionary_exact=False,
+        bounds=None,
+    )
+
+
+def count_column_bytes(column: Column) -> int:
+    arrays = (column.values, column.dictionary, column.nulls)
+    byte_count = sum(array.nbytes for array in arrays if array is not None)
+    if column.kind == "string" and column.dictionary is not None:
+        byte_count += sum(map(sys.getsizeof, column.dictionary))
+    return byte_count
+
+
+@numba.njit(nogil=True, cache=True)  # type: ignore[untyped-decorator]
+def _mark_used_entries(indices: NDArray[Any], is_used: NDArray[np.bool_]) -> int:
+    """Return the number of distinct `indices`, reading only until every entry has occurred."""
+    used_count = 0
+    for index in indices:
+        if not is_used[index]:
+            is_used[index] = True
+            used_count += 1
+            if used_count == len(is_used):
+                break
+    return used_count
+
+
+def _is_text(arrow_type: pa.DataType) -> bool:
+    """Binary counts as text, because Hive and Impala write strings without an annotation."""
+    strings = (pa.string(), pa.large_string(), pa.string_view())
+    return arrow_type in (*strings, pa.binary(), pa.large_binary(), pa.binary_view())
+
+
+def _get_nulls(array: pa.Array) -> Nulls:
+    return array.is_null().to_numpy(zero_copy_only=False) if array.null_count else None
+
+
+def _convert_text(array: pa.DictionaryArray) -> Column:
+    try:
+        labels = array.dictionary.cast(pa.large_string()).to_pylist()
+    except pa.ArrowInvalid:
+        return create_unsupported_column(len(array))  # binary data that is not text
+    indices, nulls = array.indices, _get_nulls(array)
+    if nulls is not None:
+        indices = indices.fill_null(indices[int(nulls.argmin())])
+    narrow_indices = indices.to_numpy().astype(select_index_dtype(len(labels)))
+    return create_dictionary_column("string", narrow_indices, np.array(labels, object), nulls)
+
+
+def _convert_numbers(array: pa.Array) -> NDArray[Any]:
+    arrow_type = array.type
+    if pa.types.is_decimal(arrow_type):
+        return _convert_decimals(array)
+    if pa.types.is_timestamp(arrow_type):
+        ticks: NDArray[np.int64] = array.view(pa.int64()).to_numpy()
+        unit = arrow_type.unit
+        return ticks // 1000 if unit == "ns" else ticks * _MICROSECONDS_PER_UNIT[unit]
+    if pa.types.is_date(arrow_type):
+        array = array.cast(pa.date32(), safe=False).view(pa.int32())
+    elif pa.types.is_boolean(arrow_type):
+        array = array.cast(pa.uint8())
+    elif pa.types.is_float16(arrow_type):
+        array = array.cast(pa.float32())
+    view = array.to_numpy()
+    values = allocate_array(len(view), view.dtype)  # `view` may retain a much larger buffer
+    values[:] = view
+    return values
+
+
+def _convert_decimals(array: pa.Array) -> NDArray[np.float64]:
+    """Round each decimal to the nearest float64, which Arrow's own cast does not guarantee."""
+    precision, scale = array.type.precision, array.type.scale
+    if not 0 <= scale <= precision <= _EXACT_DECIMAL_PRECISION:
+        return _convert_numbers(array.cast(pa.string()).cast(pa.float64()))
+    unscaled = array.cast(pa.decimal64(precision, scale)).view(pa.int64()).to_numpy()
+    return np.asarray(unscaled / 10.0**scale)
+
+
+def _narrow_integers(values: NDArray[Any], minimum: int, maximum: int) -> NDArray[Any]:
+    for dtype in (np.int16, np.int32):
+        limits = np.iinfo(dtype)
+        if limits.bits < 8 * values.itemsize and limits.min <= minimum and maximum <= limits.max:
+            narrow = allocate_array(len(values), dtype)
+            narrow[:] = values
+            return narrow
+    return values

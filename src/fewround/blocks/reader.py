@@ -1,0 +1,156 @@
+"""Batches of any row range of a block, from the column cache or from its files."""
+
+from bisect import bisect_right
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack
+from pathlib import Path
+
+import pyarrow as pa
+
+from fewround.blocks.cache import ColumnCache, compute_default_capacity
+from fewround.blocks.checksums import (
+    FileChangedError,
+    VerifiedFile,
+    get_signature,
+    open_regular_file,
+)
+from fewround.blocks.columns import slice_column
+from fewround.blocks.decoder import FileDecoder
+from fewround.blocks.inventory import Scanner, describe_content_error
+from fewround.blocks.partitions import check_stored_partition, create_partition_column
+from fewround.blocks.records import BlockFile
+from fewround.protocol.rows import Batch, Column
+
+
+class BlockUnavailableError(Exception):
+    """This worker has no readable file with the requested rows of a block."""
+
+    def __init__(self, block_id: str, message: str) -> None:
+        super().__init__(message)
+        self.block_id = block_id
+        self.message = message
+
+
+class BlockReader:
+    """Thread-safe. `cache_bytes` of None selects a share of the machine's memory."""
+
+    def __init__(
+        self, scanner: Scanner, state_directory: Path | str, cache_bytes: int | None
+    ) -> None:
+        self.cache = ColumnCache(compute_default_capacity() if cache_bytes is None else cache_bytes)
+        self._scanner = scanner
+        self._scanner_generation = scanner.generation
+
+    def list_cached_blocks(self) -> set[str]:
+        self._evict_removed_blocks()
+        return self.cache.list_block_ids()
+
+    def iterate_batches(
+        self, dataset: str, block_id: str, start: int, stop: int, column_names: Sequence[str]
+    ) -> Iterator[Batch]:
+        """Yield rows `start` to `stop` in order, turning to another copy if a file fails."""
+        failures: dict[BlockFile, str] = {}
+        while start < stop:
+            file = self._find_file(dataset, block_id, start, failures)
+            self._evict_removed_blocks()
+            path = self._scanner.data_directory / dataset / file.path
+            try:
+                with _FilePass(self.cache, path, file, column_names) as file_pass:
+                    while start < min(stop, file.stop):
+                        batch = file_pass.read_batch(start, stop)
+                        start += batch.row_count
+                        yield batch
+            except MemoryError:
+                raise  # Arrow's is also an ArrowException, but the file is not at fault
+            except (FileChangedError, OSError, ValueError, pa.ArrowException) as error:
+                failures[file] = self._report_failure(dataset, file, error)
+
+    def _find_file(
+        self, dataset: str, block_id: str, row: int, failures: dict[BlockFile, str]
+    ) -> BlockFile:
+        for is_rescan in (False, True):
+            if is_rescan:
+                self._scanner.scan(dataset)
+            for file in self._scanner.find_files(dataset, block_id):
+                if file.start <= row < file.stop and file not in failures:
+                    return file
+        causes = " ".join(f"{file.path}: {cause}" for file, cause in failures.items())
+        raise BlockUnavailableError(block_id, causes or f"No file has row {row} of {block_id}.")
+
+    def _report_failure(self, dataset: str, file: BlockFile, error: Exception) -> str:
+        # Arrow reports invalid content as an OSError without an error number.
+        if isinstance(error, FileChangedError) or getattr(error, "errno", None):
+            self._scanner.invalidate_file(dataset, file)
+            if isinstance(error, OSError):
+                return f"It cannot be read ({error.strerror})."
+            return "It has changed since it was hashed."
+        problem = describe_content_error(error)
+        self._scanner.invalidate_file(dataset, file, problem)
+        return problem
+
+    def _evict_removed_blocks(self) -> None:
+        generation = self._scanner.generation
+        if generation != self._scanner_generation:
+            self._scanner_generation = generation
+            self.cache.retain_blocks(self._scanner.list_block_ids())
+
+
+class _FilePass(ExitStack):
+    """One thread's forward pass over a file, which is opened only if a column is not cached."""
+
+    def __init__(
+        self, cache: ColumnCache, path: Path, file: BlockFile, column_names: Sequence[str]
+    ) -> None:
+        super().__init__()
+        self._cache = cache
+        self._path = path
+        self._file = file
+        self._partitions = dict(file.partitions)
+        self._stored_names = set(file.column_names)
+        self._all_names = tuple(dict.fromkeys((*file.column_names, *self._partitions)))
+        requested_names = set(column_names)
+        self._names = [name for name in self._all_names if name in requested_names]
+        self._decoder: FileDecoder | None = None
+
+    def read_batch(self, start: int, stop: int) -> Batch:
+        """Return the rows from `start` to `stop` or to the end of its segment."""
+        if get_signature(self._path.stat()) != self._file.signature:
+            raise FileChangedError
+        index = bisect_right(self._file.segment_boundaries, start)
+        segment_start, segment_stop = self._file.segment_boundaries[index - 1 : index + 1]
+        stop = min(stop, segment_stop)
+        columns = {
+            name: self._read_column(name, start, stop, segment_start, segment_stop)
+            for name in self._names
+        }
+        return Batch(self._file.block_id, start, stop - start, columns, self._all_names)
+
+    def _read_column(
+        self, name: str, start: int, stop: int, segment_start: int, segment_stop: int
+    ) -> Column:
+        if name not in self._stored_names:
+            return create_partition_column(self._partitions[name], stop - start)
+        block_id = self._file.block_id
+        column = self._cache.get_column((block_id, segment_start, segment_stop, name))
+        if column is None:
+            if 2 * (stop - start) <= segment_stop - segment_start:
+                column = self._cache.get_column((block_id, start, stop, name))
+                return column or self._decode_column(name, start, stop)
+            column = self._decode_column(name, segment_start, segment_stop)
+        return slice_column(column, start - segment_start, stop - segment_start)
+
+    def _decode_column(self, name: str, start: int, stop: int) -> Column:
+        file = self._file
+        if self._decoder is None:
+            descriptor = self.enter_context(open_regular_file(self._path))
+            verified_file = VerifiedFile(descriptor, file.size, file.checksums)
+            self._decoder = FileDecoder(verified_file, file.column_names)
+        column = self._decoder.decode_column(name, start - file.start, stop - file.start)
+        if name in self._partitions:
+            check_stored_partition(name, self._partitions[name], column)
+        self._cache.offer_column((file.block_id, start, stop, name), column)
+        return column
+
+
+def compile_decoders() -> None:
+    """Import and compile what decoding needs, without starting a thread."""
