@@ -1,8 +1,14 @@
 """Settings of the client, a coordinator and a worker."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
+
+from fewround.addresses import is_loopback, parse_url
+
+Name = Annotated[str, Meta(min_length=1, max_length=255)]
+Token = Annotated[str, Meta(pattern=r"\A[!-~]+\Z")]  # printable ASCII, as in an HTTP header
+Tokens = Annotated[list[Token], Meta(min_length=1)]
 
 
 class Node(Struct, frozen=True):
@@ -23,24 +29,41 @@ class ClientConfiguration(Struct, frozen=True, kw_only=True):
 
 
 class CoordinatorConfiguration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    name: str
+    name: Name
     host: str
-    port: int
+    port: Annotated[int, Meta(ge=0, le=65535)]
     state_directory: str
-    client_tokens: list[str]  # several tokens are valid during a renewal
-    worker_tokens: list[str]
+    client_tokens: Tokens  # several tokens are valid during a renewal
+    worker_tokens: Tokens
     etcd_endpoints: list[str] = []  # empty selects the SQLite store in `state_directory`
     ca_file: str | None = None
     certificate_file: str | None = None  # also the client certificate for etcd
     key_file: str | None = None
 
+    def __post_init__(self) -> None:
+        if (self.certificate_file is None) != (self.key_file is None):
+            raise ValueError("certificate_file and key_file must be set together")
+        if self.certificate_file is None and not is_loopback(self.host):
+            raise ValueError(
+                f"host {self.host!r} is not a loopback address, so it requires certificate_file "
+                "and key_file; `fewround init` creates them"
+            )
+        if set(self.client_tokens) & set(self.worker_tokens):
+            raise ValueError("client_tokens and worker_tokens must have no token in common")
+        for url in self.etcd_endpoints:
+            parse_url(url)
+
 
 class WorkerConfiguration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    name: str
-    coordinators: list[str]  # base URLs
-    token: str
+    name: Name
+    coordinators: Annotated[list[str], Meta(min_length=1)]  # base URLs
+    token: Token
     data_directory: str
     state_directory: str
     ca_file: str | None = None
-    cache_bytes: int | None = None  # None selects a share of the machine's memory
-    thread_count: int | None = None  # None selects every core available to the process
+    cache_bytes: Annotated[int, Meta(ge=0)] | None = None  # None selects a share of the memory
+    thread_count: Annotated[int, Meta(ge=1)] | None = None  # None selects every available core
+
+    def __post_init__(self) -> None:
+        for url in self.coordinators:
+            parse_url(url)

@@ -1,0 +1,74 @@
+"""Argument parsing that the commands share."""
+
+from __future__ import annotations
+
+import argparse
+
+from fewround.cli.output import print_notice
+from fewround.client.client import Client
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import NoReturn
+
+
+class UsageError(Exception):
+    """The command line, or a file that it names, is invalid."""
+
+
+class CommandParser(argparse.ArgumentParser):
+    """A parser that raises `UsageError` and suggests the option nearest to an unknown one."""
+
+    def __init__(self, name: str, summary: str) -> None:
+        # With a fixed width, argparse does not import shutil to measure the terminal.
+        super().__init__(
+            name,
+            description=summary,
+            allow_abbrev=False,
+            formatter_class=lambda prog: argparse.HelpFormatter(prog, 2, 30, 100),
+        )
+
+    def parse_command(self, words: list[str]) -> argparse.Namespace:
+        # Checked first, because argparse reports a mistyped required option as missing.
+        for word in words[: words.index("--")] if "--" in words else words:
+            option = word.partition("=")[0]
+            if option.startswith("--") and option not in self._option_string_actions:
+                from fewround.errors import suggest_match
+
+                suggestion = suggest_match(option, self._option_string_actions)
+                self.error(f"unknown option {option}.{suggestion}")
+        return self.parse_args(words)
+
+    def error(self, message: str) -> NoReturn:
+        raise UsageError(f"{message}\n`{self.prog} --help` lists the options.")
+
+
+def add_client_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--config", metavar="FILE", help="the cluster's cluster.json (default: $FEWROUND_CONFIG)"
+    )
+
+
+def add_output_argument(parser: argparse._ActionsContainer) -> None:
+    parser.add_argument("--output", metavar="FILE", help="write the result document, atomically")
+
+
+def create_client(arguments: argparse.Namespace) -> Client:
+    return Client(arguments.config, on_notice=print_notice)
+
+
+def parse_count(text: str) -> int:
+    """An argument type for integers of at least 1."""
+    if not text.isdecimal() or int(text) < 1:
+        raise argparse.ArgumentTypeError(f"expected an integer of at least 1, got {text!r}")
+    return int(text)
+
+
+def parse_finite_number(text: str) -> float:
+    """An argument type for numbers that JSON can represent."""
+    try:
+        if abs(float(text)) < float("inf"):
+            return float(text)
+    except ValueError:
+        pass
+    raise argparse.ArgumentTypeError(f"expected a finite number, got {text!r}")

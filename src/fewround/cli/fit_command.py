@@ -1,0 +1,85 @@
+"""`fewround fit`."""
+
+from __future__ import annotations
+
+from fewround.cli.arguments import (
+    UsageError,
+    add_client_arguments,
+    add_output_argument,
+    create_client,
+    parse_finite_number,
+)
+from fewround.cli.output import check_output_path, print_document
+from fewround.cli.progress import wait_with_progress
+from fewround.cli.results import print_result
+from fewround.client.client import create_fit_submission
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from argparse import ArgumentParser, Namespace
+    from collections.abc import Callable
+    from typing import Any
+
+    Options = dict[str, tuple[Callable[[str], object], str, str]]
+
+# Each key has its type, its placeholder and its help. The model's keys are those of a model file.
+MODEL_OPTIONS: Options = {
+    "formula": (str, "FORMULA", "such as 'claims ~ C(region) + log(age)'"),
+    "family": (str, "NAME", "poisson (default), binomial, gamma, tweedie, gaussian, negative_binomial"),
+    "link": (str, "NAME", "the link function (default: that of the family)"),
+    "power": (parse_finite_number, "NUMBER", "the Tweedie variance power, between 1 and 2"),
+    "shape": (parse_finite_number, "NUMBER", "the negative binomial shape"),
+    "exposure": (str, "COLUMN", "enters as the offset log(COLUMN)"),
+    "offset": (str, "COLUMN", "added to the linear predictor"),
+    "weights": (str, "COLUMN", "variance weights"),
+    "where": (str, "CONDITION", "selects rows, such as 'year >= 2020'"),
+    "dispersion": (str, "pearson", "estimate the dispersion, for quasi-likelihood errors"),
+}
+JOB_OPTIONS: Options = {
+    "snapshot": (str, "ID|latest", "fit this snapshot, and ignore uncommitted files"),
+    "tolerance": (parse_finite_number, "NUMBER", "the drift in standard errors (default: 0.01)"),
+    "order": (int, "0|1|2", "the pilot's extrapolation order (default: chosen from the data)"),
+    "start": (str, "JOB", "start from this job's estimate"),
+    "design_from": (str, "JOB", "keep this job's levels and references"),
+    "priority": (int, "NUMBER", "a higher value runs first (default: 0)"),
+    "idempotency_key": (str, "KEY", "a repeated key returns the same job"),
+    "delay_timeout": (parse_finite_number, "SECONDS", "the wait for lost rows (default: 1800)"),
+}
+
+
+def add_fit_arguments(parser: ArgumentParser) -> None:
+    parser.add_argument("dataset", metavar="DATASET")
+    parser.add_argument("--model", metavar="FILE.toml", help="a model file; options override it")
+    for key, (value_type, placeholder, description) in (MODEL_OPTIONS | JOB_OPTIONS).items():
+        option = f"--{key.replace('_', '-')}"
+        parser.add_argument(option, type=value_type, metavar=placeholder, help=description)
+    completion = parser.add_mutually_exclusive_group()
+    add_output_argument(completion)
+    completion.add_argument("--no-wait", action="store_true", help="print only the job id")
+    add_client_arguments(parser)
+
+
+def run_fit(arguments: Namespace) -> int:
+    submission = create_fit_submission(
+        arguments.dataset,
+        **collect_model(arguments),
+        **{key: getattr(arguments, key) for key in JOB_OPTIONS},
+    )
+    check_output_path(arguments.output)
+    client = create_client(arguments)
+    job = client.submit(submission)
+    if not arguments.no_wait:
+        return print_result(wait_with_progress(client, job["job_id"]), arguments)
+    print_document(job, job["job_id"], arguments.json)
+    return 0
+
+
+def collect_model(arguments: Namespace) -> dict[str, Any]:
+    model = {key: value for key in MODEL_OPTIONS if (value := getattr(arguments, key)) is not None}
+    if arguments.model is not None:
+        from fewround.cli.input_files import read_model_file
+
+        model = read_model_file(arguments.model, MODEL_OPTIONS) | model
+    if "formula" not in model:
+        raise UsageError("the model has no formula: pass --formula, or a --model file that has one")
+    return model

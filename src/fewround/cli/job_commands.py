@@ -1,0 +1,127 @@
+"""`fewround jobs`, `show`, `cancel`, `delete` and `status`."""
+
+import time
+from argparse import ArgumentParser, Namespace
+from typing import Any
+
+from fewround.cli.arguments import (
+    add_client_arguments,
+    add_output_argument,
+    create_client,
+    parse_count,
+)
+from fewround.cli.output import (
+    EXIT_FAILURE,
+    check_output_path,
+    print_document,
+    print_notice,
+)
+from fewround.cli.progress import describe_progress, wait_with_progress
+from fewround.cli.results import print_result
+from fewround.client.text import format_count, format_table
+
+FORMULA_WIDTH = 60
+
+
+def add_jobs_arguments(parser: ArgumentParser) -> None:
+    parser.add_argument("--limit", type=parse_count, default=50, metavar="N", help="default: 50")
+    add_client_arguments(parser)
+
+
+def run_jobs(arguments: Namespace) -> int:
+    jobs = create_client(arguments).list_jobs(arguments.limit)
+    print_document({"jobs": jobs}, format_jobs(jobs), arguments.json)
+    return 0
+
+
+def add_job_argument(parser: ArgumentParser) -> None:
+    parser.add_argument("job", metavar="JOB")
+    add_client_arguments(parser)
+
+
+def add_show_arguments(parser: ArgumentParser) -> None:
+    add_job_argument(parser)
+    parser.add_argument("--wait", action="store_true", help="wait until the job has finished")
+    add_output_argument(parser)
+
+
+def run_show(arguments: Namespace) -> int:
+    check_output_path(arguments.output)
+    client = create_client(arguments)
+    job = client.get_job(arguments.job)
+    if arguments.wait or job["status"] not in ("queued", "running", "delayed"):
+        return print_result(wait_with_progress(client, arguments.job), arguments)
+    print_document(job, describe_job(job), arguments.json)
+    if arguments.output is not None:
+        print_notice(f"{arguments.output} was not written: the job has no result yet. Add --wait.")
+        return EXIT_FAILURE
+    return 0
+
+
+add_cancel_arguments = add_job_argument
+
+
+def run_cancel(arguments: Namespace) -> int:
+    job = create_client(arguments).cancel_job(arguments.job)
+    print_document(job, describe_job(job), arguments.json)
+    return 0
+
+
+add_delete_arguments = add_job_argument
+
+
+def run_delete(arguments: Namespace) -> int:
+    create_client(arguments).delete_job(arguments.job)
+    outcome = {"job_id": arguments.job, "status": "deleted"}
+    print_document(outcome, f"Job {arguments.job} is deleted", arguments.json)
+    return 0
+
+
+add_status_arguments = add_client_arguments
+
+
+def run_status(arguments: Namespace) -> int:
+    status = create_client(arguments).get_status()
+    print_document(status, format_status(status), arguments.json)
+    return 0
+
+
+def describe_job(job: dict[str, Any]) -> str:
+    reason = job.get("reason")
+    cause = f" ({reason['code']}: {reason['message']})" if reason else ""
+    return f"Job {job['job_id']} is {describe_progress(job)}{cause}"
+
+
+def format_jobs(jobs: list[dict[str, Any]]) -> str:
+    header = ["Job", "Kind", "Dataset", "Status", "Submitted", "Seconds", "Formula"]
+    return format_table(header, map(format_job_row, jobs), len(header)) if jobs else "No jobs"
+
+
+def format_job_row(job: dict[str, Any]) -> list[str]:
+    formula = " ".join((job.get("formula") or "").split())
+    finished_at = job.get("finished_at")
+    return [
+        job["job_id"],
+        job["kind"],
+        job["dataset"],
+        job["status"] + (f" ({job['reason']['code']})" if job.get("reason") else ""),
+        time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(job["submitted_at"])),
+        "" if finished_at is None else f"{finished_at - job['submitted_at']:.2f}",
+        formula if len(formula) <= FORMULA_WIDTH else formula[: FORMULA_WIDTH - 3] + "...",
+    ]
+
+
+def format_status(status: dict[str, Any]) -> str:
+    names = {
+        state: [worker["name"] for worker in status["workers"] if worker["state"] == state]
+        for state in ("ready", "late", "missing")
+    }
+    lines = [
+        f"Leader: {status['leader']} (epoch {status['epoch']}, version {status['version']})",
+        f"Datasets: {', '.join(status['datasets']) or 'none'}",
+        f"Workers: {', '.join(f'{len(names[state])} {state}' for state in names)}",
+        *(f"  {state}: {', '.join(names[state])}" for state in ("late", "missing") if names[state]),
+        format_count(len(status["jobs"]), "unfinished job"),
+        *(f"  {describe_job(job)}" for job in status["jobs"]),
+    ]
+    return "\n".join(lines)

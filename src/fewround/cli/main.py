@@ -1,0 +1,119 @@
+"""The `fewround` command: dispatch, exit codes and error messages."""
+
+from __future__ import annotations
+
+import importlib
+import os
+import sys
+
+from fewround import __version__
+from fewround.cli.arguments import CommandParser, UsageError
+from fewround.cli.output import EXIT_FAILURE, EXIT_REFUSED, EXIT_USAGE, print_json, print_notice
+from fewround.client.errors import ClientError
+
+# Only the module of the selected command is imported. For the command "dataset show" it defines
+# add_dataset_show_arguments(parser) and run_dataset_show(arguments), which returns the exit code.
+COMMANDS = {
+    "fit": ("fit_command", "Fit a model to a dataset."),
+    "jobs": ("job_commands", "List jobs, newest first."),
+    "show": ("job_commands", "Print a job's result or progress."),
+    "cancel": ("job_commands", "Cancel a job."),
+    "delete": ("job_commands", "Delete a finished job and its result."),
+    "status": ("job_commands", "Print the leader, the workers and the unfinished jobs."),
+    "dataset create": ("dataset_commands", "Declare a dataset."),
+    "dataset commit": ("dataset_commands", "Make the next snapshot from the workers' files."),
+    "dataset show": ("dataset_commands", "Print a dataset's snapshot and missing files."),
+    "dataset list": ("dataset_commands", "List the datasets."),
+    "dataset retire": ("dataset_commands", "End a worker's membership of a dataset."),
+    "block split": ("block_command", "Split a file into pieces that other workers can hold."),
+    "synth": ("synthetic_commands", "Generate insurance data from a known model."),
+    "partition": ("synthetic_commands", "Spread a CSV or Parquet file over local workers."),
+    "cluster up": ("cluster_commands", "Start a cluster on this machine."),
+    "cluster down": ("cluster_commands", "Stop a cluster on this machine."),
+    "init": ("init_command", "Write certificates, tokens and configuration for a deployment."),
+    "coordinator": ("node_commands", "Run a coordinator."),
+    "worker": ("node_commands", "Run a worker."),
+}
+
+
+def main(words: list[str] | None = None) -> int:
+    words = sys.argv[1:] if words is None else words
+    try:
+        exit_code = run_command(words)
+        sys.stdout.flush()
+    except BrokenPipeError:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())  # for the flush at exit
+        return EXIT_FAILURE
+    except KeyboardInterrupt as interrupt:
+        print_notice("\n".join(["Interrupted.", *getattr(interrupt, "__notes__", ())]))
+        return EXIT_FAILURE
+    except Exception as error:
+        return report_error(error, "--json" in words)
+    return exit_code
+
+
+def run_command(words: list[str]) -> int:
+    words = move_global_options(words)
+    name = next((name for name in (" ".join(words[:2]), *words[:1]) if name in COMMANDS), None)
+    if name is None:
+        return run_without_command(words)
+    module_name, summary = COMMANDS[name]
+    module = importlib.import_module(f"fewround.cli.{module_name}")
+    identifier = name.replace(" ", "_").replace("-", "_")
+    parser = CommandParser(f"fewround {name}", summary)
+    getattr(module, f"add_{identifier}_arguments")(parser)
+    parser.add_argument("--json", action="store_true", help="print JSON instead of text")
+    arguments = parser.parse_command(words[len(name.split()) :])
+    exit_code: int = getattr(module, f"run_{identifier}")(arguments)
+    return exit_code
+
+
+def move_global_options(words: list[str]) -> list[str]:
+    """Accept --config and --json before the command's name too."""
+    index = 0
+    while index < len(words) and words[index].partition("=")[0] in ("--config", "--json"):
+        index += 2 if words[index] == "--config" else 1
+    return words[index:] + words[:index]
+
+
+def run_without_command(words: list[str]) -> int:
+    if words[:1] == ["--version"]:
+        print(f"fewround {__version__}")
+        return 0
+    group = [name for name in COMMANDS if name.split()[:1] == words[:1]]
+    remaining = words[1:] if group else words
+    if not remaining or remaining[0] in ("-h", "--help", "help"):
+        lines = [f"  {name:<17} {COMMANDS[name][1]}" for name in group or COMMANDS]
+        usage = "usage: fewround [--version] COMMAND [--help] ...\n\n" + "\n".join(lines)
+        print(usage, file=sys.stdout if remaining else sys.stderr)
+        return 0 if remaining else EXIT_USAGE
+    from fewround.errors import suggest_match
+
+    typed = " ".join(words[: 2 if group else 1])
+    candidates = group or [*(name.split()[0] for name in COMMANDS), "--version", "--help"]
+    raise UsageError(
+        f"unknown command {typed!r}.{suggest_match(typed, candidates)} "
+        "`fewround --help` lists the commands."
+    )
+
+
+def report_error(error: Exception, as_json: bool) -> int:
+    """Print an expected error and return its exit code. A defect keeps its traceback."""
+    from fewround.errors import RefusalError
+
+    match error:
+        case RefusalError():
+            code, exit_code = str(error.reason.code), EXIT_REFUSED
+        case UsageError() | ClientError(code="invalid_request" | "invalid_configuration"):
+            code, exit_code = "usage", EXIT_USAGE
+        case ClientError():
+            code, exit_code = error.code, EXIT_FAILURE
+        case OSError():
+            code, exit_code = "system_error", EXIT_FAILURE
+        case _:
+            raise error
+    message = "\n".join([str(error), *getattr(error, "__notes__", ())])
+    print_notice(f"{f'Refused ({code})' if exit_code == EXIT_REFUSED else 'Error'}: {message}")
+    if as_json:
+        print_json({"error": {"code": code, "message": message}})
+    return exit_code

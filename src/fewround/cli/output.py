@@ -1,0 +1,59 @@
+"""What commands write to the terminal and to files."""
+
+from __future__ import annotations
+
+import json
+import os
+import sys
+
+from fewround.client.text import escape_text
+from fewround.files import write_atomically
+
+EXIT_FAILURE = 1
+EXIT_USAGE = 2
+EXIT_REFUSED = 3
+
+ERASE_LINE = "\r\x1b[K"
+
+
+def escape_lines(text: str, encoding: str | None) -> str:
+    """Escape all control characters but line feeds, and whatever `encoding` cannot represent."""
+    escaped = "\n".join(map(escape_text, text.split("\n")))
+    return escaped.encode(encoding or "utf-8", "backslashreplace").decode(encoding or "utf-8")
+
+
+def print_text(text: str) -> None:
+    print(escape_lines(text, sys.stdout.encoding))
+
+
+def print_notice(text: str) -> None:
+    """Print to standard error, in place of any progress line."""
+    prefix = ERASE_LINE if sys.stderr.isatty() else ""
+    print(prefix + escape_lines(text, sys.stderr.encoding), file=sys.stderr, flush=True)
+
+
+def print_json(value: object) -> None:
+    print(json.dumps(value, indent=2))
+
+
+def print_document(document: object, text: str, as_json: bool) -> None:
+    if as_json:
+        print_json(document)
+    else:
+        print_text(text)
+
+
+def check_output_path(path: str | os.PathLike[str] | None) -> None:
+    """Raise `OSError` before any work if `write_output` cannot succeed."""
+    if path is None:
+        return
+    directory = os.path.dirname(os.path.realpath(path))  # noqa: PTH120
+    if not os.fspath(path) or (os.path.exists(path) and not os.path.isfile(path)):  # noqa: PTH110, PTH113
+        raise OSError(f"cannot write {os.fspath(path)!r}: it is not a regular file")
+    if not os.access(directory + os.sep, os.W_OK | os.X_OK):
+        raise OSError(f"cannot write {path}: directory {directory} is missing or not writable")
+
+
+def write_output(path: str | os.PathLike[str], content: bytes) -> None:
+    check_output_path(path)
+    write_atomically(path, content)

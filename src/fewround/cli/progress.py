@@ -1,0 +1,60 @@
+"""Live progress of a job on standard error."""
+
+from __future__ import annotations
+
+import sys
+import time
+
+from fewround.cli.output import ERASE_LINE, print_notice
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+    from fewround.client.client import Client
+
+
+def wait_with_progress(client: Client, job_id: str) -> bytes:
+    """Return the job's result. A terminal gets one live line, and a log one line per phase."""
+    started_at = time.monotonic()
+    is_terminal = sys.stderr.isatty()
+    last_phase = None
+
+    def show_status(job: dict[str, Any]) -> None:
+        nonlocal last_phase
+        line = f"[{time.monotonic() - started_at:5.1f} s] {describe_progress(job)}"
+        if is_terminal:
+            print(ERASE_LINE + line, end="", file=sys.stderr, flush=True)
+        elif describe_phase(job) != last_phase:
+            print_notice(line)
+        last_phase = describe_phase(job)
+
+    try:
+        return client.wait(job_id, show_status)
+    except BaseException as error:
+        if last_phase is not None or getattr(error, "code", "unreachable") == "unreachable":
+            error.add_note(
+                f"Job {job_id} was not cancelled. `fewround show {job_id} --wait` resumes "
+                f"waiting, and `fewround cancel {job_id}` cancels it."
+            )
+        raise
+    finally:
+        if is_terminal:
+            print(ERASE_LINE, end="", file=sys.stderr, flush=True)
+
+
+def describe_phase(job: dict[str, Any]) -> str:
+    progress = job.get("progress")
+    if progress is None:
+        return str(job["status"])
+    phase = f"round {progress['round_count']}" if progress["phase"] == "round" else progress["phase"]
+    return f"{job['status']}: {phase}"
+
+
+def describe_progress(job: dict[str, Any]) -> str:
+    progress = job.get("progress")
+    if progress is None:
+        return describe_phase(job)
+    return (
+        f"{describe_phase(job)}, {progress['covered_row_count']:,} of {progress['row_count']:,} rows"
+    )

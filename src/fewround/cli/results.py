@@ -1,0 +1,52 @@
+"""Output of a finished job, shared by `fit` and `show`."""
+
+from __future__ import annotations
+
+import json
+
+from fewround.cli.output import (
+    EXIT_FAILURE,
+    EXIT_REFUSED,
+    print_json,
+    print_notice,
+    print_text,
+    write_output,
+)
+from fewround.client.summary import format_fit
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from argparse import Namespace
+    from typing import Any
+
+
+def print_result(content: bytes, arguments: Namespace) -> int:
+    """Write the stored bytes to `arguments.output`, print the result, and return the exit code."""
+    document = json.loads(content)
+    if arguments.output is not None:
+        try:
+            write_output(arguments.output, content)
+        except OSError as error:
+            error.add_note(f"`fewround show {document['job_id']} --output FILE` writes it again.")
+            raise
+    if arguments.json:
+        print(content.decode())
+    if document["status"] != "complete":
+        print_notice(describe_unsuccessful_job(document))
+        return EXIT_REFUSED if document["status"] == "refused" else EXIT_FAILURE
+    if not arguments.json:
+        if document["kind"] == "fit":
+            print_text(format_fit(document))
+        else:
+            print_json(document)
+    return 0
+
+
+def describe_unsuccessful_job(document: dict[str, Any]) -> str:
+    job = f"Job {document['job_id']}"
+    if document["status"] == "refused":
+        reason = document["reason"]
+        return f"{job} was refused ({reason['code']}): {reason['message']}"
+    if document["status"] == "cancelled":
+        return f"{job} was cancelled."
+    return f"{job} failed: {document.get('error')}"

@@ -1,0 +1,226 @@
+"""The Python client. Requests and responses are the JSON objects of the HTTP API."""
+
+from __future__ import annotations
+
+import json
+import os
+
+from fewround.client.errors import ClientError, CommitRefusedError
+from fewround.client.settings import create_transport
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable, Iterable, Mapping
+    from typing import Any
+
+    from fewround.client.fit import Fit
+
+    Document = dict[str, Any]
+
+POLL_SECONDS = 0.25  # the interval between progress reports; a result is returned at once
+
+
+class Client:
+    """A connection to the cluster of the file `config`, by default that of FEWROUND_CONFIG.
+
+    A request raises `ClientError` after `timeout` seconds without a serving coordinator.
+    `on_notice` receives the reason of each wait; by default it is logged as a warning.
+    """
+
+    def __init__(
+        self,
+        config: str | os.PathLike[str] | None = None,
+        *,
+        timeout: float = 60.0,
+        on_notice: Callable[[str], None] | None = None,
+    ) -> None:
+        self._on_notice = on_notice or log_notice
+        self._transport = create_transport(config, timeout, self._on_notice)
+
+    def fit(self, dataset: str, formula: str, **settings: Any) -> Fit:
+        """Fit a model and wait for it. `settings` are those of `create_fit_submission`."""
+        job = self.submit(create_fit_submission(dataset, formula, **settings))
+        return self.get_fit(job["job_id"])
+
+    def get_fit(self, job_id: str) -> Fit:
+        """Wait for a submitted fit. Raise `RefusalError` if it is refused."""
+        from fewround.client.fit import Fit
+
+        return Fit(parse_complete_result(self.wait(job_id)))
+
+    def run(self, submission: Mapping[str, Any]) -> Document:
+        """Submit a job of any kind and return its result. Raise `RefusalError` if it is refused."""
+        return parse_complete_result(self.wait(self.submit(submission)["job_id"]))
+
+    def submit(self, submission: Mapping[str, Any]) -> Document:
+        """Return the status of the job. Retransmissions create no second job."""
+        body = {"kind": "fit", **submission}
+        if body.get("idempotency_key") is None:
+            body["idempotency_key"] = os.urandom(16).hex()
+        return self._send("POST", "/v1/jobs", body)
+
+    def wait(self, job_id: str, on_status: Callable[[Document], None] | None = None) -> bytes:
+        """Return the stored bytes of a job's result, whichever final state the job reaches."""
+        path = f"/v1/jobs/{quote_segment(job_id)}/result?wait={POLL_SECONDS}"
+        reported_reason = None
+        while True:
+            status_code, content = self._transport.send_request("GET", path)
+            if status_code == 200:
+                return content
+            job = json.loads(content)
+            reason = job.get("reason")
+            if reason is not None and reason != reported_reason:
+                self._on_notice(f"Job {job_id} is delayed ({reason['code']}): {reason['message']}")
+            reported_reason = reason
+            if on_status is not None:
+                on_status(job)
+
+    def get_job(self, job_id: str) -> Document:
+        return self._send("GET", f"/v1/jobs/{quote_segment(job_id)}")
+
+    def list_jobs(self, limit: int = 50) -> list[Document]:
+        """Return the newest `limit` jobs, newest first."""
+        return list(self._send("GET", f"/v1/jobs?limit={limit:d}")["jobs"])
+
+    def cancel_job(self, job_id: str) -> Document:
+        return self._send("POST", f"/v1/jobs/{quote_segment(job_id)}/cancel")
+
+    def delete_job(self, job_id: str) -> None:
+        """Delete a finished job and its result."""
+        self.get_job(job_id)
+        try:
+            self._send("DELETE", f"/v1/jobs/{quote_segment(job_id)}")
+        except ClientError as error:
+            if error.code != "not_found":  # a retransmission finds the job already deleted
+                raise
+
+    def get_status(self) -> Document:
+        return self._send("GET", "/v1/status")
+
+    def create_dataset(
+        self, name: str, worker_count: int, replica_count: int = 1, worker_local_paths: bool = False
+    ) -> Document:
+        creation = {
+            "name": name,
+            "worker_count": worker_count,
+            "replica_count": replica_count,
+            "worker_local_paths": worker_local_paths,
+        }
+        return self._send("POST", "/v1/datasets", creation)
+
+    def commit_dataset(
+        self,
+        name: str,
+        *,
+        dry_run: bool = False,
+        expect_rows: int | None = None,
+        files: Mapping[str, str | None] | Iterable[str] | None = None,
+        remove: str | Iterable[str] = (),
+        reinstate: str | Iterable[str] = (),
+    ) -> Document:
+        """Make the next snapshot. Raise `CommitRefusedError` if the commit is refused.
+
+        `files` lists paths, or maps each to its hash. `remove` and `reinstate` are globs.
+        """
+        from collections.abc import Mapping
+
+        if files is not None and not isinstance(files, Mapping):
+            files = dict.fromkeys(files)
+        request = {
+            "dry_run": dry_run,
+            "expect_rows": expect_rows,
+            "files": files,
+            "remove": [remove] if isinstance(remove, str) else list(remove),
+            "reinstate": [reinstate] if isinstance(reinstate, str) else list(reinstate),
+        }
+        outcome = self._send("POST", f"/v1/datasets/{quote_segment(name)}/commits", request)
+        if outcome["status"] == "refused":
+            raise CommitRefusedError(outcome)
+        return outcome
+
+    def get_dataset(self, name: str) -> Document:
+        return self._send("GET", f"/v1/datasets/{quote_segment(name)}")
+
+    def list_datasets(self) -> list[str]:
+        return list(self._send("GET", "/v1/datasets")["datasets"])
+
+    def retire_worker(self, dataset: str, worker: str) -> Document:
+        path = f"/v1/datasets/{quote_segment(dataset)}/workers/{quote_segment(worker)}"
+        return self._send("DELETE", path)
+
+    def _send(self, method: str, path: str, body: object = None) -> Document:
+        content = b"" if body is None else json.dumps(body).encode()
+        document: Document = json.loads(self._transport.send_request(method, path, content)[1])
+        return document
+
+
+def create_fit_submission(
+    dataset: str,
+    formula: str,
+    *,
+    snapshot: str | None = None,
+    tolerance: float | None = None,
+    order: int | None = None,
+    start: str | None = None,
+    design_from: str | None = None,
+    priority: int | None = None,
+    idempotency_key: str | None = None,
+    delay_timeout: float | None = None,
+    **model: Any,
+) -> Document:
+    """Return the request for a fit. `model` has the other keys of a model file, such as `family`.
+
+    The coordinator supplies the default of each setting that is None.
+    """
+    return omit_null_values(
+        {
+            "kind": "fit",
+            "dataset": dataset,
+            "model": omit_null_values({"formula": formula, **model}),
+            "options": omit_null_values({"tolerance": tolerance, "order": order}),
+            "snapshot": snapshot,
+            "start": start,
+            "design_from": design_from,
+            "priority": priority,
+            "idempotency_key": idempotency_key,
+            "delay_timeout": delay_timeout,
+        }
+    )
+
+
+def omit_null_values(values: Document) -> Document:
+    return {key: value for key, value in values.items() if value is not None}
+
+
+def parse_complete_result(content: bytes) -> Document:
+    """Return the document of a complete job, and raise for any other final state."""
+    document: Document = json.loads(content)
+    if document["status"] == "complete":
+        return document
+    if document["status"] == "refused":
+        from fewround.errors import RefusalError
+
+        reason = document["reason"]
+        error = RefusalError(reason["code"], reason["message"], reason["terms"])
+        error.add_note(f"Job {document['job_id']} was refused as {reason['code']}.")
+        raise error
+    outcome = "was cancelled" if document["status"] == "cancelled" else "failed"
+    cause = f": {document['error']}" if document.get("error") else ""
+    raise ClientError(document["status"], f"job {document['job_id']} {outcome}{cause}")
+
+
+def quote_segment(text: str) -> str:
+    """Percent-encode one segment of a path. Job ids do not need the import of `urllib`."""
+    if text.isascii() and text.replace("-", "").isalnum():
+        return text
+    if not text.strip("."):
+        raise ClientError("invalid_request", f"{text!r} is not a valid name or job id")
+    from urllib.parse import quote
+
+    return quote(text, safe="", errors="replace")
+
+
+def log_notice(message: str) -> None:
+    import logging
+
+    logging.getLogger("fewround").warning("%s", message)

@@ -1,0 +1,25 @@
+"""Errors of the client, other than the refusal of a job."""
+
+from __future__ import annotations
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+
+class ClientError(Exception):
+    """A request failed. `code` is an error code of the HTTP API or of the client."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+        self.message = message
+
+
+class CommitRefusedError(ClientError):
+    """A commit changed nothing. `outcome` names the paths or workers at fault."""
+
+    def __init__(self, outcome: dict[str, Any]) -> None:
+        messages = [problem["message"] for problem in outcome["problems"]]
+        super().__init__("commit_refused", " ".join(messages))
+        self.outcome = outcome

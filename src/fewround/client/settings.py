@@ -1,0 +1,50 @@
+"""Reading of cluster.json. It avoids msgspec and pathlib, whose imports slow every command."""
+
+from __future__ import annotations
+
+import json
+import os
+
+from fewround.client.endpoint import Endpoint
+from fewround.client.errors import ClientError
+from fewround.client.transport import Transport
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+
+
+def create_transport(
+    path: str | os.PathLike[str] | None, timeout: float, on_notice: Callable[[str], None]
+) -> Transport:
+    path = path or os.environ.get("FEWROUND_CONFIG")
+    if not path:
+        raise ClientError(
+            "invalid_configuration",
+            "no cluster is configured: pass --config or set FEWROUND_CONFIG to the cluster.json "
+            "that `fewround cluster up` or `fewround init` wrote",
+        )
+    try:
+        endpoints, token = read_settings(os.fspath(path))
+    except (OSError, ValueError) as error:
+        message = f"cannot use the client configuration {path}: {error}"
+        raise ClientError("invalid_configuration", message) from error
+    return Transport(endpoints, token, timeout, on_notice)
+
+
+def read_settings(path: str) -> tuple[list[Endpoint], str]:
+    """Return the coordinators and the token. A relative `ca_file` starts at the file's directory."""
+    with open(path, "rb") as file:  # noqa: PTH123
+        settings = json.load(file)
+    match settings:
+        case {"coordinators": [*urls], "token": str(token)} if urls:
+            if not (token.isascii() and token.isprintable()):
+                raise ValueError('"token" must be printable ASCII text')
+        case _:
+            raise ValueError('expected an object with "coordinators", a list of URLs, and "token"')
+    ca_file = settings.get("ca_file")
+    if ca_file is not None:
+        ca_file = os.path.join(os.path.dirname(path), str(ca_file))  # noqa: PTH118, PTH120
+        if not os.access(ca_file, os.R_OK):
+            raise ValueError(f'"ca_file" {ca_file} is not a readable file')
+    return [Endpoint(str(url), ca_file) for url in urls], token

@@ -1,0 +1,35 @@
+"""Plain-text tables, in which labels from the data cannot control a terminal."""
+
+from __future__ import annotations
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterable, Sequence
+
+
+def escape_text(text: str) -> str:
+    """Replace each control character by its escape sequence, so that a terminal ignores it."""
+    if text.isprintable():
+        return text
+    return "".join(
+        character if character.isprintable() else repr(character)[1:-1] for character in text
+    )
+
+
+def format_table(
+    header: Sequence[str], rows: Iterable[Sequence[str]], text_column_count: int = 1
+) -> str:
+    """Align the first `text_column_count` columns to the left, and the others to the right."""
+    lines = [header, *([escape_text(cell) for cell in row] for row in rows)]
+    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
+    return "\n".join(
+        "  ".join(
+            cell.ljust(width) if index < text_column_count else cell.rjust(width)
+            for index, (cell, width) in enumerate(zip(line, widths, strict=True))
+        ).rstrip()
+        for line in lines
+    )
+
+
+def format_count(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"

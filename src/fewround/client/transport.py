@@ -1,0 +1,163 @@
+"""Delivery of requests to the leader, through restarts, pauses and changes of leader."""
+
+from __future__ import annotations
+
+import json
+import time
+
+from fewround.client.endpoint import Endpoint
+from fewround.client.errors import ClientError
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable, Sequence
+    from queue import SimpleQueue
+
+PROBE_INTERVAL_SECONDS = 0.25
+SEARCH_SECONDS = 2.0
+RETRY_SECONDS = 0.1
+NOTICE_SECONDS = 1.0
+# Unless a coordinator has answered before, the cluster is more likely stopped than restarting.
+FIRST_CONTACT_TIMEOUT_SECONDS = 10.0
+
+
+class Transport:
+    """Repeats a request until a leader answers it, so every request must be idempotent."""
+
+    def __init__(
+        self,
+        endpoints: Sequence[Endpoint],
+        token: str,
+        timeout: float,
+        on_notice: Callable[[str], None],
+    ) -> None:
+        self._endpoints = endpoints
+        self._headers = f"Authorization: Bearer {token}\r\nContent-Type: application/json\r\n"
+        self._timeout = timeout
+        self._on_notice = on_notice
+        self._leader = endpoints[0] if len(endpoints) == 1 else None
+        self._has_contact = False
+        self._problems = {endpoint.url: "no response" for endpoint in endpoints}
+
+    def send_request(self, method: str, path: str, body: bytes = b"") -> tuple[int, bytes]:
+        """Return the status code and the body of a successful response, or raise `ClientError`."""
+        outage = Outage()
+        while True:
+            leader = self._leader or self._find_leader()
+            if leader is not None:
+                response = self._attempt_request(leader, method, path, body, outage)
+                if response is not None:
+                    return response
+            self._check_outage(outage)
+            time.sleep(RETRY_SECONDS)
+
+    def _attempt_request(
+        self, leader: Endpoint, method: str, path: str, body: bytes, outage: Outage
+    ) -> tuple[int, bytes] | None:
+        """Return None if the request must be repeated."""
+
+        def check_leader() -> None:
+            # A slow request and a paused coordinator differ in the response to a probe.
+            current = self._find_leader()
+            if current is leader:
+                outage.reset()
+            elif current is None:
+                self._check_outage(outage)
+            else:
+                raise ConnectionError("no longer the leader")
+
+        self._leader = leader
+        try:
+            status_code, content = leader.send_request(
+                method, path, self._headers, body, check_leader
+            )
+        except OSError as error:
+            self._problems[leader.url] = describe_connection_error(error)
+        else:
+            self._has_contact = True
+            if status_code < 300:
+                return status_code, content
+            failure = parse_error(status_code, content)
+            if status_code != 503 or failure.code == "store_behind":
+                raise failure
+            self._problems[leader.url] = failure.message
+        if len(self._endpoints) > 1:
+            self._leader = None
+        return None
+
+    def _find_leader(self) -> Endpoint | None:
+        """Probe all coordinators at once, so that a dead or paused one costs no time.
+
+        The probes are repeated while some are pending, since a standby may become the leader.
+        """
+        import queue
+        import threading
+
+        leaders: SimpleQueue[Endpoint] = queue.SimpleQueue()
+        deadline = time.monotonic() + SEARCH_SECONDS
+        while time.monotonic() < deadline:
+            for endpoint in self._endpoints:
+                threading.Thread(target=self._probe, args=(endpoint, leaders), daemon=True).start()
+            try:
+                return leaders.get(timeout=PROBE_INTERVAL_SECONDS)
+            except queue.Empty:
+                continue
+        return None
+
+    def _probe(self, endpoint: Endpoint, leaders: SimpleQueue[Endpoint]) -> None:
+        deadline = time.monotonic() + SEARCH_SECONDS
+
+        def check_deadline() -> None:
+            if time.monotonic() > deadline:
+                raise TimeoutError
+
+        try:
+            status_code, content = endpoint.send_request("GET", "/readyz", "", b"", check_deadline)
+        except OSError as error:
+            self._problems[endpoint.url] = describe_connection_error(error)
+            return
+        self._has_contact = True
+        failure = parse_error(status_code, content)
+        if status_code == 200 or failure.code == "store_behind":  # the request reports the latter
+            leaders.put(endpoint)
+        else:
+            self._problems[endpoint.url] = failure.message
+
+    def _check_outage(self, outage: Outage) -> None:
+        """State the reason of a long wait once, and raise `ClientError` after the timeout."""
+        seconds = time.monotonic() - outage.started_at
+        problems = "; ".join(f"{url}: {problem}" for url, problem in self._problems.items())
+        if seconds > self._timeout or (
+            seconds > FIRST_CONTACT_TIMEOUT_SECONDS and not self._has_contact
+        ):
+            raise ClientError(
+                "unreachable",
+                f"no coordinator served the request within {seconds:.0f} s ({problems}). "
+                "Check that the cluster is running; `fewround cluster up` starts a local one.",
+            )
+        if seconds > NOTICE_SECONDS and not outage.is_reported:
+            outage.is_reported = True
+            self._on_notice(f"Waiting for a coordinator ({problems})")
+
+
+class Outage:
+    """The period since the leader last showed that it was serving a request."""
+
+    def __init__(self) -> None:
+        self.reset()
+
+    def reset(self) -> None:
+        self.started_at = time.monotonic()
+        self.is_reported = False
+
+
+def describe_connection_error(error: OSError) -> str:
+    return "no response" if isinstance(error, TimeoutError) else error.strerror or str(error)
+
+
+def parse_error(status_code: int, content: bytes) -> ClientError:
+    try:
+        error = json.loads(content)["error"]
+        return ClientError(error["code"], error["message"])
+    except (ValueError, KeyError, TypeError):
+        return ClientError("http_error", f"HTTP status {status_code}")

@@ -1,0 +1,125 @@
+"""A short-lived process that forks local nodes, so that workers share its imports and kernels.
+
+It reads a JSON list of [role, name] from standard input. The state directory is its argument.
+"""
+
+import fcntl
+import gc
+import json
+import os
+import sys
+import traceback
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+import psutil
+
+from fewround.cluster.etcd import create_etcd_settings, has_data
+from fewround.cluster.state import HOST, LocalCluster, LocalNode, load_cluster, write_private_json
+from fewround.configuration import CoordinatorConfiguration, WorkerConfiguration
+
+CACHE_SHARE = 0.5  # of the machine's memory, for all workers together
+
+
+def launch_nodes(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
+    is_joining = any(map(has_data, cluster.list_etcd_members()))
+    for node in nodes:
+        if node.role == "etcd":
+            fork_node(node, partial(run_local_etcd, cluster, node, is_joining))
+        elif node.role == "coordinator":
+            fork_node(node, partial(run_local_coordinator, cluster, node))
+    workers = [node for node in nodes if node.role == "worker"]
+    if workers:
+        run_worker = preload_worker()
+        for node in workers:
+            fork_node(node, partial(run_worker, create_worker_configuration(cluster, node)))
+
+
+def preload_worker() -> Callable[[WorkerConfiguration], None]:
+    gc.disable()  # a collection would leave gaps that the workers fill, copying their pages
+    from fewround.worker.requests import compile_kernels
+    from fewround.worker.service import run_worker
+
+    compile_kernels()
+    gc.freeze()
+    gc.enable()
+    return run_worker
+
+
+def fork_node(node: LocalNode, run_node: Callable[[], None]) -> None:
+    """Start a detached process that holds the lock on the node's pid file until it exits."""
+    for path in (node.pid_path, node.log_path):
+        path.parent.mkdir(parents=True, exist_ok=True)
+    with node.pid_path.open("a") as pid_file, node.log_path.open("ab") as log:
+        if node.is_running():
+            return
+        fcntl.flock(pid_file, fcntl.LOCK_EX)
+        pid_file.truncate(0)
+        if pid := os.fork():
+            pid_file.write(str(pid))
+            return
+        exit_code = 1
+        try:
+            os.setsid()
+            os.set_inheritable(pid_file.fileno(), True)
+            os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+            os.dup2(log.fileno(), 1)
+            os.dup2(log.fileno(), 2)
+            node.state_directory.mkdir(parents=True, exist_ok=True)
+            run_node()
+            exit_code = 0
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            sys.stdout.flush()
+            os._exit(exit_code)
+
+
+def run_local_etcd(cluster: LocalCluster, node: LocalNode, is_joining: bool) -> None:
+    members = cluster.list_etcd_members()
+    member = next(member for member in members if member.name == node.name)
+    path = node.state_directory.parent / f"{node.name}.json"
+    write_private_json(path, create_etcd_settings(member, members, is_joining))
+    os.execvp("etcd", ["etcd", "--config-file", str(path)])
+
+
+def run_local_coordinator(cluster: LocalCluster, node: LocalNode) -> None:
+    from fewround.coordinator.server import run_coordinator
+
+    run_coordinator(
+        CoordinatorConfiguration(
+            name=node.name,
+            host=HOST,
+            port=cluster.layout.coordinator_ports[node.name],
+            state_directory=str(node.state_directory),
+            client_tokens=[cluster.layout.client_token],
+            worker_tokens=[cluster.layout.worker_token],
+            etcd_endpoints=[member.client_url for member in cluster.list_etcd_members()],
+        )
+    )
+
+
+def create_worker_configuration(cluster: LocalCluster, node: LocalNode) -> WorkerConfiguration:
+    worker_count = len(cluster.layout.worker_names)
+    return WorkerConfiguration(
+        name=node.name,
+        coordinators=cluster.layout.coordinator_urls,
+        token=cluster.layout.worker_token,
+        data_directory=str(Path(cluster.layout.data_root) / node.name),
+        state_directory=str(node.state_directory),
+        cache_bytes=int(psutil.virtual_memory().total * CACHE_SHARE / worker_count),
+        thread_count=-(-len(os.sched_getaffinity(0)) // worker_count),
+    )
+
+
+def main() -> None:
+    root = Path(sys.argv[1])
+    cluster = load_cluster(root)
+    assert cluster is not None
+    launch_nodes(cluster, [LocalNode(root, role, name) for role, name in json.load(sys.stdin)])
+    os._exit(0)  # finalization would write to the shared pages and delay the caller
+
+
+if __name__ == "__main__":
+    main()

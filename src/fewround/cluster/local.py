@@ -1,0 +1,216 @@
+"""A cluster on one machine, with one worker process per subdirectory of a data root."""
+
+import fcntl
+import os
+import secrets
+import shutil
+import signal
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
+
+from fewround.client.client import Client
+from fewround.client.errors import ClientError, CommitRefusedError
+from fewround.cluster.ports import reserve_ports
+from fewround.cluster.processes import is_paused, send_signal, start_nodes, stop_nodes
+from fewround.cluster.state import ClusterError, Layout, LocalCluster, LocalNode, load_cluster
+from fewround.errors import abbreviate_names
+
+START_TIMEOUT_SECONDS = 300.0
+POLL_SECONDS = 0.05
+
+
+@dataclass(frozen=True)
+class StartReport:
+    configuration_path: Path
+    started: list[str]  # node names
+    paused: list[str]
+    commits: dict[str, dict[str, Any]]  # the outcome for each new dataset
+
+
+def start_cluster(
+    data_root: str | Path,
+    state_directory: str | Path,
+    replica_count: int = 1,
+    coordinator_count: int | None = None,
+    worker_local_paths: bool = False,
+    on_notice: Callable[[str], None] = lambda _: None,
+) -> StartReport:
+    """Start the nodes that are not running, and create and commit each new dataset.
+
+    `coordinator_count` defaults to that of the existing cluster, or to 1.
+    """
+    data_root, root = Path(data_root).resolve(), Path(state_directory).resolve()
+    worker_names = list_worker_names(data_root, root)
+    root.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with lock_directory(root), reserve_ports(9) as ports:
+        existing = load_cluster(root)
+        layout = existing.layout if existing else create_layout(coordinator_count or 1, ports)
+        if existing is not None:
+            check_compatibility(existing, data_root, coordinator_count)
+            stop_nodes([n for n in existing.list_nodes("worker") if n.name not in worker_names])
+        if layout.etcd_ports and shutil.which("etcd") is None:
+            raise ClusterError("3 coordinators require the program `etcd` (3.4 or later) on PATH")
+        cluster = LocalCluster(
+            root, replace(layout, data_root=str(data_root), worker_names=worker_names)
+        )
+        cluster.save_layout()
+        started = start_stopped_nodes(cluster, on_notice)
+        commits = commit_new_datasets(cluster, replica_count, worker_local_paths)
+    paused = [node.name for node in cluster.list_nodes() if is_paused(node)]
+    return StartReport(cluster.configuration_path, [node.name for node in started], paused, commits)
+
+
+def stop_cluster(state_directory: str | Path) -> list[str]:
+    """Stop all nodes, and return the names of those that were running. The state stays."""
+    root = Path(state_directory).resolve()
+    with lock_directory(root):
+        cluster = load_cluster(root)
+        if cluster is None:
+            raise ClusterError(f"{root} is not the state directory of a local cluster")
+        running = [node.name for node in cluster.list_nodes() if node.is_running()]
+        for node in cluster.list_nodes("etcd"):
+            send_signal(node, signal.SIGCONT)  # so that the leader can release its lease
+        stop_nodes(cluster.list_nodes("coordinator", "worker"))
+        for node in cluster.list_nodes("etcd"):
+            # Its log is durable. After SIGTERM it would wait to hand over to a stopping peer.
+            send_signal(node, signal.SIGKILL)
+        stop_nodes(cluster.list_nodes("etcd"))
+    return running
+
+
+@contextmanager
+def lock_directory(root: Path) -> Iterator[None]:
+    """Serialize concurrent commands on one state directory."""
+    descriptor = os.open(root, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def list_subdirectories(directory: Path) -> list[Path]:
+    return sorted(path for path in directory.iterdir() if path.is_dir() and path.name[0] not in "._")
+
+
+def list_worker_names(data_root: Path, root: Path) -> list[str]:
+    if not data_root.is_dir():
+        raise ClusterError(f"the data root {data_root} is not a directory")
+    directories = [path for path in list_subdirectories(data_root) if path != root]
+    if root == data_root or any(root.is_relative_to(path) for path in directories):
+        raise ClusterError(f"the state directory {root} must be outside the data root {data_root}")
+    if not directories:
+        raise ClusterError(
+            f"the data root {data_root} has no subdirectory: expected files at "
+            "DATA_ROOT/WORKER/DATASET/. `fewround partition` and `fewround synth` write that layout."
+        )
+    return [path.name for path in directories]
+
+
+def create_layout(coordinator_count: int, ports: list[int]) -> Layout:
+    numbers = range(1, coordinator_count + 1)
+    return Layout(
+        data_root="",
+        client_token=secrets.token_hex(32),
+        worker_token=secrets.token_hex(32),
+        coordinator_ports={f"coordinator-{number}": ports.pop() for number in numbers},
+        etcd_ports={
+            f"etcd-{number}": (ports.pop(), ports.pop())
+            for number in numbers
+            if coordinator_count > 1
+        },
+        worker_names=[],
+    )
+
+
+def check_compatibility(cluster: LocalCluster, data_root: Path, coordinator_count: int | None) -> None:
+    existing_count = len(cluster.layout.coordinator_ports)
+    if coordinator_count not in (None, existing_count):
+        raise ClusterError(
+            f"{cluster.root} was created with --coordinators {existing_count}, which selects its "
+            f"store. Use another state directory for --coordinators {coordinator_count}."
+        )
+    is_running = any(node.is_running() for node in cluster.list_nodes("worker"))
+    if is_running and cluster.layout.data_root != str(data_root):
+        raise ClusterError(
+            f"the workers of {cluster.root} are serving {cluster.layout.data_root}. Run "
+            f"`fewround cluster down` first, or use another state directory for {data_root}."
+        )
+
+
+def start_stopped_nodes(cluster: LocalCluster, on_notice: Callable[[str], None]) -> list[LocalNode]:
+    """Return the nodes that were started, once every node that is not paused is ready."""
+    started: list[LocalNode] = []
+    deadline = time.monotonic() + START_TIMEOUT_SECONDS
+    while True:
+        # Repeated, because a node that was killed just before this call may still be exiting.
+        stopped = [node for node in cluster.list_nodes() if not node.is_running()]
+        for node in set(stopped) & set(started):
+            raise ClusterError(f"{node.role} {node.name} exited. {node.describe_log()}")
+        if stopped:
+            counts = Counter(node.role for node in stopped)
+            on_notice(f"Starting nodes: {', '.join(f'{counts[role]} {role}' for role in counts)}")
+            start_nodes(cluster, stopped)
+            started += stopped
+        elif not started:
+            cluster.save_client_configuration()
+        problem = find_unready_nodes(cluster)
+        if problem is None:
+            return started
+        if time.monotonic() > deadline:
+            raise ClusterError(f"the cluster is not ready after {START_TIMEOUT_SECONDS} s: {problem}")
+        time.sleep(POLL_SECONDS)
+
+
+def find_unready_nodes(cluster: LocalCluster) -> str | None:
+    try:
+        client = Client(cluster.configuration_path, timeout=0, on_notice=lambda _: None)
+        workers = client.get_status()["workers"]
+    except ClientError as error:
+        if error.code != "unreachable":
+            raise
+        return error.message
+    ready = {worker["name"] for worker in workers if worker["state"] == "ready"}
+    pending = [n for n in cluster.list_nodes("worker") if n.name not in ready and not is_paused(n)]
+    if pending:
+        names = abbreviate_names(node.name for node in pending)
+        return f"the workers {names} have not connected. See {pending[0].log_path}."
+    return None
+
+
+def count_dataset_workers(cluster: LocalCluster) -> Counter[str]:
+    """Return, for each dataset, the number of workers whose directory for it is not empty."""
+    return Counter(
+        directory.name
+        for name in cluster.layout.worker_names
+        for directory in list_subdirectories(Path(cluster.layout.data_root) / name)
+        if any(path.name[0] not in "._" for path in directory.iterdir())
+    )
+
+
+def commit_new_datasets(
+    cluster: LocalCluster, replica_count: int, worker_local_paths: bool
+) -> dict[str, dict[str, Any]]:
+    """Commit each dataset that has no snapshot. Later changes need `dataset commit`."""
+    client = Client(cluster.configuration_path)
+    existing = client.list_datasets()
+    outcomes = {}
+    for name, worker_count in sorted(count_dataset_workers(cluster).items()):
+        if name in existing and client.get_dataset(name)["snapshot"] is not None:
+            continue
+        try:
+            client.create_dataset(name, worker_count, replica_count, worker_local_paths)
+            outcomes[name] = client.commit_dataset(name)
+        except CommitRefusedError as error:
+            outcomes[name] = error.outcome
+        except ClientError as error:
+            error.add_note(f"The cluster is running, but the dataset {name!r} is not committed.")
+            raise
+    return outcomes

@@ -1,0 +1,100 @@
+"""Starting and stopping the processes of a local cluster."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+import psutil
+
+from fewround.cluster.etcd import has_data, replace_member
+from fewround.cluster.state import ClusterError, LocalCluster, LocalNode
+
+TERMINATION_TIMEOUT_SECONDS = 10.0
+REAPING_TIMEOUT_SECONDS = 1.0
+# Threads do not survive a fork, and each worker starts its own share of them.
+LAUNCHER_ENVIRONMENT = {
+    "OPENBLAS_NUM_THREADS": "1",
+    "OMP_NUM_THREADS": "1",
+    "MKL_NUM_THREADS": "1",
+    "JE_ARROW_MALLOC_CONF": "background_thread:false",
+}
+
+
+def start_nodes(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
+    """Start `nodes` without waiting for them to be ready, and record their pids."""
+    members = {member.name: member for member in cluster.list_etcd_members()}
+    survivors = [member for member in members.values() if has_data(member)]
+    emptied = [
+        node
+        for node in nodes
+        if survivors and node.role == "etcd" and members[node.name] not in survivors
+    ]
+    if len(emptied) > len(members) // 2:
+        raise ClusterError(
+            f"the etcd members {', '.join(node.name for node in emptied)} have lost their data, "
+            "so the others have no quorum. Restore a backup with `fewround store restore`."
+        )
+    try:
+        run_launcher(cluster, [node for node in nodes if node not in emptied])
+        for node in emptied:
+            replace_member(members[node.name], survivors[0])
+            run_launcher(cluster, [node])
+    finally:
+        cluster.save_client_configuration()
+
+
+def run_launcher(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
+    if not nodes:
+        return
+    launcher = subprocess.run(
+        [sys.executable, "-P", "-m", "fewround.cluster.launcher", str(cluster.root)],
+        input=json.dumps([(node.role, node.name) for node in nodes]),
+        capture_output=True,
+        text=True,
+        env=os.environ | LAUNCHER_ENVIRONMENT,
+        umask=0o077,
+    )
+    if launcher.returncode != 0:
+        raise ClusterError(
+            f"the launcher of the nodes exited with code {launcher.returncode}:\n{launcher.stderr}"
+        )
+
+
+def stop_nodes(nodes: list[LocalNode]) -> None:
+    """Terminate `nodes`, paused ones included, and kill those that outlast the timeout."""
+    pids = [node.read_pid() for node in nodes if node.is_running()]
+    for signal_numbers in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
+        for node in nodes:
+            for signal_number in signal_numbers:
+                send_signal(node, signal_number)
+        if wait_until(lambda: not any(map(LocalNode.is_running, nodes)), TERMINATION_TIMEOUT_SECONDS):
+            wait_until(lambda: not any(map(psutil.pid_exists, pids)), REAPING_TIMEOUT_SECONDS)
+            return
+    names = ", ".join(node.name for node in nodes if node.is_running())
+    raise ClusterError(f"these nodes are still running after SIGKILL: {names}")
+
+
+def send_signal(node: LocalNode, signal_number: int) -> None:
+    if node.is_running() and (pid := node.read_pid()):
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
+
+
+def is_paused(node: LocalNode) -> bool:
+    with suppress(psutil.NoSuchProcess):
+        return node.is_running() and psutil.Process(node.read_pid()).status() == "stopped"
+    return False
+
+
+def wait_until(condition: Callable[[], bool], timeout: float) -> bool:
+    deadline = time.monotonic() + timeout
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.02)
+    return True

@@ -1,0 +1,30 @@
+"""Atomic, durable replacement of a file. Every command imports this, so it avoids pathlib."""
+
+import os
+
+
+def write_atomically(path: str | os.PathLike[str], content: bytes, mode: int = 0o666) -> None:
+    """Make `path` hold either its old bytes or `content`, even after a power loss.
+
+    A symbolic link is followed. A replaced file gains no permission that it did not have.
+    """
+    target = os.path.realpath(path)
+    directory = os.path.dirname(target)  # noqa: PTH120
+    if os.path.exists(target):  # noqa: PTH110
+        mode &= os.stat(target).st_mode  # noqa: PTH116
+    temporary = f"{directory}/.fewround-{os.urandom(8).hex()}.tmp"
+    descriptor = os.open(temporary, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
+    try:
+        with open(descriptor, "wb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(descriptor)
+        os.replace(temporary, target)  # noqa: PTH105
+    except BaseException:
+        os.unlink(temporary)  # noqa: PTH108
+        raise
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
