@@ -13,6 +13,9 @@ ObstacleCode = Literal[
     "conflicting_versions",
     "duplicate_files",
     "tombstoned_versions",
+    "superseded_copies",
+    "incomplete_removal",
+    "incomplete_pieces",
     "unexpected_row_count",
     "missing_listed_files",
 ]
@@ -63,6 +66,7 @@ class CommitOutcome(Struct, frozen=True, kw_only=True):
     obstacles: list[Obstacle] = []  # not empty exactly if the status is "refused"
     tombstoned: list[BlockLocation] = []  # copies of removed or replaced blocks, left out
     uncommitted: list[str] = []  # paths of other files that were left out
+    retained: list[str] = []  # paths that `remove` matches, kept because their files exist
     silent_workers: list[str] = []
 
 

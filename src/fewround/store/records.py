@@ -35,12 +35,20 @@ class Head(Struct, frozen=True, kw_only=True):
 
 
 class HeldBlock(Struct, frozen=True, array_like=True, gc=False):
-    """A committed block with the workers that held it at the last commit."""
+    """A block with the workers that hold it, or held it at the last commit.
+
+    A location is a path, or `worker:path` in a dataset with worker-local paths.
+    """
 
     id: str
     path: str
     row_count: int
     holders: tuple[str, ...]
+    locations: tuple[str, ...] = ()  # of its whole copies; empty stands for `path` alone
+    former_locations: tuple[str, ...] = ()  # at earlier commits
+
+    def get_locations(self) -> tuple[str, ...]:
+        return self.locations or (self.path,)
 
 
 class BlockChanges(Struct, frozen=True, array_like=True):

@@ -112,10 +112,10 @@ class Repository:
 
     @_serialize_write
     async def create_dataset(self, creation: DatasetCreation) -> None:
-        """Create a dataset. Repeating the call with the same settings has no effect."""
+        """Create a dataset. Its settings can be replaced until its first snapshot."""
         settings = asdict(creation)
         existing = self._datasets.get(creation.name)
-        if existing is None:
+        if existing is None or existing.latest_snapshot is None:
             await self._save_dataset(DatasetRecord(**settings))
         elif existing != replace(existing, **settings):
             raise ConflictError(

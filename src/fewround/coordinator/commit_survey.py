@@ -1,0 +1,113 @@
+"""What the workers hold of a dataset, by block identity. No I/O."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping
+
+from msgspec.structs import replace
+
+from fewround.protocol.commit import BlockLocation, UnreadableFile
+from fewround.protocol.datasets import FileEntry, Inventory, Piece
+from fewround.store.records import DatasetRecord, HeldBlock, get_identity
+
+
+class Survey:
+    """The inventories of the workers that answered, merged."""
+
+    def __init__(self, dataset: DatasetRecord, inventories: Mapping[str, Inventory]) -> None:
+        self.has_local_paths = dataset.worker_local_paths
+        self.silent_workers = sorted(set(dataset.members) - inventories.keys())
+        self.unreadable = [
+            UnreadableFile(problem.path, worker, problem.message)
+            for worker in sorted(inventories)
+            for problem in inventories[worker].problems
+        ]
+        self.whole: dict[str, HeldBlock] = {}  # blocks with at least one whole copy
+        self.pieces: defaultdict[str, list[tuple[str, str, Piece]]] = defaultdict(list)
+        for worker in sorted(inventories):
+            self._add_files(worker, inventories[worker].files)
+        self.blocks = self.whole | {  # blocks with any copy, even a partial one
+            identity: self._merge_pieces(identity) for identity in self.pieces
+        }
+        self._empty_ids = {block.id for block in self.whole.values() if not block.row_count}
+
+    def count_replicas(self, identity: str) -> int:
+        """Return the number of workers that hold the block's least replicated row."""
+        whole_holders = self.whole[identity].holders if identity in self.whole else ()
+        if identity not in self.pieces:
+            return len(whole_holders)
+        pieces = [entry for entry in self.pieces[identity] if entry[0] not in whole_holders]
+        return len(whole_holders) + _compute_minimum_depth(pieces)
+
+    def has_empty_file(self, block: HeldBlock) -> bool:
+        """Return whether `block` is empty and a file with its bytes exists under any name."""
+        return block.id in self._empty_ids
+
+    def list_paths(self, block: HeldBlock) -> list[str]:
+        """Return the distinct paths of `block`'s locations, in order."""
+        if not (self.has_local_paths and block.locations):
+            return sorted(block.get_locations())
+        return sorted({self.get_path(location) for location in block.locations})
+
+    def list_names(self, identity: str) -> set[str]:
+        """Return the paths and locations of the block's copies, partial ones included."""
+        names = set()
+        if block := self.whole.get(identity):
+            names.update(block.locations, self.list_paths(block))
+        for worker, path, _ in self.pieces.get(identity, ()):
+            names.update((path, f"{worker}:{path}") if self.has_local_paths else (path,))
+        return names
+
+    def get_path(self, location: str) -> str:
+        return location.partition(":")[2] if self.has_local_paths else location
+
+    def _add_files(self, worker: str, files: Iterable[FileEntry]) -> None:
+        holders = (worker,)
+        for file in files:
+            if file.piece is not None:
+                self.pieces[file.block_id].append((worker, file.path, file.piece))
+                continue
+            identity = get_identity(file.block_id, file.path, file.row_count)
+            locations = (f"{worker}:{file.path}",) if self.has_local_paths else ()
+            known = self.whole.get(identity)
+            if known is None:
+                block = HeldBlock(file.block_id, file.path, file.row_count, holders, locations)
+            else:
+                if locations or known.locations or known.path != file.path:
+                    merged = {*known.get_locations(), *(locations or (file.path,))}
+                    locations = tuple(sorted(merged))
+                all_holders = known.holders + holders * (known.holders[-1] != worker)
+                block = HeldBlock(known.id, known.path, known.row_count, all_holders, locations)
+            self.whole[identity] = block
+
+    def _merge_pieces(self, identity: str) -> HeldBlock:
+        pieces = self.pieces[identity]
+        _, path, piece = min(pieces, key=lambda entry: (entry[2].start, entry[1]))
+        block = self.whole.get(identity) or HeldBlock(identity, path, piece.parent_row_count, ())
+        holders = {*block.holders, *(worker for worker, _, _ in pieces)}
+        return replace(block, holders=tuple(sorted(holders)))
+
+
+def _compute_minimum_depth(pieces: list[tuple[str, str, Piece]]) -> int:
+    """Return the least number of distinct workers whose `pieces` cover one row of the parent."""
+    if not pieces:
+        return 0
+    row_count = pieces[0][2].parent_row_count
+    steps: defaultdict[int, list[tuple[str, int]]] = defaultdict(list, {0: []})
+    for worker, _, piece in pieces:
+        steps[piece.start].append((worker, 1))
+        steps[piece.stop].append((worker, -1))
+    open_pieces: Counter[str] = Counter()
+    depths = []
+    for row in sorted(row for row in steps if row < row_count):
+        for worker, step in steps[row]:
+            open_pieces[worker] += step
+        depths.append(len(+open_pieces))
+    return min(depths, default=1)
+
+
+def locate_blocks(blocks: Iterable[HeldBlock]) -> list[BlockLocation]:
+    """Describe surveyed `blocks` for a response, in path order."""
+    located = (
+        BlockLocation(block.path, block.id, block.row_count, block.holders) for block in blocks
+    )
+    return sorted(located, key=lambda block: (block.path, block.id))
