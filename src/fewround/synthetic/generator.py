@@ -101,15 +101,17 @@ class Population:
         quantiles = None
         if regions is not None:
             quantiles = np.flatnonzero(np.isin(self.levels_by_quantile[REGION.name], regions))
-        chunks = []
+        columns: Columns = {}
         for start in range(0, row_count, CHUNK_ROW_COUNT):
             size = min(CHUNK_ROW_COUNT, row_count - start)
             chunk = self.draw_features(feature_random, size, quantiles)
             rates = compute_exponential(self.compute_predictor(chunk) + intercept)
             counts = draw_claim_counts(claim_random, rates * chunk["exposure"])
             amounts = draw_claim_amounts(claim_random, counts, chunk[SEVERITY_FACTOR])
-            chunks.append(chunk | {"claim_count": counts, "claim_amount": amounts})
-        columns = {name: np.concatenate([chunk[name] for chunk in chunks]) for name in chunks[0]}
+            chunk |= {"claim_count": counts, "claim_amount": amounts}
+            columns = columns or {name: np.empty(row_count, chunk[name].dtype) for name in chunk}
+            for name, values in chunk.items():
+                columns[name][start : start + size] = values
         labelled = {
             factor.name: label_codes(factor, columns[factor.name]) for factor in self.factors
         }
@@ -212,5 +214,10 @@ def label_codes(factor: Factor, codes: NDArray[np.int16]) -> pa.Array:
     labels = pa.array(list(factor.effects))
     if pa.types.is_integer(labels.type):
         return pa.array(labels.to_numpy().astype(np.int32).take(codes))
-    encoded = pa.array(codes).dictionary_encode()
-    return pa.DictionaryArray.from_arrays(encoded.indices, labels.take(encoded.dictionary))
+    first_rows = np.full(len(labels), len(codes))
+    np.minimum.at(first_rows, codes, np.arange(len(codes)))
+    order = np.argsort(first_rows, kind="stable")
+    indices = np.argsort(order).astype(np.int16).take(codes)
+    return pa.DictionaryArray.from_arrays(
+        indices, labels.take(order[first_rows[order] < len(codes)]), safe=False
+    )

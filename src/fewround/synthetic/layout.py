@@ -10,6 +10,7 @@ from fewround.synthetic.generator import Population, create_random
 from fewround.synthetic.portfolio import REGION
 from fewround.synthetic.settings import Settings
 
+REGION_LABELS = [str(label) for label in REGION.effects]
 REPLICA_PEER_COUNT = 8
 NIGHTLY_FILE_SHARE = 0.02
 
@@ -58,7 +59,7 @@ def plan_segments(
         case "hive":
             return [(count, (code,)) for code, count in enumerate(divide_rows(row_count, shares))]
         case "sorted":
-            codes = sorted(range(len(shares)), key=list(REGION.effects).__getitem__)
+            codes = [REGION_LABELS.index(label) for label in sorted(REGION_LABELS)]
             counts = divide_rows(settings.row_count, [shares[code] for code in codes])
             return [
                 (min(stop, first_row + row_count) - max(stop - count, first_row), (code,))
@@ -88,7 +89,7 @@ def plan_files(population: Population) -> list[FilePlan]:
         for file_index, (row_count, regions) in enumerate(files):
             path = f"part-{worker_index:03d}-{file_index:05d}.parquet"
             if settings.layout == "hive" and regions:
-                path = f"{REGION.name}={list(REGION.effects)[regions[0]]}/{path}"
+                path = f"{REGION.name}={REGION_LABELS[regions[0]]}/{path}"
             holders = select_holders(
                 worker_index, file_index, settings.worker_count, settings.replica_count
             )

@@ -1,6 +1,5 @@
 """Writes a synthetic dataset below a data root, one subdirectory per worker."""
 
-import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -9,6 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from fewround.files import write_atomically
 from fewround.synthetic.generator import Population
 from fewround.synthetic.layout import FilePlan, get_worker_name, plan_delivery, plan_files
 from fewround.synthetic.portfolio import MAIN_FORMULA, REGION, TERRITORY_FORMULA
@@ -66,7 +66,8 @@ def write_dataset(
             publish_file(path, content)
         return len(paths), len(paths) * plan.row_count, len(paths) * len(content)
 
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+    # One more thread than cores, because a thread that waits for fsync leaves its core idle.
+    with ThreadPoolExecutor(pa.cpu_count() + 1) as executor:
         return WriteSummary(*map(sum, zip(*executor.map(write_plan, plans), strict=True)))
 
 
@@ -103,7 +104,7 @@ def claim_data_root(data_root: Path, population: Population, night: int) -> None
     publish_file(model_path, model.encode())
 
 
-def encode_file(population: Population, plan: FilePlan) -> pa.Buffer:
+def encode_file(population: Population, plan: FilePlan) -> bytes:
     table = population.generate_rows(
         plan.first_row,
         plan.row_count,
@@ -119,12 +120,9 @@ def encode_file(population: Population, plan: FilePlan) -> pa.Buffer:
     stream = pa.BufferOutputStream()
     # Without the Arrow schema, readers get plain strings instead of dictionary arrays.
     pq.write_table(table, stream, compression="zstd", store_schema=False)
-    return stream.getvalue()
+    return bytes(stream.getvalue())
 
 
-def publish_file(path: Path, content: bytes | pa.Buffer) -> None:
-    """Write under a name that workers skip, then rename."""
+def publish_file(path: Path, content: bytes) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
-    temporary_path = path.with_name(f".{path.name}.{os.getpid()}")
-    temporary_path.write_bytes(content)
-    temporary_path.replace(path)
+    write_atomically(path, content)

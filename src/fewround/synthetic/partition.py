@@ -1,0 +1,90 @@
+"""Spreads a user's table over the workers of a local data root."""
+
+import math
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from fewround.errors import suggest_match
+from fewround.synthetic.layout import get_worker_name, select_holders
+from fewround.synthetic.settings import Settings
+from fewround.synthetic.writer import check_counts
+
+
+def partition_table(
+    table: pa.Table,
+    data_root: Path,
+    settings: Settings,
+    *,
+    shuffle: bool = False,
+    column: str | None = None,
+) -> list[int]:
+    """Write each row `settings.replica_count` times and return each worker's own row count.
+
+    Without `shuffle` or `column`, workers get consecutive rows. Raises FileExistsError if the
+    dataset exists.
+    """
+    check_counts(settings, None)
+    if column is not None:
+        shares = group_rows(table, column, settings.worker_count)
+    else:
+        rows = np.random.default_rng(settings.seed).permutation(len(table)) if shuffle else None
+        shares = np.array_split(
+            np.arange(len(table)) if rows is None else rows, settings.worker_count
+        )
+    for path in data_root.glob(f"*/{settings.dataset}"):
+        raise FileExistsError(f"{path} exists. Use another data root or dataset name.")
+    data_root.mkdir(parents=True, exist_ok=True)
+    # Staged, so that a full disk or an interrupt leaves no partial dataset to be committed.
+    with tempfile.TemporaryDirectory(prefix=".partition-", dir=data_root) as staging_directory:
+        for worker_index, share in enumerate(shares):
+            write_share(table.take(share), Path(staging_directory), settings, worker_index)
+        for directory in sorted(Path(staging_directory).iterdir()):
+            (data_root / directory.name).mkdir(exist_ok=True)
+            directory.rename(data_root / directory.name / settings.dataset)
+    return [len(share) for share in shares]
+
+
+def group_rows(table: pa.Table, column: str, worker_count: int) -> list[NDArray[np.intp]]:
+    """Give all rows with one value to one worker, the largest groups first."""
+    if column not in table.column_names:
+        raise ValueError(
+            f"There is no column {column!r}.{suggest_match(column, table.column_names)}"
+        )
+    values = table[column]
+    if pa.types.is_dictionary(values.type):
+        values = values.cast(values.type.value_type)
+    codes = pc.index_in(values, values.unique()).to_numpy()
+    group_sizes = np.bincount(codes)
+    if len(group_sizes) < worker_count:
+        raise ValueError(
+            f"Column {column!r} has {len(group_sizes)} distinct values, fewer than the worker "
+            f"count ({worker_count})."
+        )
+    loads = np.zeros(worker_count, np.int64)
+    workers_by_code = np.empty(len(group_sizes), np.intp)
+    for code in np.argsort(-group_sizes, kind="stable"):
+        workers_by_code[code] = loads.argmin()
+        loads[workers_by_code[code]] += group_sizes[code]
+    return np.split(np.argsort(workers_by_code[codes], kind="stable"), np.cumsum(loads)[:-1])
+
+
+def write_share(table: pa.Table, directory: Path, settings: Settings, worker_index: int) -> None:
+    for file_index in range(math.ceil(len(table) / settings.file_row_count)):
+        name = f"part-{worker_index:03d}-{file_index:05d}.parquet"
+        part = table.slice(file_index * settings.file_row_count, settings.file_row_count)
+        # The name makes parts with equal rows differ in their bytes, so that both are blocks.
+        part = part.replace_schema_metadata({"fewround.part": name})
+        stream = pa.BufferOutputStream()
+        pq.write_table(part, stream, compression="zstd")
+        content = stream.getvalue()
+        for holder in select_holders(
+            worker_index, file_index, settings.worker_count, settings.replica_count
+        ):
+            (directory / get_worker_name(holder)).mkdir(exist_ok=True)
+            (directory / get_worker_name(holder) / name).write_bytes(content)
