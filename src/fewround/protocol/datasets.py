@@ -6,6 +6,7 @@ from msgspec import Meta, Struct
 
 # One path component that is neither hidden nor a reference to a parent directory.
 DatasetName = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z")]
+BlockId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 RowCount = Annotated[int, Meta(ge=0, le=2**53)]
 
 
@@ -16,12 +17,16 @@ class Piece(Struct, frozen=True, array_like=True, gc=False):
     start: RowCount
     stop: RowCount
 
+    def __post_init__(self) -> None:
+        if not self.start <= self.stop <= self.parent_row_count:
+            raise ValueError("a piece's rows must lie within its parent")
+
 
 class FileEntry(Struct, frozen=True, array_like=True, gc=False):
     """A readable file. For a piece, `block_id` is the parent's identity."""
 
     path: str  # relative to the dataset's directory, with forward slashes
-    block_id: str  # 32 hexadecimal digits
+    block_id: BlockId
     row_count: RowCount
     changed_at: float = 0.0  # status change time in Unix seconds, by the worker's clock
     piece: Piece | None = None

@@ -13,6 +13,7 @@ PROTOCOL_VERSION = "1"
 CONNECT_PATH = "/v1/workers/connect"
 # A ping is sent after this many idle seconds; a connection without a reply is closed.
 PING_SECONDS = 10.0
+MAXIMUM_RECONNECT_SECONDS = 0.75
 BUSY_HEARTBEAT_SECONDS = 0.15
 IDLE_HEARTBEAT_SECONDS = 1.0
 
@@ -26,6 +27,9 @@ class Token(Struct, frozen=True, array_like=True, gc=False):
     job_id: str
     exchange_index: int
     digest: str
+
+    def __str__(self) -> str:
+        return f"{self.epoch}/{self.job_id}/{self.exchange_index}/{self.digest}"
 
 
 class _Message(Struct, frozen=True, array_like=True, tag=True):

@@ -51,6 +51,7 @@ class JobOpened(Struct, frozen=True, kw_only=True):
 class ExchangeRequested(Struct, frozen=True, kw_only=True):
     job_id: str
     request: bytes
+    digest: str
     sum_shapes: Mapping[str, tuple[int, ...]]
     accepts_quorum: bool
 

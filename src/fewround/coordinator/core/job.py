@@ -3,8 +3,6 @@
 import math
 from collections import Counter
 
-import xxhash
-
 from fewround.coordinator.core.events import (
     AcceptedContribution,
     ExchangeRequested,
@@ -63,11 +61,7 @@ class JobRun:
         self._uncommitted_paths: dict[str, list[str]] = {}
 
     def start_exchange(self, request: ExchangeRequested, epoch: int, owners: Owners) -> list[Send]:
-        snapshot = self.job.snapshot
-        digest = xxhash.xxh3_64_hexdigest(
-            f"{snapshot.dataset}/{snapshot.id}/".encode() + request.request
-        )
-        token = Token(epoch, self.job.job_id, self._exchange_count, digest)
+        token = Token(epoch, self.job.job_id, self._exchange_count, request.digest)
         self._exchange_count += 1
         self.exchange = ExchangeRun(
             self.job, request, token, self._rows, self._roster, self._holdings
@@ -82,17 +76,18 @@ class JobRun:
         age = self.job.age + requested_at - self._opened_at - _SUBMISSION_MARGIN_SECONDS
         cutoff = reply.received_at - age if age > 0 else math.inf
         inventory = self._holdings.inventories[worker]
-        paths = find_uncommitted_paths(inventory, self.job.snapshot, self.job.committed_ids, cutoff)
+        paths = find_uncommitted_paths(
+            inventory, self.job.snapshot, self._rows.block_ids, self.job.committed_ids, cutoff
+        )
         if paths:
             self._uncommitted_paths[worker] = paths
 
-    def record_contribution(self, worker: str, message: Contribution) -> Discard | None:
+    def record_contribution(self, worker: str, message: Contribution) -> None:
         discard: Discard | None = Discard.STALE
         if self.exchange:
             discard = self.exchange.record_contribution(worker, message)
         if discard:
             self._discarded[discard] += 1
-        return discard
 
     def record_failure(self, worker: str, message: TaskFailure) -> list[Send]:
         if self.exchange:

@@ -1,6 +1,6 @@
 """The record of which rows an exchange has counted."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence, Set
 from enum import StrEnum
 
 from fewround.protocol.messages import RowRange, Token, count_rows
@@ -18,6 +18,10 @@ class RowSet:
     def __iter__(self) -> Iterator[RowRange]:
         for ranges in self._ranges.values():
             yield from ranges
+
+    @property
+    def block_ids(self) -> Set[str]:
+        return self._ranges.keys()
 
     def copy(self) -> "RowSet":
         return RowSet(self._ranges.copy())

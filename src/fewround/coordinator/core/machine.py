@@ -20,7 +20,6 @@ from fewround.coordinator.core.events import (
 )
 from fewround.coordinator.core.holdings import Holdings
 from fewround.coordinator.core.job import JobRun
-from fewround.coordinator.core.ledger import Discard
 from fewround.coordinator.core.roster import Liveness, Roster
 from fewround.coordinator.core.scheduler import Owners
 from fewround.coordinator.core.survey import Survey
@@ -38,7 +37,6 @@ class Core:
         self.epoch = epoch
         self.roster = Roster()
         self.jobs: dict[str, JobRun] = {}
-        self.discard_counts: Counter[Discard] = Counter()
         self._holdings: defaultdict[str, Holdings] = defaultdict(Holdings)
         self._surveys: dict[str, Survey] = {}  # those that no job owns, by request id
         self._owners: Owners = {}
@@ -83,15 +81,20 @@ class Core:
                 instructions += self._surveys[request_id].request_all_scans()
         return instructions + self._advance_jobs() + self._close_surveys()
 
+    def count_tasks(self) -> Counter[str]:
+        """Return the number of outstanding tasks of each worker."""
+        exchanges = [run.exchange for run in self.jobs.values() if run.exchange]
+        return Counter(task.worker for each in exchanges for task in each.outstanding.values())
+
     def _handle_message(self, event: MessageReceived) -> list[Instruction]:
         worker, message = event.worker, event.message
         self.roster.record_message(worker)
         match message:
-            case Contribution():
-                run = self.jobs.get(message.token.job_id)
-                discard = run.record_contribution(worker, message) if run else Discard.STALE
-                if discard:
-                    self.discard_counts[discard] += 1
+            case Contribution() if message.token.job_id in self.jobs:
+                self.jobs[message.token.job_id].record_contribution(worker, message)
+            case Contribution():  # of a job that has ended: every open job counts it as stale
+                for run in self.jobs.values():
+                    run.record_contribution(worker, message)
             case TaskFailure() if message.token.job_id in self.jobs:
                 return [*self.jobs[message.token.job_id].record_failure(worker, message)]
             case ScanReply() if message.dataset in self._holdings:

@@ -9,7 +9,11 @@ from fewround.protocol.messages import RowRange, count_rows
 
 
 def find_uncommitted_paths(
-    inventory: Inventory, snapshot: Snapshot, committed_ids: Set[str], cutoff: float
+    inventory: Inventory,
+    snapshot: Snapshot,
+    snapshot_ids: Set[str],
+    committed_ids: Set[str],
+    cutoff: float,
 ) -> list[str]:
     """List the files that no commit has seen and that were last changed before `cutoff`.
 
@@ -18,7 +22,9 @@ def find_uncommitted_paths(
     paths = [
         file.path
         for file in inventory.files
-        if file.block_id not in committed_ids and file.changed_at <= cutoff
+        if file.block_id not in snapshot_ids
+        and file.block_id not in committed_ids
+        and file.changed_at <= cutoff
     ]
     if inventory.problems:
         committed_paths = {block.path for block in snapshot.blocks}

@@ -1,0 +1,68 @@
+"""Look-ups in the repository that answer an unknown name with an API error."""
+
+import msgspec
+
+from fewround.coordinator.documents import insert_blocks
+from fewround.coordinator.errors import ApiError
+from fewround.coordinator.programs import Document
+from fewround.errors import abbreviate_names, suggest_match
+from fewround.protocol.api import JobStatus
+from fewround.store.records import DatasetRecord
+from fewround.store.repository import Repository
+
+
+def get_dataset(repository: Repository, name: str) -> DatasetRecord:
+    if name not in repository.datasets:
+        hint = suggest_match(name, repository.datasets) or (
+            f" The datasets are: {abbreviate_names(sorted(repository.datasets)) or 'none'}."
+        )
+        raise ApiError("not_found", f"There is no dataset {name!r}.{hint}")
+    return repository.datasets[name]
+
+
+def get_job(repository: Repository, job_id: str) -> JobStatus:
+    if job_id not in repository.jobs:
+        hint = suggest_match(job_id, repository.jobs) or " `fewround jobs` lists the jobs."
+        raise ApiError("not_found", f"There is no job {job_id!r}.{hint}")
+    return repository.jobs[job_id]
+
+
+def resolve_snapshot(dataset: DatasetRecord, requested: str | None) -> str:
+    """Return the snapshot's id, which is empty if nothing is committed yet."""
+    if requested is None or requested == "latest":
+        return dataset.latest_snapshot or ""
+    if requested not in dataset.snapshots:
+        raise ApiError(
+            "not_found",
+            f"Dataset {dataset.name!r} has no snapshot {requested!r}. "
+            f"`fewround dataset show {dataset.name}` lists its snapshots.",
+        )
+    return requested
+
+
+def check_complete_fit(repository: Repository, job_id: str) -> None:
+    job = get_job(repository, job_id)
+    if (job.kind, job.status) != ("fit", "complete"):
+        message = f"Job {job_id} is a {job.status} {job.kind} job; a complete fit is required."
+        raise ApiError("conflict", message)
+
+
+async def load_fit(repository: Repository, job_id: str) -> Document:
+    """Return a complete fit's document without the manifest's block list."""
+    check_complete_fit(repository, job_id)
+    return msgspec.json.decode(await _load_stored_result(repository, job_id), type=Document)
+
+
+async def render_result(repository: Repository, job: JobStatus, stored: bytes | None) -> bytes:
+    """Return a finished job's document; `stored` is its stored form, if that is in memory."""
+    stored = stored or await _load_stored_result(repository, job.job_id)
+    if job.status != "complete":
+        return stored
+    return insert_blocks(stored, await repository.load_snapshot(job.dataset, job.snapshot))
+
+
+async def _load_stored_result(repository: Repository, job_id: str) -> bytes:
+    try:
+        return await repository.load_result(job_id)
+    except KeyError:
+        raise ApiError("not_found", f"Job {job_id} was deleted.") from None

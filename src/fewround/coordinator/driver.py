@@ -1,0 +1,101 @@
+"""Runs the core under asyncio: feeds it events and carries out its instructions."""
+
+import asyncio
+import secrets
+from collections import Counter
+from collections.abc import Callable
+from typing import Any
+
+from fewround.coordinator.core.events import (
+    Event,
+    ExchangeRequested,
+    FailJob,
+    InventoriesRequested,
+    JobClosed,
+    JobOpened,
+    MessageReceived,
+    RefuseJob,
+    ReportInventories,
+    ResumeProgram,
+    Send,
+    StartProgram,
+)
+from fewround.coordinator.core.machine import Core
+from fewround.coordinator.errors import ApiError, JobFailedError
+from fewround.errors import RefusalError
+from fewround.protocol.datasets import Inventory
+from fewround.protocol.messages import CoordinatorMessage, Heartbeat, Scan, ScanReply
+
+SendMessage = Callable[[str, CoordinatorMessage], int]
+
+
+class Driver:
+    """`send_message` delivers a message to a worker and returns its size in bytes."""
+
+    def __init__(self, epoch: int, send_message: SendMessage) -> None:
+        self.core = Core(epoch)
+        self.byte_counts: Counter[str] = Counter()  # by open job
+        self._send_message = send_message
+        self._is_aborted = False
+        self._replies: dict[str, asyncio.Queue[Any]] = {}  # by job id
+        self._scans: dict[str, asyncio.Future[dict[str, Inventory]]] = {}  # by request id
+
+    def handle_event(self, event: Event) -> None:
+        for instruction in self.core.handle_event(event):
+            match instruction:
+                case Send(worker, message):
+                    byte_count = self._send_message(worker, message)
+                    self._count_bytes(message, byte_count)
+                case ReportInventories(request_id):
+                    self._scans.pop(request_id).set_result(instruction.inventories)
+                case _:
+                    self._replies[instruction.job_id].put_nowait(instruction)
+
+    def handle_message(self, event: MessageReceived, byte_count: int) -> None:
+        self._count_bytes(event.message, byte_count)
+        self.handle_event(event)
+
+    async def scan_dataset(self, dataset: str) -> dict[str, Inventory]:
+        """Return a fresh inventory of each worker that is not silent."""
+        if self._is_aborted:
+            raise ApiError("not_leader", "the term has ended")
+        request_id = secrets.token_hex(8)
+        scan = self._scans[request_id] = asyncio.get_running_loop().create_future()
+        self.handle_event(InventoriesRequested(request_id, dataset))
+        return await asyncio.shield(scan)
+
+    def abort_scans(self) -> None:
+        self._is_aborted = True
+        while self._scans:
+            self._scans.popitem()[1].set_exception(ApiError("not_leader", "the term has ended"))
+
+    def open_job(self, job: JobOpened) -> None:
+        self._replies[job.job_id] = asyncio.Queue()
+        self.handle_event(job)
+
+    async def wait_for_start(self, job_id: str) -> StartProgram:
+        instruction: StartProgram = await self._receive_instruction(job_id)
+        return instruction
+
+    async def run_exchange(self, request: ExchangeRequested) -> ResumeProgram:
+        self.handle_event(request)
+        instruction: ResumeProgram = await self._receive_instruction(request.job_id)
+        return instruction
+
+    def close_job(self, job_id: str) -> None:
+        self.handle_event(JobClosed(job_id))
+        del self._replies[job_id], self.byte_counts[job_id]
+
+    async def _receive_instruction(self, job_id: str) -> Any:
+        match instruction := await self._replies[job_id].get():
+            case RefuseJob(reason=reason):
+                raise RefusalError(reason.code, reason.message, reason.terms)
+            case FailJob(error=error):
+                raise JobFailedError(error)
+        return instruction
+
+    def _count_bytes(self, message: Any, byte_count: int) -> None:
+        if not isinstance(message, Heartbeat):
+            job_id = (message if isinstance(message, Scan | ScanReply) else message.token).job_id
+            if job_id in self._replies:
+                self.byte_counts[job_id] += byte_count

@@ -1,0 +1,28 @@
+"""Errors of the coordinator's API."""
+
+_STATUS_CODES = {
+    "invalid_request": 400,
+    "unauthorized": 401,
+    "not_found": 404,
+    "conflict": 409,
+    "incompatible_protocol": 426,
+    "internal_error": 500,
+    "not_leader": 503,
+    "starting": 503,
+    "store_behind": 503,
+    "store_unavailable": 503,
+    "store_full": 507,
+}
+
+
+class ApiError(Exception):
+    """A request that the coordinator does not serve."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+        self.status_code = _STATUS_CODES[code]
+
+
+class JobFailedError(Exception):
+    """A job ended for a cause other than its model or data."""

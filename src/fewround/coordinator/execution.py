@@ -1,0 +1,120 @@
+"""One run of a job's program on the cluster, from the survey of holders to its manifest."""
+
+import asyncio
+import time
+from collections.abc import Set
+from typing import Any
+
+import xxhash
+from msgspec.structs import replace
+
+from fewround import __version__
+from fewround.coordinator import metrics
+from fewround.coordinator.core.events import ExchangeRequested, JobOpened
+from fewround.coordinator.documents import ROUND_NAME, ExchangeRecord, describe_exchanges
+from fewround.coordinator.driver import Driver
+from fewround.coordinator.programs import Document, advance_program
+from fewround.errors import RefusalError
+from fewround.protocol.api import JobStatus, Progress
+from fewround.protocol.codec import encode_value
+from fewround.protocol.exchange import Exchange, Program
+from fewround.protocol.tokens import compute_estimate_digest
+
+
+class Execution:
+    def __init__(self, driver: Driver, job: JobOpened, program: Program, members: Set[str]) -> None:
+        self._driver = driver
+        self._job = job
+        self._program = program
+        self._members = members
+        self._phase = "holders"
+        self._round_count = 0
+
+    def describe_progress(self, status: JobStatus) -> JobStatus:
+        """Return `status` with the job's present state, progress and reason of delay."""
+        run = self._driver.core.jobs.get(self._job.job_id)
+        if run is None:
+            return status
+        covered = run.exchange.ledger.covered_row_count if run.exchange else 0
+        is_queued = not run.is_started and not run.survey.pending
+        return replace(
+            status,
+            status="delayed" if run.delay_reason else "queued" if is_queued else "running",
+            reason=run.delay_reason,
+            progress=Progress(self._phase, self._round_count, covered, run.row_count),
+        )
+
+    async def run(self) -> Document:
+        """Return the fields of the result, or raise `RefusalError` or `JobFailedError`."""
+        self._driver.open_job(self._job)
+        try:
+            return await self._run_program()
+        finally:
+            metrics.WORKER_BYTES.inc(self._driver.byte_counts[self._job.job_id])
+            self._driver.close_job(self._job.job_id)
+
+    async def _run_program(self) -> Document:
+        job, snapshot = self._job, self._job.snapshot
+        started_at, start_time = time.time(), time.perf_counter()
+        step = await asyncio.to_thread(advance_program, self._program, None, snapshot)
+        start = await self._driver.wait_for_start(job.job_id)
+        holders = {
+            "name": "holders",
+            "seconds": time.perf_counter() - start_time,
+            "bytes": self._driver.byte_counts[job.job_id],
+        }
+        row_count = sum([block.row_count for block in snapshot.blocks])
+        if not row_count:
+            message = f"Snapshot {snapshot.id} has no rows. Deliver the data and commit it."
+            raise RefusalError("invalid_value", message, [snapshot.dataset])
+
+        records = []
+        while isinstance(step, Exchange):
+            records.append(await self._run_exchange(step))
+            aggregates = [entry.aggregate for entry in records[-1].closure.contributions]
+            step = await asyncio.to_thread(advance_program, self._program, aggregates, snapshot)
+            for aggregate in aggregates:
+                aggregate.sums.clear()  # the records outlive the arrays, which can be large
+
+        exchanges, rounds = describe_exchanges(records, snapshot)
+        manifest: dict[str, Any] = {
+            "dataset": snapshot.dataset,
+            "snapshot": snapshot.id,
+            "snapshot_row_count": row_count,
+            "submitted_at": job.submitted_at,
+            "started_at": started_at,
+            "finished_at": time.time(),
+            "version": __version__,
+            "epoch": self._driver.core.epoch,
+            "silent_workers": sorted(self._members - set(start.scanned_workers)),
+            **step.pop("manifest", {}),
+            "exchanges": [holders, *exchanges],
+            "rounds": rounds,
+        }
+        diagnostics = manifest.setdefault("diagnostics", {})
+        diagnostics["network_bytes"] = self._driver.byte_counts[job.job_id]
+        return step | {"manifest": manifest}
+
+    async def _run_exchange(self, exchange: Exchange) -> ExchangeRecord:
+        job_id, snapshot = self._job.job_id, self._job.snapshot
+        self._phase = exchange.name
+        self._round_count += exchange.name == ROUND_NAME
+        start_time, start_bytes = time.perf_counter(), self._driver.byte_counts[job_id]
+        request = encode_value(exchange.request)
+        estimate = exchange.details.get("estimate", ())
+        estimate_digest = compute_estimate_digest(snapshot.dataset, snapshot.id, estimate)
+        closure = await self._driver.run_exchange(
+            ExchangeRequested(
+                job_id=job_id,
+                request=request,
+                digest=f"{xxhash.xxh3_64_hexdigest(request)}/{estimate_digest}",
+                sum_shapes=dict(exchange.request.get_sum_shapes()),
+                accepts_quorum=exchange.accepts_quorum,
+            )
+        )
+        seconds = time.perf_counter() - start_time
+        metrics.EXCHANGE_SECONDS.labels(exchange.name).observe(seconds)
+        for cause, count in closure.discarded.items():
+            metrics.DISCARDED_CONTRIBUTIONS.labels(cause).inc(count)
+        byte_count = self._driver.byte_counts[job_id] - start_bytes
+        return ExchangeRecord(exchange, closure, seconds, byte_count)

@@ -1,0 +1,139 @@
+"""The routes that clients use for jobs and datasets."""
+
+import itertools
+from typing import Annotated, Any
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta, Struct
+
+from fewround.coordinator import catalog
+from fewround.coordinator.datasets import commit_dataset, describe_dataset
+from fewround.coordinator.errors import ApiError
+from fewround.coordinator.leader import Leader
+from fewround.coordinator.middleware import create_json_response, require_leader
+from fewround.protocol.api import FINAL_STATES, AnySubmission, CommitRequest, DatasetCreation
+
+
+class _Query(Struct, forbid_unknown_fields=True):
+    wait: Annotated[float, Meta(ge=0, le=3600)] = 0.0
+    limit: Annotated[int, Meta(ge=0, le=10**9)] | None = None
+
+
+def create_client_routes() -> list[web.RouteDef]:
+    return [
+        web.post("/v1/jobs", require_leader(_submit_job)),
+        web.get("/v1/jobs", require_leader(_list_jobs)),
+        web.get("/v1/jobs/{job_id}", require_leader(_get_job, needs_confirmation=False)),
+        web.get("/v1/jobs/{job_id}/result", require_leader(_get_result, needs_confirmation=False)),
+        web.post("/v1/jobs/{job_id}/cancel", require_leader(_cancel_job)),
+        web.delete("/v1/jobs/{job_id}", require_leader(_delete_job)),
+        web.post("/v1/datasets", require_leader(_create_dataset)),
+        web.get("/v1/datasets", require_leader(_list_datasets)),
+        web.get("/v1/datasets/{name}", require_leader(_get_dataset)),
+        web.post("/v1/datasets/{name}/commits", require_leader(_commit_dataset)),
+        web.delete("/v1/datasets/{name}/workers/{worker}", require_leader(_retire_worker)),
+        web.get("/v1/status", require_leader(_get_status)),
+    ]
+
+
+async def _submit_job(request: web.Request, leader: Leader) -> web.Response:
+    submission: AnySubmission = await _read_body(request, AnySubmission, {"kind": "fit"})
+    return create_json_response(await leader.jobs.submit_job(submission))
+
+
+async def _list_jobs(request: web.Request, leader: Leader) -> web.Response:
+    job_ids = itertools.islice(reversed(list(leader.repository.jobs)), _read_query(request).limit)
+    return create_json_response({"jobs": [leader.jobs.get_status(job_id) for job_id in job_ids]})
+
+
+async def _get_job(request: web.Request, leader: Leader) -> web.Response:
+    job_id = _get_job_id(request, leader)
+    return create_json_response(await leader.jobs.wait_for_job(job_id, _read_query(request).wait))
+
+
+async def _get_result(request: web.Request, leader: Leader) -> web.Response:
+    status = await leader.jobs.wait_for_job(_get_job_id(request, leader), _read_query(request).wait)
+    if status.status not in FINAL_STATES:
+        return create_json_response(status, web.HTTPAccepted.status_code)
+    return create_json_response(await leader.jobs.load_result(status.job_id))
+
+
+async def _cancel_job(request: web.Request, leader: Leader) -> web.Response:
+    return create_json_response(await leader.jobs.cancel_job(request.match_info["job_id"]))
+
+
+async def _delete_job(request: web.Request, leader: Leader) -> web.Response:
+    await leader.jobs.delete_job(request.match_info["job_id"])
+    return create_json_response({})
+
+
+async def _create_dataset(request: web.Request, leader: Leader) -> web.Response:
+    creation: DatasetCreation = await _read_body(request, DatasetCreation, {})
+    await leader.repository.create_dataset(creation)
+    return await _describe_dataset(leader, creation.name)
+
+
+async def _list_datasets(_: web.Request, leader: Leader) -> web.Response:
+    return create_json_response({"datasets": sorted(leader.repository.datasets)})
+
+
+async def _get_dataset(request: web.Request, leader: Leader) -> web.Response:
+    return await _describe_dataset(leader, _get_dataset_name(request, leader))
+
+
+async def _commit_dataset(request: web.Request, leader: Leader) -> web.Response:
+    name = _get_dataset_name(request, leader)
+    commit: CommitRequest = await _read_body(request, CommitRequest, {})
+    async with leader.commit_locks[name]:
+        await leader.repository.confirm_leadership()  # the wait for the lock may have been long
+        inventories = await leader.driver.scan_dataset(name)
+        outcome = await commit_dataset(leader.repository, name, commit, inventories)
+    leader.broadcast_bulletin()
+    return create_json_response(outcome)
+
+
+async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
+    name = _get_dataset_name(request, leader)
+    try:
+        async with leader.commit_locks[name]:
+            await leader.repository.retire_worker(name, request.match_info["worker"])
+    except KeyError as error:
+        raise ApiError("not_found", error.args[0]) from None
+    return await _describe_dataset(leader, name)
+
+
+async def _get_status(_: web.Request, leader: Leader) -> web.Response:
+    return create_json_response(leader.describe_cluster())
+
+
+async def _describe_dataset(leader: Leader, name: str) -> web.Response:
+    inventories = await leader.driver.scan_dataset(name)
+    return create_json_response(await describe_dataset(leader.repository, name, inventories))
+
+
+def _get_dataset_name(request: web.Request, leader: Leader) -> str:
+    return catalog.get_dataset(leader.repository, request.match_info["name"]).name
+
+
+def _get_job_id(request: web.Request, leader: Leader) -> str:
+    """A final job never changes, so it is served before the workers have confirmed the store."""
+    job_id = request.match_info["job_id"]
+    job = leader.repository.jobs.get(job_id)
+    leader.check_serving(needs_confirmation=job is None or job.status not in FINAL_STATES)
+    return job_id
+
+
+def _read_query(request: web.Request) -> _Query:
+    try:
+        return msgspec.convert(dict(request.query), _Query, strict=False)
+    except msgspec.ValidationError as error:
+        raise ApiError("invalid_request", f"Invalid query: {error}") from None
+
+
+async def _read_body(request: web.Request, body_type: Any, defaults: dict[str, str]) -> Any:
+    try:
+        fields = msgspec.json.decode(await request.read() or b"{}", type=dict[str, Any])
+        return msgspec.convert(defaults | fields, body_type)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise ApiError("invalid_request", f"Invalid request body: {error}") from None

@@ -1,0 +1,234 @@
+"""The life cycle of jobs: durable submission, execution and the durable result."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Callable, Coroutine, Set
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+import structlog
+import xxhash
+from msgspec.structs import replace
+
+from fewround.coordinator import catalog, metrics
+from fewround.coordinator.core.events import JobOpened
+from fewround.coordinator.documents import encode_document
+from fewround.coordinator.driver import Driver
+from fewround.coordinator.errors import ApiError, JobFailedError
+from fewround.coordinator.execution import Execution
+from fewround.coordinator.programs import Document, create_program, list_referenced_jobs
+from fewround.errors import Reason, RefusalError
+from fewround.protocol.api import FINAL_STATES, AnySubmission, FitSubmission, JobStatus
+from fewround.protocol.datasets import Snapshot
+from fewround.store.interface import (
+    ConflictError,
+    LeadershipLostError,
+    StoreFullError,
+    StoreUnavailableError,
+)
+from fewround.store.repository import Repository
+
+_FULL_STORE_RETRY_SECONDS = 1.0
+
+logger = structlog.get_logger()
+
+CreateTask = Callable[[Coroutine[Any, Any, None]], asyncio.Task[None]]
+
+
+@dataclass(slots=True)
+class _ActiveJob:
+    task: asyncio.Task[None]
+    finished: asyncio.Event = field(default_factory=asyncio.Event)
+    execution: Execution | None = None
+    store_problem: Reason | None = None
+
+
+class JobService:
+    """Clients see a job as accepted or final only after the repository has saved that state.
+
+    A store error in a task made by `create_task` must end the leadership term.
+    """
+
+    def __init__(self, repository: Repository, driver: Driver, create_task: CreateTask) -> None:
+        self.active: dict[str, _ActiveJob] = {}
+        self._repository = repository
+        self._driver = driver
+        self._create_task = create_task
+        self._submission_lock = asyncio.Lock()
+        self._latest_result = ("", b"")  # its client is about to ask for it
+        self._job_ids_by_key = {job.idempotency_key: job.job_id for job in repository.jobs.values()}
+
+    def resume_jobs(self) -> None:
+        for status in self._repository.jobs.values():
+            if status.status not in FINAL_STATES:
+                logger.info("job_resumed", job_id=status.job_id)
+                self._start_job(status, None)
+
+    async def submit_job(self, submission: AnySubmission) -> JobStatus:
+        async with self._submission_lock:
+            dataset = catalog.get_dataset(self._repository, submission.dataset)
+            status = _create_status(
+                submission, catalog.resolve_snapshot(dataset, submission.snapshot)
+            )
+            if earlier := self._find_equivalent_job(status):
+                return self.get_status(earlier.job_id)
+            for job_id in list_referenced_jobs(submission):
+                catalog.check_complete_fit(self._repository, job_id)
+            await self._repository.save_job(status, submission)
+            self._job_ids_by_key[status.idempotency_key] = status.job_id
+            logger.info("job_accepted", job_id=status.job_id, dataset=status.dataset)
+            self._start_job(status, submission)
+            return status
+
+    def get_status(self, job_id: str) -> JobStatus:
+        status = catalog.get_job(self._repository, job_id)
+        job = self.active.get(job_id)
+        if job is None or status.status in FINAL_STATES:
+            return status
+        if job.store_problem:
+            return replace(status, status="delayed", reason=job.store_problem)
+        return job.execution.describe_progress(status) if job.execution else status
+
+    async def wait_for_job(self, job_id: str, timeout: float) -> JobStatus:
+        """Return the job's status when it is final, or after `timeout` seconds."""
+        if job := self.active.get(job_id):
+            with suppress(TimeoutError):
+                await asyncio.wait_for(job.finished.wait(), timeout)
+        return self.get_status(job_id)
+
+    async def load_result(self, job_id: str) -> bytes:
+        status = catalog.get_job(self._repository, job_id)
+        if status.status not in FINAL_STATES:
+            raise ApiError("conflict", f"Job {job_id} has not finished.")
+        stored = self._latest_result[1] if self._latest_result[0] == job_id else None
+        return await catalog.render_result(self._repository, status, stored)
+
+    async def cancel_job(self, job_id: str) -> JobStatus:
+        """Cancel the job unless it is final, and return its status."""
+        status = catalog.get_job(self._repository, job_id)
+        await self._finish_job(replace(status, status="cancelled"), {})
+        if job := self.active.get(job_id):
+            job.task.cancel()
+        return self.get_status(job_id)
+
+    async def delete_job(self, job_id: str) -> None:
+        if catalog.get_job(self._repository, job_id).status not in FINAL_STATES:
+            raise ApiError("conflict", f"Job {job_id} has not finished. Cancel it first.")
+        with suppress(KeyError):  # a concurrent request deleted it
+            await self._repository.delete_job(job_id)
+
+    def _find_equivalent_job(self, status: JobStatus) -> JobStatus | None:
+        """Return the job that a repeated idempotency key stands for, unless it must start again."""
+        key = status.idempotency_key
+        earlier = self._repository.jobs.get(self._job_ids_by_key.get(key, "")) if key else None
+        if earlier is None or earlier.status in ("cancelled", "failed"):
+            return None
+        is_same_request = earlier.submission_digest == status.submission_digest
+        if earlier.reason:
+            is_same_input = is_same_request and earlier.snapshot == status.snapshot
+            return earlier if is_same_input and not earlier.reason.retryable else None
+        if not is_same_request:
+            raise ApiError(
+                "conflict",
+                f"Idempotency key {key!r} belongs to job {earlier.job_id}, which has another "
+                "dataset, snapshot, model or options. Use a new key.",
+            )
+        return earlier
+
+    def _start_job(self, status: JobStatus, submission: AnySubmission | None) -> None:
+        job = _ActiveJob(self._create_task(self._run_job(status, submission)))
+        self.active[status.job_id] = job
+        job.task.add_done_callback(lambda _: self.active.pop(status.job_id).finished.set())
+
+    async def _run_job(self, status: JobStatus, submission: AnySubmission | None) -> None:
+        job = self.active[status.job_id]
+        fields: Document = {}
+        try:
+            job.execution = await self._prepare_execution(status, submission)
+            fields = await job.execution.run()
+            status = replace(status, status="complete")
+        except RefusalError as error:
+            status = replace(status, status="refused", reason=error.reason)
+        except (LeadershipLostError, StoreUnavailableError):
+            raise
+        except (ApiError, JobFailedError) as error:
+            status = replace(status, status="failed", error=str(error))
+        except Exception as error:
+            logger.exception("job_failed", job_id=status.job_id)
+            status = replace(status, status="failed", error=f"Internal error: {error!r}")
+        while True:
+            try:
+                return await self._finish_job(status, fields)
+            except StoreFullError as error:
+                message = f"The result cannot be saved yet. {error}"
+                job.store_problem = Reason("limit_exceeded", message, True, ())
+                await asyncio.sleep(_FULL_STORE_RETRY_SECONDS)
+
+    async def _prepare_execution(
+        self, status: JobStatus, submission: AnySubmission | None
+    ) -> Execution:
+        """`submission` is None for a job that an earlier leader accepted."""
+        repository = self._repository
+        age = 0.0 if submission else max(time.time() - status.submitted_at, 0.0)
+        submission = submission or await repository.load_submission(status.job_id)
+        if not status.snapshot:
+            message = f"Nothing is committed yet. Run `fewround dataset commit {status.dataset}`."
+            raise RefusalError("uncommitted_changes", message, [status.dataset])
+        snapshot = await repository.load_snapshot(status.dataset, status.snapshot)
+        fits = {
+            job_id: await catalog.load_fit(repository, job_id)
+            for job_id in list_referenced_jobs(submission)
+        }
+        job = JobOpened(
+            job_id=status.job_id,
+            snapshot=snapshot,
+            committed_ids=None if submission.snapshot else await self._load_known_ids(snapshot),
+            priority=status.priority,
+            submitted_at=status.submitted_at,
+            age=age,
+            delay_timeout=submission.delay_timeout,
+        )
+        members = set(repository.datasets[status.dataset].members)
+        return Execution(self._driver, job, create_program(submission, fits), members)
+
+    async def _load_known_ids(self, snapshot: Snapshot) -> Set[str]:
+        """Return the blocks of `snapshot` and the tombstones."""
+        committed_ids = await self._repository.load_committed_ids(snapshot.dataset)
+        latest_id = self._repository.datasets[snapshot.dataset].latest_snapshot
+        if latest_id is None or latest_id == snapshot.id:
+            return committed_ids
+        # A later commit must not hide files that were uncommitted at submission.
+        latest = await self._repository.load_snapshot(snapshot.dataset, latest_id)
+        added_ids = {block.id for block in latest.blocks} - {block.id for block in snapshot.blocks}
+        return set(committed_ids) - added_ids
+
+    async def _finish_job(self, status: JobStatus, fields: Document) -> None:
+        status = replace(status, finished_at=time.time())
+        content = encode_document(status, fields)
+        with suppress(ConflictError):  # the first final status stands
+            await self._repository.finish_job(status, content)
+            self._latest_result = (status.job_id, content)
+            metrics.FINISHED_JOBS.labels(status.status).inc()
+            metrics.JOB_SECONDS.observe(time.time() - status.submitted_at)
+            code = status.reason.code if status.reason else None
+            logger.info("job_finished", job_id=status.job_id, status=status.status, code=code)
+
+
+def _create_status(submission: AnySubmission, snapshot_id: str) -> JobStatus:
+    # Scheduling settings may differ between retries of one request.
+    request = replace(submission, priority=0, delay_timeout=0.0)
+    return JobStatus(
+        job_id=secrets.token_hex(8),
+        kind=str(submission.__struct_config__.tag),
+        dataset=submission.dataset,
+        snapshot=snapshot_id,
+        status="queued",
+        submitted_at=time.time(),
+        formula=submission.model.formula[:1000] if isinstance(submission, FitSubmission) else None,
+        priority=submission.priority,
+        idempotency_key=submission.idempotency_key,
+        submission_digest=xxhash.xxh3_64_hexdigest(msgspec.json.encode(request)),
+    )

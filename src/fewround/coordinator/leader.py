@@ -1,0 +1,191 @@
+"""One leadership term: its repository, core and jobs, and the check that its store is current."""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Mapping
+from typing import Literal
+
+import structlog
+
+from fewround import __version__
+from fewround.coordinator.connection import WorkerConnection
+from fewround.coordinator.core.events import (
+    MessageReceived,
+    TimeElapsed,
+    WorkerConnected,
+    WorkerDisconnected,
+)
+from fewround.coordinator.core.roster import LATE_SECONDS, Liveness
+from fewround.coordinator.driver import Driver
+from fewround.coordinator.errors import ApiError
+from fewround.coordinator.jobs import JobService
+from fewround.protocol.api import FINAL_STATES, ClusterStatus, WorkerStatus
+from fewround.protocol.messages import (
+    MAXIMUM_RECONNECT_SECONDS,
+    Bulletin,
+    CoordinatorMessage,
+    Hello,
+    Welcome,
+    WorkerMessage,
+)
+from fewround.store.repository import Repository
+
+_TICK_SECONDS = 0.025
+# The core's clock advances by at most this much per tick, so that a busy or paused coordinator
+# does not mistake its own delay for the silence of its workers.
+_MAXIMUM_TICK_SECONDS = 0.1
+_BUSY_BULLETIN_SECONDS = 1.0
+_RECONNECT_GRACE_SECONDS = 2 * MAXIMUM_RECONNECT_SECONDS
+
+logger = structlog.get_logger()
+
+
+class Leader:
+    """`listening_since` is the monotonic time from which workers could connect."""
+
+    def __init__(
+        self,
+        name: str,
+        repository: Repository,
+        connections: Mapping[str, WorkerConnection],
+        listening_since: float,
+    ) -> None:
+        self.repository = repository
+        self.driver = Driver(repository.epoch, self._send_message)
+        self._tasks = asyncio.TaskGroup()
+        self.jobs = JobService(repository, self.driver, self._tasks.create_task)
+        self.commit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._name = name
+        self._connections = connections
+        self._grace_deadline = listening_since + _RECONNECT_GRACE_SECONDS
+        self._admitted: dict[str, WorkerConnection] = {}
+        self._witness: str | None = None  # a worker that has seen a later state of the store
+        self._is_confirmed = False
+        self._bulletin: Bulletin | None = None
+        self._bulletin_time = 0.0
+
+    async def run(self) -> None:
+        """Serve until the store fails or the task is cancelled."""
+        async with self._tasks:
+            for connection in self._connections.values():
+                connection.send_message(Welcome())
+            tick_time = time.monotonic()
+            while True:
+                await asyncio.sleep(_TICK_SECONDS)
+                elapsed, tick_time = time.monotonic() - tick_time, time.monotonic()
+                self.driver.handle_event(TimeElapsed(min(elapsed, _MAXIMUM_TICK_SECONDS)))
+                if not self._is_confirmed and self._has_heard_enough_workers():
+                    self._is_confirmed = True
+                    logger.info("serving", worker_count=len(self._admitted))
+                    self.jobs.resume_jobs()
+                    self.broadcast_bulletin()
+                is_due = tick_time - self._bulletin_time > _BUSY_BULLETIN_SECONDS
+                if is_due or not self.jobs.active:
+                    self.broadcast_bulletin()
+
+    def check_serving(self, *, needs_confirmation: bool = True) -> None:
+        """Raise `ApiError` unless the store's state may be shown as current."""
+        if self._witness:
+            raise ApiError(
+                "store_behind",
+                f"The store is older than the state that worker {self._witness} has seen, so it "
+                "may lack jobs and commits. Start the coordinator on the current store, or stop "
+                "it and run `fewround store restore`.",
+            )
+        if needs_confirmation and not self._is_confirmed:
+            raise ApiError("starting", "waiting for workers to confirm that the store is current")
+
+    def handle_message(
+        self, connection: WorkerConnection, message: WorkerMessage, byte_count: int
+    ) -> None:
+        is_admitted = self._admitted.get(connection.name) is connection
+        if isinstance(message, Hello):
+            if not is_admitted:
+                self._admit_worker(connection, message)
+        elif is_admitted:
+            self.driver.handle_message(MessageReceived(connection.name, message), byte_count)
+
+    def drop_connection(self, connection: WorkerConnection) -> None:
+        if self._admitted.get(connection.name) is connection:
+            del self._admitted[connection.name]
+            self.driver.handle_event(WorkerDisconnected(connection.name))
+
+    def broadcast_bulletin(self) -> None:
+        """Tell the workers of a change in the store's position or in the active jobs."""
+        self._bulletin_time = time.monotonic()
+        bulletin = self._create_bulletin()
+        if bulletin != self._bulletin and self._is_confirmed and not self._witness:
+            self._bulletin = bulletin
+            for connection in self._admitted.values():
+                connection.send_message(bulletin)
+
+    def describe_cluster(self) -> ClusterStatus:
+        core = self.driver.core
+        task_counts = core.count_tasks()
+        return ClusterStatus(
+            leader=self._name,
+            epoch=core.epoch,
+            version=__version__,
+            workers=[
+                WorkerStatus(
+                    name, _WORKER_STATES[core.roster.get_liveness(name)], task_counts[name]
+                )
+                for name in sorted(self._list_members() | self._admitted.keys())
+            ],
+            jobs=[
+                self.jobs.get_status(job.job_id)
+                for job in self.repository.jobs.values()
+                if job.status not in FINAL_STATES
+            ],
+            datasets=sorted(self.repository.datasets),
+        )
+
+    def _admit_worker(self, connection: WorkerConnection, hello: Hello) -> None:
+        if hello.mark and self.repository.is_behind(hello.mark):
+            self._tasks.create_task(self._record_later_mark(connection.name))
+        elif not self._witness:
+            self._admitted[connection.name] = connection
+            if self._is_confirmed:
+                connection.send_message(self._create_bulletin())
+            self.driver.handle_event(WorkerConnected(connection.name, hello.cached_block_ids))
+
+    async def _record_later_mark(self, worker: str) -> None:
+        """Stop serving, unless the mark is a later leader's, in which case this term ends."""
+        await self.repository.confirm_leadership()
+        if not self._witness:
+            logger.error("store_behind", worker=worker)
+        self._witness = worker
+        for job in self.jobs.active.values():
+            job.task.cancel()
+
+    def _has_heard_enough_workers(self) -> bool:
+        """Only workers can reveal an old store, so wait for those that are running."""
+        members = self._list_members()
+        if self._witness:
+            return False
+        if members and members <= self._admitted.keys():
+            return True
+        has_all_replies = len(self._admitted) == len(self._connections)
+        return (
+            time.monotonic() > self._grace_deadline
+            and bool(self._admitted or not members)
+            and (has_all_replies or self.driver.core.roster.now > LATE_SECONDS)
+        )
+
+    def _list_members(self) -> set[str]:
+        return {name for dataset in self.repository.datasets.values() for name in dataset.members}
+
+    def _create_bulletin(self) -> Bulletin:
+        return Bulletin(self.repository.mark, frozenset(self.jobs.active))
+
+    def _send_message(self, worker: str, message: CoordinatorMessage) -> int:
+        return self._admitted[worker].send_message(message)
+
+
+_WORKER_STATES: dict[Liveness | None, Literal["ready", "late", "missing"]] = {
+    Liveness.READY: "ready",
+    Liveness.LATE: "late",
+    Liveness.SILENT: "late",
+    None: "missing",
+}

@@ -1,0 +1,84 @@
+"""The statistical program of each kind of job, and one step of its execution."""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from fewround.errors import ReasonCode, RefusalError, abbreviate_names
+from fewround.estimation.fit import fit_model
+from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates
+from fewround.protocol.api import AnySubmission, EvaluationSubmission, FitSubmission
+from fewround.protocol.datasets import Snapshot
+from fewround.protocol.exchange import Exchange, Program
+from fewround.review.evaluation import evaluate_fit
+from fewround.review.recomputation import recompute_fit
+
+# The code of a refusal with several kinds of error is the first of these that occurs.
+_CODE_ORDER: tuple[ReasonCode, ...] = ("invalid_model", "limit_exceeded", "null_value")
+
+Document = dict[str, Any]
+
+
+def list_referenced_jobs(submission: AnySubmission) -> list[str]:
+    """Return the fits whose results the program reads."""
+    if isinstance(submission, FitSubmission):
+        return [job_id for job_id in (submission.start, submission.design_from) if job_id]
+    return [submission.job_id] if isinstance(submission, EvaluationSubmission) else []
+
+
+def create_program(submission: AnySubmission, fits: Mapping[str, Document]) -> Program:
+    """`fits` has the result of each referenced job."""
+    if isinstance(submission, FitSubmission):
+        start, design_from = (
+            fits.get(submission.start or ""),
+            fits.get(submission.design_from or ""),
+        )
+        return fit_model(submission.model, submission.options, start, design_from)
+    if isinstance(submission, EvaluationSubmission):
+        return evaluate_fit(fits[submission.job_id], submission.where, submission.by)
+    return recompute_fit(submission.fit)
+
+
+def advance_program(
+    program: Program, aggregates: Sequence[Aggregate] | None, snapshot: Snapshot
+) -> Exchange | Document:
+    """Resume `program` with the sum of `aggregates`, or start it if they are None."""
+    try:
+        if aggregates is None:
+            return next(program)
+        if errors := [error for aggregate in aggregates for error in aggregate.errors]:
+            raise _describe_data_errors(errors, snapshot)
+        return program.send(merge_aggregates(aggregates))
+    except StopIteration as stop:
+        document: Document = stop.value
+        return document
+
+
+def _describe_data_errors(errors: Sequence[DataError], snapshot: Snapshot) -> RefusalError:
+    paths = {block.id: block.path for block in snapshot.blocks}
+    row_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)  # by problem and path
+    columns: defaultdict[str, dict[str, None]] = defaultdict(dict)
+    for error in errors:
+        counts = row_counts[error.problem]
+        columns[error.problem][error.column] = None
+        if error.block_id in paths:
+            counts[paths[error.block_id]] += error.row_count
+    lines = [
+        _describe_problem(problem, list(columns[problem]), counts)
+        for problem, counts in row_counts.items()
+    ]
+    codes = [error.code for error in errors]
+    code = next((code for code in _CODE_ORDER if code in codes), codes[0])
+    terms = [error.column for error in errors if error.column]
+    terms += sorted(path for counts in row_counts.values() for path in counts)
+    return RefusalError(code, "\n".join(lines), dict.fromkeys(terms))
+
+
+def _describe_problem(problem: str, columns: Sequence[str], row_counts: Counter[str]) -> str:
+    unnamed = [repr(column) for column in columns if column not in problem]
+    text = f"{', '.join(unnamed)}: {problem}" if unnamed else problem
+    locations = (
+        f"{path} ({count:,} {'row' if count == 1 else 'rows'})" if count else path
+        for path, count in sorted(row_counts.items())
+    )
+    return f"{text} Found in {abbreviate_names(locations)}." if row_counts else text

@@ -1,0 +1,107 @@
+"""A coordinator through its terms as leader and as standby."""
+
+import asyncio
+import time
+from typing import NoReturn
+
+import structlog
+
+from fewround.configuration import CoordinatorConfiguration
+from fewround.coordinator.connection import WorkerConnection
+from fewround.coordinator.core.roster import SILENT_SECONDS
+from fewround.coordinator.errors import ApiError
+from fewround.coordinator.leader import Leader
+from fewround.protocol.messages import Welcome
+from fewround.store.interface import (
+    LeadershipLostError,
+    Store,
+    StoreFullError,
+    StoreUnavailableError,
+)
+from fewround.store.repository import Repository
+
+_TERM_RETRY_SECONDS = 0.2
+
+logger = structlog.get_logger()
+
+
+class Coordinator:
+    """Workers connect to standbys too, so a new leader needs no new connections."""
+
+    def __init__(self, configuration: CoordinatorConfiguration, store: Store) -> None:
+        self.configuration = configuration
+        self.leader: Leader | None = None
+        self._store = store
+        self._connections: dict[str, WorkerConnection] = {}
+        self._listening_since = time.monotonic()
+
+    async def run(self) -> NoReturn:
+        """Lead whenever the store allows it."""
+        while True:
+            try:
+                await self._store.acquire_leadership(self.configuration.name)
+                await self._run_term(await Repository.open(self._store))
+            except* (LeadershipLostError, StoreUnavailableError, StoreFullError) as errors:
+                logger.warning("term_ended", error=repr(errors.exceptions[0]))
+            await asyncio.sleep(_TERM_RETRY_SECONDS)
+
+    def get_leader(self, *, needs_confirmation: bool = True) -> Leader:
+        """Return the current term, or raise `ApiError` if this coordinator must not answer."""
+        if self.leader is None:
+            raise ApiError("not_leader", "a standby, or without a connection to the store")
+        self.leader.check_serving(needs_confirmation=needs_confirmation)
+        return self.leader
+
+    def check_worker_name(self, name: str, instance_id: str) -> None:
+        """Reject a second live process with a connected worker's name."""
+        other = self._connections.get(name)
+        if other is None or other.instance_id == instance_id:
+            return
+        if time.monotonic() - other.heard_at < SILENT_SECONDS:
+            message = f"Another worker named {name!r} is connected. Give each worker its own name."
+            raise ApiError("conflict", message)
+
+    async def serve_worker(self, connection: WorkerConnection) -> None:
+        if previous := self._connections.get(connection.name):
+            self._drop_connection(previous)
+        self._connections[connection.name] = connection
+        logger.info("worker_connected", worker=connection.name)
+        if self.leader:
+            connection.send_message(Welcome())
+        try:
+            async for message, byte_count in connection.iterate_messages():
+                if self.leader and self._connections.get(connection.name) is connection:
+                    self.leader.handle_message(connection, message, byte_count)
+        finally:
+            self._drop_connection(connection)
+
+    def close_connections(self) -> None:
+        for connection in list(self._connections.values()):
+            self._drop_connection(connection)
+        self._listening_since = time.monotonic()
+
+    async def _run_term(self, repository: Repository) -> None:
+        name = self.configuration.name
+        leader = Leader(name, repository, self._connections, self._listening_since)
+        logger.info("term_started", epoch=repository.epoch)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._watch_leadership())
+                self.leader = leader
+                await leader.run()
+        finally:
+            self.leader = None
+            leader.driver.abort_scans()
+            self.close_connections()  # the workers then cancel this term's tasks
+
+    async def _watch_leadership(self) -> None:
+        await self._store.wait_for_leadership_loss()
+        raise LeadershipLostError("the leadership has expired")
+
+    def _drop_connection(self, connection: WorkerConnection) -> None:
+        connection.close()
+        if self._connections.get(connection.name) is connection:
+            del self._connections[connection.name]
+            logger.info("worker_disconnected", worker=connection.name)
+        if self.leader:
+            self.leader.drop_connection(connection)

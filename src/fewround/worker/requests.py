@@ -1,0 +1,26 @@
+"""The computations that a worker accepts, and their compilation."""
+
+import functools
+import operator
+
+import fewround.estimation.fit  # each program's module defines its requests
+import fewround.review.evaluation
+import fewround.review.recomputation  # noqa: F401
+from fewround.blocks.reader import compile_decoders
+from fewround.kernels import compilation
+from fewround.protocol.codec import create_decoder
+from fewround.protocol.exchange import Request
+
+
+def _list_subclasses(base: type) -> list[type]:
+    return [found for child in base.__subclasses__() for found in (child, *_list_subclasses(child))]
+
+
+decode_request = create_decoder(functools.reduce(operator.or_, _list_subclasses(Request))).decode
+
+
+@functools.cache
+def compile_kernels() -> None:
+    """Compile or load all Numba code, so that no job waits for it. No thread is started."""
+    compile_decoders()
+    compilation.compile_kernels()

@@ -1,0 +1,151 @@
+"""Runs tasks in threads, so that the event loop keeps answering."""
+
+import asyncio
+import math
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence, Set
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import numpy as np
+import structlog
+
+from fewround.blocks.reader import BlockReader, BlockUnavailableError
+from fewround.errors import RefusalError
+from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates
+from fewround.protocol.exchange import Request
+from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
+from fewround.protocol.rows import Batch
+from fewround.worker.priority import CoreQueue, Ticket
+from fewround.worker.requests import decode_request
+
+# Below this many rows, a thread's fixed cost per pass outweighs its share of the work.
+_MINIMUM_PART_ROWS = 250_000
+_MAXIMUM_THREAD_COUNT = 1024  # paused tasks keep their threads
+_OVERFLOW = DataError(
+    "invalid_value",
+    "",
+    "The sums exceed the range of float64. Check the response, the offset and the numeric "
+    "columns for extreme values; an offset is on the scale of the link, such as log(exposure).",
+)
+
+logger = structlog.get_logger()
+
+
+@dataclass(frozen=True, slots=True)
+class _TaskRows:
+    """The `RowSource` of one thread."""
+
+    reader: BlockReader
+    dataset: str
+    ranges: Sequence[RowRange]
+    row_count: int
+    memo: dict[Any, Any]
+    check_interrupt: Callable[[], None]
+
+    def iterate_batches(self, column_names: Sequence[str]) -> Iterator[Batch]:
+        for block_id, start, stop in self.ranges:
+            for batch in self.reader.iterate_batches(
+                self.dataset, block_id, start, stop, column_names
+            ):
+                yield batch
+                self.check_interrupt()
+
+
+class TaskRunner:
+    def __init__(self, reader: BlockReader, core_count: int) -> None:
+        self._reader = reader
+        self._core_count = core_count
+        self._queue = CoreQueue(core_count)
+        self._executor = ThreadPoolExecutor(_MAXIMUM_THREAD_COUNT)
+        # By job id and row ranges.
+        self._memos: defaultdict[str, dict[tuple[RowRange, ...], dict[Any, Any]]] = defaultdict(
+            dict
+        )
+
+    def retain_jobs(self, job_ids: Set[str]) -> None:
+        """Free the state of every other job."""
+        for job_id in self._memos.keys() - job_ids:
+            del self._memos[job_id]
+
+    async def run_task(self, task: Task) -> Contribution | TaskFailure:
+        row_count = count_rows(task.ranges)
+        part_count = max(min(self._core_count, row_count // _MINIMUM_PART_ROWS), 1)
+        parts = divide_ranges(task.ranges, part_count)
+        tickets = [self._queue.create_ticket(task.rank) for _ in parts]
+        start_time = time.perf_counter()
+        try:
+            request = decode_request(task.request)
+            aggregates = await asyncio.gather(
+                *map(partial(self._run_part, task, request), parts, tickets)
+            )
+            aggregate = aggregates[0] if len(aggregates) == 1 else merge_aggregates(aggregates)
+        except BlockUnavailableError as error:
+            logger.warning("block_unavailable", block_id=error.block_id, error=error.message)
+            return TaskFailure(task.token, task.index, error.block_id, error.message)
+        except Exception as error:
+            logger.exception("task_failed", job_id=task.token.job_id)
+            # The exception's text could quote a row, so it stays in the worker's log.
+            message = f"{type(error).__name__}; the worker's log has the details"
+            return TaskFailure(task.token, task.index, None, message)
+        finally:
+            for ticket in tickets:
+                self._queue.release_ticket(ticket)
+        if aggregate.errors or not _is_finite(aggregate):
+            aggregate = Aggregate(errors=aggregate.errors or [_OVERFLOW])
+        waited_seconds = max(ticket.waited_seconds for ticket in tickets)
+        seconds = time.perf_counter() - start_time - waited_seconds
+        return Contribution(task.token, task.index, row_count, seconds, aggregate)
+
+    def _run_part(
+        self, task: Task, request: Request, ranges: tuple[RowRange, ...], ticket: Ticket
+    ) -> asyncio.Future[Aggregate]:
+        rows = _TaskRows(
+            self._reader,
+            task.dataset,
+            ranges,
+            count_rows(ranges),
+            self._memos[task.token.job_id].setdefault(ranges, {}),
+            partial(self._queue.wait_for_core, ticket),
+        )
+        return asyncio.wrap_future(self._executor.submit(self._compute, request, rows, ticket))
+
+    def _compute(self, request: Request, rows: _TaskRows, ticket: Ticket) -> Aggregate:
+        try:
+            rows.check_interrupt()
+            return request.compute(rows)
+        except RefusalError as error:
+            reason = error.reason
+            errors = [DataError(reason.code, term, reason.message) for term in reason.terms or [""]]
+            return Aggregate(errors=errors)
+        finally:
+            self._queue.release_ticket(ticket)
+
+
+def divide_ranges(ranges: Sequence[RowRange], part_count: int) -> list[tuple[RowRange, ...]]:
+    """Cut `ranges` into at most `part_count` consecutive parts of nearly equal row counts.
+
+    A cut moves to the end of a range that is close, since both sides of a cut open the file.
+    """
+    row_count = count_rows(ranges)
+    slack = row_count // part_count // 16
+    parts: list[list[RowRange]] = [[] for _ in range(part_count)]
+    position = 0  # the number of rows assigned so far
+    for block_id, start, stop in ranges:
+        while start < stop:
+            index = min((position + slack) * part_count // row_count, part_count - 1)
+            capacity = -(-row_count * (index + 1) // part_count) - position
+            count = stop - start if stop - start <= capacity + slack else capacity
+            parts[index].append((block_id, start, start + count))
+            start, position = start + count, position + count
+    return [tuple(part) for part in parts if part]
+
+
+def _is_finite(aggregate: Aggregate) -> bool:
+    extremes = (*aggregate.minima.values(), *aggregate.maxima.values())
+    return all(map(math.isfinite, extremes)) and all(
+        np.isfinite(array).all() for array in aggregate.sums.values()
+    )

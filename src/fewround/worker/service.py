@@ -1,0 +1,106 @@
+"""The worker process: one connection to every coordinator, restored with backoff."""
+
+import asyncio
+import os
+import random
+import secrets
+from pathlib import Path
+from typing import Any, NoReturn
+
+import aiohttp
+import msgspec
+import structlog
+
+from fewround.blocks.inventory import Scanner
+from fewround.blocks.reader import BlockReader
+from fewround.configuration import WorkerConfiguration
+from fewround.limits import MAXIMUM_MESSAGE_BYTES
+from fewround.node import run_node
+from fewround.protocol.messages import (
+    CONNECT_PATH,
+    MAXIMUM_RECONNECT_SECONDS,
+    PING_SECONDS,
+    PROTOCOL_VERSION,
+)
+from fewround.tls import create_client_context
+from fewround.worker.marks import MarkFile
+from fewround.worker.requests import compile_kernels
+from fewround.worker.runner import TaskRunner
+from fewround.worker.session import Session, Worker
+
+_MINIMUM_RECONNECT_SECONDS = 0.05
+# Attempts during a partition end quickly, so that the next one follows soon after it heals.
+_TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=5)
+
+logger = structlog.get_logger()
+
+
+def run_worker(configuration: WorkerConfiguration) -> None:
+    """Serve until SIGTERM. Kernels are compiled and files are hashed before the first connection."""
+    compile_kernels()
+    state_directory = Path(configuration.state_directory)
+    state_directory.mkdir(parents=True, exist_ok=True)
+    scanner = Scanner(configuration.data_directory, state_directory)
+    for dataset in scanner.list_datasets():
+        scanner.scan(dataset)
+    reader = BlockReader(scanner, state_directory, configuration.cache_bytes)
+    runner = TaskRunner(reader, configuration.thread_count or len(os.sched_getaffinity(0)))
+    worker = Worker(scanner, reader, runner, MarkFile(state_directory / "store-mark.json"))
+    run_node(configuration.name, _serve(configuration, worker))
+
+
+async def _serve(configuration: WorkerConfiguration, worker: Worker) -> None:
+    uses_tls = any(url.startswith("https:") for url in configuration.coordinators)
+    context = create_client_context(configuration.ca_file) if uses_tls else True
+    query = {
+        "protocol": PROTOCOL_VERSION,
+        "name": configuration.name,
+        "instance": secrets.token_hex(8),
+    }
+    async with aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=context),
+        headers={"Authorization": f"Bearer {configuration.token}"},
+        timeout=_TIMEOUT,
+    ) as client:
+        await asyncio.gather(
+            *(
+                _maintain_connection(client, url.rstrip("/") + CONNECT_PATH, query, worker)
+                for url in configuration.coordinators
+            )
+        )
+
+
+async def _maintain_connection(
+    client: aiohttp.ClientSession, url: str, query: dict[str, str], worker: Worker
+) -> NoReturn:
+    backoff, logged_problem = _MINIMUM_RECONNECT_SECONDS, ""
+    while True:
+        try:
+            async with await _open_socket(client, url, query) as socket:
+                logger.info("connected", coordinator=url)
+                backoff, logged_problem = _MINIMUM_RECONNECT_SECONDS, ""
+                await Session(worker, socket).run()
+        except* (aiohttp.ClientError, OSError, msgspec.DecodeError, ValueError) as errors:
+            problem = str(errors.exceptions[0]) or repr(errors.exceptions[0])
+            if problem != logged_problem:
+                logged_problem = problem
+                logger.warning("not_connected", coordinator=url, error=problem)
+        await asyncio.sleep(random.uniform(backoff / 2, backoff))
+        backoff = min(2 * backoff, MAXIMUM_RECONNECT_SECONDS)
+
+
+async def _open_socket(
+    client: aiohttp.ClientSession, url: str, query: dict[str, str]
+) -> aiohttp.ClientWebSocketResponse[Any]:
+    try:
+        return await client.ws_connect(
+            url,
+            params=query,
+            heartbeat=PING_SECONDS,
+            max_msg_size=MAXIMUM_MESSAGE_BYTES,
+            timeout=aiohttp.ClientWSTimeout(ws_close=0.2),
+        )
+    except aiohttp.WSServerHandshakeError as error:
+        # The exception lacks the response's body, which has the coordinator's reason.
+        async with client.get(url, params=query) as response:
+            raise ConnectionError(f"HTTP {error.status}: {await response.text()}") from None

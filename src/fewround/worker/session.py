@@ -1,0 +1,133 @@
+"""A worker's side of one connection to a coordinator."""
+
+import asyncio
+import secrets
+import time
+from collections import defaultdict
+from collections.abc import Coroutine
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import Any
+
+import aiohttp
+
+from fewround.blocks.inventory import Scanner
+from fewround.blocks.reader import BlockReader
+from fewround.protocol.codec import encode_value
+from fewround.protocol.datasets import Inventory
+from fewround.protocol.messages import (
+    BUSY_HEARTBEAT_SECONDS,
+    IDLE_HEARTBEAT_SECONDS,
+    Bulletin,
+    Cancellation,
+    CoordinatorMessage,
+    Heartbeat,
+    Hello,
+    Scan,
+    ScanReply,
+    Task,
+    Welcome,
+    WorkerMessage,
+    decode_coordinator_message,
+)
+from fewround.worker.marks import MarkFile
+from fewround.worker.runner import TaskRunner
+
+
+@dataclass(slots=True)
+class Worker:
+    """The state that outlives connections."""
+
+    scanner: Scanner
+    reader: BlockReader
+    runner: TaskRunner
+    marks: MarkFile
+    leader_session: "Session | None" = None
+    versions: dict[str, tuple[Inventory, str]] = field(default_factory=dict)  # by dataset
+    scan_locks: defaultdict[str, asyncio.Lock] = field(
+        default_factory=lambda: defaultdict(asyncio.Lock)
+    )
+
+
+class Session:
+    def __init__(self, worker: Worker, socket: aiohttp.ClientWebSocketResponse[Any]) -> None:
+        self._worker = worker
+        self._socket = socket
+        self._group = asyncio.TaskGroup()
+        self._requests: dict[object, asyncio.Task[None]] = {}  # the scans and tasks in progress
+        self._has_work = asyncio.Event()
+        self._sent_at = 0.0
+
+    async def run(self) -> None:
+        """Serve until the connection fails, which raises an `ExceptionGroup`."""
+        async with self._group:
+            async for frame in self._socket:
+                if frame.type is not aiohttp.WSMsgType.BINARY:
+                    break
+                await self._handle_message(decode_coordinator_message(frame.data))
+            raise ConnectionError(self._socket.exception() or "closed by the coordinator")
+
+    def cancel_requests(self) -> None:
+        for request in self._requests.values():
+            request.cancel()
+
+    async def _handle_message(self, message: CoordinatorMessage) -> None:
+        worker = self._worker
+        match message:
+            case Task():
+                self._start_request((message.token, message.index), self._run_task(message))
+            case Scan():
+                self._start_request(message.scan_id, self._run_scan(message, time.time()))
+            case Cancellation(token, index) if (token, index) in self._requests:
+                self._requests[token, index].cancel()
+            case Bulletin(mark, active_job_ids):
+                if not worker.marks.record_mark(mark):
+                    raise ConnectionError("a later leader has replaced this coordinator")
+                if worker.leader_session and worker.leader_session is not self:
+                    worker.leader_session.cancel_requests()
+                worker.leader_session = self
+                worker.runner.retain_jobs(active_job_ids)
+            case Welcome():
+                cached_block_ids = tuple(worker.reader.list_cached_blocks())
+                await self._send_message(Hello(worker.marks.mark, cached_block_ids))
+                self._group.create_task(self._send_heartbeats())
+
+    def _start_request(self, key: object, coroutine: Coroutine[Any, Any, None]) -> None:
+        if key in self._requests:  # a retransmission
+            coroutine.close()
+            return
+        self._requests[key] = self._group.create_task(coroutine)
+        self._requests[key].add_done_callback(lambda _: self._requests.pop(key))
+        self._has_work.set()
+
+    async def _run_task(self, task: Task) -> None:
+        await self._send_message(await self._worker.runner.run_task(task))
+
+    async def _run_scan(self, scan: Scan, received_at: float) -> None:
+        worker = self._worker
+        async with worker.scan_locks[scan.dataset]:  # replies keep the order of the scans
+            inventory = await asyncio.to_thread(worker.scanner.scan, scan.dataset)
+            previous, version = worker.versions.get(scan.dataset, (None, ""))
+            if inventory is not previous:
+                version = secrets.token_hex(8)
+                worker.versions[scan.dataset] = (inventory, version)
+        changed = None if version == scan.known_version else inventory
+        await self._send_message(
+            ScanReply(scan.scan_id, scan.dataset, scan.job_id, received_at, version, changed)
+        )
+
+    async def _send_heartbeats(self) -> None:
+        while True:
+            if not self._requests:
+                self._has_work.clear()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(IDLE_HEARTBEAT_SECONDS - BUSY_HEARTBEAT_SECONDS):
+                        await self._has_work.wait()
+            await asyncio.sleep(BUSY_HEARTBEAT_SECONDS)
+            silent_seconds = time.monotonic() - self._sent_at
+            if self._requests or silent_seconds > IDLE_HEARTBEAT_SECONDS / 2:
+                await self._send_message(Heartbeat())
+
+    async def _send_message(self, message: WorkerMessage) -> None:
+        self._sent_at = time.monotonic()
+        await self._socket.send_bytes(encode_value(message))
