@@ -4,13 +4,36 @@ Kernels and solvers use working parameters, in which each variable is `(value - 
 `get_coefficient_transform` maps them to the coefficients that users see.
 """
 
+import itertools
+import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 
+import numpy as np
 from msgspec import Struct
 
-from fewround.protocol.aggregate import Label
+from fewround.model.expressions import ONE, Expression, create_column
+from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.rows import Column
 from fewround.protocol.specification import ModelSpecification
+
+
+class Input(Struct, frozen=True):
+    """An expression with the text that the user wrote for it."""
+
+    name: str
+    expression: Expression
+
+
+class Roles(Struct, frozen=True, kw_only=True):
+    """How rows are read, and the inputs that have no coefficient."""
+
+    response: Input | None = None
+    exposure: Input | None = None
+    offset: Input | None = None
+    weights: Input | None = None
+    where: Input | None = None
+    text_columns: tuple[str, ...] = ()  # partition columns whose integers stand for text
 
 
 class Factor(Struct, frozen=True, kw_only=True):
@@ -19,16 +42,34 @@ class Factor(Struct, frozen=True, kw_only=True):
     name: str
     levels: tuple[Label, ...]
     reference_index: int = 0
+    expression: Expression = ONE  # gives each row's label
+    missing_label: Label = None  # the label of null rows; None refuses them
+    fallback_index: int | None = None  # the level of any other label; None refuses those
+
+
+class Power(Struct, frozen=True):
+    """`(expression - shift) ** exponent`. `shift` is zero unless the model spans it."""
+
+    expression: Expression
+    exponent: int = 1
+    shift: float = 0.0
 
 
 class Variable(Struct, frozen=True, kw_only=True):
-    """A numeric input; a product of numeric inputs is a variable of its own."""
+    """A numeric input; a product of numeric inputs is a variable of its own.
+
+    Its value is `multiplier` times the product of `powers`. The column of the user's coefficient
+    is the same product without the shifts.
+    """
 
     name: str
     minimum: float  # with `maximum`, covers the value of every selected row
     maximum: float
     center: float  # zero unless the model spans the shift
     scale: float
+    expression: Expression = ONE  # gives each row's value
+    powers: tuple[Power, ...] = ()  # empty stands for the column `name`
+    multiplier: float = 1.0
 
 
 class Term(Struct, frozen=True, kw_only=True):
@@ -49,6 +90,8 @@ class Design(Struct, frozen=True, kw_only=True):
     variables: tuple[Variable, ...]
     terms: tuple[Term, ...]
     parameter_names: tuple[str, ...]
+    roles: Roles = Roles()
+    polynomials: dict[str, tuple[Expression, ...]] = {}  # the columns of each orthogonal `poly`
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,3 +109,83 @@ class EncodedBatch:
     exposure: Column | None  # zero only on rows that add nothing
     offset: Column | None
     weights: Column | None
+
+
+Monomial = frozenset[tuple[Expression, int]]
+
+
+def expand_powers(powers: tuple[Power, ...]) -> Iterator[tuple[Monomial, float]]:
+    """Yield the monomials of a product of shifted powers with their coefficients, leading first."""
+    choices = [
+        range(power.exponent, -1 if power.shift else power.exponent - 1, -1) for power in powers
+    ]
+    for exponents in itertools.product(*choices):
+        pairs = list(zip(powers, exponents, strict=True))
+        yield (
+            frozenset((power.expression, exponent) for power, exponent in pairs if exponent),
+            math.prod(
+                math.comb(power.exponent, exponent) * (-power.shift) ** (power.exponent - exponent)
+                for power, exponent in pairs
+            ),
+        )
+
+
+def get_coefficient_transform(design: Design) -> FloatArray:
+    """Return the matrix T for which `coefficients = T @ working_parameters`.
+
+    Both sets of columns are written in one basis: indicators of levels other than references,
+    times monomials. With the user's columns U and the working columns W, T = U⁻¹ W.
+    """
+    size = len(design.parameter_names)
+    user, working = np.zeros((size, size)), np.zeros((size, size))
+    multipliers = np.ones(size)
+    basis: dict[tuple[frozenset[tuple[int, int]], Monomial], int] = {}
+    for term in design.terms:
+        variable = None if term.variable_index is None else design.variables[term.variable_index]
+        monomials = _expand_variable(variable)
+        cells = itertools.product(
+            *(range(len(design.factors[i].levels)) for i in term.factor_indices)
+        )
+        for cell, parameter_index in zip(cells, term.parameter_indices, strict=True):
+            if parameter_index < 0:
+                continue
+            multipliers[parameter_index] = variable.multiplier if variable else 1.0
+            for indicators, sign in _expand_cell(design, term, cell):
+                rows = [basis.setdefault((indicators, key), len(basis)) for key, _ in monomials]
+                user[rows[0], parameter_index] = sign
+                for row, (_, coefficient) in zip(rows, monomials, strict=True):
+                    working[row, parameter_index] += sign * coefficient
+    return np.asarray(np.linalg.solve(user, working) / multipliers[:, None], dtype=np.float64)
+
+
+def _expand_variable(variable: Variable | None) -> list[tuple[Monomial, float]]:
+    """Return the monomials of `(value - center) / scale`, the leading one first."""
+    if variable is None:
+        return [(frozenset(), 1.0)]
+    powers = variable.powers or (Power(create_column(variable.name)),)
+    monomials = [
+        (monomial, coefficient * variable.multiplier / variable.scale)
+        for monomial, coefficient in expand_powers(powers)
+    ]
+    if variable.center:
+        monomials.append((frozenset(), -variable.center / variable.scale))
+    return monomials
+
+
+def _expand_cell(
+    design: Design, term: Term, cell: tuple[int, ...]
+) -> Iterator[tuple[frozenset[tuple[int, int]], int]]:
+    """Yield signed products of (factor, level) indicators whose sum is the cell's indicator."""
+    choices: list[list[tuple[tuple[int, int] | None, int]]] = []
+    for factor_index, level in zip(term.factor_indices, cell, strict=True):
+        factor = design.factors[factor_index]
+        if level == factor.reference_index:  # one minus the indicators of the other levels
+            others = (other for other in range(len(factor.levels)) if other != level)
+            choices.append([(None, 1), *(((factor_index, other), -1) for other in others)])
+        else:
+            choices.append([((factor_index, level), 1)])
+    for choice in itertools.product(*choices):
+        yield (
+            frozenset(indicator for indicator, _ in choice if indicator),
+            math.prod(sign for _, sign in choice),
+        )

@@ -1,0 +1,157 @@
+"""Conversion of batches to the columns that kernels read. Plain columns are not copied."""
+
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from fewround.errors import RefusalError, abbreviate_names
+from fewround.model.columns import (
+    NUMERIC_KINDS,
+    convert_to_labels,
+    count_rows,
+    get_entries,
+    get_used_entries,
+    index_column,
+    is_entirely_null,
+)
+from fewround.model.design import Design, EncodedBatch, Factor, Input
+from fewround.model.families import get_family
+from fewround.model.selection import ColumnPlan, Selection
+from fewround.protocol.aggregate import DataError
+from fewround.protocol.rows import Batch, Column, RowSource
+
+_NO_ROWS = Column("integer", np.zeros(0, np.uint8))
+
+
+class Encoder:
+    """Encodes many batches for one design. `checks_values` is needless on rows that were bound."""
+
+    def __init__(self, design: Design, checks_values: bool = True) -> None:
+        self._design = design
+        self._checks_values = checks_values
+        self._family = get_family(design.specification)
+        self._factors = [_FactorEncoder(factor) for factor in design.factors]
+        self._variables = [Input(item.name, item.expression) for item in design.variables]
+        expressions = [item.expression for item in (*design.factors, *self._variables)]
+        self._plan = ColumnPlan(design.roles, expressions)
+        self.column_names = self._plan.names
+
+    def encode(self, batch: Batch) -> tuple[EncodedBatch, list[DataError]]:
+        """Return the selected rows, or no rows and every error."""
+        selection = Selection(batch, self._plan, self._checks_values)
+        if selection.row_count:
+            factors = [factor.encode(selection) for factor in self._factors]
+            variables = [selection.evaluate_number(item) for item in self._variables]
+            response, exposure, offset, weights = selection.evaluate_roles(
+                self._design.roles, self._family
+            )
+            if not selection.errors:
+                return EncodedBatch(
+                    selection.row_count,
+                    tuple(filter(None, factors)),
+                    tuple(filter(None, variables)),
+                    response or Column("integer", np.zeros(selection.row_count, np.uint8)),
+                    exposure,
+                    offset,
+                    weights,
+                ), []
+        factor_columns = (_NO_ROWS,) * len(self._factors)
+        variable_columns = (_NO_ROWS,) * len(self._variables)
+        return EncodedBatch(
+            0, factor_columns, variable_columns, _NO_ROWS, None, None, None
+        ), selection.errors
+
+
+class _FactorEncoder:
+    def __init__(self, factor: Factor) -> None:
+        self._factor = factor
+        self._input = Input(factor.name, factor.expression)
+        self._indices = {label: index for index, label in enumerate(factor.levels)}
+        self._unknown_index = -1 if factor.fallback_index is None else factor.fallback_index
+        self._index_type = np.min_scalar_type(len(factor.levels))
+
+    def encode(self, selection: Selection) -> Column | None:
+        missing_label = self._factor.missing_label
+        column = selection.evaluate_input(self._input, allows_nulls=missing_label is not None)
+        if column is None:
+            return None
+        column = index_column(column)
+        labels = convert_to_labels(column.kind, get_entries(column))
+        if selection.checks_values and not is_entirely_null(column):
+            self._check_kind(selection, column)
+        values = column.values
+        if column.nulls is not None and missing_label is not None:
+            values = values.astype(np.min_scalar_type(len(labels)))
+            values[column.nulls] = len(labels)
+            labels.append(missing_label)
+            column = Column(column.kind, values, np.array(labels, object))
+        indices = [self._indices.get(label, self._unknown_index) for label in labels]
+        if -1 in indices:
+            if selection.checks_values:
+                self._report_unknown(
+                    selection,
+                    Column("string", values, np.array(labels, object), column.nulls),
+                    indices,
+                )
+            indices = [max(index, 0) for index in indices]  # entries that no row uses
+        if indices == list(range(len(indices))):
+            return Column("integer", values)
+        return Column("integer", values, np.array(indices, self._index_type))
+
+    def _check_kind(self, selection: Selection, column: Column) -> None:
+        """Keep the fallback from absorbing a whole column that was stored with another type."""
+        factor = self._factor
+        levels = [level for level in factor.levels if level != factor.missing_label]
+        is_numeric = column.kind in NUMERIC_KINDS
+        is_mixed = factor.expression.operator in ("group", "cut", "where", "fillna")
+        if (
+            levels
+            and not is_mixed
+            and all(isinstance(level, str) == is_numeric for level in levels)
+        ):
+            problem = (
+                f"The levels of {factor.name} are {'text' if is_numeric else 'numbers'}, but the"
+                f" column has the type {column.kind}. Store it with the type that it had in the fit."
+            )
+            selection.add_error("invalid_value", factor.name, problem, selection.row_count)
+
+    def _report_unknown(self, selection: Selection, column: Column, indices: Sequence[int]) -> None:
+        if row_count := count_rows(column, np.array(indices) < 0):
+            unknown = [
+                repr(label) for label in get_used_entries(column) if label not in self._indices
+            ]
+            problem = (
+                f"{self._factor.name} has no level {abbreviate_names(unknown)}. Correct the data,"
+                " or fit a model that names a fallback level with C(..., fallback='label')."
+            )
+            selection.add_error("invalid_value", self._factor.name, problem, row_count)
+
+
+def list_design_columns(design: Design) -> list[str]:
+    """Return the names of the columns that encoding reads."""
+    return Encoder(design).column_names
+
+
+def encode_batch(design: Design, batch: Batch) -> tuple[EncodedBatch, list[DataError]]:
+    """Select, validate and encode any rows. With errors, the encoded batch has no rows."""
+    return Encoder(design).encode(batch)
+
+
+def create_scoring_design(design: Design) -> Design:
+    """Return `design` for rows to be scored: all are selected, and their response is zero."""
+    return replace(design, roles=replace(design.roles, response=None, weights=None, where=None))
+
+
+def iterate_encoded_batches(design: Design, source: RowSource) -> Iterator[EncodedBatch]:
+    """Yield the selected rows of the snapshot to which `design` was bound, in non-empty batches.
+
+    Blocks are immutable and binding has validated them, so their values are not checked again.
+    """
+    encoder = Encoder(design, checks_values=False)
+    for batch in source.iterate_batches(encoder.column_names):
+        encoded, errors = encoder.encode(batch)
+        if errors:
+            raise RefusalError(errors[0].code, errors[0].problem, [errors[0].column])
+        if encoded.row_count:
+            yield encoded

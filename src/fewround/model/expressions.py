@@ -1,0 +1,60 @@
+"""Declarative row-wise expressions: the only form in which formula text reaches a worker."""
+
+from collections.abc import Container, Iterable
+from functools import reduce
+
+from msgspec import Struct
+
+from fewround.protocol.aggregate import Label
+
+
+class Expression(Struct, frozen=True, omit_defaults=True, cache_hash=True):
+    """An operator of `evaluation.py` with its row-wise arguments and its fixed settings."""
+
+    operator: str
+    arguments: tuple["Expression", ...] = ()
+    constants: tuple[Label, ...] = ()
+
+
+def create_column(name: str) -> Expression:
+    return Expression("column", constants=(name,))
+
+
+def create_constant(value: Label) -> Expression:
+    return Expression("constant", constants=(value,))
+
+
+def create_product(operands: Iterable[Expression]) -> Expression:
+    return reduce(lambda left, right: Expression("multiply", (left, right)), operands)
+
+
+def list_columns(*expressions: Expression) -> list[str]:
+    """Return the names of the columns that `expressions` read, without duplicates."""
+    names = []
+    for expression in expressions:
+        if expression.operator == "column":
+            names.append(str(expression.constants[0]))
+        elif expression.arguments:
+            names += list_columns(*expression.arguments)
+    return list(dict.fromkeys(names))
+
+
+def get_column_note(expression: Expression, name: str) -> str:
+    """Return why `name`, if `expression` requires it as a column, is not an expression."""
+    if expression.operator == "column":
+        return (
+            "".join(map(str, expression.constants[1:])) if expression.constants[0] == name else ""
+        )
+    return max((get_column_note(argument, name) for argument in expression.arguments), default="")
+
+
+def resolve_alternatives(expression: Expression, column_names: Container[str]) -> Expression:
+    """Replace each `alternative` by its column if that exists, otherwise by its expression."""
+    if expression.operator == "alternative":
+        column, parsed = expression.arguments
+        return column if column.constants[0] in column_names else parsed
+    arguments = tuple(resolve_alternatives(item, column_names) for item in expression.arguments)
+    return Expression(expression.operator, arguments, expression.constants)
+
+
+ONE = create_constant(1)

@@ -1,0 +1,235 @@
+"""The rows of one batch that `where` selects, and the data errors found in them."""
+
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fewround.errors import ReasonCode, suggest_match
+from fewround.model.columns import (
+    NUMERIC_KINDS,
+    count_rows,
+    get_entries,
+    get_range,
+    get_values,
+    index_column,
+    is_entirely_null,
+    mark_nan_as_null,
+    select_rows,
+)
+from fewround.model.design import Input, Roles
+from fewround.model.evaluation import EvaluationError, evaluate_expression
+from fewround.model.expressions import Expression, get_column_note, list_columns
+from fewround.model.families import Family
+from fewround.protocol.aggregate import DataError
+from fewround.protocol.rows import Batch, Column
+
+MAXIMUM_MAGNITUDE = 1e140  # sums of squares over any number of rows stay finite
+
+_NULL_PROBLEM = (
+    "The value is null or NaN. Correct the data, exclude the rows with notnull() in `where`,"
+    " or make them a level with C(..., missing='Unknown')."
+)
+_NULL_CONDITION_PROBLEM = (
+    "The value is null or NaN, so `where` neither selects nor excludes the row."
+    " Add `notnull(...) and` to exclude such rows, or `isnull(...) or` to select them."
+)
+
+
+def list_role_inputs(roles: Roles) -> list[Input]:
+    """Return the inputs of `roles`, except `where`."""
+    return [item for item in (roles.response, roles.exposure, roles.offset, roles.weights) if item]
+
+
+class ColumnPlan:
+    """The columns that a pass reads to evaluate `roles` and `expressions`."""
+
+    def __init__(self, roles: Roles, expressions: Iterable[Expression]) -> None:
+        self.roles = roles
+        self.expressions = [*(item.expression for item in list_role_inputs(roles)), *expressions]
+        self.value_names = list_columns(*self.expressions)
+        self.condition_names = list_columns(roles.where.expression) if roles.where else []
+        self.names = list(dict.fromkeys(self.value_names + self.condition_names))
+
+
+class Selection:
+    """Evaluates inputs on the selected rows. A method that returns None has recorded an error."""
+
+    def __init__(self, batch: Batch, plan: ColumnPlan, checks_values: bool = True) -> None:
+        self.errors: list[DataError] = []
+        self.mistyped_columns: set[str] = set()
+        self.row_count = batch.row_count
+        self.checks_values = checks_values
+        self._block_id = batch.block_id
+        self._columns: dict[str, Column] = {}
+        for name in plan.names:
+            self._read_column(batch, plan, name)
+        if plan.roles.where is not None:
+            self._select_rows(plan.roles.where, plan.value_names)
+
+    def _read_column(self, batch: Batch, plan: ColumnPlan, name: str) -> None:
+        column = batch.columns.get(name)
+        if column is None:
+            note = max((get_column_note(item, name) for item in plan.expressions), default="")
+            remedy = suggest_match(name, batch.column_names) or f" {note or 'Check its name.'}"
+            self.add_error(
+                "invalid_model", name, f"There is no column {name!r}.{remedy}", batch.row_count
+            )
+        elif column.kind == "unsupported":
+            problem = "The column must occur once and hold numbers, text, booleans or dates."
+            self.add_error("invalid_value", name, problem, batch.row_count)
+        elif name in plan.roles.text_columns and column.kind == "integer":
+            column = index_column(column)
+            labels = np.array([str(entry) for entry in get_entries(column).tolist()], object)
+            self._columns[name] = replace(column, kind="string", dictionary=labels)
+        else:
+            self._columns[name] = column
+
+    def _select_rows(self, where: Input, names: Sequence[str]) -> None:
+        condition = self._evaluate(where)
+        if condition is not None and condition.nulls is not None:
+            self._report_nulls(where, condition.nulls, _NULL_CONDITION_PROBLEM)
+        if condition is None or is_entirely_null(condition):
+            self.row_count = 0
+            return
+        if condition.kind != "boolean":
+            problem = f"`where` must be a condition such as `year >= 2020`, not {where.name!r}."
+            self.add_error("invalid_model", where.name, problem, 0)
+            self.row_count = 0
+            return
+        is_selected = get_values(condition) != 0
+        if condition.nulls is not None:
+            is_selected &= ~condition.nulls
+        if not is_selected.all():
+            indices = np.flatnonzero(is_selected)
+            self.row_count = len(indices)
+            self._columns = {
+                name: select_rows(self._columns[name], indices)
+                for name in names
+                if name in self._columns
+            }
+
+    def add_error(self, code: ReasonCode, column: str, problem: str, row_count: int) -> None:
+        """Record an error once. One without rows is a property of the model, not of the block."""
+        error = DataError(code, column, problem, self._block_id if row_count else "", row_count)
+        if error not in self.errors:
+            self.errors.append(error)
+
+    def _evaluate(self, item: Input) -> Column | None:
+        try:
+            return evaluate_expression(item.expression, self._columns, self.row_count)
+        except EvaluationError as error:
+            names = list_columns(error.expression)
+            if not error.row_count:
+                self.mistyped_columns.update(names)
+            code: ReasonCode = "invalid_value" if error.row_count else "invalid_model"
+            problem = f"In {item.name}, {error}."
+            self.add_error(
+                code, ", ".join(names) or item.name, problem, error.row_count or self.row_count
+            )
+        except KeyError as error:
+            if error.args[0] not in list_columns(item.expression):  # a missing column is recorded
+                raise
+        return None
+
+    def _report_nulls(self, item: Input, nulls: NDArray[np.bool_], problem: str) -> None:
+        unexplained = nulls
+        for name in list_columns(item.expression):
+            column_nulls = mark_nan_as_null(self._columns[name]).nulls
+            if column_nulls is not None and (row_count := np.count_nonzero(column_nulls & nulls)):
+                self.add_error("null_value", name, problem, int(row_count))
+                unexplained = unexplained & ~column_nulls
+        if unexplained.any():
+            self._report_undefined(item, int(np.count_nonzero(unexplained)))
+
+    def _report_undefined(self, item: Input, row_count: int) -> None:
+        cause = (
+            "" if item.expression.operator == "column" else ", as the logarithm of zero or 0 / 0 is"
+        )
+        problem = (
+            f"{item.name} is undefined, infinite or beyond ±{MAXIMUM_MAGNITUDE:g}{cause}."
+            " Correct the data, limit the values with clip(), or exclude the rows with `where`."
+        )
+        self.add_error("invalid_value", _name_columns(item), problem, row_count)
+
+    def evaluate_input(self, item: Input, allows_nulls: bool = False) -> Column | None:
+        """Return a column of any kind, in which NaN is a null."""
+        column = self._evaluate(item)
+        if column is None or not (self.checks_values or allows_nulls):
+            return column
+        column = mark_nan_as_null(column)
+        if column.nulls is not None and not allows_nulls:
+            self._report_nulls(item, column.nulls, _NULL_PROBLEM)
+        return column
+
+    def evaluate_number(self, item: Input) -> Column | None:
+        column = self.evaluate_input(item)
+        return self.check_number(item, column) if column and self.checks_values else column
+
+    def check_number(self, item: Input, column: Column) -> Column | None:
+        """Return `column` with the bounds of the rows that are not null."""
+        if is_entirely_null(column):
+            return None
+        if column.kind not in NUMERIC_KINDS:
+            remedy = (
+                "Store it as a number"
+                if column.kind == "string"
+                else "Use year(), month() or a difference of dates"
+            )
+            problem = f"{item.name} must be a number, not a {column.kind}. {remedy}, or use it as a factor with C()."
+            self.add_error("invalid_model", _name_columns(item), problem, self.row_count)
+            return None
+        bounds = get_range(column)
+        if not all(abs(bound) <= MAXIMUM_MAGNITUDE for bound in bounds):
+            self._report_undefined(item, _count_rows(column, lambda x: abs(x) > MAXIMUM_MAGNITUDE))
+        return Column(
+            column.kind,
+            column.values,
+            column.dictionary,
+            column.nulls,
+            column.is_dictionary_exact,
+            bounds,
+        )
+
+    def evaluate_roles(self, roles: Roles, family: Family) -> list[Column | None]:
+        """Return the response, exposure, offset and weights."""
+        items = (roles.response, roles.exposure, roles.offset, roles.weights)
+        columns = [item and self.evaluate_number(item) for item in items]
+        if not self.checks_values:
+            return columns
+        response, exposure, _, weights = columns
+        domain = f"The response of the {family.name} family must be {family.domain}."
+        self._check_interval(roles.response, response, family.find_valid_responses, domain)
+        self._check_interval(roles.exposure, exposure, lambda x: x >= 0, "Exposure is negative.")
+        self._check_interval(roles.weights, weights, lambda x: x >= 0, "A weight is negative.")
+        if roles.exposure and response and exposure and get_range(exposure)[0] <= 0:
+            is_invalid = (get_values(exposure) == 0) & (get_values(response) != 0)
+            for column in (response, exposure):
+                if column.nulls is not None:
+                    is_invalid &= ~column.nulls
+            problem = "Exposure is zero but the response is not, so a claim has no exposure."
+            self._report_rows(roles.exposure, problem, int(np.count_nonzero(is_invalid)))
+        return columns
+
+    def _check_interval(
+        self, item: Input | None, column: Column | None, is_valid: Callable[..., Any], problem: str
+    ) -> None:
+        if item and column and not is_valid(np.array(get_range(column))).all():
+            self._report_rows(
+                item, problem, _count_rows(column, lambda x: np.isfinite(x) & ~is_valid(x))
+            )
+
+    def _report_rows(self, item: Input, problem: str, row_count: int) -> None:
+        if row_count:
+            remedy = "Correct the data, or exclude the rows with `where`."
+            self.add_error("invalid_value", _name_columns(item), f"{problem} {remedy}", row_count)
+
+
+def _name_columns(item: Input) -> str:
+    return ", ".join(list_columns(item.expression)) or item.name
+
+
+def _count_rows(column: Column, is_counted: Callable[..., Any]) -> int:
+    return count_rows(column, is_counted(get_entries(column).astype(np.float64)))

@@ -1,0 +1,58 @@
+"""Binds formulas to in-memory tables and expands the result to dense matrices."""
+
+import msgspec
+import numpy as np
+import pandas as pd
+
+from fewround.model.binding import bind_design
+from fewround.model.columns import get_float_values, get_values
+from fewround.model.design import Design, get_coefficient_transform
+from fewround.model.encoding import iterate_encoded_batches
+from fewround.protocol.specification import ModelSpecification
+from tests.support.rows import create_source, run_program
+
+
+def bind_tables(formula, *tables, frozen=None, exchanges=None, **options):
+    sources = [create_source(table, f"block-{index}") for index, table in enumerate(tables)]
+    program = bind_design(ModelSpecification(formula=formula, **options), frozen)
+    bound = run_program(program, sources, exchanges)
+    assert restore_design(bound.design) == bound.design
+    return bound
+
+
+def restore_design(design):
+    """Return `design` after a round trip through JSON."""
+    return msgspec.convert(msgspec.json.decode(msgspec.json.encode(design)), Design)
+
+
+def encode_tables(design, *tables):
+    return [
+        batch for table in tables for batch in iterate_encoded_batches(design, create_source(table))
+    ]
+
+
+def create_working_matrix(design, *tables):
+    matrices = []
+    for batch in encode_tables(design, *tables):
+        matrix = np.zeros((batch.row_count, len(design.parameter_names) + 1))
+        for term in design.terms:
+            cells = np.zeros(batch.row_count, np.intp)
+            for index in term.factor_indices:
+                cells = cells * len(design.factors[index].levels) + get_values(batch.factors[index])
+            values = 1.0
+            if term.variable_index is not None:
+                variable = design.variables[term.variable_index]
+                values = get_float_values(batch.variables[term.variable_index])
+                assert variable.minimum <= values.min() and values.max() <= variable.maximum
+                values = (values - variable.center) / variable.scale
+            matrix[np.arange(batch.row_count), np.array(term.parameter_indices)[cells]] = values
+        matrices.append(matrix[:, :-1])  # the last column received the cells without a parameter
+    return np.concatenate(matrices)
+
+
+def create_user_matrix(design, *tables):
+    """Return the columns that the reported coefficients multiply."""
+    matrix = create_working_matrix(design, *tables) @ np.linalg.inv(
+        get_coefficient_transform(design)
+    )
+    return pd.DataFrame(matrix, columns=design.parameter_names)
