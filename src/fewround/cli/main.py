@@ -26,6 +26,7 @@ COMMANDS = {
     "dataset list": ("dataset_commands", "List the datasets."),
     "dataset retire": ("dataset_commands", "End a worker's membership of a dataset."),
     "block split": ("block_command", "Split a file into pieces that other workers can hold."),
+    "demo": ("demo_command", "Run a checked fit on generated data and a temporary cluster."),
     "synth": ("synthetic_commands", "Generate insurance data from a known model."),
     "partition": ("synthetic_commands", "Spread a CSV or Parquet file over local workers."),
     "cluster up": ("cluster_commands", "Start a cluster on this machine."),

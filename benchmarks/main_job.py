@@ -1,0 +1,107 @@
+"""Times the main job through the CLI, cold and loaded, and checks every answer.
+
+Cold: new workers with a committed snapshot, of which nothing is decoded.
+Loaded: the same workers afterwards, with a formula that they have not seen.
+"""
+
+import os
+import random
+import re
+import statistics
+from dataclasses import dataclass, field
+
+from support import (
+    DATASET,
+    check_fit,
+    create_parser,
+    describe_exchanges,
+    describe_seconds,
+    generate_data,
+    prepare_machine,
+    start_cluster,
+)
+
+from fewround.synthetic.pooled import list_pooled_files, read_pooled_rows
+
+LOADED_FIT_COUNT = 3  # for each cluster
+
+
+@dataclass
+class Measurements:
+    commit: list = field(default_factory=list)
+    cold: list = field(default_factory=list)
+    loaded: list = field(default_factory=list)
+    documents: list = field(default_factory=list)
+
+
+def list_levels(truth):
+    """Return the levels of each factor, apart from its reference."""
+    levels = {}
+    for name, label in re.findall(r"C\((\w+)\)\[T\.(.*?)\]", " ".join(truth["coefficients"])):
+        levels.setdefault(name, []).append(int(label) if label.isdecimal() else label)
+    return levels
+
+
+def create_unseen_formula(truth, generator):
+    """Return the same model with its terms in another order and other reference levels."""
+    response, _, right_side = truth["formula"].partition(" ~ ")
+    terms = right_side.split(" + ")
+    formula = f"{response} ~ {' + '.join(generator.sample(terms, len(terms)))}"
+    for name, labels in list_levels(truth).items():
+        reference = generator.choice(labels)
+        formula = formula.replace(f"C({name})", f"C({name}, Treatment(reference={reference!r}))")
+    return formula
+
+
+def evict_page_cache(data_root):
+    for path in list_pooled_files(data_root, DATASET):
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def measure_cluster(data_root, truth, measurements, evict=False):
+    """Add one cold fit and several loaded fits on a new cluster to `measurements`."""
+    generator = random.Random(len(measurements.cold))
+    with start_cluster(data_root) as cluster:
+        measurements.commit.append(cluster.commit_seconds)
+        if evict:
+            evict_page_cache(data_root)
+        cases = [("cold", truth["formula"])]
+        cases += [
+            ("loaded", create_unseen_formula(truth, generator)) for _ in range(LOADED_FIT_COUNT)
+        ]
+        for case, formula in cases:
+            document, seconds = cluster.fit(formula, exposure="exposure")
+            getattr(measurements, case).append(seconds)
+            measurements.documents.append(document)
+            print(f"  {case:<6} {seconds:.3f} s ({describe_exchanges(document)})", flush=True)
+
+
+def check_measurements(measurements, table, truth):
+    """Return the largest drift of all timed fits."""
+    return max(check_fit(fit, table, len(truth["coefficients"])) for fit in measurements.documents)
+
+
+def main():
+    parser = create_parser(__doc__, 20_000_000)
+    parser.add_argument("--evict", action="store_true", help="empty the page cache when cold")
+    arguments = parser.parse_args()
+    with prepare_machine(arguments) as directory:
+        data_root, truth = generate_data(
+            directory, rows=arguments.rows, workers=arguments.workers, seed=arguments.seed
+        )
+        measurements = Measurements()
+        for _ in range(arguments.repeats):
+            measure_cluster(data_root, truth, measurements, arguments.evict)
+        drift = check_measurements(measurements, read_pooled_rows(data_root, DATASET), truth)
+    page_cache = "evicted after the commit" if arguments.evict else "warm from the commit"
+    print(f"{arguments.rows:,} rows on {arguments.workers} workers; page cache {page_cache}")
+    print(f"All {len(measurements.documents)} fits checked; largest drift {drift:.1e} SE")
+    for case in ("commit", "cold", "loaded"):
+        print(f"{case:<6} {describe_seconds(getattr(measurements, case))}")
+    print(f"cold_seconds={statistics.median(measurements.cold):.4f}")
+    print(f"loaded_seconds={statistics.median(measurements.loaded):.4f}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,145 @@
+"""What the end-to-end benchmarks share: data, a cluster driven by public commands, and checks."""
+
+import argparse
+import contextlib
+import json
+import os
+import platform
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+import pyarrow as pa
+
+from fewround.synthetic.pooled import fit_pooled
+
+DATASET = "claims"
+DRIFT_LIMIT = 0.01  # standard errors
+STANDARD_ERROR_LIMIT = 0.01  # relative
+
+
+def create_parser(description, row_count):
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--rows", type=lambda text: int(float(text)), default=row_count)
+    parser.add_argument("--workers", type=int, default=8)
+    parser.add_argument("--cores", type=int, default=8, help="for all processes together")
+    parser.add_argument("--first-core", type=int, default=0, help="among the available cores")
+    parser.add_argument("--repeats", type=int, default=5)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--directory", type=Path, help="keeps the data for the next run")
+    return parser
+
+
+@contextlib.contextmanager
+def prepare_machine(arguments):
+    """Pin this process and its descendants to the cores, and yield the working directory."""
+    cores = sorted(os.sched_getaffinity(0))[arguments.first_core :][: arguments.cores]
+    os.sched_setaffinity(0, cores)
+    pa.set_cpu_count(len(cores))
+    lines = Path("/proc/cpuinfo").read_text().splitlines()
+    names = (line.partition(":")[2].strip() for line in lines if line.startswith("model name"))
+    print(
+        f"{len(cores)} cores of {next(names, platform.machine())}, "
+        f"{psutil.virtual_memory().total / 2**30:.0f} GiB, load average {os.getloadavg()[0]:.1f}"
+    )
+    with tempfile.TemporaryDirectory(prefix="fewround-benchmark-") as directory:
+        yield (arguments.directory or Path(directory)).resolve()
+
+
+def run_command(*words):
+    """Run `fewround WORDS --json` and return its output and its wall time."""
+    command = [sys.executable, "-m", "fewround", *map(str, words), "--json"]
+    started_at = time.perf_counter()
+    process = subprocess.run(command, capture_output=True, check=False)
+    seconds = time.perf_counter() - started_at
+    if process.returncode != 0:
+        raise RuntimeError(f"{words} exited with {process.returncode}: {process.stderr.decode()}")
+    return json.loads(process.stdout), seconds
+
+
+def generate_data(directory, **options):
+    """Run `synth` unless `directory` has its output, and return the data root and the truth."""
+    words = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+    words = [word.removesuffix("=True") for word in words]
+    data_root = directory / "_".join(word.lstrip("-") for word in words)
+    summary, _ = run_command("synth", data_root, *words)
+    return data_root, json.loads(Path(summary["truth_path"]).read_text())
+
+
+@dataclass
+class Cluster:
+    config: Path
+    start_seconds: float
+    commit_seconds: float = 0.0
+
+    def run_command(self, *words):
+        return run_command(*words, "--config", self.config)
+
+    def fit(self, formula, **options):
+        words = [f"--{name}={value}" for name, value in options.items()]
+        return self.run_command("fit", DATASET, "--formula", formula, *words)
+
+
+@contextlib.contextmanager
+def start_cluster(data_root):
+    """Yield a new cluster with the dataset committed and nothing decoded.
+
+    The dataset is hidden during `cluster up`, so that its commit is timed alone.
+    """
+    directories = sorted(data_root.glob(f"*/{DATASET}"))
+    with (
+        tempfile.TemporaryDirectory(dir=data_root.parent) as state,
+        contextlib.ExitStack() as stack,
+    ):
+        with hide_directories(directories):
+            stack.callback(run_command, "cluster", "down", "--state-dir", state)
+            _, seconds = run_command("cluster", "up", data_root, "--state-dir", state)
+        cluster = Cluster(Path(state, "cluster.json"), seconds)
+        cluster.run_command("dataset", "create", DATASET, "--workers", len(directories))
+        _, cluster.commit_seconds = cluster.run_command("dataset", "commit", DATASET)
+        yield cluster
+
+
+@contextlib.contextmanager
+def hide_directories(directories):
+    with contextlib.ExitStack() as stack:
+        for directory in directories:
+            hidden = directory.rename(directory.with_name(f"_{directory.name}"))
+            stack.callback(hidden.rename, directory)
+        yield
+
+
+def check_fit(document, table, parameter_count, **model):
+    """Compare a result with the pooled fit of `table`, and return its drift."""
+    estimates = {row["name"]: row["estimate"] for row in document["coefficients"]}
+    pooled = fit_pooled(table, estimates, **model)
+    drift = pooled.measure_drift(estimates)
+    error = max(
+        abs(row["standard_error"] / pooled.standard_errors[row["name"]] - 1)
+        for row in document["coefficients"]
+    )
+    counts = (len(estimates), document["row_count"])
+    if counts != (parameter_count, len(table)):
+        raise AssertionError(
+            f"expected {parameter_count, len(table)} parameters and rows: {counts}"
+        )
+    if not (drift <= DRIFT_LIMIT and error <= STANDARD_ERROR_LIMIT):
+        raise AssertionError(f"wrong answer: drift {drift}, relative standard error off by {error}")
+    return drift
+
+
+def describe_seconds(values):
+    return (
+        f"median {statistics.median(values):.3f} s, worst {max(values):.3f} s, {len(values)} runs"
+    )
+
+
+def describe_exchanges(document):
+    manifest = document["manifest"]
+    steps = [*manifest["exchanges"], *({"name": "round"} | step for step in manifest["rounds"])]
+    return ", ".join(f"{step['name']} {step['seconds']:.3f}" for step in steps)
