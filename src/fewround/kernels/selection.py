@@ -1,7 +1,7 @@
-"""Subsets of encoded rows."""
+"""Subsets and unions of encoded rows."""
 
-from collections.abc import Iterable
-from dataclasses import replace
+from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,7 +11,17 @@ from fewround.model.design import EncodedBatch
 from fewround.protocol.rows import Column
 
 
-def select_rows(batch: EncodedBatch, indices: NDArray[np.intp]) -> EncodedBatch:
+def find_nonzero_rows(column: Column) -> NDArray[np.intp]:
+    """Return the ascending indices of the rows whose value is not zero."""
+    if column.dictionary is None:
+        return np.flatnonzero(column.values != 0)
+    zeros = np.flatnonzero(column.dictionary == 0).tolist()
+    if len(zeros) == 1:
+        return np.flatnonzero(column.values != zeros[0])
+    return np.flatnonzero((column.dictionary != 0).take(column.values))
+
+
+def select_rows(batch: EncodedBatch, indices: NDArray[Any]) -> EncodedBatch:
     """Return a copy of the rows at `indices`."""
 
     def select(column: Column) -> Column:
@@ -28,21 +38,28 @@ def select_rows(batch: EncodedBatch, indices: NDArray[np.intp]) -> EncodedBatch:
     )
 
 
-def sample_rows(
-    batches: Iterable[EncodedBatch],
-    *,
-    leaf_count: int,
-    seed: int,
-    zero_interval: float = 1.0,
-    nonzero_interval: float = 1.0,
-) -> list[list[EncodedBatch]]:
-    generator = np.random.default_rng(seed)
-    leaves: list[list[EncodedBatch]] = [[] for _ in range(leaf_count)]
-    for batch in batches:
-        interval = np.where(decode_column(batch.response) == 0, zero_interval, nonzero_interval)
-        draws = generator.random(batch.row_count) * interval * leaf_count
-        weights = interval if batch.weights is None else interval * decode_column(batch.weights)
-        weighted = replace(batch, weights=Column("float", weights.astype(np.float64)))
-        for index, leaf in enumerate(leaves):
-            leaf.append(select_rows(weighted, np.flatnonzero(draws.astype(np.intp) == index)))
-    return leaves
+def concatenate_batches(batches: Sequence[EncodedBatch]) -> EncodedBatch:
+    """Return the rows of one or more batches of a design as one batch without dictionaries."""
+
+    def concatenate(columns: Sequence[Column]) -> Column:
+        return Column(columns[0].kind, np.concatenate([decode_column(c) for c in columns]))
+
+    def concatenate_optional(columns: list[Column | None], default: int) -> Column | None:
+        if not any(columns):
+            return None
+        return concatenate(
+            [
+                column or Column("float", np.full(batch.row_count, default, np.uint8))
+                for column, batch in zip(columns, batches, strict=True)
+            ]
+        )
+
+    return EncodedBatch(
+        sum(batch.row_count for batch in batches),
+        tuple(map(concatenate, zip(*(batch.factors for batch in batches), strict=True))),
+        tuple(map(concatenate, zip(*(batch.variables for batch in batches), strict=True))),
+        concatenate([batch.response for batch in batches]),
+        concatenate_optional([batch.exposure for batch in batches], 1),
+        concatenate_optional([batch.offset for batch in batches], 0),
+        concatenate_optional([batch.weights for batch in batches], 1),
+    )

@@ -165,7 +165,8 @@ class Family:
     # their loss falls without a minimum as the predictor goes to -inf (lower) or +inf (upper).
     lower_boundary: float | None = None
     upper_boundary: float | None = None
-    has_fixed_dispersion: bool = False
+    has_fixed_dispersion: bool = False  # standard errors use 1, not the Pearson estimate
+    has_dispersion_parameter: bool = False  # the likelihood depends on the dispersion
     is_canonical: bool = False  # the observed information is the expected information
     curvature_rate: float = 1.0
     parameter_name: Literal["power", "shape"] | None = None
@@ -199,14 +200,14 @@ class Family:
         self, deviance: float, saturated_log_likelihood: float, dispersion: float
     ) -> float:
         """Combine the deviance with the saturated log-likelihood at the same `dispersion`."""
-        scale = 1.0 if self.has_fixed_dispersion else dispersion
+        scale = dispersion if self.has_dispersion_parameter else 1.0
         return saturated_log_likelihood - deviance / (2.0 * scale)
 
     def get_likelihood_dispersion(
         self, deviance: float, row_count: int, dispersion: float
     ) -> float:
         """Return the dispersion at which statsmodels evaluates the log-likelihood."""
-        if self.has_fixed_dispersion:
+        if not self.has_dispersion_parameter:
             return 1.0
         return deviance / row_count if self.link == "identity" else dispersion
 
@@ -240,6 +241,7 @@ FAMILIES = (
         row_function=evaluate_gamma,
         saturated_function=saturate_gamma,
         domain="positive",
+        has_dispersion_parameter=True,
     ),
     Family(
         name="tweedie",
@@ -248,6 +250,7 @@ FAMILIES = (
         saturated_function=saturate_tweedie,
         domain="zero or positive",
         lower_boundary=0.0,
+        has_dispersion_parameter=True,
         parameter_name="power",
         parameter_range=(1.0, 2.0),
     ),
@@ -258,6 +261,7 @@ FAMILIES = (
         saturated_function=saturate_gaussian,
         domain="finite",
         minimum=-math.inf,
+        has_dispersion_parameter=True,
         is_canonical=True,
         curvature_rate=0.0,
     ),

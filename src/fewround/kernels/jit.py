@@ -1,0 +1,58 @@
+"""The decorators that compile kernels."""
+
+import hashlib
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+import numba
+from numba.extending import register_jitable
+
+from fewround.model import families
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+# Kernels neither allocate nor raise. "contract" allows fused multiply-add and nothing else.
+OPTIONS: dict[str, Any] = {"error_model": "numpy", "fastmath": {"contract"}, "_nrt": False}
+_HELPER_OPTIONS = {**OPTIONS, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+
+
+def _hash_sources() -> str:
+    paths = [Path(families.__file__), *sorted(Path(__file__).parent.glob("*.py"))]
+    return hashlib.sha256(b"".join(path.read_bytes() for path in paths)).hexdigest()[:12]
+
+
+_SOURCE_DIGEST = _hash_sources()
+
+
+def _set_cache_name(function: Callable[..., Any], name: str) -> None:
+    """Numba checks only the file that defines a function, but kernels inline other files."""
+    function.__qualname__ = f"{name}_{_SOURCE_DIGEST}"
+
+
+def define_kernel(function: Function) -> Function:
+    """Compile a function that Python calls, on first use, and cache it on disk."""
+    _set_cache_name(function, function.__name__)
+    return cast(Function, numba.njit(nogil=True, cache=True, **OPTIONS)(function))
+
+
+def compile_callback(function: Callable[..., Any], name: str, signature: Any) -> Any:
+    """Compile a function that kernels call through its `address`, and cache it on disk."""
+    _set_cache_name(function, name)
+    return numba.cfunc(signature, cache=True, **OPTIONS)(function)
+
+
+def define_helper(function: Function) -> Function:
+    """Make a function callable from kernels."""
+    return cast(Function, register_jitable(**_HELPER_OPTIONS)(function))
+
+
+def define_inline(function: Function) -> Function:
+    """Make a function callable from kernels, and inline it so that their loops vectorize."""
+    return cast(Function, register_jitable(**_HELPER_OPTIONS, forceinline=True)(function))
+
+
+def define_reduction(function: Function) -> Function:
+    """Make a function callable from kernels, and let it reorder its additions."""
+    options = {**_HELPER_OPTIONS, "fastmath": {"contract", "reassoc"}}
+    return cast(Function, register_jitable(**options)(function))
