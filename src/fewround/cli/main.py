@@ -34,6 +34,8 @@ COMMANDS = {
     "init": ("init_command", "Write certificates, tokens and configuration for a deployment."),
     "coordinator": ("node_commands", "Run a coordinator."),
     "worker": ("node_commands", "Run a worker."),
+    "store backup": ("store_commands", "Copy the datasets, jobs and results to a file."),
+    "store restore": ("store_commands", "Restore a backup, or accept an old or empty store."),
 }
 
 

@@ -50,7 +50,7 @@ class Survey:
 
     def list_names(self, identity: str) -> set[str]:
         """Return the paths and locations of the block's copies, partial ones included."""
-        names = set()
+        names: set[str] = set()
         if block := self.whole.get(identity):
             names.update(block.locations, self.list_paths(block))
         for worker, path, _ in self.pieces.get(identity, ()):
@@ -67,7 +67,7 @@ class Survey:
                 self.pieces[file.block_id].append((worker, file.path, file.piece))
                 continue
             identity = get_identity(file.block_id, file.path, file.row_count)
-            locations = (f"{worker}:{file.path}",) if self.has_local_paths else ()
+            locations: tuple[str, ...] = (f"{worker}:{file.path}",) if self.has_local_paths else ()
             known = self.whole.get(identity)
             if known is None:
                 block = HeldBlock(file.block_id, file.path, file.row_count, holders, locations)

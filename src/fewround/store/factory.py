@@ -3,10 +3,17 @@
 from pathlib import Path
 
 from fewround.configuration import CoordinatorConfiguration
+from fewround.store.etcd import EtcdStore
 from fewround.store.interface import Store
 from fewround.store.sqlite import SqliteStore
+from fewround.tls import create_client_context
 
 
 def open_store(configuration: CoordinatorConfiguration) -> Store:
     """Return the store without connecting to it."""
-    return SqliteStore(Path(configuration.state_directory))
+    if not configuration.etcd_endpoints:
+        return SqliteStore(Path(configuration.state_directory))
+    tls_context = create_client_context(
+        configuration.ca_file, configuration.certificate_file, configuration.key_file
+    )
+    return EtcdStore(configuration.etcd_endpoints, tls_context)

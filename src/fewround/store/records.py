@@ -19,6 +19,17 @@ RESULT_PREFIX = "results/"  # + job id/
 CHANGE_PREFIX = "changes/"  # + name/sequence/: BlockChanges
 IDENTITY_PREFIX = "identities/"  # + name/sequence/: the identities added, 16 bytes each
 
+ALL_PREFIXES = (
+    TERM_PREFIX,
+    JOB_PREFIX,
+    DATASET_PREFIX,
+    SNAPSHOT_PREFIX,
+    SUBMISSION_PREFIX,
+    RESULT_PREFIX,
+    CHANGE_PREFIX,
+    IDENTITY_PREFIX,
+)
+
 
 class Head(Struct, frozen=True, kw_only=True):
     """The store's identity and the latest point in its history. Every write replaces it."""

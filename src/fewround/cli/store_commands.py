@@ -1,0 +1,93 @@
+"""`fewround store backup` and `fewround store restore`."""
+
+import asyncio
+from argparse import ArgumentParser, Namespace
+from collections.abc import Awaitable, Callable
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from fewround.cli.arguments import UsageError
+from fewround.cli.node_commands import add_coordinator_arguments, load_coordinator_configuration
+from fewround.cli.output import check_output_path, print_document
+from fewround.client.errors import ClientError
+from fewround.store.backup import (
+    StoreContent,
+    accept_current_content,
+    open_backup,
+    restore_backup,
+    write_backup,
+)
+from fewround.store.factory import open_store
+from fewround.store.interface import Store, StoreError, StoreUnavailableError
+
+_LEADERSHIP_TIMEOUT_SECONDS = 8  # longer than the lease of a coordinator that was just killed
+
+_Operation = Callable[[Store], Awaitable[StoreContent]]
+
+
+def add_store_backup_arguments(parser: ArgumentParser) -> None:
+    parser.add_argument("file", type=Path, metavar="FILE", help="written atomically")
+    add_coordinator_arguments(parser)
+
+
+def run_store_backup(arguments: Namespace) -> int:
+    check_output_path(arguments.file)
+    return _run_operation(arguments, partial(write_backup, path=arguments.file), "The backup has")
+
+
+def add_store_restore_arguments(parser: ArgumentParser) -> None:
+    source = parser.add_mutually_exclusive_group(required=True)
+    source.add_argument("file", nargs="?", type=Path, metavar="FILE", help="a backup")
+    source.add_argument(
+        "--accept-current",
+        action="store_true",
+        help="use the store as it is, although workers have seen a later state",
+    )
+    parser.add_argument(
+        "--overwrite", action="store_true", help="replace a store that has datasets or jobs"
+    )
+    add_coordinator_arguments(parser)
+
+
+def run_store_restore(arguments: Namespace) -> int:
+    if arguments.accept_current and arguments.overwrite:
+        raise UsageError("--overwrite requires a backup FILE, and excludes --accept-current")
+
+    async def restore_store(store: Store) -> StoreContent:
+        if arguments.accept_current:
+            await _acquire_leadership(store)
+            return await accept_current_content(store)
+        with open_backup(arguments.file) as archive:
+            await _acquire_leadership(store)
+            return await restore_backup(store, archive, arguments.overwrite)
+
+    return _run_operation(arguments, restore_store, "The store is ready for coordinators, with")
+
+
+async def _acquire_leadership(store: Store) -> None:
+    try:
+        await asyncio.wait_for(store.acquire_leadership("restore"), _LEADERSHIP_TIMEOUT_SECONDS)
+    except TimeoutError as error:
+        raise StoreUnavailableError(
+            "The store is in use or unreachable. Stop all coordinators, and keep etcd running."
+        ) from error
+
+
+def _run_operation(arguments: Namespace, operation: _Operation, summary: str) -> int:
+    store = open_store(load_coordinator_configuration(arguments.config, arguments.state_dir))
+
+    async def run_and_close() -> StoreContent:
+        try:
+            return await operation(store)
+        finally:
+            await store.close()
+
+    try:
+        content = asyncio.run(run_and_close())
+    except StoreError as error:
+        raise ClientError("store_error", str(error)) from error
+    text = f"{summary} {content.dataset_count:,} datasets and {content.job_count:,} jobs."
+    print_document(msgspec.to_builtins(content), text, arguments.json)
+    return 0

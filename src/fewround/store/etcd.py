@@ -1,0 +1,256 @@
+"""The replicated store: etcd, with a lease as leadership.
+
+The leader's key is attached to its lease. Every write compares that key's value and replaces it
+with a new one. This fences former leaders, and lets a write be retried on another member after a
+timeout: at most one attempt can apply, and the value shows whether one did.
+"""
+
+import asyncio
+import secrets
+import ssl
+from base64 import b64decode
+from collections.abc import AsyncIterator, Mapping, Sequence
+from contextlib import suppress
+from typing import Any, NoReturn
+
+import msgspec
+import structlog
+from msgspec import Struct
+
+from fewround.store.etcd_gateway import EtcdGateway
+from fewround.store.etcd_space import EtcdSpace, create_full_error
+from fewround.store.interface import (
+    LeadershipLostError,
+    StoreError,
+    StoreFullError,
+    StoreUnavailableError,
+    get_prefix_stop,
+)
+
+_LEADER_KEY = b"fewround/leader"
+_DATA_PREFIX = "fewround/data/"
+_LEASE_SECONDS = 2  # the least that etcd grants with its default election timeout
+_RENEWAL_INTERVAL_SECONDS = 0.2
+_RENEWAL_TIMEOUT_SECONDS = 8  # etcd extends all leases when its members elect a leader
+_POLL_INTERVAL_SECONDS = 0.1
+_REVOCATION_TIMEOUT_SECONDS = 1
+
+_logger = structlog.get_logger()
+
+
+class _Fence(Struct, frozen=True):
+    """The value of the leader's key."""
+
+    name: str
+    lease: int
+    write_count: int = 0
+    write_id: str = ""
+
+
+class _Leadership:
+    def __init__(self, fence: _Fence) -> None:
+        self.fence = fence
+        self.ended = asyncio.Event()
+        self.write_lock = asyncio.Lock()
+        self.tasks: list[asyncio.Task[None]] = []
+
+    def end(self) -> None:
+        self.ended.set()
+        for task in self.tasks:
+            task.cancel()
+
+    def raise_loss(self, cause: str) -> NoReturn:
+        self.end()
+        raise LeadershipLostError(f"Coordinator {self.fence.name} no longer leads: {cause}")
+
+
+class EtcdStore:
+    """A `Store` in an etcd cluster of its own."""
+
+    def __init__(self, endpoints: Sequence[str], tls_context: ssl.SSLContext | None = None) -> None:
+        self.term = 0
+        self._gateway = EtcdGateway(endpoints, tls_context)
+        self._space = EtcdSpace(self._gateway)
+        self._leadership: _Leadership | None = None
+        self._lease: int | None = None  # granted and not revoked
+
+    async def acquire_leadership(self, name: str) -> None:
+        while True:
+            await self._resign()
+            try:
+                if fence := await self._campaign(name):
+                    break
+            except StoreError as error:
+                _logger.warning("store_unavailable", error=str(error))
+                await asyncio.sleep(1)
+        self.term += 1
+        self._space.reset_allowance()
+        self._leadership = leadership = _Leadership(fence)
+        leadership.tasks += [
+            asyncio.create_task(self._renew_lease(leadership)),
+            asyncio.create_task(self._space.run_maintenance()),
+        ]
+
+    async def wait_for_leadership_loss(self) -> None:
+        if self._leadership is not None:
+            await self._leadership.ended.wait()
+
+    async def confirm_leadership(self) -> None:
+        leadership = self._get_leadership(self.term)
+        expected = leadership.fence
+        stored = await self._read_fence()
+        if (
+            not stored
+            or stored.lease != expected.lease
+            or stored.write_count < expected.write_count
+        ):
+            leadership.raise_loss("its lease has expired.")
+        if leadership.ended.is_set():
+            leadership.raise_loss("its term ended during the confirmation.")
+
+    async def close(self) -> None:
+        await self._resign()
+        await self._gateway.close()
+
+    async def iterate_range(
+        self, start: str, stop: str, page_size: int
+    ) -> AsyncIterator[list[tuple[str, bytes]]]:
+        request = {"key": _encode_key(start), "range_end": _encode_key(stop), "limit": page_size}
+        while True:
+            response = await self._gateway.call("kv/range", request)
+            page = [
+                (key[len(_DATA_PREFIX) :].decode(), value)
+                for key, value in _decode_entries(response)
+            ]
+            if page:
+                yield page
+            if not response.get("more"):
+                return
+            request.setdefault("revision", response["header"]["revision"])
+            request["key"] = _encode_key(page[-1][0] + "\0")
+
+    async def write(
+        self,
+        term: int,
+        values: Mapping[str, bytes],
+        deleted_prefixes: Sequence[str] = (),
+        *,
+        use_reserve: bool = False,
+    ) -> None:
+        operations = [
+            *(_create_deletion(prefix) for prefix in deleted_prefixes),
+            *({"request_put": {"key": _encode_key(key), "value": values[key]}} for key in values),
+        ]
+        byte_count = 0 if use_reserve else sum(map(len, values.values()))
+        await asyncio.shield(self._write_in_term(term, operations, byte_count))
+
+    async def _write_in_term(self, term: int, operations: list[Any], byte_count: int) -> None:
+        async with self._get_leadership(term).write_lock:
+            leadership = self._get_leadership(term)
+            previous = leadership.fence
+            fence = _Fence(
+                previous.name, previous.lease, previous.write_count + 1, secrets.token_hex(8)
+            )
+            comparison = {"target": "VALUE", "value": msgspec.json.encode(previous)}
+            try:
+                if byte_count:
+                    await self._space.admit_write(byte_count)
+                is_applied = await self._apply_transaction(comparison, fence, operations)
+            except StoreUnavailableError as error:
+                leadership.raise_loss(f"the outcome of a write is unknown: {error}")
+            if not is_applied:
+                leadership.raise_loss("its lease has expired.")
+            leadership.fence = fence
+
+    async def _apply_transaction(
+        self, comparison: dict[str, Any], fence: _Fence, operations: list[Any]
+    ) -> bool:
+        """Store `fence` and apply `operations`, if the leader's key satisfies `comparison`."""
+        put = {"key": _LEADER_KEY, "value": msgspec.json.encode(fence), "lease": fence.lease}
+        request = {
+            "compare": [{"key": _LEADER_KEY, **comparison}],
+            "success": [{"request_put": put}, *operations],
+            "failure": [{"request_range": {"key": _LEADER_KEY}}],
+        }
+        failure_count = self._gateway.failure_count
+        try:
+            response = await self._call_with_space("kv/txn", request)
+        except StoreFullError as error:
+            # etcd also gives this error for the transaction that it applied across its quota.
+            if await self._read_fence() == fence:
+                return True
+            if self._gateway.failure_count > failure_count:
+                raise StoreUnavailableError("an attempt that timed out may apply") from error
+            raise
+        if response.get("succeeded"):
+            return True
+        return _decode_fence(response["responses"][0]["response_range"]) == fence
+
+    async def _call_with_space(self, method: str, request: object) -> Any:
+        with suppress(StoreFullError):
+            return await self._gateway.call(method, request)
+        await self._space.clear_alarm()
+        try:
+            return await self._gateway.call(method, request)
+        except StoreFullError as error:
+            raise create_full_error("its quota") from error
+
+    async def _campaign(self, name: str) -> _Fence | None:
+        while await self._read_fence() is not None:
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        response = await self._call_with_space("lease/grant", {"TTL": _LEASE_SECONDS})
+        self._lease = int(response["ID"])
+        fence = _Fence(name, self._lease)
+        is_absent = {"target": "CREATE", "create_revision": 0}
+        return fence if await self._apply_transaction(is_absent, fence, []) else None
+
+    async def _renew_lease(self, leadership: _Leadership) -> None:
+        request = {"ID": leadership.fence.lease}
+        try:
+            while True:
+                response = await self._gateway.call(
+                    "lease/keepalive", request, _RENEWAL_TIMEOUT_SECONDS
+                )
+                if int(response["result"].get("TTL", 0)) <= 0:
+                    _logger.warning("store_lease_expired")
+                    return
+                await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
+        except StoreError as error:
+            _logger.warning("store_lease_not_renewed", error=str(error))
+        finally:
+            leadership.end()
+
+    async def _resign(self) -> None:
+        if self._leadership is not None:
+            self._leadership.end()
+        lease, self._lease = self._lease, None
+        if lease is not None:
+            with suppress(StoreError):  # the lease then expires
+                await self._gateway.call("lease/revoke", {"ID": lease}, _REVOCATION_TIMEOUT_SECONDS)
+
+    async def _read_fence(self) -> _Fence | None:
+        return _decode_fence(await self._gateway.call("kv/range", {"key": _LEADER_KEY}))
+
+    def _get_leadership(self, term: int) -> _Leadership:
+        if self._leadership is None or self._leadership.ended.is_set() or term != self.term:
+            raise LeadershipLostError(f"Term {term} of this coordinator has ended.")
+        return self._leadership
+
+
+def _encode_key(key: str) -> bytes:
+    return (_DATA_PREFIX + key).encode()
+
+
+def _create_deletion(prefix: str) -> dict[str, Any]:
+    bounds = {"key": _encode_key(prefix), "range_end": _encode_key(get_prefix_stop(prefix))}
+    return {"request_delete_range": bounds}
+
+
+def _decode_entries(response: Mapping[str, Any]) -> list[tuple[bytes, bytes]]:
+    entries = response.get("kvs", [])
+    return [(b64decode(entry["key"]), b64decode(entry.get("value", ""))) for entry in entries]
+
+
+def _decode_fence(response: Mapping[str, Any]) -> _Fence | None:
+    entries = _decode_entries(response)
+    return msgspec.json.decode(entries[0][1], type=_Fence) if entries else None

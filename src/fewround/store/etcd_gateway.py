@@ -1,0 +1,116 @@
+"""Calls to etcd's HTTP JSON gateway, retried over its members.
+
+The gateway encodes bytes as base64 and 64-bit integers as strings, and omits fields that are
+zero, false or empty.
+"""
+
+import asyncio
+import ssl
+from collections.abc import Sequence
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from fewround.store.interface import StoreError, StoreFullError, StoreUnavailableError
+
+CALL_TIMEOUT_SECONDS = 15.0  # includes an election, and the retries on a slow disk
+_FIRST_ATTEMPT_SECONDS = 0.5
+_RETRY_DELAY_SECONDS = 0.05
+
+# gRPC status codes
+_NOT_FOUND = 5
+_OUT_OF_RANGE = 11
+
+
+class EtcdRejectionError(StoreUnavailableError):
+    """A lease has expired or a revision has been compacted. A retry cannot succeed."""
+
+
+class EtcdGateway:
+    """Sends each call to the member that answered last, and to the next one after a failure."""
+
+    def __init__(self, endpoints: Sequence[str], tls_context: ssl.SSLContext | None) -> None:
+        self.endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
+        self.failure_count = 0  # of attempts; the request of a failed one may still be applied
+        self._tls_context = tls_context
+        self._index = 0
+        self._session: aiohttp.ClientSession | None = None
+
+    async def call(
+        self, method: str, request: object = None, timeout: float = CALL_TIMEOUT_SECONDS
+    ) -> Any:
+        """Return the response to an idempotent request, such as the `method` "kv/range"."""
+        body = msgspec.json.encode(request or {})
+        return await self._retry_request(f"/v3/{method}", body, timeout)
+
+    async def call_member(self, endpoint: str, method: str, timeout: float) -> Any:
+        return await self._send_request(f"{endpoint}/v3/{method}", b"{}", timeout)
+
+    async def read_metrics(self) -> str:
+        metrics: str = await self._retry_request("/metrics", None, CALL_TIMEOUT_SECONDS)
+        return metrics
+
+    async def close(self) -> None:
+        session, self._session = self._session, None
+        if session is not None:
+            await session.close()
+
+    async def _retry_request(self, path: str, body: bytes | None, timeout: float) -> Any:
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout
+        attempt_seconds = _FIRST_ATTEMPT_SECONDS
+        while True:
+            index, started_at = self._index, loop.time()
+            try:
+                return await self._send_request(self.endpoints[index] + path, body, attempt_seconds)
+            except EtcdRejectionError:
+                raise
+            except StoreUnavailableError:
+                self.failure_count += 1
+                if self._index == index:
+                    self._index = (index + 1) % len(self.endpoints)
+                if loop.time() >= deadline:
+                    raise
+            if loop.time() - started_at >= attempt_seconds:
+                attempt_seconds *= 1.3  # all members may be slow, rather than this one paused
+            else:
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
+
+    async def _send_request(self, url: str, body: bytes | None, timeout: float) -> Any:
+        if self._session is None:
+            self._session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(ssl=self._tls_context or True),
+                # With this header, a member that is cut off from the others fails at once.
+                headers={"Grpc-Metadata-hasleader": "true", "Accept-Encoding": "identity"},
+            )
+        method = "GET" if body is None else "POST"
+        try:
+            async with asyncio.timeout(timeout):
+                response = await self._session.request(method, url, data=body)
+            async with response, asyncio.timeout(timeout):
+                content = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            cause = str(error) or f"no answer in {timeout:.1f} s"
+            raise StoreUnavailableError(f"etcd at {url} is unavailable: {cause}") from error
+        if response.status != 200:
+            raise _convert_error(url, content)
+        if body is None:
+            return content.decode()
+        document = msgspec.json.decode(content.partition(b"\n")[0] or b'{"error": ""}')
+        if "error" in document:  # a streaming method reports errors under status 200
+            raise _convert_error(url, content)
+        return document
+
+
+def _convert_error(url: str, content: bytes) -> StoreError:
+    message = f"etcd at {url} answered: {content.decode(errors='replace').strip()[:300]}"
+    if b"database space exceeded" in content:
+        return StoreFullError(message)
+    try:
+        code = msgspec.json.decode(content, type=dict).get("code")
+    except msgspec.DecodeError:
+        code = None
+    if code in (_NOT_FOUND, _OUT_OF_RANGE):
+        return EtcdRejectionError(message)
+    return StoreUnavailableError(message)

@@ -1,0 +1,107 @@
+"""etcd's quota: admission of writes, compaction and defragmentation.
+
+At its quota etcd rejects leases and transactions, even those that only delete, so no coordinator
+could lead or free space. Ordinary writes therefore stop at a share of the quota.
+"""
+
+import asyncio
+import re
+from contextlib import suppress
+
+import structlog
+
+from fewround.store.etcd_gateway import EtcdGateway, EtcdRejectionError
+from fewround.store.interface import StoreError, StoreFullError, StoreUnavailableError
+
+_USABLE_SHARE = 0.85
+_DEFRAGMENTATION_SHARE = 0.92  # the quota applies to the file, whose free pages etcd reuses
+_MAINTENANCE_INTERVAL_SECONDS = 300  # also the least time for which a backup's revision stays
+_DEFRAGMENTATION_TIMEOUT_SECONDS = 300
+_STATUS_TIMEOUT_SECONDS = 2
+
+_logger = structlog.get_logger()
+
+
+class EtcdSpace:
+    def __init__(self, gateway: EtcdGateway) -> None:
+        self._gateway = gateway
+        self._allowance = 0  # bytes that can be written before the next measurement
+
+    def reset_allowance(self) -> None:
+        self._allowance = 0
+
+    async def admit_write(self, byte_count: int) -> None:
+        """Raise `StoreFullError` if `byte_count` more bytes exceed the usable share."""
+        if byte_count > self._allowance:
+            quota, free_bytes = await self._measure_space()
+            if byte_count > free_bytes:
+                await self._compact(await self._read_revision())
+                quota, free_bytes = await self._measure_space()
+            if byte_count > free_bytes:
+                raise create_full_error(f"{_USABLE_SHARE:.0%} of its quota of {quota:,} bytes")
+            self._allowance = free_bytes // 4  # pages and keys add to the size of the values
+        self._allowance -= byte_count
+
+    async def clear_alarm(self) -> None:
+        """Return all unused space, then clear the NOSPACE alarm. A full etcd raises it again."""
+        await self._compact(await self._read_revision())
+        await self._defragment_members()
+        alarms = await self._gateway.call("maintenance/alarm", {"action": "GET"})
+        for alarm in alarms.get("alarms", []):
+            if alarm.get("alarm") == "NOSPACE":
+                await self._gateway.call("maintenance/alarm", alarm | {"action": "DEACTIVATE"})
+        self.reset_allowance()
+
+    async def run_maintenance(self) -> None:
+        """Discard old revisions at an interval, until cancelled."""
+        while True:
+            try:
+                revision = await self._read_revision()
+                await asyncio.sleep(_MAINTENANCE_INTERVAL_SECONDS)
+                await self._compact(revision)
+                await self._defragment_members()
+            except StoreError as error:
+                _logger.warning("store_maintenance_failed", error=str(error))
+
+    async def _read_revision(self) -> int:
+        response = await self._gateway.call("kv/range", {"key": b"\0", "count_only": True})
+        return int(response["header"]["revision"])
+
+    async def _read_quota(self) -> int:
+        metrics = await self._gateway.read_metrics()
+        match = re.search(r"^etcd_server_quota_backend_bytes (\S+)$", metrics, re.MULTILINE)
+        if match is None:
+            raise StoreUnavailableError("etcd reports no quota. Version 3.4 or later is required.")
+        return int(float(match[1]))
+
+    async def _measure_space(self) -> tuple[int, int]:
+        quota, status = await asyncio.gather(
+            self._read_quota(), self._gateway.call("maintenance/status")
+        )
+        return quota, int(_USABLE_SHARE * quota) - int(status["dbSizeInUse"])
+
+    async def _compact(self, revision: int) -> None:
+        with suppress(EtcdRejectionError):  # already compacted
+            await self._gateway.call("kv/compaction", {"revision": revision, "physical": True})
+
+    async def _defragment_members(self) -> None:
+        """Shrink each file that is near the quota. A member serves nothing in the meantime."""
+        quota = await self._read_quota()
+        call_member = self._gateway.call_member
+        for endpoint in self._gateway.endpoints:
+            try:
+                status = await call_member(endpoint, "maintenance/status", _STATUS_TIMEOUT_SECONDS)
+                size, used_size = int(status["dbSize"]), int(status["dbSizeInUse"])
+                if size > _DEFRAGMENTATION_SHARE * quota and used_size < 0.98 * size:
+                    await call_member(
+                        endpoint, "maintenance/defragment", _DEFRAGMENTATION_TIMEOUT_SECONDS
+                    )
+            except StoreUnavailableError as error:
+                _logger.warning("store_defragmentation_failed", error=str(error))
+
+
+def create_full_error(limit: str) -> StoreFullError:
+    return StoreFullError(
+        f"The etcd store has reached {limit}. Nothing was written. Remove old jobs with "
+        "`fewround delete JOB`, or raise quota-backend-bytes on every etcd member."
+    )
