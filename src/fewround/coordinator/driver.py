@@ -60,7 +60,8 @@ class Driver:
         if self._is_aborted:
             raise ApiError("not_leader", "the term has ended")
         request_id = secrets.token_hex(8)
-        scan = self._scans[request_id] = asyncio.get_running_loop().create_future()
+        self._scans[request_id] = asyncio.get_running_loop().create_future()
+        scan = self._scans[request_id]
         self.handle_event(InventoriesRequested(request_id, dataset))
         return await asyncio.shield(scan)
 

@@ -12,7 +12,7 @@ from fewround.protocol.codec import create_decoder
 from fewround.protocol.exchange import Request
 
 
-def _list_subclasses(base: type) -> list[type]:
+def _list_subclasses(base: type[Request]) -> list[type[Request]]:
     return [found for child in base.__subclasses__() for found in (child, *_list_subclasses(child))]
 
 

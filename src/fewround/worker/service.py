@@ -36,7 +36,7 @@ logger = structlog.get_logger()
 
 
 def run_worker(configuration: WorkerConfiguration) -> None:
-    """Serve until SIGTERM. Kernels are compiled and files are hashed before the first connection."""
+    """Serve until SIGTERM. Compilation and hashing precede the first connection."""
     compile_kernels()
     state_directory = Path(configuration.state_directory)
     state_directory.mkdir(parents=True, exist_ok=True)

@@ -1,0 +1,221 @@
+"""Races stated as lists of events, with the instructions that must follow."""
+
+import numpy as np
+import pytest
+
+from fewround.coordinator.core import events
+from fewround.coordinator.core.machine import MAXIMUM_RUNNING_JOB_COUNT, Core
+from fewround.protocol.aggregate import Aggregate
+from fewround.protocol.datasets import Block, FileEntry, FileProblem, Inventory, Piece, Snapshot
+from fewround.protocol.messages import (
+    Cancellation,
+    Contribution,
+    Heartbeat,
+    Scan,
+    ScanReply,
+    Task,
+    count_rows,
+)
+
+ROW_COUNT = 1000
+SNAPSHOT = Snapshot("claims", "1", tuple(Block(name, f"{name}.pq", ROW_COUNT) for name in "abcd"))
+
+
+def create_inventory(block_ids):
+    return Inventory(tuple(FileEntry(f"{name}.pq", name, ROW_COUNT) for name in block_ids))
+
+
+class Scenario:
+    """Workers answer scans and send heartbeats unless paused; tasks wait for `complete_task`."""
+
+    def __init__(self, **block_ids):
+        self.core = Core(epoch=1)
+        self.inventories = {worker: create_inventory(ids) for worker, ids in block_ids.items()}
+        self.paused = set()
+        self.tasks = {worker: [] for worker in block_ids}
+        self.cancellations = []
+        self.outputs = []
+        for worker in block_ids:
+            self.handle_event(events.WorkerConnected(worker))
+
+    def handle_event(self, event):
+        for instruction in self.core.handle_event(event):
+            match instruction:
+                case events.Send(worker, Scan() as scan):
+                    if worker not in self.paused:
+                        inventory = self.inventories[worker]
+                        reply = ScanReply(scan.scan_id, "claims", None, 100.0, "v", inventory)
+                        self.handle_event(events.MessageReceived(worker, reply))
+                case events.Send(worker, Task() as task):
+                    self.tasks[worker].append(task)
+                case events.Send(worker, Cancellation()):
+                    self.cancellations.append(worker)
+                case _:
+                    self.outputs.append(instruction)
+
+    def open_job(self, job_id="job", **fields):
+        defaults = {"committed_ids": set("abcdt"), "priority": 0, "age": 0.0, "delay_timeout": 60}
+        self.handle_event(
+            events.JobOpened(job_id=job_id, snapshot=SNAPSHOT, submitted_at=0, **defaults | fields)
+        )
+
+    def start_exchange(self, accepts_quorum=False):
+        if "job" not in self.core.jobs:
+            self.open_job()
+        self.outputs.clear()
+        self.handle_event(
+            events.ExchangeRequested(
+                job_id="job",
+                request=b"",
+                digest="digest",
+                sum_shapes={"total": ()},
+                accepts_quorum=accepts_quorum,
+            )
+        )
+
+    def complete_task(self, worker, task=None, total=1.0):
+        task = task or self.tasks[worker][-1]
+        aggregate = Aggregate(sums={"total": np.array(total)})
+        message = Contribution(task.token, task.index, count_rows(task.ranges), 0.0, aggregate)
+        self.handle_event(events.MessageReceived(worker, message))
+
+    def advance_time(self, seconds):
+        for _ in range(round(seconds * 10)):
+            for worker in self.inventories.keys() - self.paused:
+                self.handle_event(events.MessageReceived(worker, Heartbeat()))
+            self.handle_event(events.TimeElapsed(0.1))
+
+    def get_coverage(self):
+        [closure] = self.outputs
+        return [(entry.worker, *rows) for entry in closure.contributions for rows in entry.ranges]
+
+
+def test_duplicate_is_counted_once():
+    scenario = Scenario(first="ab", second="cd")
+    scenario.start_exchange()
+    scenario.complete_task("first")
+    scenario.complete_task("first")
+    assert not scenario.outputs  # although two contributions have the snapshot's row total
+    scenario.complete_task("second")
+    assert scenario.outputs[0].discarded == {"stale": 0, "duplicate": 1, "overlap": 0}
+    assert scenario.outputs[0].row_count == 4 * ROW_COUNT
+
+
+def test_paused_worker_is_hedged_on_all_other_holders():
+    scenario = Scenario(first="ab", second="cda", third="cdb")
+    scenario.open_job()
+    scenario.core._owners.update({("a", 0): "first", ("b", 0): "first"})
+    scenario.core.roster.speeds["first"] = 2.0
+    scenario.start_exchange()
+    assert count_rows(scenario.tasks["first"][0].ranges) == 2 * ROW_COUNT
+    scenario.paused.add("first")
+    scenario.complete_task("second")
+    scenario.complete_task("third")
+    scenario.advance_time(0.6)
+    scenario.complete_task("second")
+    scenario.complete_task("first")  # it resumes after half of its rows were counted elsewhere
+    scenario.complete_task("third")
+    assert [entry[:2] for entry in scenario.get_coverage()[:2]] == [("second", "a"), ("third", "b")]
+    assert scenario.outputs[0].discarded["overlap"] == 1
+
+
+def test_slow_worker_is_hedged_and_then_cancelled():
+    scenario = Scenario(first="abcd", second="abcd")
+    scenario.start_exchange()
+    scenario.complete_task("second")
+    scenario.advance_time(0.7)
+    scenario.complete_task("second")
+    assert {worker for worker, *_ in scenario.get_coverage()} == {"second"}
+    assert scenario.cancellations == ["first"]
+
+
+def test_sums_of_an_earlier_round_are_stale():
+    scenario = Scenario(only="abcd")
+    scenario.start_exchange()
+    scenario.complete_task("only")
+    scenario.start_exchange()
+    scenario.complete_task("only", scenario.tasks["only"][0])
+    assert not scenario.outputs
+    scenario.complete_task("only")
+    assert scenario.outputs[0].discarded["stale"] == 1
+
+
+def test_delayed_round_resumes_on_pieces_of_a_lost_block():
+    scenario = Scenario(first="abc", second="d", third="")
+    scenario.start_exchange()
+    scenario.complete_task("first")
+    scenario.paused.add("second")
+    scenario.handle_event(events.WorkerDisconnected("second"))
+    scenario.advance_time(0.1)
+    reason = scenario.core.jobs["job"].delay_reason
+    assert (reason.code, reason.terms) == ("unreachable_blocks", ("d.pq",))
+    assert "second" in reason.message
+    for worker, start, stop in (("first", 0, 600), ("third", 400, 1000)):
+        piece = FileEntry("piece", "d", stop - start, piece=Piece(ROW_COUNT, start, stop))
+        scenario.inventories[worker] = Inventory((*scenario.inventories[worker].files, piece))
+    scenario.advance_time(1.3)
+    scenario.complete_task("first")
+    scenario.complete_task("third")
+    pieces = sorted(entry[2:] for entry in scenario.get_coverage() if entry[1] == "d")
+    assert pieces == [(0, 400), (400, 600), (600, 1000)]
+
+
+@pytest.mark.parametrize("accepts_quorum", [True, False])
+def test_only_the_pilot_closes_on_a_quorum(accepts_quorum):
+    scenario = Scenario(first="abc", second="d")
+    scenario.start_exchange(accepts_quorum)
+    scenario.paused.add("second")
+    scenario.complete_task("first")
+    scenario.advance_time(1)
+    assert bool(scenario.outputs) == accepts_quorum
+
+
+def test_reply_with_another_shape_is_never_added():
+    scenario = Scenario(only="abcd")
+    scenario.start_exchange()
+    for _ in range(3):
+        scenario.complete_task("only", total=[1.0, 2.0])
+        scenario.advance_time(1.2)
+    [failure] = scenario.outputs
+    assert isinstance(failure, events.FailJob)
+    assert "only" in failure.error
+
+
+def test_corrupt_file_is_refused_as_unreadable_after_the_timeout():
+    scenario = Scenario(only="abc")
+    files = scenario.inventories["only"].files
+    scenario.inventories["only"] = Inventory(files, (FileProblem("d.pq", "It is truncated."),))
+    scenario.open_job(delay_timeout=2)
+    scenario.start_exchange()
+    scenario.advance_time(1.5)
+    assert not scenario.outputs
+    scenario.advance_time(1)
+    assert scenario.outputs[0].reason.code == "unreadable_block"
+    assert "truncated" in scenario.outputs[0].reason.message
+
+
+@pytest.mark.parametrize(
+    ("block_id", "fields", "is_refused"),
+    [
+        ("n", {}, True),
+        ("t", {}, False),  # a tombstone
+        ("n", {"committed_ids": None}, False),  # an explicit snapshot
+        ("n", {"age": 5.0}, True),  # a resumed job, submitted after the delivery
+        ("n", {"age": 50.0}, False),  # and before it
+    ],
+)
+def test_uncommitted_file_refuses_the_job(block_id, fields, is_refused):
+    scenario = Scenario(first="abcd", second="")
+    scenario.inventories["second"] = Inventory((FileEntry("new.pq", block_id, 1, changed_at=90),))
+    scenario.open_job(**fields)
+    [output] = scenario.outputs
+    assert isinstance(output, events.RefuseJob if is_refused else events.StartProgram)
+
+
+def test_high_priority_job_starts_before_queued_jobs():
+    scenario = Scenario(only="abcd")
+    for index in range(MAXIMUM_RUNNING_JOB_COUNT + 1):
+        scenario.open_job(str(index))
+    scenario.open_job("nightly", priority=1)
+    expected = [*map(str, range(MAXIMUM_RUNNING_JOB_COUNT)), "nightly"]
+    assert [output.job_id for output in scenario.outputs] == expected

@@ -1,0 +1,43 @@
+import random
+
+from fewround.coordinator.core.scheduler import assign_ranges
+from fewround.protocol.messages import count_rows
+
+ROW_COUNT = 10**6
+
+
+def create_candidates(worker_count, files_per_worker):
+    candidates = [
+        (
+            (f"{worker}/{index}", 0, ROW_COUNT),
+            [f"w{worker}", f"w{(worker + 1 + index % 8) % worker_count}"],
+        )
+        for worker in range(worker_count)
+        for index in range(files_per_worker)
+    ]
+    random.Random(0).shuffle(candidates)
+    return candidates
+
+
+def test_rows_are_balanced_and_the_assignment_is_repeated():
+    candidates, owners = create_candidates(100, 50), {}
+    assigned = assign_ranges(candidates, {}, owners)
+    assert max(map(count_rows, assigned.values())) <= 53 * ROW_COUNT
+    repeated = assign_ranges(candidates[::-1], {"w3": 1.1}, owners)
+    assert {name: set(ranges) for name, ranges in repeated.items()} == {
+        name: set(ranges) for name, ranges in assigned.items()
+    }
+
+
+def test_slow_worker_gives_up_rows():
+    candidates, owners = create_candidates(20, 50), {}
+    assign_ranges(candidates, {}, owners)
+    assert count_rows(assign_ranges(candidates, {"w0": 0.25}, owners)["w0"]) < 20 * ROW_COUNT
+
+
+def test_large_block_is_divided_among_its_holders():
+    assigned = assign_ranges([(("a", 0, 3 * ROW_COUNT), ["x", "y", "z"])], {}, {})
+    assert sorted(rows for ranges in assigned.values() for rows in ranges) == [
+        ("a", index * ROW_COUNT, (index + 1) * ROW_COUNT) for index in range(3)
+    ]
+    assert len(assigned) == 3

@@ -1,0 +1,47 @@
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from fewround.coordinator.core.ledger import Ledger
+from tests.simulation import faults
+from tests.simulation.promises import PromiseViolationError
+from tests.simulation.world import Store, run_schedule
+
+SEEDS = range(1, 400)
+
+
+def test_promises_hold_under_every_kind_of_fault():
+    statistics = sum(map(run_schedule, SEEDS), Counter())
+    expected = ["complete", "refused", "stale", "duplicate", "overlap"]
+    assert all(statistics[name] for name in expected + [fault.__name__ for fault in faults.FAULTS])
+
+
+def test_promises_hold_with_a_thousand_workers():
+    assert run_schedule(0)["complete"]
+
+
+def ignore_epoch(ledger, token):
+    return replace(token, epoch=ledger.token.epoch) == ledger.token
+
+
+def close_on_row_total(ledger):
+    return ledger.covered_row_count >= sum(stop - start for _, start, stop in ledger.uncovered)
+
+
+@pytest.mark.parametrize(
+    ("owner", "guard", "replacement", "promise"),
+    [
+        (Ledger, "is_current", lambda ledger, token: True, "promise 2"),
+        (Ledger, "is_current", ignore_epoch, "promise 2"),
+        (Ledger, "is_disjoint", lambda ledger, ranges: True, "promise 1"),
+        (Ledger, "is_tiled", close_on_row_total, "promise 4"),
+        (Store, "is_current", lambda store, epoch: True, "promise 3"),
+    ],
+    ids=["token", "epoch fencing", "overlap", "tiling", "store fencing"],
+)
+def test_removing_a_guard_is_caught(monkeypatch, owner, guard, replacement, promise):
+    monkeypatch.setattr(owner, guard, replacement)
+    with pytest.raises(PromiseViolationError, match=promise):
+        for seed in range(1, 1000):
+            run_schedule(seed)

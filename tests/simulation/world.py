@@ -1,0 +1,267 @@
+"""A seeded cluster around the real coordinator core, with an unreliable network.
+
+The network is worse than TCP: it loses, duplicates and reorders single messages, and it delivers
+contributions for a former leader to the present one. A former leader keeps running.
+"""
+
+import heapq
+import itertools
+import random
+from collections import Counter
+from dataclasses import dataclass, field
+
+from fewround.coordinator.core import events
+from fewround.coordinator.core.machine import Core
+from fewround.protocol.datasets import Block, Snapshot
+from fewround.protocol.messages import (
+    BUSY_HEARTBEAT_SECONDS,
+    IDLE_HEARTBEAT_SECONDS,
+    Cancellation,
+    Contribution,
+    Heartbeat,
+    Scan,
+)
+from tests.simulation import faults
+from tests.simulation.promises import ExchangeAudit, require
+from tests.simulation.workers import SimulatedWorker
+
+TICK_SECONDS = 0.1
+RECOVERY_SECONDS = 120.0
+EXCHANGE_COUNT = 4
+QUORUM_EXCHANGE_INDEX = 1
+
+
+@dataclass(eq=False)
+class Leader:
+    core: Core
+    connected: set = field(default_factory=set)
+    audits: dict = field(default_factory=dict)
+    paused_until: float = 0.0
+    ends_at: float = float("inf")
+
+
+class Store:
+    """The contract of the real stores: a write is applied only in the latest term."""
+
+    def __init__(self):
+        self.epoch = 0
+        self.results = {}
+
+    def is_current(self, epoch):
+        return epoch == self.epoch
+
+
+class World:
+    def __init__(self, seed, worker_count):
+        self.random = random.Random(seed)
+        self.now = 0.0
+        self.statistics = Counter()
+        self.store = Store()
+        self.leaders = []
+        self.jobs = {}
+        self.workers = [SimulatedWorker(f"w{index}") for index in range(worker_count)]
+        self.workers_by_name = {worker.name: worker for worker in self.workers}
+        self.fault_seconds = self.random.uniform(0.5, 4)
+        # About the same number of lost messages at every size keeps large schedules short.
+        self.loss_rate = self.random.choice([0, 0, 0.05, 0.3]) / worker_count
+        self.duplication_rate = self.random.choice([0, 0.05, 0.3])
+        self.delay_rate = self.random.choice([0, 0.02, 0.2])
+        self._queue = []
+        self._sequence = itertools.count()
+        self.snapshot = self._create_snapshot()
+
+    def run(self):
+        self.elect_leader()
+        job_count = self.random.randint(1, 5 if len(self.workers) < 100 else 2)
+        for index in range(job_count):
+            self.schedule(self.random.uniform(0, self.fault_seconds / 2), self._submit_job, index)
+        faults.schedule_faults(self)
+        self.schedule(TICK_SECONDS, self._tick)
+        for worker in self.workers:
+            self.schedule(self.random.random(), self._send_idle_heartbeat, worker)
+        while len(self.store.results) < job_count or len(self.leaders) > 1:
+            self.now, _, action, arguments = heapq.heappop(self._queue)
+            require(self.now < RECOVERY_SECONDS, "a job did not finish after the faults ended")
+            action(*arguments)
+        return self.statistics
+
+    def schedule(self, delay, action, *arguments):
+        heapq.heappush(self._queue, (self.now + delay, next(self._sequence), action, arguments))
+
+    def elect_leader(self):
+        self.store.epoch += 1
+        leader = Leader(Core(self.store.epoch))
+        self.leaders.append(leader)
+        for worker in self.workers:
+            self.schedule(self.random.uniform(0, 0.05), self.connect_worker, leader, worker)
+        for job_id, job in self.jobs.items():
+            if job_id not in self.store.results:
+                self.schedule(0.06, self.handle_event, leader, job)
+
+    def connect_worker(self, leader, worker):
+        if worker.is_running and worker.name not in leader.connected:
+            leader.connected.add(worker.name)
+            self.handle_event(leader, events.WorkerConnected(worker.name))
+
+    def disconnect_worker(self, worker):
+        worker.incarnation += 1
+        worker.running_tasks.clear()
+        for leader in list(self.leaders):
+            if worker.name in leader.connected:
+                leader.connected.remove(worker.name)
+                self.handle_event(leader, events.WorkerDisconnected(worker.name))
+
+    def handle_event(self, leader, event):
+        if leader not in self.leaders:
+            return
+        self.statistics["events"] += 1
+        for instruction in leader.core.handle_event(event):
+            self._execute(leader, instruction)
+        for job_id, run in leader.core.jobs.items():
+            if run.exchange:
+                leader.audits[job_id].check_accepted(run.exchange.accepted.values())
+
+    def _create_snapshot(self):
+        replica_count = self.random.randint(1, min(3, len(self.workers)))
+        blocks = []
+        for index in range(self.random.randint(len(self.workers), 3 * len(self.workers))):
+            row_count = self.random.choice([0, 1, 1000, 10**6, 10**6, 10**6, 2 * 10**7])
+            blocks.append(Block(f"{index:032x}", f"part-{index}", row_count or int(index == 0)))
+            for worker in self.random.sample(self.workers, replica_count):
+                worker.add_block(blocks[-1])
+        return Snapshot("claims", "1", tuple(blocks))
+
+    def _submit_job(self, index):
+        job = self.jobs[f"job-{index}"] = events.JobOpened(
+            job_id=f"job-{index}",
+            snapshot=self.snapshot,
+            committed_ids=self.random.choice([None, {block.id for block in self.snapshot.blocks}]),
+            priority=self.random.randint(0, 1),
+            submitted_at=self.now,
+            age=0.0,
+            delay_timeout=self.random.choice([0.5, 1800, 1800, 1800]),
+        )
+        self.handle_event(self.leaders[-1], job)
+
+    def _execute(self, leader, instruction):
+        match instruction:
+            case events.Send(name, message):
+                require(name in leader.connected, "a message was sent without a connection")
+                worker = self.workers_by_name[name]
+                self._transmit(self._deliver_to_worker, leader, worker, worker.incarnation, message)
+            case events.StartProgram(job_id):
+                self.schedule(0.001, self._request_exchange, leader, job_id, 0)
+            case events.ResumeProgram(job_id, token, contributions, _, discarded):
+                leader.audits.pop(job_id).check_closure(contributions)
+                self.statistics.update(discarded)
+                if token.exchange_index + 1 < EXCHANGE_COUNT:
+                    delay = self.random.uniform(0, 0.02)
+                    self.schedule(
+                        delay, self._request_exchange, leader, job_id, token.exchange_index + 1
+                    )
+                else:
+                    self.schedule(0, self.handle_event, leader, events.JobClosed(job_id))
+                    self.schedule(0.01, self._save_result, leader, job_id, "complete")
+            case events.RefuseJob(job_id, reason):
+                require(reason.code == "unreachable_blocks" and reason.terms, "no stated reason")
+                require(self.jobs[job_id].delay_timeout < 1, "refused before its delay timeout")
+                require(self.statistics["faults"] or self.loss_rate or self.delay_rate, "no cause")
+                self.schedule(0.01, self._save_result, leader, job_id, "refused")
+            case _:
+                require(False, f"unexpected instruction {instruction}")
+
+    def _request_exchange(self, leader, job_id, index):
+        # As in a real fit, the first requests are the same under every leader, and later ones not.
+        request = f"{job_id}/{index}/{leader.core.epoch if index > 1 else 0}"
+        accepts_quorum = index == QUORUM_EXCHANGE_INDEX
+        leader.audits[job_id] = ExchangeAudit(request.encode(), self.snapshot, accepts_quorum)
+        event = events.ExchangeRequested(
+            job_id=job_id,
+            request=request.encode(),
+            digest=request,
+            sum_shapes={"checksum": ()},
+            accepts_quorum=accepts_quorum,
+        )
+        self.handle_event(leader, event)
+
+    def _save_result(self, leader, job_id, status):
+        if self.store.is_current(leader.core.epoch):
+            result = (status, leader.core.epoch)
+            saved = self.store.results.setdefault(job_id, result)
+            require(saved == result, "promise 3: a result that a client saw was replaced")
+            self.statistics[status] += 1
+
+    def _transmit(self, deliver, *arguments):
+        is_faulty = self.now < self.fault_seconds
+        if is_faulty and self.random.random() < self.loss_rate:
+            return
+        for _ in range(1 + (is_faulty and self.random.random() < self.duplication_rate)):
+            is_delayed = is_faulty and self.random.random() < self.delay_rate
+            self.schedule(self.random.uniform(0, 1.5 if is_delayed else 0.01), deliver, *arguments)
+
+    def _deliver_to_worker(self, leader, worker, incarnation, message):
+        if incarnation != worker.incarnation:
+            return
+        if self.now < worker.paused_until:
+            delay = worker.paused_until - self.now + 1e-6
+            self.schedule(delay, self._deliver_to_worker, leader, worker, incarnation, message)
+        elif isinstance(message, Scan):
+            self._send_to_leader(leader, worker, worker.answer_scan(message, self.now))
+        elif isinstance(message, Cancellation):
+            worker.running_tasks.discard((message.token, message.index))
+        elif (message.token, message.index) not in worker.running_tasks:
+            worker.running_tasks.add((message.token, message.index))
+            seconds = worker.seconds_per_task * self.random.uniform(0.5, 2)
+            self._continue_task(leader, worker, message, seconds)
+
+    def _continue_task(self, leader, worker, task, remaining_seconds):
+        if (task.token, task.index) not in worker.running_tasks:
+            return
+        if self.now < worker.paused_until:
+            delay = worker.paused_until - self.now + 1e-6
+            self.schedule(delay, self._continue_task, leader, worker, task, remaining_seconds)
+        elif remaining_seconds > 0:
+            step = min(remaining_seconds, BUSY_HEARTBEAT_SECONDS)
+            if step < remaining_seconds:
+                self._send_to_leader(leader, worker, Heartbeat())
+            self.schedule(step, self._continue_task, leader, worker, task, remaining_seconds - step)
+        else:
+            worker.running_tasks.remove((task.token, task.index))
+            self._send_to_leader(leader, worker, worker.answer_task(task))
+
+    def _send_to_leader(self, leader, worker, message):
+        self._transmit(self._deliver_to_leader, leader, worker, message)
+        if isinstance(message, Contribution) and leader is not self.leaders[-1]:
+            delay = self.random.uniform(0, 0.2)
+            self.schedule(delay, self._deliver_to_leader, self.leaders[-1], worker, message)
+
+    def _deliver_to_leader(self, leader, worker, message):
+        if self.now < leader.paused_until:
+            delay = leader.paused_until - self.now + 1e-6
+            self.schedule(delay, self._deliver_to_leader, leader, worker, message)
+        elif worker.name in leader.connected:
+            self.handle_event(leader, events.MessageReceived(worker.name, message))
+
+    def _send_idle_heartbeat(self, worker):
+        if worker.is_running and self.now >= worker.paused_until:
+            for leader in self.leaders:
+                self._send_to_leader(leader, worker, Heartbeat())
+        self.schedule(IDLE_HEARTBEAT_SECONDS, self._send_idle_heartbeat, worker)
+
+    def _tick(self):
+        self.leaders = [leader for leader in self.leaders if self.now < leader.ends_at]
+        for leader in self.leaders:
+            if self.now >= leader.paused_until:
+                self.handle_event(leader, events.TimeElapsed(TICK_SECONDS))
+        self.schedule(TICK_SECONDS, self._tick)
+
+
+def choose_worker_count(seed):
+    if seed % 1000 == 0:
+        return 1000
+    return 100 if seed % 100 == 0 else 1 + seed % 11
+
+
+def run_schedule(seed):
+    """Return the schedule's statistics, or raise `PromiseViolationError`."""
+    return World(seed, choose_worker_count(seed)).run()
