@@ -1,18 +1,19 @@
 """Pooled generalized linear model fits over Parquet files that stay on their workers."""
 
-__all__ = ["Client", "ClientError", "Fit", "RefusalError"]
+__all__ = ["Client", "ClientError", "CommitRefusedError", "Fit", "RefusalError"]
 __version__ = "0.1.0"
 
 TYPE_CHECKING = False  # importing `typing` would slow the start of every command
 if TYPE_CHECKING:
     from fewround.client.client import Client
-    from fewround.client.errors import ClientError
+    from fewround.client.errors import ClientError, CommitRefusedError
     from fewround.client.fit import Fit
     from fewround.errors import RefusalError
 
 _MODULES = {
     "Client": "fewround.client.client",
     "ClientError": "fewround.client.errors",
+    "CommitRefusedError": "fewround.client.errors",
     "Fit": "fewround.client.fit",
     "RefusalError": "fewround.errors",
 }

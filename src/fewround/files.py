@@ -15,7 +15,7 @@ def write_atomically(path: str | os.PathLike[str], content: bytes, mode: int = 0
     temporary = f"{directory}/.fewround-{os.urandom(8).hex()}.tmp"
     descriptor = os.open(temporary, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
     try:
-        with open(descriptor, "wb") as file:
+        with os.fdopen(descriptor, "wb") as file:
             file.write(content)
             file.flush()
             os.fsync(descriptor)

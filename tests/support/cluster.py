@@ -18,13 +18,17 @@ COMMAND = [sys.executable, "-m", "fewround"]
 
 def create_environment(configuration_path=None):
     environment = {key: value for key, value in os.environ.items() if key != "FEWROUND_CONFIG"}
-    return environment | ({"FEWROUND_CONFIG": str(configuration_path)} if configuration_path else {})
+    return environment | (
+        {"FEWROUND_CONFIG": str(configuration_path)} if configuration_path else {}
+    )
 
 
 def run_command(*words, configuration_path=None, exit_code=0, **options):
     """Run `fewround WORDS` and assert its exit code, unless `exit_code` is None."""
     options.setdefault("env", create_environment(configuration_path))
-    process = subprocess.run([*COMMAND, *map(str, words)], capture_output=True, text=True, **options)
+    process = subprocess.run(
+        [*COMMAND, *map(str, words)], capture_output=True, text=True, **options
+    )
     assert "Traceback" not in process.stderr, process.stderr
     assert exit_code in (None, process.returncode), process.stdout + process.stderr
     return process

@@ -25,7 +25,11 @@ if TYPE_CHECKING:
 # Each key has its type, its placeholder and its help. The model's keys are those of a model file.
 MODEL_OPTIONS: Options = {
     "formula": (str, "FORMULA", "such as 'claims ~ C(region) + log(age)'"),
-    "family": (str, "NAME", "poisson (default), binomial, gamma, tweedie, gaussian, negative_binomial"),
+    "family": (
+        str,
+        "NAME",
+        "poisson (default), binomial, gamma, tweedie, gaussian, negative_binomial",
+    ),
     "link": (str, "NAME", "the link function (default: that of the family)"),
     "power": (parse_finite_number, "NUMBER", "the Tweedie variance power, between 1 and 2"),
     "shape": (parse_finite_number, "NUMBER", "the negative binomial shape"),

@@ -1,6 +1,5 @@
 """`fewround jobs`, `show`, `cancel`, `delete` and `status`."""
 
-import time
 from argparse import ArgumentParser, Namespace
 from typing import Any
 
@@ -18,7 +17,7 @@ from fewround.cli.output import (
 )
 from fewround.cli.progress import describe_progress, wait_with_progress
 from fewround.cli.results import print_result
-from fewround.client.text import format_count, format_table
+from fewround.client.text import format_count, format_table, format_time
 
 FORMULA_WIDTH = 60
 
@@ -105,7 +104,7 @@ def format_job_row(job: dict[str, Any]) -> list[str]:
         job["kind"],
         job["dataset"],
         job["status"] + (f" ({job['reason']['code']})" if job.get("reason") else ""),
-        time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(job["submitted_at"])),
+        format_time(job["submitted_at"]),
         "" if finished_at is None else f"{finished_at - job['submitted_at']:.2f}",
         formula if len(formula) <= FORMULA_WIDTH else formula[: FORMULA_WIDTH - 3] + "...",
     ]

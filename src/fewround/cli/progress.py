@@ -47,7 +47,9 @@ def describe_phase(job: dict[str, Any]) -> str:
     progress = job.get("progress")
     if progress is None:
         return str(job["status"])
-    phase = f"round {progress['round_count']}" if progress["phase"] == "round" else progress["phase"]
+    phase = (
+        f"round {progress['round_count']}" if progress["phase"] == "round" else progress["phase"]
+    )
     return f"{job['status']}: {phase}"
 
 
@@ -55,6 +57,5 @@ def describe_progress(job: dict[str, Any]) -> str:
     progress = job.get("progress")
     if progress is None:
         return describe_phase(job)
-    return (
-        f"{describe_phase(job)}, {progress['covered_row_count']:,} of {progress['row_count']:,} rows"
-    )
+    coverage = f"{progress['covered_row_count']:,} of {progress['row_count']:,} rows"
+    return f"{describe_phase(job)}, {coverage}"

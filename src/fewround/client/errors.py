@@ -20,6 +20,6 @@ class CommitRefusedError(ClientError):
     """A commit changed nothing. `outcome` names the paths or workers at fault."""
 
     def __init__(self, outcome: dict[str, Any]) -> None:
-        messages = [problem["message"] for problem in outcome["problems"]]
+        messages = [obstacle["message"] for obstacle in outcome["obstacles"]]
         super().__init__("commit_refused", " ".join(messages))
         self.outcome = outcome

@@ -33,7 +33,7 @@ def create_transport(
 
 
 def read_settings(path: str) -> tuple[list[Endpoint], str]:
-    """Return the coordinators and the token. A relative `ca_file` starts at the file's directory."""
+    """Return the coordinators and the token. `ca_file` is relative to the file's directory."""
     with open(path, "rb") as file:  # noqa: PTH123
         settings = json.load(file)
     match settings:

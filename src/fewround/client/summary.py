@@ -47,8 +47,11 @@ def format_cell(value: float | None, key: str) -> str:
 
 def format_statistics(document: dict[str, Any]) -> str:
     manifest = document["manifest"]
+    drift_bound = manifest["diagnostics"]["drift_bound"]
     excluded_row_count = manifest.get("excluded_row_count")
-    excluded = f" ({excluded_row_count:,} more excluded by the filter)" if excluded_row_count else ""
+    excluded = (
+        f" ({excluded_row_count:,} more excluded by the filter)" if excluded_row_count else ""
+    )
     criterion = "" if document.get("aic") is None else f", AIC {document['aic']:,.2f}"
     return "\n".join(
         [
@@ -59,6 +62,6 @@ def format_statistics(document: dict[str, Any]) -> str:
             f"dispersion {document['dispersion']:.6g}{criterion}",
             f"Job {document['job_id']} took {format_count(len(manifest['rounds']), 'round')} and "
             f"{manifest['finished_at'] - manifest['submitted_at']:.2f} s; each coefficient is "
-            f"within {manifest['diagnostics']['drift_bound']:.2g} standard errors of the pooled fit",
+            f"within {drift_bound:.2g} standard errors of the pooled fit",
         ]
     )

@@ -62,7 +62,9 @@ def replace_member(member: EtcdMember, survivor: EtcdMember) -> None:
 
 
 def call_membership(member: EtcdMember, operation: str, request: dict[str, Any]) -> Any:
-    with closing(HTTPConnection(member.client_url.removeprefix("http://"), timeout=5)) as connection:
+    with closing(
+        HTTPConnection(member.client_url.removeprefix("http://"), timeout=5)
+    ) as connection:
         connection.request("POST", f"/v3/cluster/member/{operation}", json.dumps(request))
         response = connection.getresponse()
         if response.status != 200:

@@ -16,8 +16,9 @@ from pathlib import Path
 import psutil
 
 from fewround.cluster.etcd import create_etcd_settings, has_data
-from fewround.cluster.state import HOST, LocalCluster, LocalNode, load_cluster, write_private_json
-from fewround.configuration import CoordinatorConfiguration, WorkerConfiguration
+from fewround.cluster.formats import format_json, write_private_file
+from fewround.cluster.state import LocalCluster, LocalNode, load_cluster
+from fewround.configuration import WorkerConfiguration
 
 CACHE_SHARE = 0.5  # of the machine's memory, for all workers together
 
@@ -80,24 +81,14 @@ def run_local_etcd(cluster: LocalCluster, node: LocalNode, is_joining: bool) -> 
     members = cluster.list_etcd_members()
     member = next(member for member in members if member.name == node.name)
     path = node.state_directory.parent / f"{node.name}.json"
-    write_private_json(path, create_etcd_settings(member, members, is_joining))
+    write_private_file(path, format_json(create_etcd_settings(member, members, is_joining)))
     os.execvp("etcd", ["etcd", "--config-file", str(path)])
 
 
 def run_local_coordinator(cluster: LocalCluster, node: LocalNode) -> None:
     from fewround.coordinator.server import run_coordinator
 
-    run_coordinator(
-        CoordinatorConfiguration(
-            name=node.name,
-            host=HOST,
-            port=cluster.layout.coordinator_ports[node.name],
-            state_directory=str(node.state_directory),
-            client_tokens=[cluster.layout.client_token],
-            worker_tokens=[cluster.layout.worker_token],
-            etcd_endpoints=[member.client_url for member in cluster.list_etcd_members()],
-        )
-    )
+    run_coordinator(cluster.create_coordinator_configuration(node))
 
 
 def create_worker_configuration(cluster: LocalCluster, node: LocalNode) -> WorkerConfiguration:

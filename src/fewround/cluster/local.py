@@ -97,7 +97,9 @@ def lock_directory(root: Path) -> Iterator[None]:
 
 
 def list_subdirectories(directory: Path) -> list[Path]:
-    return sorted(path for path in directory.iterdir() if path.is_dir() and path.name[0] not in "._")
+    return sorted(
+        path for path in directory.iterdir() if path.is_dir() and path.name[0] not in "._"
+    )
 
 
 def list_worker_names(data_root: Path, root: Path) -> list[str]:
@@ -109,7 +111,7 @@ def list_worker_names(data_root: Path, root: Path) -> list[str]:
     if not directories:
         raise ClusterError(
             f"the data root {data_root} has no subdirectory: expected files at "
-            "DATA_ROOT/WORKER/DATASET/. `fewround partition` and `fewround synth` write that layout."
+            "DATA_ROOT/WORKER/DATASET/. `fewround partition` writes that layout."
         )
     return [path.name for path in directories]
 
@@ -130,7 +132,9 @@ def create_layout(coordinator_count: int, ports: list[int]) -> Layout:
     )
 
 
-def check_compatibility(cluster: LocalCluster, data_root: Path, coordinator_count: int | None) -> None:
+def check_compatibility(
+    cluster: LocalCluster, data_root: Path, coordinator_count: int | None
+) -> None:
     existing_count = len(cluster.layout.coordinator_ports)
     if coordinator_count not in (None, existing_count):
         raise ClusterError(
@@ -165,7 +169,9 @@ def start_stopped_nodes(cluster: LocalCluster, on_notice: Callable[[str], None])
         if problem is None:
             return started
         if time.monotonic() > deadline:
-            raise ClusterError(f"the cluster is not ready after {START_TIMEOUT_SECONDS} s: {problem}")
+            raise ClusterError(
+                f"the cluster is not ready after {START_TIMEOUT_SECONDS} s: {problem}"
+            )
         time.sleep(POLL_SECONDS)
 
 

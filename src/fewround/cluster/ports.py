@@ -14,7 +14,9 @@ def reserve_ports(count: int) -> Iterator[list[int]]:
     """Yield free ports that, inside the context, only a server with SO_REUSEADDR can bind."""
     candidates = iter(random.SystemRandom().sample(PORT_RANGE, 1000))
     with ExitStack() as stack:
-        yield [stack.enter_context(bind_free_port(candidates)).getsockname()[1] for _ in range(count)]
+        yield [
+            stack.enter_context(bind_free_port(candidates)).getsockname()[1] for _ in range(count)
+        ]
 
 
 def bind_free_port(candidates: Iterator[int]) -> socket.socket:

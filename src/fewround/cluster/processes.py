@@ -72,7 +72,9 @@ def stop_nodes(nodes: list[LocalNode]) -> None:
         for node in nodes:
             for signal_number in signal_numbers:
                 send_signal(node, signal_number)
-        if wait_until(lambda: not any(map(LocalNode.is_running, nodes)), TERMINATION_TIMEOUT_SECONDS):
+        if wait_until(
+            lambda: not any(map(LocalNode.is_running, nodes)), TERMINATION_TIMEOUT_SECONDS
+        ):
             wait_until(lambda: not any(map(psutil.pid_exists, pids)), REAPING_TIMEOUT_SECONDS)
             return
     names = ", ".join(node.name for node in nodes if node.is_running())

@@ -9,8 +9,8 @@ import msgspec
 from msgspec import Struct
 
 from fewround.cluster.etcd import EtcdMember
-from fewround.configuration import ClientConfiguration, Node
-from fewround.files import write_atomically
+from fewround.cluster.formats import format_json, format_toml, write_private_file
+from fewround.configuration import ClientConfiguration, CoordinatorConfiguration, Node
 
 Role = Literal["coordinator", "worker", "etcd"]
 HOST = "127.0.0.1"
@@ -107,8 +107,23 @@ class LocalCluster:
             for name, (client_port, peer_port) in self.layout.etcd_ports.items()
         ]
 
+    def create_coordinator_configuration(self, node: LocalNode) -> CoordinatorConfiguration:
+        return CoordinatorConfiguration(
+            name=node.name,
+            host=HOST,
+            port=self.layout.coordinator_ports[node.name],
+            state_directory=str(node.state_directory),
+            client_tokens=[self.layout.client_token],
+            worker_tokens=[self.layout.worker_token],
+            etcd_endpoints=[member.client_url for member in self.list_etcd_members()],
+        )
+
     def save_layout(self) -> None:
-        write_private_json(self.root / "layout.json", self.layout)
+        """Also write coordinator.toml, which `store backup` and `store restore` read."""
+        write_private_file(self.root / "layout.json", format_json(self.layout))
+        configuration = self.create_coordinator_configuration(self.list_nodes("coordinator")[0])
+        settings = msgspec.structs.asdict(configuration)
+        write_private_file(self.root / "coordinator.toml", format_toml(settings))
 
     def save_client_configuration(self) -> None:
         configuration = ClientConfiguration(
@@ -120,7 +135,7 @@ class LocalCluster:
                 if (pid := node.read_pid())
             ],
         )
-        write_private_json(self.configuration_path, configuration)
+        write_private_file(self.configuration_path, format_json(configuration))
 
 
 def load_cluster(root: Path) -> LocalCluster | None:
@@ -131,7 +146,3 @@ def load_cluster(root: Path) -> LocalCluster | None:
         return None
     except msgspec.DecodeError as error:
         raise ClusterError(f"{path} is not a valid layout: {error}") from error
-
-
-def write_private_json(path: Path, value: object) -> None:
-    write_atomically(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n", 0o600)

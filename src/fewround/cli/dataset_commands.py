@@ -1,0 +1,211 @@
+"""`fewround dataset create`, `commit`, `show`, `list` and `retire`."""
+
+from __future__ import annotations
+
+from collections import Counter
+
+from fewround.cli.arguments import add_client_arguments, create_client, parse_count
+from fewround.cli.output import EXIT_REFUSED, print_document, print_notice
+from fewround.client.errors import CommitRefusedError
+from fewround.client.text import escape_text, format_count, format_time
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from argparse import ArgumentParser, Namespace
+    from typing import Any
+
+LISTED_LINE_COUNT = 20
+LOCATION_TITLES = {
+    "missing": "Missing",
+    "under_replicated": "Under-replicated",
+    "uncommitted": "Uncommitted",
+    "tombstoned": "Copies of removed or replaced blocks",
+}
+
+
+def add_dataset_show_arguments(parser: ArgumentParser) -> None:
+    parser.add_argument("name", metavar="NAME")
+    add_client_arguments(parser)
+
+
+def run_dataset_show(arguments: Namespace) -> int:
+    return print_description(create_client(arguments).get_dataset(arguments.name), arguments)
+
+
+def add_dataset_options(parser: ArgumentParser) -> None:
+    parser.add_argument(
+        "--replicas",
+        type=parse_count,
+        default=1,
+        metavar="R",
+        help="how many workers hold each file; nothing is copied (default: 1)",
+    )
+    parser.add_argument(
+        "--worker-local-paths",
+        action="store_true",
+        help="workers name their files independently, such as part-0.parquet on each",
+    )
+
+
+def add_dataset_create_arguments(parser: ArgumentParser) -> None:
+    add_dataset_show_arguments(parser)
+    parser.add_argument(
+        "--workers", type=parse_count, required=True, metavar="N", help="workers that hold files"
+    )
+    add_dataset_options(parser)
+
+
+def run_dataset_create(arguments: Namespace) -> int:
+    description = create_client(arguments).create_dataset(
+        arguments.name, arguments.workers, arguments.replicas, arguments.worker_local_paths
+    )
+    return print_description(description, arguments)
+
+
+def add_dataset_commit_arguments(parser: ArgumentParser) -> None:
+    add_dataset_show_arguments(parser)
+    parser.add_argument("--dry-run", action="store_true", help="only print the changes")
+    parser.add_argument("--expect-rows", type=int, metavar="N", help="the snapshot's total rows")
+    parser.add_argument(
+        "--files", metavar="LIST", help="a text file with every path of the snapshot, one per line"
+    )
+    for option, description in (
+        ("--remove", "confirm that these paths are deleted"),
+        ("--reinstate", "accept an earlier version of these paths"),
+    ):
+        parser.add_argument(
+            option, action="extend", nargs="+", default=[], metavar="GLOB", help=description
+        )
+
+
+def run_dataset_commit(arguments: Namespace) -> int:
+    files = None
+    if arguments.files is not None:
+        from fewround.cli.input_files import read_file_list
+
+        files = read_file_list(arguments.files)
+    try:
+        outcome = create_client(arguments).commit_dataset(
+            arguments.name,
+            dry_run=arguments.dry_run,
+            expect_rows=arguments.expect_rows,
+            files=files,
+            remove=arguments.remove,
+            reinstate=arguments.reinstate,
+        )
+    except CommitRefusedError as error:
+        outcome = error.outcome
+        if arguments.json:
+            print_notice(format_commit(outcome))
+    print_document(outcome, format_commit(outcome), arguments.json)
+    return EXIT_REFUSED if outcome["status"] == "refused" else 0
+
+
+add_dataset_list_arguments = add_client_arguments
+
+
+def run_dataset_list(arguments: Namespace) -> int:
+    names = create_client(arguments).list_datasets()
+    print_document({"datasets": names}, "\n".join(names) or "No datasets", arguments.json)
+    return 0
+
+
+def add_dataset_retire_arguments(parser: ArgumentParser) -> None:
+    add_dataset_show_arguments(parser)
+    parser.add_argument("worker", metavar="WORKER")
+
+
+def run_dataset_retire(arguments: Namespace) -> int:
+    description = create_client(arguments).retire_worker(arguments.name, arguments.worker)
+    return print_description(description, arguments)
+
+
+def print_description(description: dict[str, Any], arguments: Namespace) -> int:
+    print_document(description, format_description(description), arguments.json)
+    return 0
+
+
+def format_section(
+    title: str, lines: list[str], limit: int | None = LISTED_LINE_COUNT
+) -> list[str]:
+    """Return no line if `lines` is empty."""
+    shown = lines[:limit]
+    omitted = len(lines) - len(shown)
+    shown += [f"and {omitted:,} more, which --json lists"] if omitted else []
+    return [f"{title}:", *(f"  {escape_text(line)}" for line in shown)] if lines else []
+
+
+def format_size(document: dict[str, Any]) -> str:
+    return (
+        f"{format_count(document['row_count'], 'row')} in "
+        f"{format_count(document['block_count'], 'block')}"
+    )
+
+
+def format_commit(outcome: dict[str, Any]) -> str:
+    dataset, changes = outcome["dataset"], outcome["changes"]
+    silent = format_section("Silent workers", outcome["silent_workers"])
+    if outcome["status"] == "refused":
+        causes = [f"{obstacle['code']}: {obstacle['message']}" for obstacle in outcome["obstacles"]]
+        title = f"The commit of {dataset} is refused, and nothing has changed"
+        return "\n".join(format_section(title, causes, None) + silent)
+    counts = Counter(change["kind"] for change in changes)
+    change_lines = [
+        f"{change['kind']:<10} {change['path']} ({format_count(change['row_count'], 'row')})"
+        for change in sorted(changes, key=lambda change: change["kind"] == "added")
+    ]
+    snapshot, size = f"snapshot {outcome['snapshot']} of {dataset}", format_size(outcome)
+    difference = f"{outcome['row_count'] - outcome['previous_row_count']:+,} rows"
+    conclusion = {
+        "committed": f"Committed {snapshot}: {size} ({difference})",
+        "unchanged": f"No change to {snapshot}: {size}",
+        "dry_run": f"Dry run: a commit would give {dataset} {size} ({difference})",
+    }
+    return "\n".join(
+        [
+            *format_section(", ".join(f"{counts[kind]:,} {kind}" for kind in counts), change_lines),
+            *format_section("Kept despite --remove, because they exist", outcome["retained"]),
+            *format_section("Left uncommitted", outcome["uncommitted"]),
+            *format_section(
+                "Left out as copies of removed or replaced blocks",
+                list(map(format_location, outcome["tombstoned"])),
+            ),
+            *silent,
+            conclusion[outcome["status"]],
+        ]
+    )
+
+
+def format_location(location: dict[str, Any]) -> str:
+    last_workers = ", ".join(location["last_workers"])
+    return (
+        f"{location['path']}  {location['id']}  {format_count(location['row_count'], 'row')}  "
+        f"held by {', '.join(location['workers']) or 'no worker'}"
+        + (f"; at the last commit by {last_workers}" if last_workers else "")
+    )
+
+
+def format_description(description: dict[str, Any]) -> str:
+    lines = [
+        f"Dataset {description['name']}: {format_count(description['worker_count'], 'worker')} "
+        f"declared, {format_count(len(description['members']), 'member')}, "
+        f"{format_count(description['replica_count'], 'replica')}"
+        + (", worker-local paths" if description["worker_local_paths"] else ""),
+        f"Latest snapshot {description['snapshot']}: {format_size(description)}"
+        if description["snapshot"]
+        else f"No snapshot yet: `fewround dataset commit {description['name']}` makes the first",
+        *format_section("Snapshots", list(map(format_snapshot, description["snapshots"]))),
+        *format_section("Silent workers", description["silent_workers"], None),
+    ]
+    for key, title in LOCATION_TITLES.items():
+        limit = None if key in ("missing", "under_replicated") else LISTED_LINE_COUNT
+        lines += format_section(title, list(map(format_location, description[key])), limit)
+    unreadable = [
+        f"{file['path']} on {file['worker']}: {file['message']}"
+        for file in description["unreadable"]
+    ]
+    return "\n".join(lines + format_section("Unreadable", unreadable))
+
+
+def format_snapshot(snapshot: dict[str, Any]) -> str:
+    return f"{snapshot['id']}  {format_time(snapshot['committed_at'])}  {format_size(snapshot)}"

@@ -1,0 +1,117 @@
+"""`fewround init`."""
+
+import re
+from argparse import ArgumentParser, Namespace
+from pathlib import Path
+
+from fewround.cli.arguments import UsageError
+from fewround.cli.output import print_document
+from fewround.cluster import deployment
+from fewround.cluster.certificates import get_expiry
+from fewround.cluster.deployment import Server
+
+COORDINATOR_PORTS = (7420,)
+ETCD_PORTS = (2379, 2380)
+_ADDRESS_PATTERN = r"(?:\[([0-9a-f]*:[0-9a-f:]+)\]|([\w-]+(?:\.[\w-]+)*))((?::[0-9]{1,5})*)"
+
+# Each option that changes an existing deployment, with its function, its help and the next step.
+RENEWALS = {
+    "--renew-certificates": (
+        deployment.renew_certificates,
+        "issue new certificates from the same authority",
+        "Copy each server's directory to its machine, and restart the servers one at a time.",
+    ),
+    "--renew-tokens": (
+        deployment.renew_tokens,
+        "add new tokens; the old ones stay valid",
+        "Copy the coordinators' directories and restart them one at a time. Then update the "
+        "workers and clients, and finish with --revoke-old-tokens.",
+    ),
+    "--revoke-old-tokens": (
+        deployment.revoke_old_tokens,
+        "keep only the newest tokens",
+        "Copy the coordinators' directories and restart them one at a time.",
+    ),
+}
+
+
+def add_init_arguments(parser: ArgumentParser) -> None:
+    parser.add_argument("directory", type=Path, metavar="DIR")
+    action = parser.add_mutually_exclusive_group(required=True)
+    action.add_argument(
+        "--coordinator",
+        action="append",
+        metavar="HOST[:PORT]",
+        help=f"once, or 3 times for failover (default port: {COORDINATOR_PORTS[0]})",
+    )
+    for option, (_, description, _) in RENEWALS.items():
+        action.add_argument(
+            option, dest="renewal", action="store_const", const=option, help=description
+        )
+    parser.add_argument(
+        "--etcd",
+        action="append",
+        metavar="HOST[:CLIENT_PORT:PEER_PORT]",
+        help="3 times (default with 3 coordinators: their hosts, with ports 2379 and 2380)",
+    )
+
+
+def run_init(arguments: Namespace) -> int:
+    root = arguments.directory
+    if arguments.renewal is None:
+        deployment.create_deployment(root, *parse_servers(arguments.coordinator, arguments.etcd))
+        next_step = "Copy each directory to its machines, and keep `authority` on this one."
+    elif arguments.etcd is not None:
+        raise UsageError(f"--etcd cannot be combined with {arguments.renewal}")
+    else:
+        renew, _, next_step = RENEWALS[arguments.renewal]
+        renew(root)
+    servers = deployment.load_deployment(root).servers
+    expiry = min(get_expiry((root / s.name / "certificate.pem").read_bytes()) for s in servers)
+    targets = {server.name: server.host for server in servers}
+    targets |= {"worker": "every worker", "cluster.json": "clients", "ca.pem": "clients"}
+    lines = [f"{root / name}  for {target}" for name, target in targets.items()]
+    lines += [f"The certificates expire on {expiry:%Y-%m-%d}.", next_step]
+    document = {
+        "config": str(root / "cluster.json"),
+        "servers": {server.name: server.list_urls()[0] for server in servers},
+        "certificates_expire_at": expiry.timestamp(),
+    }
+    print_document(document, "\n".join(lines), arguments.json)
+    return 0
+
+
+def parse_servers(
+    coordinator_addresses: list[str], etcd_addresses: list[str] | None
+) -> tuple[list[Server], list[Server]]:
+    coordinators = parse_addresses("coordinator", coordinator_addresses, COORDINATOR_PORTS)
+    members = parse_addresses("etcd", etcd_addresses or [], ETCD_PORTS)
+    if len(coordinators) > 1 and not members:
+        members = [Server(f"etcd-{n}", s.host, ETCD_PORTS) for n, s in enumerate(coordinators, 1)]
+    if (len(coordinators), len(members)) not in ((1, 0), (3, 3)):
+        raise UsageError("expected 1 --coordinator, or 3 with either no --etcd or 3 of them")
+    addresses = [(server.host, port) for server in coordinators + members for port in server.ports]
+    for host, port in addresses:
+        if addresses.count((host, port)) > 1:
+            raise UsageError(f"two servers would use port {port} of {host}; give each its own")
+    return coordinators, members
+
+
+def parse_addresses(
+    role: str, addresses: list[str], default_ports: tuple[int, ...]
+) -> list[Server]:
+    servers = []
+    for number, address in enumerate(addresses, 1):
+        match = re.fullmatch(_ADDRESS_PATTERN, address.lower(), re.ASCII)
+        ports = (tuple(map(int, match[3].split(":")[1:])) or default_ports) if match else ()
+        if (
+            match is None
+            or len(ports) != len(default_ports)
+            or not all(0 < p < 2**16 for p in ports)
+        ):
+            example = ":".join(["host.example.com", *map(str, default_ports)])
+            raise UsageError(
+                f"--{role} expects a host or an address such as {example}: {address!r}"
+            )
+        servers.append(Server(f"{role}-{number}", match[1] or match[2], ports))
+    return servers

@@ -1,0 +1,88 @@
+"""The text files that users pass to commands: TOML files and lists of paths."""
+
+from __future__ import annotations
+
+import re
+
+from fewround.cli.arguments import UsageError
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Collection
+    from typing import Any
+
+    from fewround.cli.fit_command import Options
+
+MAXIMUM_FILE_LENGTH = 2**25
+_SEPARATOR = r"\s*[\s,;]\s*"
+_HASH = r"(?P<hash>[0-9a-fA-F]{32,})"
+_LINE_PATTERNS = (rf"{_HASH}{_SEPARATOR}(?P<path>.+)", rf"(?P<path>.+?){_SEPARATOR}{_HASH}")
+
+
+def read_text(path: str) -> str:
+    try:
+        with open(path, encoding="utf-8-sig") as file:  # noqa: PTH123
+            text = file.read(MAXIMUM_FILE_LENGTH + 1)
+    except OSError as error:
+        raise UsageError(f"cannot read {path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise UsageError(f"{path} is not UTF-8 text; save it with that encoding") from error
+    if len(text) > MAXIMUM_FILE_LENGTH:
+        raise UsageError(f"{path} is longer than {MAXIMUM_FILE_LENGTH:,} characters")
+    return text
+
+
+def read_toml_file(path: str, keys: Collection[str]) -> dict[str, Any]:
+    """Return the file's top-level table, which may have only `keys`."""
+    import tomllib
+
+    try:
+        table = tomllib.loads(read_text(path))
+    except (ValueError, RecursionError) as error:
+        raise UsageError(f'{path} is not valid TOML (lines of key = "value"): {error}') from error
+    for key, value in table.items():
+        if key not in keys:
+            from fewround.errors import suggest_match
+
+            remedy = suggest_match(key, keys)
+            if isinstance(value, dict):
+                remedy = f" Remove the header [{key}]."
+            raise UsageError(f"{path}: unknown key {key!r}.{remedy} The keys: {', '.join(keys)}.")
+    return table
+
+
+def read_model_file(path: str, options: Options) -> dict[str, Any]:
+    model = read_toml_file(path, options)
+    for key, value in model.items():
+        if options[key][0] is str:
+            if not isinstance(value, str):
+                raise UsageError(f"{path}: {key} must be text in quotes, got {value!r}")
+        elif type(value) not in (int, float) or not abs(value) < 1e300:
+            raise UsageError(f"{path}: {key} must be a finite number without quotes, got {value!r}")
+    return model
+
+
+def read_file_list(path: str) -> dict[str, str | None]:
+    """Return each listed path with its hash, which may precede or follow it on the line."""
+    files: dict[str, str | None] = {}
+    for line_number, line in enumerate(read_text(path).split("\n"), 1):
+        if not line.strip():
+            continue
+        listed_path, block_id = parse_list_line(line.strip())
+        if block_id is not None and len(block_id) != 32:
+            raise UsageError(
+                f"{path}, line {line_number}: expected the hash of 32 digits that a result's "
+                f"manifest and `fewround dataset show` list, got {len(block_id)} digits"
+            )
+        if files.setdefault(listed_path, block_id) != block_id:
+            raise UsageError(f"{path}, line {line_number}: {listed_path} has a second hash")
+    if not files:
+        raise UsageError(f"{path} lists no path; --files expects every path of the snapshot")
+    return files
+
+
+def parse_list_line(line: str) -> tuple[str, str | None]:
+    for pattern in _LINE_PATTERNS:
+        if match := re.fullmatch(pattern, line):
+            return match["path"].removeprefix("./"), match["hash"].lower()
+    return line.removeprefix("./"), None

@@ -1,0 +1,82 @@
+"""`fewround coordinator` and `fewround worker`: one node in the foreground."""
+
+import socket
+from argparse import ArgumentParser, Namespace
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from fewround.cli.arguments import UsageError
+from fewround.cli.input_files import read_toml_file
+from fewround.configuration import CoordinatorConfiguration, WorkerConfiguration
+
+Configuration = TypeVar("Configuration", CoordinatorConfiguration, WorkerConfiguration)
+
+
+def add_coordinator_arguments(parser: ArgumentParser) -> None:
+    parser.add_argument(
+        "--config", required=True, metavar="FILE.toml", help="a file that `fewround init` wrote"
+    )
+    parser.add_argument("--state-dir", metavar="DIR", help="overrides state_directory")
+
+
+def run_coordinator(arguments: Namespace) -> int:
+    configuration = load_coordinator_configuration(arguments.config, arguments.state_dir)
+    from fewround.coordinator import server
+
+    server.run_coordinator(configuration)
+    return 0
+
+
+def add_worker_arguments(parser: ArgumentParser) -> None:
+    add_coordinator_arguments(parser)
+    parser.add_argument("--data-dir", metavar="DIR", help="overrides data_directory")
+    parser.add_argument("--name", help="unique in the cluster (default: the host name)")
+
+
+def run_worker(arguments: Namespace) -> int:
+    settings = {"name": socket.gethostname()} | read_settings(
+        arguments.config,
+        WorkerConfiguration,
+        data_directory=arguments.data_dir,
+        state_directory=arguments.state_dir,
+    )
+    if arguments.name is not None:
+        settings["name"] = arguments.name
+    configuration = convert_settings(arguments.config, WorkerConfiguration, settings)
+    from fewround.worker import service
+
+    service.run_worker(configuration)
+    return 0
+
+
+def load_coordinator_configuration(
+    path: str, state_directory: str | None = None
+) -> CoordinatorConfiguration:
+    settings = read_settings(path, CoordinatorConfiguration, state_directory=state_directory)
+    return convert_settings(path, CoordinatorConfiguration, settings)
+
+
+def read_settings(
+    path: str, configuration_type: type[Configuration], **directories: str | None
+) -> dict[str, Any]:
+    """Read a TOML file, whose relative paths start at its directory, and apply `directories`."""
+    settings = read_toml_file(path, configuration_type.__struct_fields__)
+    for key, value in settings.items():
+        if key.endswith(("_file", "_directory")) and isinstance(value, str):
+            settings[key] = str(Path(path).absolute().parent / value)
+            if key.endswith("_file") and not Path(settings[key]).is_file():
+                raise UsageError(f"{path}: {key} {settings[key]} does not exist")
+    return settings | {
+        key: str(Path(value).absolute()) for key, value in directories.items() if value is not None
+    }
+
+
+def convert_settings(
+    path: str, configuration_type: type[Configuration], settings: dict[str, Any]
+) -> Configuration:
+    try:
+        return msgspec.convert(settings, configuration_type)
+    except msgspec.ValidationError as error:
+        raise UsageError(f"{path}: {error}") from error

@@ -1,0 +1,207 @@
+"""The files of a deployment on many machines: one directory to copy to each kind of node."""
+
+import json
+import re
+import secrets
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from fewround.addresses import format_authority, is_loopback
+from fewround.cluster import certificates
+from fewround.cluster.etcd import EtcdMember, create_etcd_settings
+from fewround.cluster.formats import format_json, format_toml, write_private_file
+from fewround.cluster.state import ClusterError
+
+STATE_ROOT = "/var/lib/fewround"
+DATA_DIRECTORY = "/srv/fewround"
+AUTHORITY_KEY = "authority/ca.key"
+RECORD = "authority/deployment.json"
+
+
+class Server(Struct, frozen=True):
+    name: str
+    host: str
+    ports: tuple[int, ...]  # an etcd member has a client port and a peer port
+
+    @property
+    def listen_host(self) -> str:
+        if is_loopback(self.host):
+            return "127.0.0.1" if self.host == "localhost" else self.host
+        return "::" if ":" in self.host else "0.0.0.0"
+
+    def list_urls(self, host: str | None = None) -> list[str]:
+        return [f"https://{format_authority(host or self.host, port)}" for port in self.ports]
+
+
+class Deployment(Struct, frozen=True):
+    """What `init` records for later renewals. The first token of each list is the current one."""
+
+    coordinators: list[Server]
+    etcd_members: list[Server]
+    client_tokens: list[str]
+    worker_tokens: list[str]
+
+    @property
+    def servers(self) -> list[Server]:
+        return self.coordinators + self.etcd_members
+
+    @property
+    def coordinator_urls(self) -> list[str]:
+        return [server.list_urls()[0] for server in self.coordinators]
+
+
+def create_deployment(root: Path, coordinators: list[Server], etcd_members: list[Server]) -> None:
+    """Write the files that are missing from `root`. No existing file changes."""
+    if not (root / RECORD).exists():
+        if root.exists() and any(path.is_file() for path in root.rglob("*")):
+            raise ClusterError(f"{root} has other files; choose a new or empty directory")
+        root.mkdir(mode=0o700, parents=True, exist_ok=True)
+        tokens = [secrets.token_hex(32)], [secrets.token_hex(32)]
+        record = Deployment(coordinators, etcd_members, *tokens)
+        write_missing_file(root / RECORD, partial(format_json, record))
+    deployment = load_deployment(root)
+    if (deployment.coordinators, deployment.etcd_members) != (coordinators, etcd_members):
+        raise ClusterError(
+            f"{root} already describes a deployment with other addresses "
+            f"({', '.join(deployment.coordinator_urls)}); choose a new directory"
+        )
+    write_certificates(root, deployment)
+    for path, content in create_configuration_files(deployment).items():
+        write_missing_file(root / path, partial(bytes, content))
+
+
+def load_deployment(root: Path) -> Deployment:
+    try:
+        return msgspec.json.decode((root / RECORD).read_bytes(), type=Deployment)
+    except (FileNotFoundError, msgspec.DecodeError) as error:
+        raise ClusterError(f"{root} is not a directory that `init` wrote: {error}") from error
+
+
+def write_missing_file(path: Path, create_content: Callable[[], bytes]) -> bytes:
+    """Return the content of `path`, after creating it if it does not exist."""
+    if not path.exists():
+        path.parent.mkdir(mode=0o700, exist_ok=True)
+        write_private_file(path, create_content())
+    return path.read_bytes()
+
+
+def write_certificates(root: Path, deployment: Deployment) -> None:
+    if not (root / "ca.pem").exists():
+        key = write_missing_file(root / AUTHORITY_KEY, certificates.create_key)
+        write_missing_file(root / "ca.pem", partial(certificates.create_authority_certificate, key))
+    for name in ["worker", *(server.name for server in deployment.servers)]:
+        write_missing_file(root / name / "ca.pem", (root / "ca.pem").read_bytes)
+    for server in deployment.servers:
+        path = root / server.name / "certificate.pem"
+        write_missing_file(path, partial(issue_certificate, root, server))
+
+
+def issue_certificate(root: Path, server: Server) -> bytes:
+    key = write_missing_file(root / server.name / "key.pem", certificates.create_key)
+    authority_key = (root / AUTHORITY_KEY).read_bytes()
+    return certificates.create_node_certificate(server.name, server.host, key, authority_key)
+
+
+def create_configuration_files(deployment: Deployment) -> dict[str, bytes]:
+    connection = {"coordinators": deployment.coordinator_urls, "ca_file": "ca.pem"}
+    client = connection | {"token": deployment.client_tokens[0]}
+    worker = connection | {
+        "token": deployment.worker_tokens[0],
+        "data_directory": DATA_DIRECTORY,
+        "state_directory": f"{STATE_ROOT}/worker",
+    }
+    files = {"cluster.json": format_json(client), "worker/worker.toml": format_toml(worker)}
+    for server in deployment.coordinators:
+        files[f"{server.name}/coordinator.toml"] = format_coordinator_file(deployment, server)
+    for server in deployment.etcd_members:
+        files[f"{server.name}/etcd.json"] = format_etcd_file(deployment, server)
+    return files
+
+
+def format_coordinator_file(deployment: Deployment, server: Server) -> bytes:
+    return format_toml(
+        {
+            "name": server.name,
+            "host": server.listen_host,
+            "port": server.ports[0],
+            "state_directory": f"{STATE_ROOT}/coordinator",
+            "client_tokens": deployment.client_tokens,
+            "worker_tokens": deployment.worker_tokens,
+            "etcd_endpoints": [member.list_urls()[0] for member in deployment.etcd_members],
+            "ca_file": "ca.pem",
+            "certificate_file": "certificate.pem",
+            "key_file": "key.pem",
+        }
+    )
+
+
+def format_etcd_file(deployment: Deployment, server: Server) -> bytes:
+    """etcd resolves the relative paths against its working directory."""
+    members = {
+        other.name: EtcdMember(other.name, client_url, peer_url, f"{STATE_ROOT}/etcd")
+        for other in deployment.etcd_members
+        for client_url, peer_url in [other.list_urls()]
+    }
+    client_url, peer_url = server.list_urls(server.listen_host)
+    security = {
+        "trusted-ca-file": "ca.pem",
+        "cert-file": "certificate.pem",
+        "key-file": "key.pem",
+        "client-cert-auth": True,
+    }
+    return format_json(
+        create_etcd_settings(members[server.name], list(members.values()))
+        | {
+            "listen-client-urls": client_url,
+            "listen-peer-urls": peer_url,
+            "client-transport-security": security,
+            "peer-transport-security": security,
+        }
+    )
+
+
+def renew_certificates(root: Path) -> None:
+    """The authority and the keys stay, so old and new certificates are valid together."""
+    for server in load_deployment(root).servers:
+        certificate = issue_certificate(root, server)
+        write_private_file(root / server.name / "certificate.pem", certificate)
+
+
+def renew_tokens(root: Path) -> None:
+    """Coordinators accept the earlier tokens too, until `revoke_old_tokens`."""
+    update_tokens(root, lambda tokens: [secrets.token_hex(32), *tokens])
+
+
+def revoke_old_tokens(root: Path) -> None:
+    update_tokens(root, lambda tokens: tokens[:1])
+
+
+def update_tokens(root: Path, update: Callable[[list[str]], list[str]]) -> None:
+    """Change the tokens in every file, and keep the operator's other edits."""
+    previous = load_deployment(root)
+    clients, workers = update(previous.client_tokens), update(previous.worker_tokens)
+    changes: dict[str, dict[str, object]] = {
+        f"{server.name}/coordinator.toml": {"client_tokens": clients, "worker_tokens": workers}
+        for server in previous.coordinators
+    }
+    changes |= {"worker/worker.toml": {"token": workers[0]}, "cluster.json": {"token": clients[0]}}
+    contents = {path: replace_values(root / path, values) for path, values in changes.items()}
+    deployment = msgspec.structs.replace(previous, client_tokens=clients, worker_tokens=workers)
+    write_private_file(root / RECORD, format_json(deployment))
+    for path, content in contents.items():
+        write_private_file(root / path, content.encode())
+
+
+def replace_values(path: Path, values: dict[str, object]) -> str:
+    """Return the text of a TOML or JSON file with new strings or lists at some keys."""
+    text = path.read_text()
+    for key, value in values.items():
+        pattern = rf'(^{key}\s*=\s*|"{key}"\s*:\s*)(\[[^]]*]|"[^"]*")'
+        text, count = re.subn(pattern, rf"\g<1>{json.dumps(value)}", text, flags=re.MULTILINE)
+        if count != 1:
+            raise ClusterError(f"{path} must set {key} exactly once; no file was changed")
+    return text

@@ -1,0 +1,102 @@
+"""Model files and file lists, as editors save them and as users mistype them."""
+
+import random
+
+import msgspec
+import pytest
+
+from fewround.cli.arguments import UsageError
+from fewround.cli.fit_command import MODEL_OPTIONS
+from fewround.cli.input_files import read_file_list, read_model_file
+from fewround.protocol.specification import ModelSpecification
+
+MODEL_TEXT = 'formula = "claims ~ C(région)"\nfamily = "tweedie"\npower = 1.5\n'
+MODEL = {"formula": "claims ~ C(région)", "family": "tweedie", "power": 1.5}
+HASH = "0123456789abcdef" * 2
+
+
+@pytest.fixture
+def write_file(tmp_path):
+    def write(content):
+        (tmp_path / "input").write_bytes(content.encode() if isinstance(content, str) else content)
+        return str(tmp_path / "input")
+
+    return write
+
+
+def test_options_cover_the_whole_specification():
+    assert set(MODEL_OPTIONS) == set(ModelSpecification.__struct_fields__)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [MODEL_TEXT, "\ufeff" + MODEL_TEXT, *(MODEL_TEXT.replace("\n", end) for end in ("\r\n", "\r"))],
+)
+def test_model_file_variants_give_the_same_model(write_file, text):
+    assert read_model_file(write_file(text), MODEL_OPTIONS) == MODEL
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        ('exposur = "years"', "Did you mean 'exposure'"),
+        ('Formula = "y ~ x"', "Did you mean 'formula'"),
+        ('[model]\nformula = "y ~ x"', r"Remove the header \[model\]"),
+        ("formula = y ~ x", "not valid TOML.*line 1"),
+        ('power = "1,5"', "power must be a finite number"),
+        ("power = nan", "power must be a finite number"),
+        ("power = true", "power must be a finite number"),
+        ("weights = 2020-01-01", "weights must be text"),
+        ("formula = " + "[" * 5000, "not valid TOML"),
+        (MODEL_TEXT.encode("utf-16"), "not UTF-8"),
+    ],
+    ids=range(10),
+)
+def test_model_file_error_names_its_cause(write_file, content, expected):
+    with pytest.raises(UsageError, match=expected):
+        read_model_file(write_file(content), MODEL_OPTIONS)
+
+
+def test_mutated_model_file_is_valid_or_a_usage_error(write_file):
+    generator = random.Random(1)
+    fragments = [*map(str.encode, "\"'[]{}=.,#\\\n\r\t\0 e-_9"), b"\xff", b"inf", b"9" * 5000]
+    fragments += [b"'''", b"\\ud800", b"shape = 2\n", b"where.x = 1\n", b"12:00:00"]
+    accepted_count = 0
+    for _ in range(3000):
+        content = bytearray(MODEL_TEXT.encode())
+        for _ in range(generator.randint(1, 3)):
+            index = generator.randrange(len(content))
+            content[index : index + generator.randint(0, 4)] = generator.choice(fragments)
+        try:
+            model = read_model_file(write_file(bytes(content)), MODEL_OPTIONS)
+        except UsageError:
+            continue
+        msgspec.json.decode(msgspec.json.encode({"formula": ""} | model), type=ModelSpecification)
+        accepted_count += 1
+    assert 100 < accepted_count < 2900
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"year=1/a b.parquet\nc.parquet {HASH}\n",
+        f"\ufeff./year=1/a b.parquet \r\n\r\n./c.parquet\t{HASH.upper()}",
+        f"{HASH}  c.parquet\nyear=1/a b.parquet\nyear=1/a b.parquet\n",
+        f"year=1/a b.parquet\rc.parquet, {HASH}\r",
+    ],
+)
+def test_file_list_variants_give_the_same_paths(write_file, text):
+    assert read_file_list(write_file(text)) == {"year=1/a b.parquet": None, "c.parquet": HASH}
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        (" \n\n", "lists no path"),
+        (f"a\n{HASH}{HASH}  b\n", "line 2: expected the hash of 32 digits"),
+        (f"a {HASH}\na {HASH[::-1]}\n", "line 2: a has a second hash"),
+    ],
+)
+def test_file_list_error_names_its_cause(write_file, text, expected):
+    with pytest.raises(UsageError, match=expected):
+        read_file_list(write_file(text))

@@ -1,0 +1,153 @@
+"""The client follows the leader, and never waits without a stated reason."""
+
+import json
+import time
+
+import pytest
+
+from fewround import Client, ClientError
+from fewround.addresses import parse_url
+from fewround.client import endpoint
+from fewround.client.endpoint import parse_response
+from fewround.cluster.ports import reserve_ports
+from tests.support.coordinator_stub import run_stub, write_configuration
+
+SUBMISSION = {"dataset": "claims", "model": {"formula": "y ~ x"}}
+JOB = (200, {"job_id": "1", "status": "queued"})
+
+
+@pytest.fixture
+def closed_url():
+    with reserve_ports(1) as (port,):
+        yield f"http://127.0.0.1:{port}"
+
+
+def test_request_goes_only_to_the_leader(tmp_path, closed_url):
+    with run_stub() as paused, run_stub(is_leader=False) as standby, run_stub() as leader:
+        paused.running.clear()
+        urls = paused.url, closed_url, standby.url, leader.url
+        assert Client(write_configuration(tmp_path, *urls)).get_status() == {}
+        assert leader.requests == [("GET", "/v1/status", None)]
+    assert paused.requests == standby.requests == []
+
+
+def test_submission_to_a_leader_that_pauses_is_repeated_with_the_same_key(tmp_path):
+    def pause_and_fail_over(*_):
+        first.running.clear()
+        second.is_leader = True
+        return JOB
+
+    with run_stub(pause_and_fail_over) as first, run_stub(lambda *_: JOB, False) as second:
+        client = Client(write_configuration(tmp_path, first.url, second.url))
+        assert client.submit(SUBMISSION)["job_id"] == "1"
+        assert first.requests == second.requests
+        client.submit(SUBMISSION)
+    assert len({body["idempotency_key"] for _, _, body in second.requests}) == 2
+
+
+def test_slow_request_on_a_healthy_leader_outlasts_the_timeout(tmp_path, monkeypatch):
+    monkeypatch.setattr(endpoint, "SILENCE_SECONDS", 0.1)
+
+    def commit_slowly(*_):
+        time.sleep(1)
+        return 200, {"status": "committed"}
+
+    with run_stub(commit_slowly) as stub:
+        client = Client(write_configuration(tmp_path, stub.url), timeout=0.01)
+        assert client.commit_dataset("claims") == {"status": "committed"}
+    assert len(stub.requests) == 1
+
+
+def test_truncated_response_is_requested_again(tmp_path):
+    responses = iter([b'HTTP/1.0 200 OK\r\nContent-Length: 99\r\n\r\n{"a"', b"", (200, {"a": 1})])
+    with run_stub(lambda *_: next(responses)) as stub:
+        assert Client(write_configuration(tmp_path, stub.url)).wait("1") == b'{"a": 1}'
+
+
+def test_every_prefix_of_a_response_is_rejected():
+    response = b'HTTP/1.0 202 Accepted\r\nContent-Length: 8\r\nDate: x\r\n\r\n{"a": 1}'
+    assert parse_response(response) == (202, b'{"a": 1}')
+    for length in range(len(response)):
+        with pytest.raises(ConnectionError):
+            parse_response(response[:length])
+
+
+def test_outage_is_reported_and_then_raised_with_each_cause(tmp_path, closed_url):
+    notices = []
+    with run_stub() as paused, run_stub(is_leader=False) as standby:
+        paused.running.clear()
+        path = write_configuration(tmp_path, paused.url, closed_url, standby.url)
+        with pytest.raises(ClientError) as failure:
+            Client(path, timeout=4, on_notice=notices.append).get_status()
+    assert failure.value.code == "unreachable"
+    assert f"{paused.url}: no response" in str(failure.value)
+    assert f"{closed_url}: Connection refused" in str(failure.value)
+    assert f"{standby.url}: this coordinator is a standby" in str(failure.value)
+    assert len(notices) == 1
+
+
+def test_only_coordinator_that_stays_paused_times_out(tmp_path):
+    with run_stub() as stub, pytest.raises(ClientError, match="no response"):
+        stub.running.clear()
+        Client(write_configuration(tmp_path, stub.url), timeout=0.5).get_status()
+
+
+@pytest.mark.parametrize(("status_code", "code"), [(401, "unauthorized"), (503, "store_behind")])
+def test_permanent_error_is_not_retried(tmp_path, status_code, code):
+    response = (status_code, {"error": {"code": code, "message": "the cause"}})
+    with run_stub(lambda *_: response) as stub, pytest.raises(ClientError) as failure:
+        Client(write_configuration(tmp_path, stub.url)).get_status()
+    assert (failure.value.code, str(failure.value), len(stub.requests)) == (code, "the cause", 1)
+
+
+def test_proxy_variables_are_ignored(tmp_path, monkeypatch):
+    with run_stub() as proxy, run_stub() as leader:
+        for name in ("http_proxy", "HTTP_PROXY", "all_proxy"):
+            monkeypatch.setenv(name, proxy.url)
+        monkeypatch.setenv("no_proxy", "")
+        Client(write_configuration(tmp_path, leader.url)).get_status()
+    assert (len(proxy.requests), len(leader.requests)) == (0, 1)
+
+
+def test_names_are_one_path_segment(tmp_path):
+    with run_stub() as stub:
+        Client(write_configuration(tmp_path, stub.url)).retire_worker("a.b", "site 1/é?\r\n")
+    assert stub.requests[0][1] == "/v1/datasets/a.b/workers/site%201%2F%C3%A9%3F%0D%0A"
+
+
+def test_each_reason_of_a_delay_is_reported_once(tmp_path):
+    delayed = (202, {"reason": {"code": "unreachable_blocks", "message": "w1 is missing"}})
+    responses = iter([delayed, delayed, (202, {}), (200, {})])
+    notices = []
+    with run_stub(lambda *_: next(responses)) as stub:
+        Client(write_configuration(tmp_path, stub.url), on_notice=notices.append).wait("7")
+    assert notices == ["Job 7 is delayed (unreachable_blocks): w1 is missing"]
+
+
+@pytest.mark.parametrize(
+    "host", ["host.invalid", "192.0.2.1", "127.0.0.1.invalid", "[2001:db8::1]"]
+)
+def test_clear_text_is_rejected_off_loopback(host):
+    with pytest.raises(ValueError, match="requires https"):
+        parse_url(f"http://{host}:80")
+    assert parse_url(f"https://{host}") == (host.strip("[]"), 443, True)
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        [],
+        {"coordinators": [], "token": "t"},
+        {"coordinators": "http://localhost:1", "token": "t"},
+        {"coordinators": ["localhost:1"], "token": "t"},
+        {"coordinators": ["http://localhost:1"]},
+        {"coordinators": ["http://localhost:1"], "token": "t\r\nHeader: value"},
+        {"coordinators": ["https://localhost:1"], "token": "t", "ca_file": "absent.pem"},
+    ],
+)
+def test_invalid_configuration_names_the_file(tmp_path, settings):
+    path = tmp_path / "cluster.json"
+    path.write_text(json.dumps(settings))
+    with pytest.raises(ClientError, match=r"cluster\.json") as failure:
+        Client(path)
+    assert failure.value.code == "invalid_configuration"
