@@ -12,6 +12,7 @@ from fewround.cli.output import (
     print_text,
     write_output,
 )
+from fewround.client.review_text import format_evaluation
 from fewround.client.summary import format_fit
 
 TYPE_CHECKING = False
@@ -37,6 +38,8 @@ def print_result(content: bytes, arguments: Namespace) -> int:
     if not arguments.json:
         if document["kind"] == "fit":
             print_text(format_fit(document))
+        elif document["kind"] == "evaluate":
+            print_text(format_evaluation(document))
         else:
             print_json(document)
     return 0

@@ -7,6 +7,7 @@ import os
 
 from fewround.client.errors import ClientError, CommitRefusedError
 from fewround.client.settings import create_transport
+from fewround.client.submissions import create_evaluation, create_recomputation
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -47,6 +48,24 @@ class Client:
         from fewround.client.fit import Fit
 
         return Fit(parse_complete_result(self.wait(job_id)))
+
+    def evaluate(
+        self,
+        fit: Fit | str,
+        *,
+        where: str | None = None,
+        by: str | Iterable[str] = (),
+        dataset: str | None = None,
+        snapshot: str | None = None,
+    ) -> Document:
+        """Return the deviance, lift, Gini and actual against expected of a fit or a job id."""
+        document = (self.get_fit(fit) if isinstance(fit, str) else fit).document
+        return self.run(create_evaluation(document, where, by, dataset, snapshot))
+
+    def recompute(self, fit: Fit | str) -> Document:
+        """Measure the drift of a fit or a job id by a dense pass. `Fit.verify` judges the result."""
+        document = (self.get_fit(fit) if isinstance(fit, str) else fit).document
+        return self.run(create_recomputation(document))
 
     def run(self, submission: Mapping[str, Any]) -> Document:
         """Submit a job of any kind and return its result. Raise `RefusalError` if it is refused."""

@@ -90,7 +90,7 @@ class Fit:
 
     def summary(self) -> Summary:
         """Return the text that `fewround fit` prints."""
-        from fewround.cli.results import format_fit
+        from fewround.client.summary import format_fit
 
         return Summary(format_fit(self.document))
 

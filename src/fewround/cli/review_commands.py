@@ -1,0 +1,209 @@
+"""Commands that check, compare, evaluate, present and apply a fit."""
+
+from __future__ import annotations
+
+import os
+import sys
+
+from fewround.cli.arguments import UsageError, add_client_arguments, create_client
+from fewround.cli.output import (
+    EXIT_FAILURE,
+    check_output_path,
+    print_document,
+    print_json,
+    write_output,
+)
+from fewround.cli.progress import wait_with_progress
+from fewround.cli.results import print_result
+from fewround.client.client import parse_complete_result
+from fewround.client.documents import check_complete_result, load_document
+from fewround.client.fit import Fit
+from fewround.client.review_text import format_comparison, format_verification
+from fewround.client.submissions import create_evaluation, create_recomputation
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from argparse import ArgumentParser, Namespace
+    from typing import Any
+
+RESULT_HELP = "a job id, or a result file of `fewround fit --output`"
+
+
+def add_verify_arguments(parser: ArgumentParser) -> None:
+    add_fit_arguments(parser)
+    parser.add_argument(
+        "--recompute", action="store_true", help="measure the drift by a dense pass on the workers"
+    )
+
+
+def run_verify(arguments: Namespace) -> int:
+    from fewround.report.verification import measure_differences, verify_result
+
+    fit = Fit(load_result(arguments.fit, arguments)).document
+    problems = verify_result(fit)
+    differences = None
+    if arguments.recompute and not problems:
+        recomputation = parse_complete_result(run_job(create_recomputation(fit), arguments))
+        problems = verify_result(fit, recomputation)
+        differences = measure_differences(fit, recomputation)
+    outcome = {"job_id": fit["job_id"], "problems": problems, "differences": differences}
+    print_document(outcome, format_verification(fit, problems, differences), arguments.json)
+    return EXIT_FAILURE if problems else 0
+
+
+def add_compare_arguments(parser: ArgumentParser) -> None:
+    parser.add_argument("first", help=f"the baseline: {RESULT_HELP}")
+    parser.add_argument("second", help=RESULT_HELP)
+    add_client_arguments(parser)
+
+
+def run_compare(arguments: Namespace) -> int:
+    first, second = (Fit(load_result(x, arguments)) for x in (arguments.first, arguments.second))
+    comparison = first.compare(second)
+    print_document(comparison, format_comparison(comparison), arguments.json)
+    return 0
+
+
+def add_evaluate_arguments(parser: ArgumentParser) -> None:
+    add_fit_arguments(parser)
+    add_selection_arguments(parser)
+    parser.add_argument("--output", metavar="FILE", help="write the evaluation as JSON, atomically")
+
+
+def run_evaluate(arguments: Namespace) -> int:
+    check_output_path(arguments.output)
+    fit = Fit(load_result(arguments.fit, arguments))
+    return print_result(evaluate_on_cluster(fit, arguments), arguments)
+
+
+def add_report_arguments(parser: ArgumentParser) -> None:
+    add_fit_arguments(parser)
+    add_selection_arguments(parser)
+    parser.add_argument(
+        "--evaluation", metavar="JOB|FILE", help="show this evaluation instead of running one"
+    )
+    parser.add_argument("--output", metavar="FILE", help="the page (default: report-JOB.html)")
+
+
+def run_report(arguments: Namespace) -> int:
+    has_selection = any([arguments.where, arguments.by, arguments.dataset, arguments.snapshot])
+    if has_selection and arguments.evaluation:
+        raise UsageError("--evaluation excludes --where, --by, --dataset and --snapshot.")
+    fit = Fit(load_result(arguments.fit, arguments))
+    path = arguments.output or f"report-{os.path.basename(fit.job_id)}.html"  # noqa: PTH119
+    check_output_path(path)
+    evaluation = None
+    if arguments.evaluation:
+        evaluation = load_result(arguments.evaluation, arguments)
+        check_complete_result(evaluation, "evaluate")
+    elif has_selection or not is_file_name(arguments.fit):
+        evaluation = parse_complete_result(evaluate_on_cluster(fit, arguments))
+    write_output(path, fit.render_report(evaluation).encode())
+    text = f"Wrote {path}."
+    if evaluation is None:
+        text += f" `fewround report {fit.job_id}` adds exposure and actual against expected."
+    evaluation_id = evaluation["job_id"] if evaluation else None
+    print_document({"path": path, "evaluation_job_id": evaluation_id}, text, arguments.json)
+    return 0
+
+
+def add_tables_arguments(parser: ArgumentParser) -> None:
+    add_fit_arguments(parser)
+    parser.add_argument("--output", metavar="FILE", help="the CSV file (default: standard output)")
+
+
+def run_tables(arguments: Namespace) -> int:
+    from fewround.report.csv_output import format_rating_tables
+    from fewround.report.rating_tables import list_rating_rows
+
+    check_output_path(arguments.output)
+    fit = Fit(load_result(arguments.fit, arguments)).document
+    if arguments.output is not None:
+        write_output(arguments.output, format_rating_tables(fit))
+    if arguments.json:
+        print_json({"rows": list_rating_rows(fit)})
+    elif arguments.output is None:
+        sys.stdout.buffer.write(format_rating_tables(fit))
+    return 0
+
+
+def add_predict_arguments(parser: ArgumentParser) -> None:
+    from fewround.cli.csv_arguments import add_csv_arguments
+
+    add_fit_arguments(parser)
+    parser.add_argument("input", help="a Parquet or CSV file with the model's columns")
+    parser.add_argument(
+        "--output",
+        metavar="FILE",
+        required=True,
+        help="the input with the predictions: CSV if the name ends in .csv, otherwise Parquet",
+    )
+    parser.add_argument(
+        "--column", default="prediction", help="the new column's name (default: prediction)"
+    )
+    add_csv_arguments(parser)
+
+
+def run_predict(arguments: Namespace) -> int:
+    from fewround.cli.csv_arguments import create_csv_format
+    from fewround.report.csv_output import format_csv
+    from fewround.report.scoring import format_parquet, predict_table, read_scoring_file
+
+    check_output_path(arguments.output)
+    fit = Fit(load_result(arguments.fit, arguments)).document
+    table = read_scoring_file(fit, arguments.input, create_csv_format(arguments))
+    if arguments.column in table.column_names:
+        raise UsageError(
+            f"{arguments.input} already has a column {arguments.column!r}. Pass --column NAME."
+        )
+    scored = table.append_column(arguments.column, [predict_table(fit, table)])
+    format_table = format_csv if arguments.output.lower().endswith(".csv") else format_parquet
+    write_output(arguments.output, format_table(scored))
+    text = f"Wrote {len(scored):,} rows with the column {arguments.column!r} to {arguments.output}."
+    print_document({"path": arguments.output, "row_count": len(scored)}, text, arguments.json)
+    return 0
+
+
+def add_fit_arguments(parser: ArgumentParser) -> None:
+    parser.add_argument("fit", help=RESULT_HELP)
+    add_client_arguments(parser)
+
+
+def add_selection_arguments(parser: ArgumentParser) -> None:
+    parser.add_argument("--where", metavar="CONDITION", help="the rows (default: the fit's filter)")
+    parser.add_argument(
+        "--by",
+        action="extend",
+        nargs="+",
+        default=[],
+        metavar="COLUMN",
+        help="a column or expression to tabulate, besides those of the model",
+    )
+    parser.add_argument("--dataset", help="the dataset (default: the fit's)")
+    parser.add_argument(
+        "--snapshot",
+        metavar="ID|latest",
+        help="the snapshot (default: the fit's, or the latest one of another dataset)",
+    )
+
+
+def is_file_name(reference: str) -> bool:
+    """A job id has neither a dot nor a slash."""
+    return "." in reference or os.sep in reference or os.path.isfile(reference)  # noqa: PTH113
+
+
+def load_result(reference: str, arguments: Namespace) -> dict[str, Any]:
+    """Read a result file, or wait for the job with the id `reference`."""
+    if is_file_name(reference):
+        return load_document(reference)
+    return parse_complete_result(wait_with_progress(create_client(arguments), reference))
+
+
+def evaluate_on_cluster(fit: Fit, arguments: Namespace) -> bytes:
+    selection = {key: getattr(arguments, key) for key in ("where", "by", "dataset", "snapshot")}
+    return run_job(create_evaluation(fit.document, **selection), arguments)
+
+
+def run_job(submission: dict[str, Any], arguments: Namespace) -> bytes:
+    client = create_client(arguments)
+    return wait_with_progress(client, client.submit(submission)["job_id"])

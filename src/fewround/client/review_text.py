@@ -1,0 +1,137 @@
+"""The text forms of a verification, a comparison and an evaluation."""
+
+from __future__ import annotations
+
+from fewround.client.text import escape_text, format_count, format_table
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+    Document = dict[str, Any]
+
+LISTED_BLOCK_COUNT = 10
+GROUP_COLUMNS = {
+    "row_count": ("Rows", ",d"),
+    "exposure": ("Exposure", ",.1f"),
+    "actual": ("Actual", ",.1f"),
+    "expected": ("Expected", ",.1f"),
+    "ratio": ("Actual/expected", ".3f"),
+}
+
+
+def format_verification(fit: Document, problems: list[str], differences: Document | None) -> str:
+    if problems:
+        lines = [f"  {escape_text(problem)}" for problem in problems]
+        return "\n".join([f"Job {fit['job_id']} FAILED verification:", *lines])
+    manifest = fit["manifest"]
+    text = (
+        f"Job {fit['job_id']} is verified: in {format_count(len(manifest['rounds']), 'round')},"
+        f" each of {format_count(manifest['snapshot_row_count'], 'row')}"
+        f" in {format_count(len(manifest['blocks']), 'block')} contributed exactly once,"
+        " at the round's estimate."
+    )
+    if differences is not None:
+        text += (
+            f"\nThe dense pass measured a drift of {differences['drift']:.2g} standard errors"
+            f" (certified bound {manifest['diagnostics']['drift_bound']:.2g}). Standard errors are"
+            f" within {differences['standard_error']:.3%}, and the deviance within"
+            f" {differences['deviance']:.2g}."
+        )
+    return text
+
+
+def format_comparison(comparison: Document) -> str:
+    keys = ("job_id", "dataset", "snapshot")
+    fits = [
+        [side, *(fit[key] for key in keys), f"{fit['row_count']:,}", f"{fit['deviance']:,.2f}"]
+        for side, fit in ((side, comparison[side]) for side in ("first", "second"))
+    ]
+    changes = [
+        f"The {key} changed from {change['first']!r} to {change['second']!r}."
+        for key, change in comparison["model_changes"].items()
+    ]
+    changes += [
+        f"{entry['factor']} has the references {entry['first']!r} and {entry['second']!r};"
+        f" both fits are shown relative to {entry['common']!r}."
+        for entry in comparison["references"]
+    ]
+    sections = [
+        format_table(["Fit", "Job", "Dataset", "Snapshot", "Rows", "Deviance"], fits, 4),
+        "\n".join(map(escape_text, changes)),
+        format_shifts(comparison["coefficients"]),
+        format_block_changes(comparison["blocks"]),
+    ]
+    return "\n\n".join(filter(None, sections))
+
+
+def format_shifts(coefficients: list[Document]) -> str:
+    """List the coefficients of only one fit, then the others by the size of their shift."""
+    rows = []
+    for entry in sorted(
+        coefficients, key=lambda x: (x["shift"] is not None, -abs(x["shift"] or 0))
+    ):
+        first, second = entry["first"] or {}, entry["second"] or {}
+        shift = format_value(entry["shift"], "+.2f") if first and second else "removed"
+        rows.append(
+            [
+                entry["name"],
+                *(format_value(side.get("estimate"), "#.6g") for side in (first, second)),
+                format_value((first or second)["standard_error"], "#.4g"),
+                shift if first else "added",
+            ]
+        )
+    return format_table(["Coefficient", "First", "Second", "Std. error", "Shift in s.e."], rows)
+
+
+def format_block_changes(blocks: Document) -> str:
+    kinds = ("added", "removed", "rewritten", "renamed")
+    counts = ", ".join(f"{len(blocks[kind]):,} {kind}" for kind in kinds)
+    lines = [f"Blocks: {blocks['unchanged_count']:,} unchanged, {counts}"]
+    for kind in kinds:
+        for block in blocks[kind][:LISTED_BLOCK_COUNT]:
+            sizes = " to ".join(f"{v:,}" for key, v in block.items() if key.endswith("row_count"))
+            detail = f"{sizes} rows" if sizes else f"was {block['first_path']}"
+            lines.append(escape_text(f"  {kind:<9}  {block['path']} ({detail})"))
+        if (hidden_count := len(blocks[kind]) - LISTED_BLOCK_COUNT) > 0:
+            lines.append(f"  {kind:<9}  {hidden_count:,} more, which --json lists")
+    return "\n".join(lines)
+
+
+def format_evaluation(evaluation: Document) -> str:
+    sections = [
+        format_groups(table["name"], table["groups"])
+        for table in sorted(evaluation["tables"], key=lambda table: not table["is_in_model"])
+    ]
+    sections.append(format_groups("Lift, by predicted rate", evaluation["lift"]))
+    where = f" where {evaluation['where']}" if evaluation["where"] else ""
+    figures = [
+        f"Deviance {evaluation['deviance']:,.2f}",
+        f"actual {evaluation['actual']:,.1f}",
+        f"expected {evaluation['expected']:,.1f}",
+    ]
+    if evaluation["ratio"] is not None:
+        figures.append(f"actual/expected {evaluation['ratio']:.4f}")
+    if evaluation["gini"] is not None:
+        figures.append(f"Gini {evaluation['gini']:.4f}")
+    summary = (
+        f"Job {evaluation['job_id']} evaluated job {evaluation['fit_job_id']} on"
+        f" {format_count(evaluation['row_count'], 'row')} of dataset"
+        f" {evaluation['manifest']['dataset']}{where}"
+    )
+    return "\n\n".join([*sections, f"{escape_text(summary)}\n{', '.join(figures)}"])
+
+
+def format_groups(title: str, groups: list[Document]) -> str:
+    rows = [
+        [
+            str(group["label"]),
+            *(format_value(group[key], style) for key, (_, style) in GROUP_COLUMNS.items()),
+        ]
+        for group in groups
+    ]
+    return format_table([escape_text(title), *(name for name, _ in GROUP_COLUMNS.values())], rows)
+
+
+def format_value(value: float | None, style: str) -> str:
+    return "" if value is None else format(value, style)

@@ -1,0 +1,59 @@
+"""Compiled loops that assign rows to bins and add up their totals."""
+
+from typing import Any
+
+import numba
+import numpy as np
+from numpy.typing import NDArray
+
+from fewround.protocol.aggregate import FloatArray
+
+TOTAL_NAMES = ("row_count", "exposure", "actual", "expected")
+EDGE_COUNT = 255  # a binary search of exactly 8 steps
+SCORE_BIN_COUNT = 2047  # odd, so that equal scores at the center are far from an edge
+
+Indices = NDArray[np.uint32]
+
+
+@numba.njit(nogil=True, cache=True)  # type: ignore[untyped-decorator]
+def add_rows(totals: FloatArray, indices: Indices, rows: FloatArray) -> None:
+    """Add row `i` of `rows` to row `indices[i]` of `totals`. Both have four columns."""
+    target, source = totals.reshape(-1), rows.reshape(-1)
+    for row in range(len(indices)):
+        start, index = np.uint64(4 * row), np.uint64(4) * indices[row]
+        one, two, three = np.uint64(1), np.uint64(2), np.uint64(3)  # unsigned: no wraparound test
+        exposure = target[index + one] + source[start + one]
+        actual = target[index + two] + source[start + two]
+        expected = target[index + three] + source[start + three]
+        target[index] += 1.0
+        target[index + one], target[index + two], target[index + three] = exposure, actual, expected
+
+
+@numba.njit(nogil=True, cache=True)  # type: ignore[untyped-decorator]
+def find_bands(edges: FloatArray, values: FloatArray) -> Indices:
+    """Count the `EDGE_COUNT` sorted `edges` that are at most each value. NaN gets one more."""
+    indices = np.empty(len(values), np.uint32)
+    for row in range(len(values)):
+        index = np.uint64(0)
+        for shift in range(7, -1, -1):  # without branches, which would be mispredicted
+            step = np.uint64(1 << shift)
+            index += step * np.uint64(edges[index + step - np.uint64(1)] <= values[row])
+        indices[row] = EDGE_COUNT + 1 if np.isnan(values[row]) else index
+    return indices
+
+
+@numba.njit(nogil=True, cache=True, error_model="numpy")  # type: ignore[untyped-decorator]
+def find_score_bins(scores: FloatArray, center: float, scale: float) -> Indices:
+    """Map the real line to the bins in order. Half of them are within `scale` of `center`."""
+    indices = np.empty(len(scores), np.uint32)
+    for row in range(len(scores)):
+        distance = scores[row] - center
+        position = (1.0 + distance / (scale + abs(distance))) * (SCORE_BIN_COUNT / 2)
+        indices[row] = position if position < SCORE_BIN_COUNT else SCORE_BIN_COUNT - 1
+    return indices
+
+
+def compile_histograms() -> None:
+    values: Any = np.zeros(EDGE_COUNT)
+    find_score_bins(values, 0.0, 1.0)
+    add_rows(np.zeros((EDGE_COUNT + 2, 4)), find_bands(values, values), np.zeros((EDGE_COUNT, 4)))

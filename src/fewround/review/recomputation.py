@@ -1,0 +1,202 @@
+"""An independent check of a fit: Newton's method on a dense design matrix, with NumPy and BLAS.
+
+It shares the decoding and encoding of rows with the fit, and nothing after them. The derivatives
+are deliberately written a second time, from the variance functions.
+"""
+
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+from fewround.errors import RefusalError
+from fewround.model.design import Design, EncodedBatch, get_coefficient_transform
+from fewround.model.encoding import iterate_encoded_batches
+from fewround.model.saved import convert_to_working, load_model
+from fewround.protocol.aggregate import Aggregate, FloatArray
+from fewround.protocol.exchange import Exchange, Program, Request
+from fewround.protocol.rows import Column, RowSource
+from fewround.protocol.specification import ModelSpecification
+
+CHUNK_ROW_COUNT = 2048
+CANONICAL_FAMILIES = ("poisson", "binomial", "gaussian")  # observed = expected information
+# A Newton step measures the drift to second order. Another pass follows a step, in standard
+# errors, within this range: a shorter one is accurate, and a longer one exceeds every tolerance.
+REFINED_STEP_RANGE = (0.02, 3.0)
+MAXIMUM_PASS_COUNT = 6
+
+
+class DenseSumsRequest(Request, frozen=True):
+    """The sums at `estimate`, in working parameters."""
+
+    design: Design
+    estimate: FloatArray
+
+    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
+        size = len(self.design.parameter_names)
+        shapes = {"score": (size,), "observed": (size, size), "totals": (3,)}
+        if self.design.specification.family not in CANONICAL_FAMILIES:
+            shapes["expected"] = (size, size)
+        return shapes
+
+    def compute(self, source: RowSource) -> Aggregate:
+        sums = {name: np.zeros(shape) for name, shape in self.get_sum_shapes().items()}
+        # The last column receives the cells that have no parameter.
+        matrix = np.empty((CHUNK_ROW_COUNT, len(self.estimate) + 1))
+        parameters = [np.array(term.parameter_indices) for term in self.design.terms]
+        parameters = [indices % matrix.shape[1] for indices in parameters]
+        with np.errstate(all="ignore"):  # the caller refuses sums that are not finite
+            for batch in iterate_encoded_batches(self.design, source):
+                for start in range(0, batch.row_count, CHUNK_ROW_COUNT):
+                    rows = slice(start, min(start + CHUNK_ROW_COUNT, batch.row_count))
+                    self._add_chunk(sums, matrix[: rows.stop - start], parameters, batch, rows)
+        return Aggregate(sums=sums)
+
+    def _add_chunk(
+        self,
+        sums: dict[str, FloatArray],
+        matrix: FloatArray,
+        parameters: list[Any],
+        batch: EncodedBatch,
+        rows: slice,
+    ) -> None:
+        row_count, width = matrix.shape
+        exposure = _read_values(batch.exposure, rows, 1.0)
+        weights = _read_values(batch.weights, rows, 1.0) * (exposure > 0)
+        predictor = np.log(np.where(exposure > 0, exposure, 1.0))
+        predictor += _read_values(batch.offset, rows, 0.0)
+        estimate = np.append(self.estimate, 0.0)
+        row_starts = np.arange(0, row_count * width, width)
+        entries = []
+        for columns, value in self._iterate_terms(parameters, batch, rows):
+            predictor += estimate.take(columns) * value
+            entries.append((row_starts + columns, value))
+        response = _read_values(batch.response, rows, 0.0)
+        score, observed, expected, deviance, pearson = _evaluate_rows(
+            self.design.specification, response, predictor
+        )
+        sums["totals"] += (row_count, weights @ deviance, weights @ pearson)
+        matrix.fill(0.0)
+        for name, information in (("expected", expected), ("observed", observed)):
+            if name in sums:
+                root = np.sqrt(weights * information)
+                for indices, value in entries:
+                    matrix.ravel()[indices] = root * value
+                sums[name] += (matrix.T @ matrix)[:-1, :-1]
+        sums["score"] += (np.where(root > 0, weights * score / root, 0.0) @ matrix)[:-1]
+
+    def _iterate_terms(
+        self, parameters: list[Any], batch: EncodedBatch, rows: slice
+    ) -> Iterator[tuple[Any, Any]]:
+        """Yield each term's nonzero column in every row, and its value."""
+        for term, indices in zip(self.design.terms, parameters, strict=True):
+            cells: Any = 0
+            for position, index in enumerate(term.factor_indices):
+                levels = _read_column(batch.factors[index], rows).astype(np.intp)
+                level_count = len(self.design.factors[index].levels)
+                cells = cells * level_count + levels if position else levels
+            if term.variable_index is None:
+                yield indices.take(cells), 1.0
+            else:
+                variable = self.design.variables[term.variable_index]
+                values = _read_values(batch.variables[term.variable_index], rows, 0.0)
+                yield indices.take(cells), (values - variable.center) / variable.scale
+
+
+def recompute_fit(fit: dict[str, Any]) -> Program:
+    """Return the pooled estimate, standard errors and deviance, and the drift of `fit` from them."""
+    design, claimed = load_model(fit)
+    transform = get_coefficient_transform(design)
+    estimate = claimed
+    for _ in range(MAXIMUM_PASS_COUNT):
+        request = DenseSumsRequest(design, convert_to_working(design, estimate))
+        sums = (yield Exchange("recompute", request)).sums
+        row_count, deviance, pearson = sums["totals"].tolist()
+        dispersion = 1.0
+        specification = design.specification
+        if specification.dispersion or specification.family not in ("poisson", "binomial"):
+            dispersion = pearson / max(row_count - len(claimed), 1)
+        working_step = _invert_information(sums["observed"]) @ sums["score"]
+        covariance = _invert_information(sums.get("expected", sums["observed"]))
+        errors = np.sqrt(dispersion * np.sum((transform @ covariance) * transform, axis=1))
+        step = transform @ working_step
+        estimate = estimate + step
+        if not REFINED_STEP_RANGE[0] < np.max(np.abs(step) / errors) < REFINED_STEP_RANGE[1]:
+            break
+    drifts = np.abs(claimed - estimate) / errors
+    columns = (design.parameter_names, estimate.tolist(), errors.tolist(), drifts.tolist())
+    return {
+        "row_count": round(row_count),
+        "drift": float(drifts.max()),
+        "deviance": deviance - float(working_step @ sums["score"]),
+        "dispersion": dispersion,
+        "coefficients": [
+            {"name": name, "estimate": value, "standard_error": error, "drift": drift}
+            for name, value, error, drift in zip(*columns, strict=True)
+        ],
+    }
+
+
+def _read_column(column: Column, rows: slice) -> Any:
+    values = column.values[rows]
+    return values if column.dictionary is None else column.dictionary.take(values)
+
+
+def _read_values(column: Column | None, rows: slice, default: float) -> FloatArray:
+    if column is None:
+        return np.full(rows.stop - rows.start, default)
+    return np.asarray(_read_column(column, rows), dtype=np.float64)
+
+
+def _evaluate_rows(
+    specification: ModelSpecification, y: FloatArray, predictor: FloatArray
+) -> tuple[Any, Any, Any, Any, Any]:
+    """Return each row's score, observed and expected information, deviance and Pearson term."""
+    if specification.family == "gaussian":
+        return y - predictor, 1.0, 1.0, (y - predictor) ** 2, (y - predictor) ** 2
+    if specification.family == "binomial":
+        mean, complement = 1 / (1 + np.exp(-predictor)), 1 / (1 + np.exp(predictor))
+        variance = mean * complement
+        deviance = 2 * (_weigh_log_ratio(y, mean) + _weigh_log_ratio(1 - y, complement))
+        return y - mean, variance, variance, deviance, (y - mean) ** 2 / variance
+    mean = np.exp(predictor)
+    variance, elasticity, deviance = _evaluate_log_link(specification, y, mean)
+    score, expected = (y - mean) * mean / variance, mean * mean / variance
+    observed = np.maximum(expected + score * (elasticity - 1), 0.0)  # negative only by rounding
+    return score, observed, expected, deviance, (y - mean) ** 2 / variance
+
+
+def _evaluate_log_link(
+    specification: ModelSpecification, y: FloatArray, mean: FloatArray
+) -> tuple[Any, Any, Any]:
+    """Return the variance, d log(variance) / d log(mean), and the unit deviance."""
+    if specification.family == "gamma":
+        return mean * mean, 2.0, 2 * (y / mean - np.log(y / mean) - 1)
+    if (power := specification.power) is not None:
+        variance = mean**power
+        saturated = y ** (2 - power) / ((1 - power) * (2 - power))
+        fitted = mean / variance * (y / (1 - power) - mean / (2 - power))
+        return variance, power, 2 * (saturated - fitted)
+    if (shape := specification.shape) is not None:
+        deviance = 2 * (_weigh_log_ratio(y, mean) - _weigh_log_ratio(y + shape, mean + shape))
+        return mean + mean * mean / shape, 1 + mean / (mean + shape), deviance
+    return mean, 1.0, 2 * (_weigh_log_ratio(y, mean) - y + mean)
+
+
+def _weigh_log_ratio(numerator: Any, denominator: Any) -> Any:
+    """Return numerator * log(numerator / denominator), which is 0 where `numerator` is."""
+    return numerator * np.log(np.where(numerator > 0, numerator / denominator, 1.0))
+
+
+def _invert_information(information: FloatArray) -> FloatArray:
+    scale = np.sqrt(np.maximum(np.diag(information), 1e-300))
+    try:
+        inverse_root = np.linalg.inv(np.linalg.cholesky(information / np.outer(scale, scale)))
+    except np.linalg.LinAlgError:
+        raise RefusalError(
+            "ill_conditioned",
+            "The information matrix at the file's coefficients is singular on this snapshot, so"
+            " they are not its pooled fit. Check that the file and the snapshot belong together.",
+        ) from None
+    inverse: FloatArray = inverse_root.T @ inverse_root / np.outer(scale, scale)
+    return inverse
