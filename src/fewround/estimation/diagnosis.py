@@ -1,0 +1,172 @@
+"""Refusals for aliasing, ill-conditioning and separation, with the terms at fault.
+
+The exchange here reads every row. It runs only when the sample's cross products are singular, so
+a well-posed fit does not pay for it, and no refusal rests on the sample.
+"""
+
+import math
+from collections.abc import Generator, Iterable, Iterator, Mapping
+
+import numpy as np
+
+from fewround.errors import RefusalError, abbreviate_names
+from fewround.estimation.geometry import Geometry, IndexArray
+from fewround.estimation.matrices import (
+    ALIASING_CONDITION,
+    MAXIMUM_CONDITION,
+    Decomposition,
+    decompose_matrix,
+    get_triangle_shape,
+    pack_triangle,
+    unpack_triangle,
+)
+from fewround.estimation.passes import (
+    DesignRequest,
+    compute_cross_products,
+    count_sides,
+    find_informative_rows,
+    find_sides,
+)
+from fewround.kernels.columns import decode_column
+from fewround.model.design import Design, EncodedBatch, Term
+from fewround.model.families import get_family
+from fewround.protocol.aggregate import Aggregate, FloatArray
+from fewround.protocol.exchange import Exchange
+from fewround.protocol.rows import RowSource
+
+
+class DiagnosisRequest(DesignRequest, frozen=True):
+    """Returns X'X, and per cell of each indicator term the number of rows, in all and by side."""
+
+    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
+        side_count = count_sides(get_family(self.design.specification))
+        cell_count = sum(len(term.parameter_indices) for term in _list_indicator_terms(self.design))
+        return {
+            "gram": get_triangle_shape(len(self.design.parameter_names)),
+            "cell_counts": (1 + side_count, cell_count),
+            "side_counts": (side_count,),
+        }
+
+    def aggregate_rows(self, source: RowSource, batches: Iterator[EncodedBatch]) -> Aggregate:
+        family = get_family(self.design.specification)
+        sums = {name: np.zeros(shape) for name, shape in self.get_sum_shapes().items()}
+        for batch in batches:
+            weights = find_informative_rows(batch).astype(np.float64)
+            products = compute_cross_products(self.design, batch, weights, weights)
+            sums["gram"] += pack_triangle(products.hessian)
+            sides = find_sides(family, batch)
+            sums["side_counts"] += [np.count_nonzero(side) for side in sides]
+            start = 0
+            for term in _list_indicator_terms(self.design):
+                cells, size = self._find_cells(term, batch), len(term.parameter_indices)
+                counts = sums["cell_counts"][:, start : start + size]
+                counts[0] += np.bincount(cells, weights, size)
+                counts[1:] += [np.bincount(cells[side], minlength=size) for side in sides]
+                start += size
+        return Aggregate(sums=sums)
+
+    def _find_cells(self, term: Term, batch: EncodedBatch) -> IndexArray:
+        cells = np.zeros(batch.row_count, dtype=np.intp)
+        for index in term.factor_indices:
+            cells *= len(self.design.factors[index].levels)
+            cells += decode_column(batch.factors[index]).astype(np.intp)
+        return cells
+
+
+def diagnose_design(design: Design) -> Generator[Exchange, Aggregate, None]:
+    """Refuse the design if all rows confirm aliasing, a separated cell or ill-conditioning."""
+    sums = (yield Exchange("diagnosis", DiagnosisRequest(design))).sums
+    row_counts, *side_counts = sums["cell_counts"]
+    if not row_counts.all():
+        names = _name_cells(design, np.flatnonzero(row_counts == 0))
+        raise RefusalError(
+            "aliasing",
+            f"No row with positive exposure and weight is in {abbreviate_names(names)}, so the"
+            " coefficients are not identified. Group levels so that every cell has rows, or remove"
+            " the term.",
+            names,
+        )
+    decomposition = decompose_matrix(unpack_triangle(sums["gram"]))
+    if decomposition.condition_number >= ALIASING_CONDITION:
+        names = _name_parameters(design, decomposition.find_dependent_columns(ALIASING_CONDITION))
+        raise RefusalError(
+            "aliasing",
+            f"These columns are constant or linear combinations of each other:"
+            f" {abbreviate_names(names)}. Remove one of the terms, or group their levels.",
+            names,
+        )
+    _check_sides(design, side_counts, sums["side_counts"])
+    if not decomposition.is_well_conditioned:
+        raise create_conditioning_refusal(design, decomposition)
+
+
+def _check_sides(design: Design, cell_counts: list[FloatArray], totals: FloatArray) -> None:
+    family = get_family(design.specification)
+    boundaries = "0" if family.upper_boundary is None else "0, or every response is 1,"
+    if not totals.all():
+        raise RefusalError(
+            "separation",
+            f"Every response is {boundaries} in the selected rows, so no finite estimate exists."
+            " Check the response column and the row filter.",
+            design.parameter_names[:1],
+        )
+    separated = np.flatnonzero(np.min(cell_counts, axis=0) == 0)
+    if len(separated):
+        names = _name_cells(design, separated)
+        raise RefusalError(
+            "separation",
+            f"Every response is {boundaries} in {abbreviate_names(names)}, so no finite estimate"
+            " exists. Group each with another level, give the factor a fallback level, or exclude"
+            " these rows.",
+            names,
+        )
+
+
+def create_conditioning_refusal(design: Design, decomposition: Decomposition) -> RefusalError:
+    names = _name_parameters(design, decomposition.find_dependent_columns(MAXIMUM_CONDITION))
+    condition = min(decomposition.condition_number, 1e16)
+    return RefusalError(
+        "ill_conditioned",
+        f"These columns are nearly linear combinations of each other: {abbreviate_names(names)}."
+        f" The scaled condition number is {condition:.1e} and the limit is {MAXIMUM_CONDITION:.0e}."
+        " Remove one of the terms, cap outlying values with clip(), or use poly() for powers.",
+        names,
+    )
+
+
+def create_separation_refusal(design: Design, geometry: Geometry, step: FloatArray) -> RefusalError:
+    """Name the coefficients that `step`, the direction of divergence, moves."""
+    magnitudes = geometry.compute_cell_magnitudes(step)
+    indices = np.sort(geometry.cell_parameters[magnitudes > 0.01 * magnitudes.max()])
+    names = _name_parameters(design, indices)
+    return RefusalError(
+        "separation",
+        f"A combination of {abbreviate_names(names)} predicts some responses exactly, so these"
+        " coefficients grow without limit. Remove one of the terms, or group their levels.",
+        names,
+    )
+
+
+def _list_indicator_terms(design: Design) -> list[Term]:
+    return [term for term in design.terms if term.variable_index is None]
+
+
+def _name_parameters(design: Design, indices: Iterable[int]) -> list[str]:
+    return [design.parameter_names[index] for index in indices]
+
+
+def _name_cells(design: Design, cell_indices: IndexArray) -> list[str]:
+    """Name cells, numbered across the indicator terms, by their coefficients or their levels."""
+    names, start = [], 0
+    for term in _list_indicator_terms(design):
+        factors = [design.factors[index] for index in term.factor_indices]
+        shape = [len(factor.levels) for factor in factors]
+        stop = start + math.prod(shape)
+        for cell in cell_indices[(cell_indices >= start) & (cell_indices < stop)] - start:
+            if term.parameter_indices[cell] >= 0:
+                names.append(design.parameter_names[term.parameter_indices[cell]])
+            else:
+                levels = zip(factors, np.unravel_index(cell, shape), strict=True)
+                names.append(":".join(f"{f.name}[{f.levels[level]}]" for f, level in levels))
+        start = stop
+    return names

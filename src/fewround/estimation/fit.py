@@ -1,0 +1,130 @@
+"""The program of a fit: levels, summary, pilot and rounds."""
+
+import math
+from collections.abc import Generator, Mapping
+from typing import Any
+
+import msgspec
+from msgspec import structs
+
+from fewround.estimation.anchor import compute_anchor
+from fewround.estimation.inference import (
+    compute_information_criteria,
+    compute_term_tests,
+    describe_coefficients,
+)
+from fewround.estimation.intervals import choose_initial_interval, revise_interval
+from fewround.estimation.likelihood import compute_log_likelihood
+from fewround.estimation.pilot import run_pilot
+from fewround.estimation.problem import Problem, define_problem
+from fewround.estimation.rounds import Convergence, run_rounds
+from fewround.estimation.sampling import Sampling
+from fewround.estimation.settings import Settings
+from fewround.estimation.start import check_start, convert_start, read_design
+from fewround.model.binding import bind_design
+from fewround.model.families import get_family
+from fewround.protocol.aggregate import Aggregate, FloatArray
+from fewround.protocol.exchange import Exchange, Program
+from fewround.protocol.specification import FitOptions, ModelSpecification
+
+Document = Mapping[str, Any]
+
+
+def fit_model(
+    specification: ModelSpecification,
+    options: FitOptions,
+    start: Document | None = None,
+    design_from: Document | None = None,
+    settings: Settings | None = None,
+) -> Program:
+    """Fit a model. `start` and `design_from` are the result documents of earlier fits."""
+    link = get_family(specification).link
+    specification = structs.replace(specification, link=link)
+    settings = settings or Settings()
+    if options.order is not None:
+        settings = structs.replace(settings, order=options.order)
+    if start is not None:
+        check_start(link, start)
+    frozen = None if design_from is None else read_design(design_from)
+    bound = yield from bind_design(specification, frozen)
+    sampling = create_sampling(settings, bound.selected_row_count)
+    problem = yield from define_problem(bound.design, sampling)
+    if start is None:
+        estimate, pilot = yield from _find_pilot(problem, sampling, settings, options.tolerance)
+    else:
+        estimate = convert_start(problem, start)
+        pilot = {"method": "start", "order": None, "start": start.get("job_id")}
+    convergence = yield from run_rounds(problem, estimate, options.tolerance)
+    log_likelihood = yield from compute_log_likelihood(problem, convergence.solution)
+    return {
+        "model": msgspec.to_builtins(specification),
+        "row_count": bound.selected_row_count,
+        **_describe_solution(problem, convergence, log_likelihood),
+        "merged_levels": bound.merged_levels,
+        "design": msgspec.to_builtins(bound.design),
+        "manifest": {
+            "excluded_row_count": bound.excluded_row_count,
+            "pilot": {**pilot, "estimate": (problem.transform @ estimate).tolist()},
+            "diagnostics": _describe_diagnostics(convergence, options.tolerance),
+        },
+    }
+
+
+def create_sampling(settings: Settings, row_count: int) -> Sampling:
+    return Sampling(
+        interval=settings.sampling_interval or choose_initial_interval(row_count),
+        minimum_row_count=settings.minimum_sample_row_count,
+        leaf_count=2**settings.order,
+    )
+
+
+def _find_pilot(
+    problem: Problem, sampling: Sampling, settings: Settings, tolerance: float
+) -> Generator[Exchange, Aggregate, tuple[FloatArray, dict[str, Any]]]:
+    """Return the pilot estimate and its manifest entry."""
+    if settings.sampling_interval is None:
+        interval = revise_interval(problem, sampling.interval, tolerance)
+        sampling = structs.replace(sampling, interval=interval)
+    pilot = yield from run_pilot(problem, sampling, settings, compute_anchor(problem))
+    return pilot.estimate, {
+        "method": "local_fits",
+        **structs.asdict(settings),
+        "order": pilot.order,
+        "sampling_interval": sampling.interval,
+        "sample_row_count": pilot.sample_row_count,
+        "local_fit_count": pilot.local_fit_count,
+        "unconverged_fit_count": pilot.unconverged_fit_count,
+        "refinement_count": pilot.refinement_count,
+    }
+
+
+def _describe_solution(
+    problem: Problem, convergence: Convergence, log_likelihood: float | None
+) -> dict[str, Any]:
+    solution, row_count = convergence.solution, problem.summary.informative_row_count
+    coefficients = problem.transform @ solution.estimate
+    return {
+        "deviance": solution.deviance,
+        "null_deviance": convergence.null_deviance,
+        "dispersion": solution.dispersion,
+        "pearson_chi2": solution.pearson,
+        **compute_information_criteria(log_likelihood, len(coefficients), row_count),
+        "residual_degrees_of_freedom": problem.residual_degrees_of_freedom,
+        "coefficients": describe_coefficients(problem.design, coefficients, solution.covariance),
+        "term_tests": compute_term_tests(problem.design, coefficients, solution.covariance),
+        "covariance": solution.covariance.tolist(),
+    }
+
+
+def _describe_diagnostics(convergence: Convergence, tolerance: float) -> dict[str, Any]:
+    solution = convergence.solution
+    return {
+        "tolerance": tolerance,
+        "drift_bound": solution.drift_bound,
+        "standard_error_bound": math.expm1(solution.log_standard_error_bound),
+        "deviance_error_bound": solution.deviance_error_bound,
+        "condition_number": solution.condition_number,
+        "round_count": len(convergence.rounds),
+        "round_drift_bounds": [outcome.drift_bound for outcome in convergence.rounds],
+        "is_exact_fit": solution.is_exact_fit,
+    }

@@ -1,0 +1,163 @@
+"""Ridge fits of a worker's rows and of their nested sub-blocks, combined by extrapolation."""
+
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fewround.estimation.geometry import Geometry, create_geometry
+from fewround.estimation.matrices import get_triangle_shape, pack_triangle
+from fewround.estimation.passes import DesignRequest, are_finite
+from fewround.estimation.sampling import Leaf, Sampling, draw_sample, get_stored_sample
+from fewround.estimation.settings import Settings
+from fewround.kernels.sums import compute_sums
+from fewround.model.design import Design, EncodedBatch
+from fewround.model.families import Family, get_family
+from fewround.protocol.aggregate import Aggregate, FloatArray
+from fewround.protocol.rows import RowSource
+
+# By order: the weights of the block, of the sum of its halves and of the sum of its quarters.
+# They add up to 1, and cancel errors that grow as the number of fits (order 1) and its square (2).
+EXTRAPOLATION_WEIGHTS = ((1.0,), (2.0, -1.0), (8 / 3, -2.0, 1 / 3))
+_PREDICTOR_STEP_LIMIT = 2.0
+_MINIMUM_RIDGE = 1e-8  # keeps a level that the rows lack at the anchor
+
+
+@dataclass(frozen=True, slots=True)
+class LocalFit:
+    """The unpenalised score and information of each leaf at a fit's last evaluation point."""
+
+    estimate: FloatArray
+    gradients: FloatArray
+    hessians: FloatArray
+    is_converged: bool = False
+    pass_count: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class LocalFitter:
+    design: Design
+    family: Family
+    geometry: Geometry
+    anchor: FloatArray
+    settings: Settings
+    claim_information: float  # the unit of the ridge and of the decrement limit
+    check_interrupt: Callable[[], None]
+
+    def fit_tree(self, leaves: Sequence[Leaf | None]) -> list[list[LocalFit]]:
+        """Return the fit of the block, then those of its halves and quarters, up to the order.
+
+        The result is empty if the sums overflow at the anchor.
+        """
+        start = self._evaluate(leaves, self.anchor)
+        if start is None:
+            return []
+        tree = [[self._fit(leaves, start, self.settings.ridge)]]
+        for depth in range(1, self.settings.order + 1):
+            size, ridge = len(leaves) >> depth, self.settings.ridge / 2**depth
+            fits = []
+            for index in range(2**depth):
+                # The parent's sums per leaf are the child's first evaluation.
+                parent = tree[-1][index // 2]
+                half = slice(index % 2 * size, (index % 2 + 1) * size)
+                start = LocalFit(parent.estimate, parent.gradients[half], parent.hessians[half])
+                fits.append(self._fit(leaves[index * size : (index + 1) * size], start, ridge))
+            tree.append(fits)
+        return tree
+
+    def _evaluate(self, leaves: Sequence[Leaf | None], estimate: FloatArray) -> LocalFit | None:
+        self.check_interrupt()
+        sums = [
+            compute_sums(self.design, self.family, estimate, [leaf.batch] if leaf else [])
+            for leaf in leaves
+        ]
+        gradients = np.array([leaf_sums.gradient for leaf_sums in sums])
+        hessians = np.array([leaf_sums.hessian for leaf_sums in sums])
+        return (
+            LocalFit(estimate, gradients, hessians) if are_finite([gradients, hessians]) else None
+        )
+
+    def _fit(self, leaves: Sequence[Leaf | None], fit: LocalFit, ridge: float) -> LocalFit:
+        """Take Newton steps on the log-likelihood minus ridge / 2 * |estimate - anchor|²."""
+        penalty = max(ridge, _MINIMUM_RIDGE) * self.claim_information
+        # A Gaussian score is linear, so its pair is exact at any point.
+        is_converged, pass_count = self.family.curvature_rate == 0, 1
+        while not is_converged and pass_count < self.settings.pass_limit:
+            gradient = fit.gradients.sum(axis=0) - penalty * (fit.estimate - self.anchor)
+            hessian = fit.hessians.sum(axis=0)
+            np.fill_diagonal(hessian, hessian.diagonal() * (1 + 1e-12) + penalty)
+            step = np.linalg.solve(hessian, gradient)
+            is_converged = gradient @ step < self.settings.decrement_limit * self.claim_information
+            if is_converged:
+                break
+            following = self._evaluate(leaves, fit.estimate + self._limit_step(step))
+            if following is None:
+                break
+            fit, pass_count = following, pass_count + 1
+        return LocalFit(fit.estimate, fit.gradients, fit.hessians, bool(is_converged), pass_count)
+
+    def _limit_step(self, step: FloatArray) -> FloatArray:
+        # A Poisson step can overshoot only upward.
+        is_one_sided = self.family.name == "poisson"
+        bound = self.geometry.bound_above if is_one_sided else self.geometry.bound_magnitude
+        return step * (_PREDICTOR_STEP_LIMIT / max(bound(step), _PREDICTOR_STEP_LIMIT))
+
+
+def sum_pairs(fits: Sequence[LocalFit], anchor: FloatArray) -> dict[str, FloatArray]:
+    """Add the linear models g - H (θ - estimate) of the fits' scores, centred at the anchor."""
+    size = len(anchor)
+    hessian, gradient, moment, spread = np.zeros((size, size)), np.zeros(size), np.zeros(size), 0.0
+    for fit in fits:
+        fit_hessian, displacement = fit.hessians.sum(axis=0), fit.estimate - anchor
+        hessian += fit_hessian
+        gradient += fit.gradients.sum(axis=0)
+        moment += fit_hessian @ displacement
+        spread += displacement @ fit_hessian @ displacement
+    return {
+        "hessian": pack_triangle(hessian),
+        "gradient": gradient,
+        "moment": moment,
+        "spread": np.array(spread),
+    }
+
+
+class PilotRequest(DesignRequest, frozen=True):
+    """Returns the extrapolated pair and then, as its fallback, the pair of order 0."""
+
+    sampling: Sampling
+    settings: Settings
+    anchor: FloatArray
+    claim_information: float
+
+    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
+        size, count = len(self.anchor), 2 if self.settings.order else 1
+        return {
+            "hessian": (count, *get_triangle_shape(size)),
+            "gradient": (count, size),
+            "moment": (count, size),
+            "spread": (count,),
+            "counts": (3,),  # local fits, those that did not converge, and sampled rows
+        }
+
+    def aggregate_rows(self, source: RowSource, batches: Iterator[EncodedBatch]) -> Aggregate:
+        sample = get_stored_sample(source, self.sampling) or draw_sample(
+            self.design, self.sampling, source, batches
+        )
+        fitter = LocalFitter(
+            self.design,
+            get_family(self.design.specification),
+            create_geometry(self.design),
+            self.anchor,
+            self.settings,
+            self.claim_information,
+            source.check_interrupt,
+        )
+        tree = fitter.fit_tree(sample.leaves)
+        sums = {name: np.zeros(shape) for name, shape in self.get_sum_shapes().items()}
+        for depth, fits in enumerate(tree):
+            weights = [EXTRAPOLATION_WEIGHTS[self.settings.order][depth], float(depth == 0)]
+            for name, value in sum_pairs(fits, self.anchor).items():
+                sums[name] += np.multiply.outer(weights[: len(sums[name])], value)
+            sums["counts"][:2] += len(fits), sum(not fit.is_converged for fit in fits)
+        sums["counts"][2] = sum(leaf.batch.row_count for leaf in sample.leaves if leaf)
+        return Aggregate(sums=sums)

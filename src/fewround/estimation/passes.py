@@ -1,0 +1,97 @@
+"""What the estimator's requests share: encoded rows, and simple statistics of them."""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+
+from fewround.kernels.columns import decode_column
+from fewround.kernels.sums import Sums, compute_sums
+from fewround.model.design import Design, EncodedBatch, Term
+from fewround.model.encoding import iterate_encoded_batches
+from fewround.model.families import FAMILIES_BY_NAME, Family
+from fewround.protocol.aggregate import Aggregate, FloatArray
+from fewround.protocol.exchange import Request
+from fewround.protocol.rows import Column, RowSource
+
+
+class DesignRequest(Request, frozen=True):
+    """A computation over the encoded rows of a design."""
+
+    design: Design
+
+    def compute(self, source: RowSource) -> Aggregate:
+        # An overflow is an outcome that each request handles, not a fault.
+        with np.errstate(all="ignore"):
+            return self.aggregate_rows(source, iterate_encoded_batches(self.design, source))
+
+    def aggregate_rows(self, source: RowSource, batches: Iterator[EncodedBatch]) -> Aggregate:
+        """Return the aggregate of `batches`: the selected rows of `source`, read lazily."""
+        raise NotImplementedError
+
+
+def create_null_design(design: Design) -> Design:
+    """Return the design with an intercept alone, which reads no predictor column."""
+    intercept = Term(
+        name="Intercept", factor_indices=(), variable_index=None, parameter_indices=(0,)
+    )
+    return structs.replace(
+        design, factors=(), variables=(), terms=(intercept,), parameter_names=("Intercept",)
+    )
+
+
+def find_informative_rows(batch: EncodedBatch) -> NDArray[np.bool_]:
+    """Return which rows add to the sums: those without a zero exposure or weight."""
+    is_informative = np.ones(batch.row_count, dtype=np.bool_)
+    for column in (batch.exposure, batch.weights):
+        if column is not None:
+            is_informative &= decode_column(column) > 0
+    return is_informative
+
+
+def count_informative_rows(batch: EncodedBatch) -> int:
+    for column in (batch.exposure, batch.weights):
+        if column is not None:
+            values = column.values if column.dictionary is None else column.dictionary
+            if (column.bounds[0] if column.bounds else values.min()) <= 0:
+                return int(np.count_nonzero(find_informative_rows(batch)))
+    return batch.row_count
+
+
+def count_sides(family: Family) -> int:
+    return 1 if family.upper_boundary is None else 2
+
+
+def find_sides(family: Family, batch: EncodedBatch) -> list[NDArray[np.bool_]]:
+    """Return which rows are above the lower boundary and, if there is one, below the upper.
+
+    Rows on the first side stop a coefficient from falling without limit, and rows on the second
+    stop it from rising. Without a lower boundary, the first side has every informative row.
+    """
+    is_informative, response = find_informative_rows(batch), decode_column(batch.response)
+    lower, upper = family.lower_boundary, family.upper_boundary
+    sides = [is_informative if lower is None else is_informative & (response > lower)]
+    return sides if upper is None else [*sides, is_informative & (response < upper)]
+
+
+def compute_cross_products(
+    design: Design, batch: EncodedBatch, weights: FloatArray, response: FloatArray
+) -> Sums:
+    """Return X'WX as `hessian` and X'Wy as `gradient`, for the given weights and response."""
+    rows = replace(
+        batch,
+        response=Column("float", response),
+        weights=Column("float", weights),
+        exposure=None,
+        offset=None,
+    )
+    estimate = np.zeros(len(design.parameter_names))
+    batches = [rows] if rows.row_count else []
+    return compute_sums(design, FAMILIES_BY_NAME["gaussian"], estimate, batches)
+
+
+def are_finite(arrays: Iterable[FloatArray]) -> bool:
+    """Return whether `arrays` are small enough that a sum over all workers is finite."""
+    return all(np.abs(array).max() < 1e300 for array in arrays)

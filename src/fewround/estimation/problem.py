@@ -1,0 +1,85 @@
+"""What the coordinator knows about a fit once the summary is in."""
+
+from collections.abc import Generator
+from dataclasses import dataclass
+
+from fewround.errors import RefusalError
+from fewround.estimation.diagnosis import diagnose_design
+from fewround.estimation.geometry import Geometry, create_geometry
+from fewround.estimation.matrices import Decomposition, decompose_matrix
+from fewround.estimation.sampling import Sampling
+from fewround.estimation.summary import Summary, summarize_rows
+from fewround.model.design import Design, get_coefficient_transform
+from fewround.model.families import Family, get_family
+from fewround.protocol.aggregate import Aggregate, FloatArray
+from fewround.protocol.exchange import Exchange
+
+
+@dataclass(frozen=True, slots=True)
+class Problem:
+    design: Design
+    family: Family
+    geometry: Geometry
+    transform: FloatArray  # coefficients = transform @ working parameters
+    summary: Summary
+    # Of X'X over the rows of the rarer side: the information, roughly, in standard error units.
+    claim_decomposition: Decomposition
+
+    @property
+    def residual_degrees_of_freedom(self) -> int:
+        return self.summary.informative_row_count - len(self.design.parameter_names)
+
+    @property
+    def has_estimated_dispersion(self) -> bool:
+        is_quasi = self.design.specification.dispersion == "pearson"
+        return is_quasi or not self.family.has_fixed_dispersion
+
+    @property
+    def can_be_separated(self) -> bool:
+        """False if the rows whose response is at no boundary prove that the estimate exists."""
+        if self.family.lower_boundary is None:
+            return False
+        has_two_boundaries = self.family.upper_boundary is not None
+        return has_two_boundaries or not self.claim_decomposition.is_well_conditioned
+
+    @property
+    def mean_response(self) -> float:
+        """The weighted mean of the response, not divided by exposure."""
+        return self.summary.response_total / self.summary.prior_weight_total
+
+    @property
+    def claim_information(self) -> float:
+        """The information per row of the rarer side: about 1 for Poisson claims of unit weight."""
+        predictor = self.family.apply_link(self.mean_response)
+        information = self.family.evaluate_rows(self.mean_response, predictor)[2]
+        return float(information * self.summary.prior_weight_total / min(self.summary.side_counts))
+
+
+def define_problem(design: Design, sampling: Sampling) -> Generator[Exchange, Aggregate, Problem]:
+    """Run the summary, and refuse a model that it shows to have no estimate."""
+    summary = yield from summarize_rows(design, sampling)
+    if summary.informative_row_count == 0:
+        raise RefusalError(
+            "invalid_value",
+            "Every selected row has zero exposure or zero weight, so there is nothing to fit."
+            " Check the exposure and weights columns and the row filter.",
+        )
+    decompositions = [decompose_matrix(gram) for gram in summary.side_grams]
+    if not all(decomposition.is_well_conditioned for decomposition in decompositions):
+        yield from diagnose_design(design)
+    problem = Problem(
+        design,
+        get_family(design.specification),
+        create_geometry(design),
+        get_coefficient_transform(design),
+        summary,
+        decompositions[summary.side_counts.index(min(summary.side_counts))],
+    )
+    if problem.has_estimated_dispersion and problem.residual_degrees_of_freedom <= 0:
+        raise RefusalError(
+            "invalid_model",
+            f"The dispersion needs more rows than parameters, but the model has"
+            f" {len(design.parameter_names)} parameters and {summary.informative_row_count} rows."
+            " Remove terms or add rows.",
+        )
+    return problem

@@ -1,0 +1,108 @@
+"""The move to the next estimate when a Newton step is not yet certified.
+
+These rules only choose where the next sums are evaluated, so they cannot affect a certificate.
+"""
+
+import math
+
+import numpy as np
+
+from fewround.estimation.geometry import Geometry
+from fewround.estimation.problem import Problem
+from fewround.model.families import Family
+from fewround.protocol.aggregate import FloatArray
+
+# Limits on the change of the predictor: its mean in any cell, and its root mean square.
+_CELL_STEP_LIMIT = 5.0
+_MEAN_STEP_LIMIT = 2.0
+# After a step that raised the deviance: the limit on the growth of the predictor's range.
+_RETREAT_LIMIT = 2.0
+_MINIMUM_RATIO = 1e-11
+
+
+def get_variance_power(family: Family) -> float | None:
+    """Return p if the family has a log link and a variance proportional to mean**p."""
+    return {"poisson": 1.0, "gamma": 2.0, "tweedie": family.parameter}.get(family.name)
+
+
+def solve_shift(newton_shift: FloatArray, lower_share: float) -> FloatArray:
+    """Return the shift of the predictor that fits a group of rows, given its Newton step.
+
+    The loss of a group is A exp(-m t) / m + B exp((1 - m) t) / (1 - m) in the shift t, where
+    m = `lower_share` is the variance power minus 1, so its minimum is at t = log(A / B).
+    """
+    upper = np.maximum((1 - lower_share) * newton_shift, _MINIMUM_RATIO - 1)
+    lower = np.maximum(-lower_share * newton_shift, _MINIMUM_RATIO - 1)
+    return np.asarray(np.log1p(upper) - np.log1p(lower))
+
+
+def adjust_step(problem: Problem, hessian: FloatArray, step: FloatArray) -> FloatArray:
+    """Return a Newton step corrected for the curvature of each cell, and limited in size."""
+    geometry = problem.geometry
+    if problem.family.curvature_rate == 0:
+        return step
+    column_weights = hessian @ geometry.constant
+    total = column_weights @ geometry.constant if geometry.has_constant else hessian.max()
+    if not total > 0:
+        return step
+    weights = geometry.sum_cells(column_weights)
+    weights = np.where(weights > 1e-12 * total, weights, 0.0)
+    shifts = _compute_cell_means(geometry, hessian @ step, weights)
+    step = step + _correct_cells(problem, step, shifts, weights)
+    scores = hessian @ step
+    size = max(
+        np.abs(_compute_cell_means(geometry, scores, weights)).max() / _CELL_STEP_LIMIT,
+        math.sqrt(max(float(step @ scores), 0.0) / total) / _MEAN_STEP_LIMIT,
+    )
+    return np.asarray(step / max(size, 1.0))
+
+
+def _compute_cell_means(geometry: Geometry, sums: FloatArray, weights: FloatArray) -> FloatArray:
+    return geometry.sum_cells(sums) / np.where(weights > 0, weights, np.inf)
+
+
+def _correct_cells(
+    problem: Problem, step: FloatArray, shifts: FloatArray, weights: FloatArray
+) -> FloatArray:
+    """Replace the part of each cell's shift that its own parameter makes by the exact shift.
+
+    The error of a Newton step is mostly in rare levels, where this removes its leading term.
+    """
+    geometry, family = problem.geometry, problem.family
+    power = get_variance_power(family)
+    if power is None:
+        # Binomial and negative binomial losses have this form only for small shifts.
+        mean = problem.mean_response
+        lower_share = mean if family.link == "logit" else mean / (mean + family.parameter)
+        limited = np.clip(shifts, -0.5, 0.5)
+    else:
+        lower_share, limited = power - 1, shifts
+    corrections = np.clip(solve_shift(limited, lower_share), -_CELL_STEP_LIMIT, _CELL_STEP_LIMIT)
+    corrections -= limited
+    own_shifts = geometry.center_cells(geometry.gather_cells(step), weights)
+    shares = np.clip(own_shifts / np.where(shifts == 0, np.inf, shifts), 0.0, 1.0)
+    return geometry.combine_cells(shares * corrections)
+
+
+def shorten_step(geometry: Geometry, estimate: FloatArray, step: FloatArray) -> FloatArray:
+    """Return at most half of a step that raised the deviance, within the present predictor range.
+
+    A row with an outlying value can move far without harm as long as the range does not grow.
+    """
+
+    def compute_growth(fraction: float) -> float:
+        moved = estimate + fraction * step
+        return max(
+            geometry.bound_above(sign * moved) - geometry.bound_above(sign * estimate)
+            for sign in (1.0, -1.0)
+        )
+
+    safe, unsafe = 0.0, 0.5
+    if compute_growth(unsafe) <= _RETREAT_LIMIT:
+        return step * unsafe
+    for _ in range(60):
+        middle = (safe + unsafe) / 2
+        safe, unsafe = (
+            (middle, unsafe) if compute_growth(middle) <= _RETREAT_LIMIT else (safe, middle)
+        )
+    return step * safe

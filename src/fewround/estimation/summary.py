@@ -1,0 +1,167 @@
+"""The first exchange after the levels: it draws the sample and returns its cross products."""
+
+from collections.abc import Generator, Iterator, Mapping
+from dataclasses import dataclass
+
+import numpy as np
+
+from fewround.estimation.matrices import get_triangle_shape, pack_triangle, unpack_triangle
+from fewround.estimation.passes import (
+    DesignRequest,
+    compute_cross_products,
+    count_informative_rows,
+    count_sides,
+    find_sides,
+)
+from fewround.estimation.sampling import (
+    Leaf,
+    Sampling,
+    compute_minimum_interval,
+    draw_sample,
+)
+from fewround.kernels.columns import decode_column
+from fewround.kernels.likelihood import compute_saturated_log_likelihood
+from fewround.kernels.selection import select_rows
+from fewround.model.design import Design, EncodedBatch
+from fewround.model.families import Family, get_family
+from fewround.protocol.aggregate import Aggregate, FloatArray, merge_aggregates
+from fewround.protocol.exchange import Exchange
+from fewround.protocol.rows import Column, RowSource
+
+# exp(offset - offset_center) is formed only within this range, where its products are finite.
+_OFFSET_LIMIT = 200.0
+
+
+@dataclass(frozen=True, slots=True)
+class Summary:
+    """Pooled statistics. The first two are exact; the others are estimates from the sample.
+
+    With a log link, a row's base is exposure * exp(offset - offset_center), its response is
+    divided by the base and its weight is multiplied by it. With another link the base is 1.
+    """
+
+    informative_row_count: int
+    saturated_log_likelihood: float  # at unit dispersion
+    offset_center: float
+    gram: FloatArray  # X'WX
+    response_sums: FloatArray  # X'Wy
+    offset_sums: FloatArray  # X'W(offset + log(exposure)); zero with a log link
+    weight_total: float
+    response_total: float
+    offset_total: float
+    prior_weight_total: float  # without the base
+    # Unweighted X'X and row count for each side of `find_sides`; for Poisson, of the claims.
+    side_grams: tuple[FloatArray, ...]
+    side_counts: tuple[float, ...]
+    minimum_interval: int  # the densest sample that fits in every worker's memory
+
+
+class SummaryRequest(DesignRequest, frozen=True):
+    sampling: Sampling
+    offset_center: float = 0.0
+
+    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
+        size = len(self.design.parameter_names)
+        side_count = count_sides(get_family(self.design.specification))
+        return {
+            "exact": (2,),
+            "gram": get_triangle_shape(size),
+            "vectors": (2, size),
+            "totals": (4,),
+            "side_grams": (side_count, *get_triangle_shape(size)),
+            "side_counts": (side_count,),
+        }
+
+    def aggregate_rows(self, source: RowSource, batches: Iterator[EncodedBatch]) -> Aggregate:
+        family = get_family(self.design.specification)
+        sums = {name: np.zeros(shape) for name, shape in self.get_sum_shapes().items()}
+
+        def observe_batches() -> Iterator[EncodedBatch]:
+            for batch in batches:
+                sums["exact"][0] += count_informative_rows(batch)
+                if not family.has_dispersion_parameter:
+                    sums["exact"][1] += compute_saturated_log_likelihood(family, 1.0, [batch])
+                yield batch
+
+        sample = draw_sample(self.design, self.sampling, source, observe_batches())
+        interval = compute_minimum_interval(self.design, source.row_count)
+        parts = [Aggregate(sums=sums, maxima={"minimum_interval": float(interval)})]
+        for leaf in filter(None, sample.leaves):
+            source.check_interrupt()
+            parts += [self._sum_responses(family, leaf.batch), self._sum_sides(family, leaf)]
+        return merge_aggregates(parts)
+
+    def _sum_responses(self, family: Family, batch: EncodedBatch) -> Aggregate:
+        response, offset, exposure, weights = (
+            _decode_floats(column, default, batch.row_count)
+            for column, default in (
+                (batch.response, 0.0),
+                (batch.offset, 0.0),
+                (batch.exposure, 1.0),
+                (batch.weights, 1.0),
+            )
+        )
+        prior_weights = weights = weights * (exposure > 0)
+        exposure = np.where(exposure > 0, exposure, 1.0)
+        maxima = {}
+        if family.link == "log":
+            maxima["offset"] = float(offset.max())
+            offset = np.clip(offset - self.offset_center, -_OFFSET_LIMIT, _OFFSET_LIMIT)
+            base = exposure * np.exp(offset)
+            response, weights, offset = response / base, weights * base, offset * 0.0
+        else:
+            offset = offset + np.log(exposure)
+        sums = compute_cross_products(self.design, batch, weights, response)
+        vectors = np.array([sums.gradient, sums.gradient * 0.0])
+        if offset.any():
+            vectors[1] = compute_cross_products(self.design, batch, weights, offset).gradient
+        totals = [weights.sum(), weights @ response, weights @ offset, prior_weights.sum()]
+        return Aggregate(
+            sums={
+                "gram": pack_triangle(sums.hessian),
+                "vectors": vectors,
+                "totals": np.array(totals),
+            },
+            maxima=maxima,
+        )
+
+    def _sum_sides(self, family: Family, leaf: Leaf) -> Aggregate:
+        grams, counts = [], []
+        for is_on_side in find_sides(family, leaf.batch):
+            indices = np.flatnonzero(is_on_side)
+            rows, weights = select_rows(leaf.batch, indices), leaf.intervals[indices]
+            sums = compute_cross_products(self.design, rows, weights, weights)
+            grams.append(pack_triangle(sums.hessian))
+            counts.append(weights.sum())
+        return Aggregate(sums={"side_grams": np.array(grams), "side_counts": np.array(counts)})
+
+
+def _decode_floats(column: Column | None, default: float, row_count: int) -> FloatArray:
+    if column is None:
+        return np.full(row_count, default)
+    return decode_column(column).astype(np.float64, copy=False)
+
+
+def summarize_rows(design: Design, sampling: Sampling) -> Generator[Exchange, Aggregate, Summary]:
+    offset_center = 0.0
+    aggregate = yield Exchange("summary", SummaryRequest(design, sampling))
+    if abs(aggregate.maxima.get("offset", 0.0)) > _OFFSET_LIMIT / 2:
+        offset_center = aggregate.maxima["offset"]
+        aggregate = yield Exchange("summary", SummaryRequest(design, sampling, offset_center))
+    sums = aggregate.sums
+    weight_total, response_total, offset_total, prior_weight_total = sums["totals"].tolist()
+    return Summary(
+        informative_row_count=round(sums["exact"][0]),
+        saturated_log_likelihood=float(sums["exact"][1]),
+        offset_center=offset_center,
+        gram=unpack_triangle(sums["gram"]),
+        response_sums=sums["vectors"][0],
+        offset_sums=sums["vectors"][1],
+        weight_total=weight_total,
+        response_total=response_total,
+        offset_total=offset_total,
+        prior_weight_total=prior_weight_total,
+        side_grams=tuple(map(unpack_triangle, sums["side_grams"])),
+        side_counts=tuple(sums["side_counts"].tolist()),
+        minimum_interval=round(aggregate.maxima.get("minimum_interval", 1.0)),
+    )
