@@ -16,6 +16,7 @@ from fewround.coordinator.middleware import (
     convert_errors,
     create_json_response,
 )
+from fewround.coordinator.review_routes import create_review_routes
 from fewround.coordinator.service import Coordinator
 from fewround.limits import MAXIMUM_MESSAGE_BYTES, MAXIMUM_REQUEST_BYTES
 from fewround.model.formula import check_specification
@@ -44,6 +45,7 @@ async def _serve(configuration: CoordinatorConfiguration) -> None:
     application.add_routes(
         [
             *create_client_routes(),
+            *create_review_routes(),
             web.get(CONNECT_PATH, _connect_worker),
             web.get("/healthz", _check_health),
             web.get("/readyz", _check_readiness),

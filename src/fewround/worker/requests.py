@@ -3,13 +3,11 @@
 import functools
 import operator
 
-import fewround.estimation.fit  # each program's module defines its requests
-import fewround.review.evaluation
-import fewround.review.recomputation  # noqa: F401
 from fewround.blocks.reader import compile_decoders
 from fewround.kernels import compilation
 from fewround.protocol.codec import create_decoder
 from fewround.protocol.exchange import Request
+from fewround.review.histograms import compile_histograms
 
 
 def _list_subclasses(base: type[Request]) -> list[type[Request]]:
@@ -23,4 +21,5 @@ decode_request = create_decoder(functools.reduce(operator.or_, _list_subclasses(
 def compile_kernels() -> None:
     """Compile or load all Numba code, so that no job waits for it. No thread is started."""
     compile_decoders()
+    compile_histograms()
     compilation.compile_kernels()
