@@ -3,6 +3,10 @@
 import functools
 import operator
 
+import fewround.estimation.requests  # each of these modules defines requests
+import fewround.model.requests
+import fewround.review.recomputation
+import fewround.review.requests  # noqa: F401
 from fewround.blocks.reader import compile_decoders
 from fewround.kernels import compilation
 from fewround.protocol.codec import create_decoder
