@@ -13,6 +13,7 @@ import structlog
 from fewround.store.etcd_gateway import EtcdGateway, EtcdRejectionError
 from fewround.store.interface import StoreError, StoreFullError, StoreUnavailableError
 
+_SCRATCH_KEY = b"fewround/scratch"
 _USABLE_SHARE = 0.85
 _DEFRAGMENTATION_SHARE = 0.92  # the quota applies to the file, whose free pages etcd reuses
 _MAINTENANCE_INTERVAL_SECONDS = 300  # also the least time for which a backup's revision stays
@@ -35,7 +36,7 @@ class EtcdSpace:
         if byte_count > self._allowance:
             quota, free_bytes = await self._measure_space()
             if byte_count > free_bytes:
-                await self._compact(await self._read_revision())
+                await self._release_deleted_space()
                 quota, free_bytes = await self._measure_space()
             if byte_count > free_bytes:
                 raise create_full_error(f"{_USABLE_SHARE:.0%} of its quota of {quota:,} bytes")
@@ -45,7 +46,7 @@ class EtcdSpace:
     async def clear_alarm(self) -> None:
         """Return all unused space, then clear the NOSPACE alarm. A full etcd raises it again."""
         await self._compact(await self._read_revision())
-        await self._defragment_members()
+        await self._defragment_members(minimum_free_share=0)
         alarms = await self._gateway.call("maintenance/alarm", {"action": "GET"})
         for alarm in alarms.get("alarms", []):
             if alarm.get("alarm") == "NOSPACE":
@@ -59,9 +60,18 @@ class EtcdSpace:
                 revision = await self._read_revision()
                 await asyncio.sleep(_MAINTENANCE_INTERVAL_SECONDS)
                 await self._compact(revision)
-                await self._defragment_members()
+                await self._defragment_members(minimum_free_share=0.05)
             except StoreError as error:
                 _logger.warning("store_maintenance_failed", error=str(error))
+
+    async def _release_deleted_space(self) -> None:
+        """etcd counts the pages that a compaction frees only after a later write to its file."""
+        await self._compact(await self._read_revision())
+        try:
+            response = await self._gateway.call("kv/put", {"key": _SCRATCH_KEY})
+            await self._compact(int(response["header"]["revision"]))
+        except StoreFullError:
+            await self.clear_alarm()
 
     async def _read_revision(self) -> int:
         response = await self._gateway.call("kv/range", {"key": b"\0", "count_only": True})
@@ -84,15 +94,16 @@ class EtcdSpace:
         with suppress(EtcdRejectionError):  # already compacted
             await self._gateway.call("kv/compaction", {"revision": revision, "physical": True})
 
-    async def _defragment_members(self) -> None:
+    async def _defragment_members(self, minimum_free_share: float) -> None:
         """Shrink each file that is near the quota. A member serves nothing in the meantime."""
         quota = await self._read_quota()
         call_member = self._gateway.call_member
         for endpoint in self._gateway.endpoints:
             try:
                 status = await call_member(endpoint, "maintenance/status", _STATUS_TIMEOUT_SECONDS)
-                size, used_size = int(status["dbSize"]), int(status["dbSizeInUse"])
-                if size > _DEFRAGMENTATION_SHARE * quota and used_size < 0.98 * size:
+                size = int(status["dbSize"])
+                free_share = 1 - int(status["dbSizeInUse"]) / size
+                if size > _DEFRAGMENTATION_SHARE * quota and free_share >= minimum_free_share:
                     await call_member(
                         endpoint, "maintenance/defragment", _DEFRAGMENTATION_TIMEOUT_SECONDS
                     )

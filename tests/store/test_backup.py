@@ -1,0 +1,153 @@
+"""`fewround store backup` and `fewround store restore`."""
+
+import asyncio
+import json
+import random
+
+import pytest
+
+from fewround.cli import store_commands
+from fewround.cli.main import main
+from fewround.cli.node_commands import load_coordinator_configuration
+from fewround.cluster.deployment import format_toml
+from fewround.coordinator.datasets import commit_dataset
+from fewround.protocol.api import CommitRequest, DatasetCreation
+from fewround.protocol.datasets import Inventory
+from fewround.store.factory import open_store
+from fewround.store.interface import StoreFormatError, StoreFullError
+from fewround.store.sqlite import SqliteStore
+from tests.support.stores import (
+    SUBMISSION,
+    create_file,
+    create_status,
+    open_repository,
+    run_in_event_loop,
+)
+
+RESULT = random.Random(5).randbytes(1_500_000)
+
+
+class Site:
+    """A coordinator's configuration file, and the commands on its store."""
+
+    def __init__(self, directory, etcd_endpoints=()):
+        directory.mkdir()
+        self.path = directory / "coordinator.toml"
+        settings = {"name": "c", "host": "127.0.0.1", "port": 0, "state_directory": "state"}
+        tokens = {"client_tokens": ["a"], "worker_tokens": ["b"]}
+        self.path.write_text(format_toml(settings | tokens | {"etcd_endpoints": etcd_endpoints}))
+
+    def open_repository(self):
+        return open_repository(open_store(load_coordinator_configuration(self.path)))
+
+    async def run_command(self, *words):
+        words = ["store", *map(str, words), "--config", str(self.path)]
+        return await asyncio.to_thread(main, words)
+
+
+async def create_backup(site, path):
+    """Back up a running store, and return a mark from after the backup."""
+    async with site.open_repository() as repository:
+        await repository.create_dataset(DatasetCreation(name="claims", worker_count=1))
+        inventories = {"a": Inventory((create_file("x"), create_file("y")))}
+        await commit_dataset(repository, "claims", CommitRequest(), inventories)
+        await repository.finish_job(create_status("finished"), RESULT)
+        await repository.save_job(create_status("running", "running"), SUBMISSION)
+        assert await site.run_command("backup", path, "--json") == 0
+        await repository.finish_job(create_status("later"), b"{}")
+        return repository.mark
+
+
+@pytest.mark.parametrize("etcd_role", ["source", "target"])
+@run_in_event_loop
+async def test_backup_moves_between_stores(tmp_path, empty_etcd, etcd_role, capsys):
+    source, target = (
+        Site(tmp_path / role, empty_etcd.endpoints if role == etcd_role else [])
+        for role in ("source", "target")
+    )
+    backup = tmp_path / "backup.zip"
+    mark = await create_backup(source, backup)
+    assert json.loads(capsys.readouterr().out) == {"dataset_count": 1, "job_count": 2}
+    assert backup.stat().st_mode & 0o777 == 0o600
+    assert await target.run_command("restore", backup) == 0
+    async with target.open_repository() as repository:
+        assert not repository.is_behind(mark)
+        assert set(repository.jobs) == {"finished", "running"}
+        assert await repository.load_result("finished") == RESULT
+        assert await repository.load_submission("running") == SUBMISSION
+        snapshot_id = repository.datasets["claims"].latest_snapshot
+        snapshot = await repository.load_snapshot("claims", snapshot_id)
+        assert [block.path for block in snapshot.blocks] == ["x", "y"]
+        restored_mark = repository.mark
+    async with source.open_repository() as repository:
+        assert repository.is_behind(restored_mark)
+
+
+@pytest.mark.parametrize("uses_etcd", [False, True])
+@run_in_event_loop
+async def test_restore_needs_stopped_coordinators_and_overwrite(
+    tmp_path, empty_etcd, uses_etcd, capsys, monkeypatch
+):
+    site = Site(tmp_path / "site", empty_etcd.endpoints if uses_etcd else [])
+    backup = tmp_path / "backup.zip"
+    await create_backup(site, backup)
+    assert await site.run_command("restore", backup) == 1
+    assert "--overwrite" in capsys.readouterr().err
+    async with site.open_repository() as repository:
+        with monkeypatch.context() as patch:
+            patch.setattr(store_commands, "_LEADERSHIP_TIMEOUT_SECONDS", 0.3)
+            assert await site.run_command("restore", backup, "--overwrite") == 1
+        assert "Stop all coordinators" in capsys.readouterr().err
+        assert await repository.load_result("later") == b"{}"
+    assert await site.run_command("restore", backup, "--overwrite") == 0
+    async with site.open_repository() as restored:
+        assert set(restored.jobs) == {"finished", "running"}
+        assert restored.epoch > repository.epoch
+
+
+@run_in_event_loop
+async def test_damaged_backup_changes_nothing(tmp_path, capsys):
+    site, backup = Site(tmp_path / "site"), tmp_path / "backup.zip"
+    await create_backup(site, backup)
+    content = backup.read_bytes()
+    for damaged in (b"", content[:-100], content[:900_000] + b"xxxx" + content[900_004:]):
+        backup.write_bytes(damaged)
+        assert await site.run_command("restore", backup, "--overwrite") == 1
+        assert "not an intact file" in capsys.readouterr().err
+    async with site.open_repository() as repository:
+        assert "later" in repository.jobs
+
+
+@run_in_event_loop
+async def test_interrupted_restore_is_not_served_and_can_be_repeated(tmp_path, monkeypatch):
+    backup, target = tmp_path / "backup.zip", Site(tmp_path / "target")
+    await create_backup(Site(tmp_path / "source"), backup)
+    write = SqliteStore.write
+
+    async def fail_at_last_chunk(store, term, values, *arguments, **keywords):
+        if "results/finished/000005" in values:
+            raise StoreFullError("full")
+        await write(store, term, values, *arguments, **keywords)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(SqliteStore, "write", fail_at_last_chunk)
+        assert await target.run_command("restore", backup) == 1
+    with pytest.raises(StoreFormatError, match="interrupted"):
+        await target.open_repository().__aenter__()
+    assert await target.run_command("restore", "--accept-current") == 1
+    assert await target.run_command("backup", backup) == 1
+    assert await target.run_command("restore", backup) == 0
+    async with target.open_repository() as repository:
+        assert await repository.load_result("finished") == RESULT
+
+
+@run_in_event_loop
+async def test_empty_store_is_behind_until_it_is_accepted(tmp_path):
+    mark = await create_backup(Site(tmp_path / "lost"), tmp_path / "backup.zip")
+    site = Site(tmp_path / "empty")
+    assert await site.run_command("backup", tmp_path / "backup.zip") == 1
+    async with site.open_repository() as repository:
+        assert repository.is_behind(mark)
+    assert await site.run_command("restore", "--accept-current") == 0
+    async with site.open_repository() as repository:
+        assert not repository.is_behind(mark)

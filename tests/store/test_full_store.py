@@ -1,0 +1,92 @@
+"""A full store gives a clear error, loses nothing, and accepts deletions."""
+
+import asyncio
+import itertools
+import random
+from base64 import b64encode
+
+import pytest
+
+from fewround.store import etcd_space
+from fewround.store.etcd import EtcdStore
+from fewround.store.interface import StoreFullError
+from fewround.store.sqlite import SqliteStore
+from tests.support.etcd import run_etcd
+from tests.support.stores import create_status, open_repository, read_entries, run_in_event_loop
+
+QUOTA_BYTES = 32 * 2**20
+
+
+class LimitedSqliteStore(SqliteStore):
+    """SQLite reports its page limit with the same error as a full disk."""
+
+    def _connect(self):
+        connection = super()._connect()
+        connection.execute(f"PRAGMA max_page_count = {QUOTA_BYTES // 4096}")
+        return connection
+
+
+def create_result(number):
+    return random.Random(number).randbytes(2_500_000)
+
+
+async def fill_delete_and_continue(store):
+    async with open_repository(store) as repository:
+        with pytest.raises(StoreFullError, match=r"Nothing was written.*fewround delete"):
+            for number in itertools.count():
+                await repository.finish_job(create_status(str(number)), create_result(number))
+        assert len(repository.jobs) == number >= 8
+        assert await read_entries(store, f"results/{number}/") == {}
+    async with open_repository(store) as repository:  # a term can begin in a full store
+        for deleted in range(3):
+            await repository.delete_job(str(deleted))
+        await repository.finish_job(create_status(str(number)), create_result(number))
+        for kept in range(3, number + 1):
+            assert await repository.load_result(str(kept)) == create_result(kept)
+
+
+@run_in_event_loop
+async def test_full_sqlite(tmp_path):
+    await fill_delete_and_continue(LimitedSqliteStore(tmp_path))
+
+
+@run_in_event_loop
+async def test_full_etcd(tmp_path):
+    with run_etcd(tmp_path, quota_backend_bytes=QUOTA_BYTES) as cluster:
+        await fill_delete_and_continue(EtcdStore(cluster.endpoints))
+        assert "alarms" not in cluster.call("maintenance/alarm")
+
+
+def raise_space_alarm(cluster):
+    """Fill etcd with old revisions of one key, as a client that never compacts does."""
+    request = {"key": "eA==", "value": b64encode(bytes(2**20)).decode()}
+    with pytest.raises(OSError):
+        while True:
+            cluster.call("kv/put", request)
+    assert cluster.call("maintenance/alarm")["alarms"][0]["alarm"] == "NOSPACE"
+
+
+@run_in_event_loop
+async def test_space_alarm_is_cleared_by_a_candidate_and_by_a_leader(tmp_path):
+    with run_etcd(tmp_path, quota_backend_bytes=8 * 2**20) as cluster:
+        raise_space_alarm(cluster)
+        async with open_repository(EtcdStore(cluster.endpoints)) as repository:
+            await repository.finish_job(create_status("first"), b"{}")
+            await asyncio.to_thread(raise_space_alarm, cluster)
+            await repository.delete_job("first")
+            await repository.finish_job(create_status("second"), b"{}")
+        assert "alarms" not in cluster.call("maintenance/alarm")
+
+
+@run_in_event_loop
+async def test_leader_compacts_old_revisions(empty_etcd, monkeypatch):
+    monkeypatch.setattr(etcd_space, "_MAINTENANCE_INTERVAL_SECONDS", 0.05)
+    async with open_repository(EtcdStore(empty_etcd.endpoints)) as repository:
+        request = {"key": "AA=="}
+        request["revision"] = empty_etcd.call("kv/range", request)["header"]["revision"]
+        await repository.finish_job(create_status("job"), b"{}")
+        with pytest.raises(OSError) as rejection:
+            while True:
+                await asyncio.to_thread(empty_etcd.call, "kv/range", request)
+        assert b"compacted" in rejection.value.read()
+        assert await repository.load_result("job") == b"{}"
