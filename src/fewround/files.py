@@ -23,6 +23,11 @@ def write_atomically(path: str | os.PathLike[str], content: bytes, mode: int = 0
     except BaseException:
         os.unlink(temporary)  # noqa: PTH108
         raise
+    sync_directory(directory)
+
+
+def sync_directory(directory: str | os.PathLike[str]) -> None:
+    """Make the names in `directory` durable."""
     descriptor = os.open(directory, os.O_RDONLY)
     try:
         os.fsync(descriptor)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import gc
 import importlib
 import os
 import sys
@@ -58,6 +59,8 @@ def main(words: list[str] | None = None) -> int:
         return EXIT_FAILURE
     except Exception as error:
         return report_error(error, "--json" in words)
+    finally:
+        gc.freeze()  # the interpreter then exits without a last collection, which takes 4 ms
     return exit_code
 
 

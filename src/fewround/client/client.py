@@ -63,7 +63,7 @@ class Client:
         return self.run(create_evaluation(document, where, by, dataset, snapshot))
 
     def recompute(self, fit: Fit | str) -> Document:
-        """Measure the drift of a fit or a job id by a dense pass. `Fit.verify` judges the result."""
+        """Measure the drift of a fit or a job id by a dense pass, for `Fit.verify`."""
         document = (self.get_fit(fit) if isinstance(fit, str) else fit).document
         return self.run(create_recomputation(document))
 

@@ -1,13 +1,13 @@
 """HTTP requests to one coordinator.
 
-Importing `http.client` takes longer than the rest of a command's start-up, so this module speaks
-HTTP/1.0 on a socket: one request per connection, no chunks, no proxies and no redirects. See
+Importing `http.client` and `socket` would double a command's start-up, so this module sends
+HTTP/1.0 on a `_socket`: one request per connection, no chunks, no proxies and no redirects. See
 journal/command-start-up.md.
 """
 
 from __future__ import annotations
 
-import socket
+import _socket
 
 from fewround.addresses import format_authority, parse_url
 
@@ -40,27 +40,53 @@ class Endpoint:
             f"{method} {path} HTTP/1.0\r\nHost: {format_authority(self._host, self._port)}\r\n"
             f"{headers}Content-Length: {len(body)}\r\n\r\n"
         )
-        with self._connect() as connection:
+        connection = self._connect()
+        try:
             connection.settimeout(SILENCE_SECONDS)
-            unsent = memoryview(head.encode() + body)
-            received = bytearray()
-            while True:
-                try:
-                    while unsent:
-                        unsent = unsent[connection.send(unsent[: 2**16]) :]
-                    while chunk := connection.recv(2**18):
-                        received += chunk
-                    return parse_response(bytes(received))
-                except TimeoutError:
-                    on_silence()
+            return parse_response(exchange_bytes(connection, head.encode() + body, on_silence))
+        finally:
+            connection.close()
 
-    def _connect(self) -> socket.socket:
-        host = self._host.encode()  # a string would import the IDNA codec
-        connection = socket.create_connection((host, self._port), CONNECT_TIMEOUT_SECONDS)  # type: ignore[arg-type]
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    def _connect(self) -> _socket.socket:
+        connection = open_connection(self._host, self._port)
         if self._context is None:
             return connection
-        return self._context.wrap_socket(connection, server_hostname=self._host)
+        return self._context.wrap_socket(connection, server_hostname=self._host)  # type: ignore[arg-type]
+
+
+def open_connection(host: str, port: int) -> _socket.socket:
+    """Try each address of `host`. It is passed as bytes, since a string imports the IDNA codec."""
+    for family, kind, _, _, address in _socket.getaddrinfo(
+        host.encode(), port, 0, _socket.SOCK_STREAM
+    ):
+        connection = _socket.socket(family, kind)
+        try:
+            connection.settimeout(CONNECT_TIMEOUT_SECONDS)
+            connection.setsockopt(_socket.IPPROTO_TCP, _socket.TCP_NODELAY, 1)
+            connection.connect(address)
+            return connection
+        except OSError as error:
+            connection.close()
+            failure = error
+    raise failure
+
+
+def exchange_bytes(
+    connection: _socket.socket, request: bytes, on_silence: Callable[[], None]
+) -> bytes:
+    """Send `request`, and return all that arrives until the server closes the connection."""
+    unsent, received = memoryview(request), bytearray()
+    while True:
+        try:
+            while unsent:
+                unsent = unsent[connection.send(unsent[: 2**16]) :]
+            while chunk := connection.recv(2**18):
+                received += chunk
+            return bytes(received)
+        except TimeoutError as error:
+            if error.errno is not None:  # the kernel's timeout, which has ended the connection
+                raise
+            on_silence()
 
 
 def parse_response(response: bytes) -> tuple[int, bytes]:
