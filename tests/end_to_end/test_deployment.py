@@ -1,0 +1,219 @@
+"""A deployment from `fewround init`, with TLS on every link, on loopback."""
+
+import json
+import shutil
+import socket
+import ssl
+import subprocess
+
+import pytest
+
+from fewround import Client, ClientError
+from fewround.addresses import parse_url
+from fewround.cli.arguments import UsageError
+from fewround.cli.main import main
+from fewround.cli.node_commands import load_coordinator_configuration
+from fewround.cluster.ports import reserve_ports
+from fewround.configuration import WorkerConfiguration
+from fewround.tls import create_client_context
+from tests.end_to_end.portfolio import (
+    FORMULA,
+    assert_matches_pooled_fit,
+    create_table,
+    write_blocks,
+)
+from tests.support.cluster import COMMAND, run_command, wait_until
+
+TABLE = create_table()
+COORDINATORS = ["coordinator-1", "coordinator-2", "coordinator-3"]
+MEMBERS = ["etcd-1", "etcd-2", "etcd-3"]
+WORKERS = ["w0", "w1"]
+
+
+class RunningDeployment:
+    """Starts each node as its systemd unit does."""
+
+    def __init__(self, root, ports):
+        self.root, self.files, self.processes = root, root / "deployment", {}
+        options = [f"--coordinator=localhost:{ports.pop()}" for _ in COORDINATORS]
+        options += [f"--etcd=127.0.0.1:{ports.pop()}:{ports.pop()}" for _ in MEMBERS]
+        self.servers = json.loads(run_command("init", self.files, *options, "--json").stdout)[
+            "servers"
+        ]
+        for name in MEMBERS:
+            path = self.files / name / "etcd.json"
+            path.write_text(
+                json.dumps(json.loads(path.read_text()) | {"data-dir": str(root / name)})
+            )
+
+    def restart(self, name):
+        self.stop(name)
+        state = ["--state-dir", self.root / name]
+        if name in MEMBERS:
+            command = ["etcd", "--config-file", "etcd.json"]
+        elif name in COORDINATORS:
+            path = self.files / name / "coordinator.toml"
+            command = [*COMMAND, "coordinator", "--config", path, *state]
+        else:
+            command = [*COMMAND, "worker", "--config", self.files / "worker/worker.toml", *state]
+            command += ["--name", name, "--data-dir", self.root / "data" / name]
+        with (self.root / f"{name}.log").open("a") as log:
+            directory = self.files / name if name in MEMBERS else self.root
+            self.processes[name] = subprocess.Popen(command, cwd=directory, stdout=log, stderr=log)
+        if name in COORDINATORS:
+            wait_until(lambda: self.is_listening(name))
+
+    def stop(self, name):
+        if process := self.processes.pop(name, None):
+            process.kill()
+            process.wait()
+
+    def is_listening(self, name):
+        assert self.processes[name].poll() is None, (self.root / f"{name}.log").read_text()
+        with socket.socket() as connection:
+            return connection.connect_ex(parse_url(self.servers[name])[:2]) == 0
+
+    def send_request(self, name, certificate_directory=None):
+        """Return the server's certificate and the start of its response."""
+        files = [
+            certificate_directory / n
+            for n in ("certificate.pem", "key.pem")
+            if certificate_directory
+        ]
+        context = create_client_context(self.files / "ca.pem", *files)
+        host, port, _ = parse_url(self.servers[name])
+        with context.wrap_socket(
+            socket.create_connection((host, port)), server_hostname=host
+        ) as link:
+            certificate = link.getpeercert(binary_form=True)
+            link.sendall(b"GET /version HTTP/1.0\r\n\r\n")
+            return certificate, link.recv(12)
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    write_blocks(TABLE, tmp_path / "data", worker_count=2, replicas=2)
+    with reserve_ports(9) as ports:
+        running = RunningDeployment(tmp_path, ports)
+        try:
+            for name in MEMBERS + WORKERS + COORDINATORS:
+                running.restart(name)
+            yield running
+        finally:
+            for name in list(running.processes):
+                running.stop(name)
+
+
+def wait_for_workers(client):
+    wait_until(lambda: [w["state"] for w in client.get_status()["workers"]] == ["ready"] * 2)
+
+
+def test_deployment_fits_through_a_renewal_of_certificates_and_tokens(deployment):
+    files = deployment.files
+    old_client = Client(files / "cluster.json")
+    wait_for_workers(old_client)
+    old_client.create_dataset("claims", 2, 2)
+    old_client.commit_dataset("claims")
+
+    def check_fit(client):
+        assert_matches_pooled_fit(
+            client.fit("claims", FORMULA, exposure="exposure").document, TABLE
+        )
+
+    check_fit(old_client)
+    assert deployment.send_request("etcd-1", files / "coordinator-1")[1] == b"HTTP/1.0 200"
+    with pytest.raises((ssl.SSLError, ConnectionError)):
+        deployment.send_request("etcd-1")
+
+    other = deployment.root / "other"
+    assert main(["init", str(other), "--coordinator", "localhost"]) == 0
+    shutil.copy(files / "cluster.json", other)
+    with pytest.raises(ClientError, match="certificate verify failed"):
+        Client(other / "cluster.json", timeout=0).get_status()
+
+    old_certificate = deployment.send_request("coordinator-1")[0]
+    run_command("init", files, "--renew-certificates")
+    run_command("init", files, "--renew-tokens")
+    new_client = Client(files / "cluster.json")
+    for name in ["etcd-1", *COORDINATORS]:
+        deployment.restart(name)
+        check_fit(old_client)
+    assert deployment.send_request("coordinator-1")[0] != old_certificate
+    for name in WORKERS:
+        deployment.restart(name)
+        check_fit(new_client)
+
+    run_command("init", files, "--revoke-old-tokens")
+    for name in COORDINATORS:
+        deployment.restart(name)
+    check_fit(new_client)
+    with pytest.raises(ClientError) as failure:
+        old_client.get_status()
+    assert failure.value.code == "unauthorized"
+
+
+def read_files(root):
+    return {path: path.read_bytes() for path in root.rglob("*") if path.is_file()}
+
+
+def test_init_is_private_and_never_overwrites(tmp_path):
+    root = tmp_path / "deployment"
+    words = ["init", str(root), *(f"--coordinator={name}.invalid" for name in "abc")]
+    assert main(words) == 0
+    assert all(path.stat().st_mode & 0o077 == 0 for path in [root, *root.rglob("*")])
+    with (root / "worker/worker.toml").open("a") as file:
+        file.write("cache_bytes = 1000\n")
+    before = read_files(root)
+    (root / "coordinator-2/coordinator.toml").unlink()
+    assert main(words) == 0
+    assert main(["init", str(root), "--coordinator=d.invalid"]) == 1
+    assert main(["init", str(tmp_path), "--coordinator=d.invalid"]) == 1
+    assert read_files(root) == before
+
+    configuration = load_coordinator_configuration(root / "coordinator-1/coordinator.toml")
+    assert configuration.etcd_endpoints == [f"https://{name}.invalid:2379" for name in "abc"]
+    assert configuration.client_tokens[0] not in (root / "worker/worker.toml").read_text()
+    assert configuration.worker_tokens[0] not in (root / "cluster.json").read_text()
+    assert main(["init", str(root), "--renew-tokens"]) == 0
+    assert "cache_bytes = 1000" in (root / "worker/worker.toml").read_text()
+
+
+@pytest.mark.parametrize(
+    "addresses", [["a", "b"], ["a", "a", "a"], ["https://a"], ["a:0"], ["a:1:2"], ["a..b"], ["[1]"]]
+)
+def test_init_rejects_invalid_addresses_before_writing(tmp_path, addresses):
+    assert (
+        main(["init", str(tmp_path), *(f"--coordinator={address}" for address in addresses)]) == 2
+    )
+    assert read_files(tmp_path) == {}
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected"),
+    [
+        ({"host": "0.0.0.0"}, "requires certificate_file"),
+        ({"etcd_endpoints": ["http://etcd.invalid:2379"]}, "requires https"),
+        ({"worker_tokens": ["a"]}, "no token in common"),
+        ({"client_tokens": [""]}, "client_tokens"),
+        ({"key_file": "absent.pem"}, "absent.pem does not exist"),
+        ({"prot": 1}, "Did you mean 'port'"),
+    ],
+)
+def test_unsafe_coordinator_configuration_is_rejected(tmp_path, settings, expected):
+    valid = {"name": "c", "host": "localhost", "port": 1, "state_directory": "state"}
+    valid |= {"client_tokens": ["a"], "worker_tokens": ["b"]}
+    lines = [f"{key} = {json.dumps(value)}" for key, value in (valid | settings).items()]
+    (tmp_path / "coordinator.toml").write_text("\n".join(lines))
+    with pytest.raises(UsageError, match=expected):
+        load_coordinator_configuration(tmp_path / "coordinator.toml")
+
+
+def test_worker_configuration_rejects_clear_text_off_loopback():
+    with pytest.raises(ValueError, match="requires https"):
+        WorkerConfiguration(
+            name="w",
+            coordinators=["http://coordinator.invalid"],
+            token="t",
+            data_directory="data",
+            state_directory="state",
+        )

@@ -1,0 +1,145 @@
+"""`cluster up` and `cluster down`."""
+
+import json
+import shutil
+import socket
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from fewround.cluster.local import stop_cluster
+from fewround.cluster.ports import bind_free_port, reserve_ports
+from tests.end_to_end.portfolio import (
+    FIT,
+    assert_matches_pooled_fit,
+    create_table,
+    write_blocks,
+    write_table,
+)
+from tests.support.cluster import RunningCluster, run_cluster, run_command, wait_until
+
+TABLE = create_table()
+
+
+@pytest.fixture
+def state(tmp_path):
+    yield tmp_path / "state"
+    if (tmp_path / "state" / "layout.json").exists():
+        stop_cluster(tmp_path / "state")
+
+
+def run_cluster_up(state, *options, exit_code=0):
+    words = ["cluster", "up", state.parent / "data", "--state-dir", state, "--json", *options]
+    return json.loads(run_command(*words, exit_code=exit_code).stdout)
+
+
+def read_pids(state):
+    nodes = json.loads((state / "cluster.json").read_text())["nodes"]
+    return {(node["role"], node["name"]): node["pid"] for node in nodes}
+
+
+def is_alive(pid):
+    return psutil.pid_exists(pid) and psutil.Process(pid).status() != "zombie"
+
+
+def test_up_starts_only_stopped_nodes_and_down_stops_paused_ones(tmp_path, state):
+    write_blocks(TABLE, tmp_path / "data", replicas=2)
+    assert run_cluster_up(state, "--replicas", 2)["commits"]["claims"]["row_count"] == len(TABLE)
+    cluster, pids = RunningCluster(state), read_pids(state)
+    assert set(pids) == {("coordinator", "coordinator-1"), *(("worker", f"w{i}") for i in range(3))}
+    assert all(path.stat().st_mode & 0o077 == 0 for path in [state, *state.rglob("*")])
+    document = cluster.run_json(*FIT)
+
+    cluster.kill("w0")
+    cluster.kill("coordinator-1")
+    cluster.pause("w1")
+    write_table(TABLE[:10], tmp_path / "data/w0/claims/new.parquet")
+    report = run_cluster_up(state)
+    assert (report["started"], report["paused"]) == (["coordinator-1", "w0"], ["w1"])
+    assert report["commits"] == {}
+    assert {name for (_, name), _ in pids.items() - read_pids(state).items()} == {
+        "coordinator-1",
+        "w0",
+    }
+    assert json.loads(cluster.client.wait(document["job_id"])) == document  # on the same port
+
+    pids = read_pids(state)
+    run_command("cluster", "down", "--state-dir", state)
+    assert not any(map(is_alive, pids.values()))
+    run_cluster_up(state)
+    assert cluster.run_json("show", document["job_id"]) == document
+    assert cluster.run_json(*FIT, exit_code=3)["reason"]["code"] == "uncommitted_changes"
+
+
+def test_reused_pid_and_occupied_port(tmp_path, state):
+    write_blocks(TABLE, tmp_path / "data", worker_count=1)
+    with run_cluster(tmp_path / "data", state) as cluster:
+        port = cluster.local.layout.coordinator_ports["coordinator-1"]
+    command = [sys.executable, "-c", "input()"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as unrelated:
+        cluster.get_node("w0").pid_path.write_text(str(unrelated.pid))
+        assert stop_cluster(state) == []
+        with socket.create_server(("127.0.0.1", port)):
+            message = run_cluster_up(state, exit_code=1)["error"]["message"]
+        assert "coordinator-1 exited" in message
+        assert "address already in use" in message.lower()
+        assert cluster.get_node("w0").read_pid() != unrelated.pid
+        unrelated.communicate(b"\n")
+    assert unrelated.returncode == 0
+
+
+def test_refused_first_commit_exits_with_3_and_can_be_resolved(tmp_path, state):
+    write_table(TABLE[:5000], tmp_path / "data/site a/claims/part-0.parquet")
+    write_table(TABLE[5000:], tmp_path / "data/site b/claims/part-0.parquet")
+    outcome = run_cluster_up(state, exit_code=3)["commits"]["claims"]
+    assert "--worker-local-paths" in outcome["obstacles"][0]["message"]
+    assert run_cluster_up(state, "--worker-local-paths")["started"] == []
+    assert_matches_pooled_fit(RunningCluster(state).run_json(*FIT), TABLE)
+    error = run_cluster_up(state, "--coordinators", 3, exit_code=1)["error"]
+    assert "created with --coordinators 1" in error["message"]
+
+
+def test_three_coordinators_survive_a_kill_a_pause_and_a_lost_etcd_disk(tmp_path, state):
+    write_blocks(TABLE, tmp_path / "data")
+    run_cluster_up(state, "--coordinators", 3)
+    cluster = RunningCluster(state)
+    roles = [role for role, _ in read_pids(state)]
+    assert (roles.count("coordinator"), roles.count("etcd")) == (3, 3)
+    cluster.kill("w0")
+    with cluster.start_command(*FIT, "--json") as process:
+        wait_until(lambda: cluster.client.get_status()["jobs"])
+        cluster.kill(cluster.get_leader())
+        cluster.pause(cluster.get_leader())
+        cluster.restart("w0")
+        document = json.loads(process.communicate()[0])
+    assert_matches_pooled_fit(document, TABLE)
+
+    cluster.kill("etcd-1")
+    shutil.rmtree(cluster.get_node("etcd-1").state_directory)
+    cluster.recover()
+    cluster.kill("etcd-2")  # the quorum now needs the replaced member
+    assert_matches_pooled_fit(cluster.run_json(*FIT), TABLE)
+    assert cluster.run_json("show", document["job_id"]) == document
+    assert len(cluster.client.list_jobs()) == 2
+    cluster.pause("etcd-3")
+    pids = read_pids(state)
+    run_command("cluster", "down", "--state-dir", state)
+    assert not any(map(is_alive, pids.values()))
+
+
+def test_unusable_directories_are_named(tmp_path, state):
+    assert "is not a directory" in run_cluster_up(state, exit_code=1)["error"]["message"]
+    write_table(TABLE, tmp_path / "data" / "claims.parquet")
+    assert "DATA_ROOT/WORKER/DATASET/" in run_cluster_up(state, exit_code=1)["error"]["message"]
+    process = run_command("cluster", "down", "--state-dir", tmp_path, exit_code=1)
+    assert "not the state directory" in process.stderr
+
+
+def test_reserved_port_admits_a_server_but_no_second_reservation():
+    with reserve_ports(1) as (port,):
+        with pytest.raises(OSError, match="no free loopback port"):
+            bind_free_port(iter([port]))
+        with socket.create_server(("127.0.0.1", port)) as server:
+            assert server.getsockname()[1] == port
