@@ -89,7 +89,7 @@ def _find_pilot(
     return pilot.estimate, {
         "method": "local_fits",
         **structs.asdict(settings),
-        "order": pilot.order,
+        "pairs": pilot.pairs,
         "sampling_interval": sampling.interval,
         "sample_row_count": pilot.sample_row_count,
         "local_fit_count": pilot.local_fit_count,

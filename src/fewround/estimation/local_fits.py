@@ -44,14 +44,11 @@ class LocalFitter:
     claim_information: float  # the unit of the ridge and of the decrement limit
     check_interrupt: Callable[[], None]
 
-    def fit_tree(self, leaves: Sequence[Leaf | None]) -> list[list[LocalFit]]:
+    def fit_tree(self, leaves: Sequence[Leaf | None], start: LocalFit) -> list[list[LocalFit]]:
         """Return the fit of the block, then those of its halves and quarters, up to the order.
 
-        The result is empty if the sums overflow at the anchor.
+        `start` is the evaluation at the anchor.
         """
-        start = self._evaluate(leaves, self.anchor)
-        if start is None:
-            return []
         tree = [[self._fit(leaves, start, self.settings.ridge)]]
         for depth in range(1, self.settings.order + 1):
             size, ridge = len(leaves) >> depth, self.settings.ridge / 2**depth
@@ -65,7 +62,10 @@ class LocalFitter:
             tree.append(fits)
         return tree
 
-    def _evaluate(self, leaves: Sequence[Leaf | None], estimate: FloatArray) -> LocalFit | None:
+    def evaluate_leaves(
+        self, leaves: Sequence[Leaf | None], estimate: FloatArray
+    ) -> LocalFit | None:
+        """Return the sums at `estimate`, or None if they overflow."""
         self.check_interrupt()
         sums = [
             compute_sums(self.design, self.family, estimate, [leaf.batch] if leaf else [])
@@ -90,7 +90,7 @@ class LocalFitter:
             is_converged = gradient @ step < self.settings.decrement_limit * self.claim_information
             if is_converged:
                 break
-            following = self._evaluate(leaves, fit.estimate + self._limit_step(step))
+            following = self.evaluate_leaves(leaves, fit.estimate + self._limit_step(step))
             if following is None:
                 break
             fit, pass_count = following, pass_count + 1
@@ -122,7 +122,7 @@ def sum_pairs(fits: Sequence[LocalFit], anchor: FloatArray) -> dict[str, FloatAr
 
 
 class PilotRequest(DesignRequest, frozen=True):
-    """Returns the extrapolated pair and then, as its fallback, the pair of order 0."""
+    """Returns the pair at the anchor and then, if there are local fits, the extrapolated pair."""
 
     sampling: Sampling
     settings: Settings
@@ -130,7 +130,7 @@ class PilotRequest(DesignRequest, frozen=True):
     claim_information: float
 
     def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
-        size, count = len(self.anchor), 2 if self.settings.order else 1
+        size, count = len(self.anchor), 2 if self.settings.pass_limit > 1 else 1
         return {
             "hessian": (count, *get_triangle_shape(size)),
             "gradient": (count, size),
@@ -152,12 +152,17 @@ class PilotRequest(DesignRequest, frozen=True):
             self.claim_information,
             source.check_interrupt,
         )
-        tree = fitter.fit_tree(sample.leaves)
         sums = {name: np.zeros(shape) for name, shape in self.get_sum_shapes().items()}
-        for depth, fits in enumerate(tree):
-            weights = [EXTRAPOLATION_WEIGHTS[self.settings.order][depth], float(depth == 0)]
-            for name, value in sum_pairs(fits, self.anchor).items():
-                sums[name] += np.multiply.outer(weights[: len(sums[name])], value)
-            sums["counts"][:2] += len(fits), sum(not fit.is_converged for fit in fits)
+        start = fitter.evaluate_leaves(sample.leaves, self.anchor)
+        if start is None:
+            return Aggregate(sums=sums)
         sums["counts"][2] = sum(leaf.batch.row_count for leaf in sample.leaves if leaf)
+        for name, value in sum_pairs([start], self.anchor).items():
+            sums[name][0] = value
+        if self.settings.pass_limit > 1:
+            weights = EXTRAPOLATION_WEIGHTS[self.settings.order]
+            for weight, fits in zip(weights, fitter.fit_tree(sample.leaves, start), strict=True):
+                for name, value in sum_pairs(fits, self.anchor).items():
+                    sums[name][1] += weight * value
+                sums["counts"][:2] += len(fits), sum(not fit.is_converged for fit in fits)
         return Aggregate(sums=sums)

@@ -2,7 +2,9 @@
 
 import math
 from collections.abc import Generator, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
+from operator import attrgetter
+from typing import Literal
 
 import numpy as np
 from msgspec import structs
@@ -18,77 +20,73 @@ from fewround.protocol.exchange import Exchange
 
 # In claims: a parameter that the pilot's rows say nothing about stays at the anchor.
 _POOLED_RIDGE = 1e-6
-# A refinement is worth an exchange when the sample is at most this share of the rows, and the
-# pilot's estimated bias is at least this many standard errors.
+# A pilot whose bias is below this many standard errors is not replaced or refined.
+_BIAS_LIMIT = 1.0
+# A refinement is worth an exchange when the sample is at most this share of the rows.
 _REFINEMENT_SAMPLE_SHARE = 0.125
-_REFINEMENT_BIAS = 1.0
+
+
+@dataclass(frozen=True, slots=True)
+class PairSolution:
+    estimate: FloatArray
+    # The error of the linear models at `estimate`, in standard errors of the overall level. For
+    # local fits it is large when the workers' rows follow different models.
+    bias: float
 
 
 @dataclass(frozen=True, slots=True)
 class Pilot:
     estimate: FloatArray
-    order: int  # 0 if the extrapolated information was not positive definite
-    # The linearisation error that extrapolation leaves, in standard errors of the overall level.
-    # It is large when workers' rows follow different models.
-    bias: float
+    pairs: Literal["extrapolated", "anchor"]  # which pairs it solves
     local_fit_count: int
     unconverged_fit_count: int
     sample_row_count: int
-    refinement_count: int = 0
+    refinement_count: int
 
 
 def run_pilot(
     problem: Problem, sampling: Sampling, settings: Settings, anchor: FloatArray
 ) -> Generator[Exchange, Aggregate, Pilot]:
     """Run the local fits, then Newton steps on the pooled sample while they can save a round."""
-    pilot = yield from _exchange_pairs("pilot", problem, sampling, settings, anchor)
-    sample_share = pilot.sample_row_count / problem.summary.informative_row_count
-    refinement = structs.replace(settings, order=0, pass_limit=1)
-    while (
-        pilot.refinement_count < settings.refinement_limit
-        and sample_share <= _REFINEMENT_SAMPLE_SHARE
-        and pilot.bias >= _REFINEMENT_BIAS
-    ):
-        refined = yield from _exchange_pairs(
-            "refinement", problem, sampling, refinement, pilot.estimate
-        )
-        pilot = replace(
-            pilot,
-            estimate=refined.estimate,
-            bias=refined.bias,
-            refinement_count=pilot.refinement_count + 1,
-        )
-    return pilot
-
-
-def _exchange_pairs(
-    name: str, problem: Problem, sampling: Sampling, settings: Settings, anchor: FloatArray
-) -> Generator[Exchange, Aggregate, Pilot]:
     request = PilotRequest(problem.design, sampling, settings, anchor, problem.claim_information)
-    aggregate = yield Exchange(name, request, accepts_quorum=True)
-    return solve_pilot(problem, anchor, settings.order, aggregate.sums)
-
-
-def solve_pilot(
-    problem: Problem, anchor: FloatArray, order: int, sums: Mapping[str, FloatArray]
-) -> Pilot:
-    """Solve Σ (g - H (θ - estimate)) = 0 over all local fits, from the sums of `PilotRequest`."""
+    sums = (yield Exchange("pilot", request, accepts_quorum=True)).sums
     fit_count, unconverged_count, row_count = (round(count) for count in sums["counts"])
-    for index, triangle in enumerate(sums["hessian"]):
-        hessian = unpack_triangle(triangle)
-        ridge = _POOLED_RIDGE * problem.claim_information
-        decomposition = decompose_matrix(hessian + ridge * np.eye(len(anchor)))
-        if not math.isfinite(decomposition.condition_number):
-            continue
-        gradient, moment = sums["gradient"][index], sums["moment"][index]
-        # The information-weighted mean of the local estimates, then a Newton step from there.
-        step = adjust_step(problem, hessian, decomposition.solve(gradient))
-        displacement = decomposition.solve(moment) + step
-        spread = sums["spread"][index] + displacement @ (hessian @ displacement - 2 * moment)
-        bias = problem.family.curvature_rate * abs(spread) / (2 * problem.claim_information)
-        bias /= math.sqrt(min(problem.summary.side_counts))
-        used_order = 0 if index else order
-        return Pilot(
-            anchor + displacement, used_order, bias, fit_count, unconverged_count, row_count
-        )
-    return Pilot(anchor, 0, 0.0, fit_count, unconverged_count, row_count)
+    extrapolated = solution = solve_pairs(problem, anchor, sums, -1)
+    if math.isinf(solution.bias) or (settings.compares_anchor and solution.bias >= _BIAS_LIMIT):
+        solution = min(solution, solve_pairs(problem, anchor, sums, 0), key=attrgetter("bias"))
+    pairs: Literal["extrapolated", "anchor"] = (
+        "extrapolated" if solution is extrapolated else "anchor"
+    )
+
+    is_cheap = row_count <= _REFINEMENT_SAMPLE_SHARE * problem.summary.informative_row_count
+    request = structs.replace(request, settings=structs.replace(settings, pass_limit=1))
+    count = 0
+    while is_cheap and count < settings.refinement_limit and solution.bias >= _BIAS_LIMIT:
+        request = structs.replace(request, anchor=solution.estimate)
+        sums = (yield Exchange("refinement", request, accepts_quorum=True)).sums
+        solution, count = solve_pairs(problem, request.anchor, sums, 0), count + 1
+    return Pilot(solution.estimate, pairs, fit_count, unconverged_count, row_count, count)
+
+
+def solve_pairs(
+    problem: Problem, anchor: FloatArray, sums: Mapping[str, FloatArray], index: int
+) -> PairSolution:
+    """Solve Σ (g - H (θ - estimate)) = 0 for the pairs at `index` in the sums of `PilotRequest`.
+
+    The result is the anchor, with an infinite bias, unless Σ H is positive definite.
+    """
+    hessian = unpack_triangle(sums["hessian"][index])
+    ridge = _POOLED_RIDGE * problem.claim_information
+    decomposition = decompose_matrix(hessian + ridge * np.eye(len(anchor)))
+    if math.isinf(decomposition.condition_number):
+        return PairSolution(anchor, math.inf)
+    moment = sums["moment"][index]
+    # The information-weighted mean of the local estimates, then a Newton step from there.
+    step = adjust_step(problem, hessian, decomposition.solve(sums["gradient"][index]))
+    displacement = decomposition.solve(moment) + step
+    # Σ (θ - estimate)'H(θ - estimate) / 2 is the second-order term of the score of the intercept.
+    spread = sums["spread"][index] + displacement @ (hessian @ displacement - 2 * moment)
+    unit = problem.claim_information * math.sqrt(min(problem.summary.side_counts))
+    return PairSolution(
+        anchor + displacement, problem.family.curvature_rate * abs(spread) / (2 * unit)
+    )

@@ -19,5 +19,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     sampling_interval: int | None = None
     # A task with at most this many rows is not sampled; a larger one keeps at least this many.
     minimum_sample_row_count: int = 16_384
+    # Whether the pairs at the anchor replace extrapolated pairs that have a larger bias.
+    compares_anchor: bool = True
     # The most Newton steps on the pooled sample that may follow a biased pilot.
     refinement_limit: int = 2

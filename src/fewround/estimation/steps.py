@@ -37,24 +37,39 @@ def solve_shift(newton_shift: FloatArray, lower_share: float) -> FloatArray:
 
 
 def adjust_step(problem: Problem, hessian: FloatArray, step: FloatArray) -> FloatArray:
-    """Return a Newton step corrected for the curvature of each cell, and limited in size."""
+    """Return a Newton step corrected for the curvature in each cell, and limited in size."""
     geometry = problem.geometry
-    if problem.family.curvature_rate == 0:
-        return step
     column_weights = hessian @ geometry.constant
-    total = column_weights @ geometry.constant if geometry.has_constant else hessian.max()
-    if not total > 0:
+    total = float(column_weights @ geometry.constant if geometry.has_constant else hessian.max())
+    if problem.family.curvature_rate == 0 or not total > 0:
         return step
+    # The shift of all rows comes first. It scales the information, and so the rest of the step.
+    lower_share, exact_limit = _get_shift_model(problem)
+    newton_shift = np.clip(column_weights @ step / total, -exact_limit, exact_limit)
+    shift = float(solve_shift(newton_shift, lower_share))
+    growth = max(1 + (1 - lower_share) * newton_shift, _MINIMUM_RATIO) * math.exp(
+        -lower_share * shift
+    )
+    step = (step - newton_shift * geometry.constant) / growth
+
     weights = geometry.sum_cells(column_weights)
     weights = np.where(weights > 1e-12 * total, weights, 0.0)
-    shifts = _compute_cell_means(geometry, hessian @ step, weights)
-    step = step + _correct_cells(problem, step, shifts, weights)
+    step = step + _correct_cells(problem, step, hessian @ step, weights)
     scores = hessian @ step
     size = max(
-        np.abs(_compute_cell_means(geometry, scores, weights)).max() / _CELL_STEP_LIMIT,
+        float(np.abs(_compute_cell_means(geometry, scores, weights)).max()) / _CELL_STEP_LIMIT,
         math.sqrt(max(float(step @ scores), 0.0) / total) / _MEAN_STEP_LIMIT,
     )
-    return np.asarray(step / max(size, 1.0))
+    return np.asarray(step / max(size, 1.0) + shift * geometry.constant)
+
+
+def _get_shift_model(problem: Problem) -> tuple[float, float]:
+    """Return the `lower_share` of `solve_shift`, and the largest Newton step that it models."""
+    family, mean = problem.family, problem.mean_response
+    power = get_variance_power(family)
+    if power is not None:
+        return power - 1, math.inf
+    return mean if family.link == "logit" else mean / (mean + family.parameter), 0.5
 
 
 def _compute_cell_means(geometry: Geometry, sums: FloatArray, weights: FloatArray) -> FloatArray:
@@ -62,26 +77,20 @@ def _compute_cell_means(geometry: Geometry, sums: FloatArray, weights: FloatArra
 
 
 def _correct_cells(
-    problem: Problem, step: FloatArray, shifts: FloatArray, weights: FloatArray
+    problem: Problem, step: FloatArray, scores: FloatArray, weights: FloatArray
 ) -> FloatArray:
     """Replace the part of each cell's shift that its own parameter makes by the exact shift.
 
     The error of a Newton step is mostly in rare levels, where this removes its leading term.
     """
-    geometry, family = problem.geometry, problem.family
-    power = get_variance_power(family)
-    if power is None:
-        # Binomial and negative binomial losses have this form only for small shifts.
-        mean = problem.mean_response
-        lower_share = mean if family.link == "logit" else mean / (mean + family.parameter)
-        limited = np.clip(shifts, -0.5, 0.5)
-    else:
-        lower_share, limited = power - 1, shifts
-    corrections = np.clip(solve_shift(limited, lower_share), -_CELL_STEP_LIMIT, _CELL_STEP_LIMIT)
-    corrections -= limited
+    geometry = problem.geometry
+    lower_share, exact_limit = _get_shift_model(problem)
+    shifts = _compute_cell_means(geometry, scores, weights)
+    modelled = np.clip(shifts, -exact_limit, exact_limit)
+    exact = np.clip(solve_shift(modelled, lower_share), -_CELL_STEP_LIMIT, _CELL_STEP_LIMIT)
     own_shifts = geometry.center_cells(geometry.gather_cells(step), weights)
     shares = np.clip(own_shifts / np.where(shifts == 0, np.inf, shifts), 0.0, 1.0)
-    return geometry.combine_cells(shares * corrections)
+    return geometry.combine_cells(shares * (exact - modelled))
 
 
 def shorten_step(geometry: Geometry, estimate: FloatArray, step: FloatArray) -> FloatArray:
