@@ -1,6 +1,7 @@
 """What the end-to-end benchmarks share: data, a cluster driven by public commands, and checks."""
 
 import argparse
+import compileall
 import contextlib
 import json
 import os
@@ -16,6 +17,7 @@ from pathlib import Path
 import psutil
 import pyarrow as pa
 
+import fewround
 from fewround.synthetic.pooled import fit_pooled
 
 DATASET = "claims"
@@ -41,6 +43,7 @@ def prepare_machine(arguments):
     cores = sorted(os.sched_getaffinity(0))[arguments.first_core :][: arguments.cores]
     os.sched_setaffinity(0, cores)
     pa.set_cpu_count(len(cores))
+    compileall.compile_dir(Path(fewround.__file__).parent, quiet=1)  # as an installer does
     lines = Path("/proc/cpuinfo").read_text().splitlines()
     names = (line.partition(":")[2].strip() for line in lines if line.startswith("model name"))
     print(

@@ -29,6 +29,7 @@ class CsvFormat(Struct, frozen=True, kw_only=True):
     decimal_mark: str | None = None
     skipped_line_count: int = 0  # before the header
     text_columns: Collection[str] = ()  # kept as text even if they look like numbers
+    typed_columns: Collection[str] | None = None  # if given, every other column is kept as text
 
 
 def read_table(path: str | os.PathLike[str], csv_format: CsvFormat | None = None) -> pa.Table:
@@ -59,9 +60,10 @@ def parse_csv(content: bytes, csv_format: CsvFormat) -> pa.Table:
     columns = select_named_columns(table)
     for name in set(csv_format.text_columns) - columns.keys():
         raise ValueError(f"there is no column {name!r}.{suggest_match(name, columns)}")
-    return pa.table(
-        convert_columns(columns, csv_format.text_columns, csv_format.decimal_mark, delimiter)
-    )
+    text_columns = set(csv_format.text_columns)
+    if csv_format.typed_columns is not None:
+        text_columns |= columns.keys() - set(csv_format.typed_columns)
+    return pa.table(convert_columns(columns, text_columns, csv_format.decimal_mark, delimiter))
 
 
 def decode_text(content: bytes, encoding: str) -> str:
