@@ -3,7 +3,10 @@
 import msgspec
 import numpy as np
 import pandas as pd
+import pyarrow as pa
+import pytest
 
+from fewround.errors import RefusalError
 from fewround.model.binding import bind_design
 from fewround.model.columns import get_float_values, get_values
 from fewround.model.design import Design, get_coefficient_transform
@@ -56,3 +59,15 @@ def create_user_matrix(design, *tables):
         get_coefficient_transform(design)
     )
     return pd.DataFrame(matrix, columns=design.parameter_names)
+
+
+def get_refusal(formula, *tables, **options):
+    with pytest.raises(RefusalError) as caught:
+        bind_tables(formula, *tables, **options)
+    return caught.value
+
+
+def create_table(**columns):
+    """Return an Arrow table of `columns`, with a response `y` of ones unless one is given."""
+    row_count = len(next(iter(columns.values())))
+    return pa.table({"y": np.ones(row_count, np.int64)} | columns)

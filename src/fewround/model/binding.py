@@ -51,9 +51,8 @@ def bind_design(
     """
     model = parse_model(specification)
     components = {component.name: component for component in model.list_components()}
-    survey = yield from survey_inputs(
-        specification, model.roles, _list_probes(list(components.values()))
-    )
+    roles = replace(model.roles, text_columns=frozen.roles.text_columns if frozen else ())
+    survey = yield from survey_inputs(specification, roles, _list_probes(model.list_components()))
     design = Design(
         specification=specification,
         factors=(),

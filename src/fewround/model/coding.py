@@ -2,10 +2,11 @@
 
 import itertools
 import math
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
-from fewround.errors import RefusalError
+from fewround.errors import RefusalError, abbreviate_names
 from fewround.limits import MAXIMUM_PARAMETER_COUNT
 from fewround.model.design import Factor
 from fewround.model.formula import FormulaTerm
@@ -65,6 +66,12 @@ def code_terms(
             by_columns[columns].parameter_indices[cell] = len(parameter_names)
             parameter_names.append(":".join(text for _, text in choice.values()) or "Intercept")
         coded_terms += by_columns.values()
+    if repeated := [name for name, count in Counter(parameter_names).items() if count > 1]:
+        message = (
+            f"Two coefficients would have the name {abbreviate_names(repeated)}."
+            " Write the column as Q('name'), or choose distinct labels."
+        )
+        raise RefusalError("invalid_model", message, repeated)
     return coded_terms, parameter_names
 
 

@@ -4,8 +4,10 @@ from dataclasses import replace
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
+from fewround.model.row_loops import find_used_entries, gather_entries
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.rows import Column
 
@@ -13,8 +15,6 @@ MICROSECONDS_PER_DAY = 86_400_000_000
 NUMERIC_KINDS = ("integer", "float", "boolean")
 TIME_KINDS = ("date", "timestamp")
 
-_PREFIX_ROW_COUNT = 2048  # shows most dictionary entries of a column
-_SEARCHED_ENTRY_COUNT = 16  # one search costs about a sixteenth of counting every entry
 _MAXIMUM_DENSE_RANGE = 2**16
 
 
@@ -25,7 +25,11 @@ def get_entries(column: Column) -> NDArray[Any]:
 
 def get_values(column: Column) -> NDArray[Any]:
     """Return each row's value."""
-    return column.values if column.dictionary is None else column.dictionary.take(column.values)
+    if column.dictionary is None:
+        return column.values
+    if column.dictionary.dtype == object:
+        return column.dictionary.take(column.values)
+    return gather_entries(column.dictionary, column.values)
 
 
 def get_float_values(column: Column) -> FloatArray:
@@ -54,13 +58,12 @@ def mark_nan_as_null(column: Column) -> Column:
     return replace(column, nulls=nulls if nulls.any() else None, is_dictionary_exact=False)
 
 
-def select_rows(column: Column, row_indices: NDArray[np.intp]) -> Column:
-    nulls = None if column.nulls is None else column.nulls.take(row_indices)
+def select_rows(column: Column, row_indices: NDArray[np.integer[Any]]) -> Column:
+    row_indices = row_indices.astype(np.uint32, copy=False)
+    nulls = None if column.nulls is None else gather_entries(column.nulls, row_indices)
+    values = gather_entries(column.values, row_indices)
     return Column(
-        column.kind,
-        column.values.take(row_indices, mode="wrap"),  # "wrap" is the mode with the fastest loop
-        column.dictionary,
-        nulls if nulls is not None and nulls.any() else None,
+        column.kind, values, column.dictionary, nulls if nulls is not None and nulls.any() else None
     )
 
 
@@ -70,18 +73,27 @@ def index_column(column: Column) -> Column:
         return column
     values = column.values
     if values.dtype.kind in "iu":
-        low, high = int(values.min()), int(values.max())
-        if low >= 0 and values.itemsize <= 2 and high < max(len(values), 256):
+        has_exact_bounds = column.bounds is not None and values.itemsize < 8
+        low, high = map(int, (has_exact_bounds and column.bounds) or (values.min(), values.max()))
+        size_limit = min(max(len(values), 256), _MAXIMUM_DENSE_RANGE)
+        if low >= 0 and values.itemsize <= 2 and high < size_limit:
             dictionary = np.arange(high + 1, dtype=values.dtype)
             return Column(column.kind, values.view(f"u{values.itemsize}"), dictionary, column.nulls)
-        if high - low < min(max(len(values), 256), _MAXIMUM_DENSE_RANGE):
+        if high - low < size_limit:
             index_type = np.min_scalar_type(high - low)
             minimum = values.dtype.type(low)
             indices = values.astype(index_type) - minimum.astype(index_type)  # modular
             dictionary = np.arange(high - low + 1).astype(values.dtype) + minimum
             return Column(column.kind, indices, dictionary, column.nulls)
-    dictionary = np.unique(values)
-    indices = dictionary.searchsorted(values).astype(np.min_scalar_type(len(dictionary)))
+    # Arrow's buffers are used directly because its conversions import pandas.
+    buffers = [None, pa.py_buffer(values)]
+    array = pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), buffers)
+    encoded = array.dictionary_encode()
+    dictionary = np.frombuffer(
+        encoded.dictionary.buffers()[1], values.dtype, len(encoded.dictionary)
+    )
+    wide_indices = np.frombuffer(encoded.indices.buffers()[1], np.uint32, len(values))
+    indices = wide_indices.astype(np.min_scalar_type(len(dictionary)))
     return Column(column.kind, indices, dictionary, column.nulls, column.nulls is None)
 
 
@@ -92,19 +104,11 @@ def get_used_entries(column: Column) -> NDArray[Any]:
     values = column.values if column.nulls is None else column.values[~column.nulls]
     if column.dictionary is None:
         return values
-    size = len(column.dictionary)
-    is_used = np.bincount(values[:_PREFIX_ROW_COUNT], minlength=size) > 0
-    if len(values) > _PREFIX_ROW_COUNT:
-        unseen = np.flatnonzero(~is_used)
-        if len(unseen) > _SEARCHED_ENTRY_COUNT:
-            is_used = np.bincount(values, minlength=size) > 0
-        else:
-            is_used[unseen] = [(values == index).any() for index in unseen.tolist()]
-    return column.dictionary[is_used]
+    return column.dictionary[find_used_entries(values, len(column.dictionary))]
 
 
 def get_range(column: Column) -> tuple[float, float]:
-    """Return the extremes of a numeric column without nulls; both are NaN if a row is NaN."""
+    """Return the extremes of the rows that are not null, of which there must be one."""
     if column.bounds is not None:
         return float(column.bounds[0]), float(column.bounds[1])
     entries = get_used_entries(column)

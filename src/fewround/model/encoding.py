@@ -21,6 +21,9 @@ from fewround.model.selection import ColumnPlan, Selection
 from fewround.protocol.aggregate import DataError
 from fewround.protocol.rows import Batch, Column, RowSource
 
+_MEMO_BYTES = 128 * 2**20  # for each source
+_SMALL_BATCH_ROW_COUNT = 2**14  # fixed costs exceed the kernel's time for fewer rows
+_COLUMN_OVERHEAD_BYTES = 400
 _NO_ROWS = Column("integer", np.zeros(0, np.uint8))
 
 
@@ -33,7 +36,8 @@ class Encoder:
         self._family = get_family(design.specification)
         self._factors = [_FactorEncoder(factor) for factor in design.factors]
         self._variables = [Input(item.name, item.expression) for item in design.variables]
-        expressions = [item.expression for item in (*design.factors, *self._variables)]
+        expressions = [factor.expression for factor in design.factors]
+        expressions += [variable.expression for variable in design.variables]
         self._plan = ColumnPlan(design.roles, expressions)
         self.column_names = self._plan.names
 
@@ -112,7 +116,7 @@ class _FactorEncoder:
         ):
             problem = (
                 f"The levels of {factor.name} are {'text' if is_numeric else 'numbers'}, but the"
-                f" column has the type {column.kind}. Store it with the type that it had in the fit."
+                f" column has the type {column.kind}. Use the type that it had in the fit."
             )
             selection.add_error("invalid_value", factor.name, problem, selection.row_count)
 
@@ -148,10 +152,47 @@ def iterate_encoded_batches(design: Design, source: RowSource) -> Iterator[Encod
 
     Blocks are immutable and binding has validated them, so their values are not checked again.
     """
+    memo = source.memo.setdefault(_BatchMemo, _BatchMemo())
+    key = (design.factors, design.variables, design.roles)
+    if key in memo.batches:
+        for encoded in memo.batches[key]:
+            source.check_interrupt()
+            yield encoded
+        return
     encoder = Encoder(design, checks_values=False)
+    retained: list[EncodedBatch] | None = []
+    byte_count = 0
     for batch in source.iterate_batches(encoder.column_names):
         encoded, errors = encoder.encode(batch)
         if errors:
             raise RefusalError(errors[0].code, errors[0].problem, [errors[0].column])
-        if encoded.row_count:
-            yield encoded
+        if not encoded.row_count:
+            continue
+        if retained is not None:
+            retained.append(encoded)
+            byte_count += _count_bytes(encoded)
+            is_costly = design.roles.where or batch.row_count < _SMALL_BATCH_ROW_COUNT
+            if not is_costly or memo.byte_count + byte_count > _MEMO_BYTES:
+                retained = None
+        yield encoded
+    if retained is not None:
+        memo.batches[key] = retained
+        memo.byte_count += byte_count
+
+
+class _BatchMemo:
+    """The encoded rows of sources that are costly to encode: filtered, or in small batches."""
+
+    def __init__(self) -> None:
+        self.batches: dict[object, list[EncodedBatch]] = {}
+        self.byte_count = 0
+
+
+def _count_bytes(batch: EncodedBatch) -> int:
+    roles = filter(None, (batch.response, batch.exposure, batch.offset, batch.weights))
+    return sum(
+        column.values.nbytes
+        + (0 if column.dictionary is None else column.dictionary.nbytes)
+        + _COLUMN_OVERHEAD_BYTES
+        for column in (*batch.factors, *batch.variables, *roles)
+    )

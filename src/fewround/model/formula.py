@@ -2,6 +2,7 @@
 
 import ast
 import functools
+from collections import Counter
 from dataclasses import dataclass
 from typing import Literal
 
@@ -92,7 +93,11 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
         weights=_parse_role(specification.weights),
         where=parse_where(specification.where),
     )
-    return ParsedModel(roles, tuple(terms))
+    model = ParsedModel(roles, tuple(terms))
+    for name, count in Counter(item.name for item in model.list_components()).items():
+        if count > 1:
+            raise refuse_text(name, "it is both a column's name and an expression; write Q('name')")
+    return model
 
 
 def parse_where(text: str | None) -> Input | None:

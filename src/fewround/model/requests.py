@@ -1,6 +1,8 @@
 """The passes over the rows that bind a formula to the data."""
 
-from collections.abc import Mapping
+import itertools
+import math
+from collections.abc import Container, Mapping, Sequence
 from typing import Literal
 
 import numpy as np
@@ -10,8 +12,8 @@ from msgspec.structs import replace
 from fewround.limits import MAXIMUM_LABEL_LENGTH, MAXIMUM_LEVEL_COUNT
 from fewround.model.columns import (
     convert_to_labels,
+    count_rows,
     get_entries,
-    get_float_values,
     get_range,
     get_used_entries,
     get_values,
@@ -29,6 +31,7 @@ from fewround.protocol.rows import Batch, Column, RowSource
 from fewround.protocol.specification import ModelSpecification
 
 _SAMPLE_ROW_COUNT = 256  # per batch; only centres and scales, which no result depends on, use it
+_INFINITIES = (math.inf, -math.inf)
 
 
 class Probe(Struct, frozen=True):
@@ -39,7 +42,7 @@ class Probe(Struct, frozen=True):
     allows_nulls: bool = False
 
 
-def resolve_roles(roles: Roles, column_names: Mapping[str, object] | set[str]) -> Roles:
+def resolve_roles(roles: Roles, column_names: Container[str]) -> Roles:
     items = {name: getattr(roles, name) for name in ("exposure", "offset", "weights")}
     resolved = {
         name: Input(item.name, resolve_alternatives(item.expression, column_names))
@@ -78,6 +81,9 @@ class _Summary:
         self._plans: dict[frozenset[str], tuple[ColumnPlan, list[Input]]] = {}
         self._sums = {name: np.zeros(shape) for name, shape in request.get_sum_shapes().items()}
         self._aggregate = Aggregate(sums=self._sums)
+        self._column_kinds: set[tuple[str, str]] = set()
+        self._levels: list[set[Label]] = [set() for _ in request.probes]
+        self._kinds: list[set[Label]] = [set() for _ in request.probes]
         self._oversized: set[int] = set()
         expressions = [probe.input.expression for probe in request.probes]
         self.column_names = ColumnPlan(request.roles, expressions).names
@@ -93,9 +99,6 @@ class _Summary:
             self._plans[key] = ColumnPlan(roles, [item.expression for item in inputs]), inputs
         return self._plans[key]
 
-    def _add_labels(self, key: str, *labels: Label) -> None:
-        self._aggregate.labels.setdefault(key, set()).update(labels)
-
     def add_batch(self, batch: Batch) -> None:
         plan, inputs = self._get_plan(batch)
         selection = Selection(batch, plan)
@@ -104,23 +107,33 @@ class _Summary:
             selection.evaluate_roles(plan.roles, self._family)
             for index, item in enumerate(inputs):
                 self._add_probe(selection, index, item)
-        undecided = set()  # integer partition values are text if any block needs them as text
-        for name in self.column_names if selection.row_count else plan.condition_names:
-            column = batch.columns.get(name)
-            if column is None:
-                self._add_labels(f"column:{name}", "absent")
-            elif column.is_partition and column.kind == "integer":
-                undecided.add(name)
-                self._add_labels(f"column:{name}", "partition")
-            else:
-                self._add_labels(
-                    f"column:{name}", "null" if is_entirely_null(column) else column.kind
-                )
-        if retried := (undecided & selection.mistyped_columns) - set(plan.roles.text_columns):
+        partition_names = self._add_column_kinds(
+            batch, self.column_names if selection.row_count else plan.condition_names
+        )
+        # Integer partition values that the model uses as text are read as text in a second pass.
+        if retried := (partition_names & selection.mistyped_columns) - set(plan.roles.text_columns):
             for name in retried:
-                self._add_labels(f"column:{name}", "string")
+                self._column_kinds.add((name, "string"))
         else:
             self._aggregate.errors += selection.errors
+
+    def _add_column_kinds(self, batch: Batch, names: Sequence[str]) -> set[str]:
+        """Record the kinds of `names` and of partition columns. Return the integer partitions."""
+        for name in names:
+            column = batch.columns.get(name)
+            if column is None:
+                self._column_kinds.add((name, "absent"))
+            elif not column.is_partition:
+                self._column_kinds.add((name, "null" if is_entirely_null(column) else column.kind))
+        partition_names = set()
+        for name, column in batch.columns.items():
+            if column.is_partition and not is_entirely_null(column):
+                self._column_kinds.add(
+                    (name, "partition" if column.kind == "integer" else "string")
+                )
+                if column.kind == "integer":
+                    partition_names.add(name)
+        return partition_names
 
     def _add_probe(self, selection: Selection, index: int, item: Input) -> None:
         probe = self._request.probes[index]
@@ -128,10 +141,10 @@ class _Summary:
         if column is None:
             return
         if column.nulls is not None:
-            self._add_labels(f"levels:{index}", None)
+            self._levels[index].add(None)
             if is_entirely_null(column):
                 return
-        self._add_labels(f"kinds:{index}", column.kind)
+        self._kinds[index].add(column.kind)
         if probe.kind == "factor" or (probe.kind == "inferred" and column.kind == "string"):
             self._add_levels(selection, index, item, column)
         elif (column := selection.check_number(item, column)) and not selection.errors:
@@ -140,23 +153,25 @@ class _Summary:
     def _add_levels(self, selection: Selection, index: int, item: Input, column: Column) -> None:
         if index in self._oversized:
             return
-        entries = get_used_entries(index_column(column))
+        column = index_column(column)
+        entries = get_used_entries(column)
         if len(entries) > MAXIMUM_LEVEL_COUNT:  # many entries can have the same label
-            entries = np.array(list(set(entries.tolist())), entries.dtype)[
-                : MAXIMUM_LEVEL_COUNT + 1
-            ]
-        if entries.dtype.kind == "f" and selection.check_number(item, column) and selection.errors:
+            distinct = itertools.islice(set(entries.tolist()), MAXIMUM_LEVEL_COUNT + 1)
+            entries = np.array(list(distinct), entries.dtype)
+        levels = self._levels[index]
+        added = set(convert_to_labels(column.kind, entries)) - levels
+        if not added:
             return
-        labels = convert_to_labels(column.kind, entries)
-        self._add_labels(f"levels:{index}", *labels)
-        if len(self._aggregate.labels[f"levels:{index}"] - {None}) > MAXIMUM_LEVEL_COUNT:
+        if not added.isdisjoint(_INFINITIES):
+            is_infinite = np.array([entry in _INFINITIES for entry in get_entries(column).tolist()])
+            selection.report_infinite(item, count_rows(column, is_infinite))
+        elif len(levels) - (None in levels) + len(added) > MAXIMUM_LEVEL_COUNT:
             self._refuse_levels(index, item, describe_level_limit(item.name))
-        elif (
-            column.kind == "string"
-            and max(len(str(label)) for label in labels) > MAXIMUM_LABEL_LENGTH
-        ):
+        elif max(len(str(label)) for label in added) > MAXIMUM_LABEL_LENGTH:
             problem = f"A label of {item.name} is longer than {MAXIMUM_LABEL_LENGTH} characters."
             self._refuse_levels(index, item, f"{problem} Use a column of shorter codes.")
+        else:
+            levels |= added
 
     def _refuse_levels(self, index: int, item: Input, problem: str) -> None:
         self._oversized.add(index)
@@ -170,7 +185,8 @@ class _Summary:
         aggregate.maxima[key] = max(maximum, aggregate.maxima.get(key, maximum))
         row_count = len(column.values)
         stride = (row_count // _SAMPLE_ROW_COUNT) | 1
-        sample = get_float_values(Column(column.kind, column.values[::stride], column.dictionary))
+        sample = column.values[::stride]
+        sample = (sample if column.dictionary is None else column.dictionary[sample]).astype(float)
         weight = row_count / len(sample)
         self._sums["moments"][index] += (sample.sum() * weight, sample.dot(sample) * weight)
 
@@ -180,8 +196,17 @@ class _Summary:
         for error in self._aggregate.errors:
             key = replace(error, row_count=0)
             row_counts[key] = row_counts.get(key, 0) + error.row_count
-        errors = [replace(key, row_count=row_count) for key, row_count in row_counts.items()]
-        return Aggregate(errors=errors) if errors else self._aggregate
+        if row_counts:
+            return Aggregate(
+                errors=[replace(key, row_count=count) for key, count in row_counts.items()]
+            )
+        labels = self._aggregate.labels
+        for name, kind in self._column_kinds:
+            labels.setdefault(f"column:{name}", set()).add(kind)
+        for index, (levels, kinds) in enumerate(zip(self._levels, self._kinds, strict=True)):
+            if levels:
+                labels |= {f"levels:{index}": levels, f"kinds:{index}": kinds}
+        return self._aggregate
 
 
 def describe_level_limit(name: str) -> str:

@@ -20,22 +20,25 @@ from fewround.model.columns import (
     select_rows,
 )
 from fewround.model.design import Input, Roles
-from fewround.model.evaluation import EvaluationError, evaluate_expression
+from fewround.model.evaluation import evaluate_expression
 from fewround.model.expressions import Expression, get_column_note, list_columns
 from fewround.model.families import Family
+from fewround.model.operands import EvaluationError
 from fewround.protocol.aggregate import DataError
 from fewround.protocol.rows import Batch, Column
 
 MAXIMUM_MAGNITUDE = 1e140  # sums of squares over any number of rows stay finite
 
-_NULL_PROBLEM = (
-    "The value is null or NaN. Correct the data, exclude the rows with notnull() in `where`,"
-    " or make them a level with C(..., missing='Unknown')."
+_NULL_REMEDY = (
+    "Correct the data, exclude the rows with notnull() in `where`, or, for a factor, make them a"
+    " level with C(..., missing='Unknown')."
 )
-_NULL_CONDITION_PROBLEM = (
-    "The value is null or NaN, so `where` neither selects nor excludes the row."
-    " Add `notnull(...) and` to exclude such rows, or `isnull(...) or` to select them."
+_NULL_CONDITION_REMEDY = (
+    "`where` neither selects nor excludes such rows. Add `notnull(...) and` to exclude them,"
+    " or `isnull(...) or` to select them."
 )
+_TEXT_REMEDY = "Rewrite the column with a numeric type."
+_DATE_REMEDY = "Use year(), month() or a difference of dates, or make it a factor with C()."
 
 
 def list_role_inputs(roles: Roles) -> list[Input]:
@@ -64,52 +67,64 @@ class Selection:
         self.checks_values = checks_values
         self._block_id = batch.block_id
         self._columns: dict[str, Column] = {}
-        for name in plan.names:
-            self._read_column(batch, plan, name)
+        self._unusable_names: set[str] = set()
+        row_indices = None
         if plan.roles.where is not None:
-            self._select_rows(plan.roles.where, plan.value_names)
+            self._columns = self._read_columns(batch, plan, plan.condition_names)
+            row_indices = self._find_selected_rows(plan.roles.where)
+            self.row_count = len(row_indices)
+        if self.row_count:  # excluded rows may even lack a column
+            self._columns = self._read_columns(batch, plan, plan.value_names)
+        if row_indices is not None and 0 < self.row_count < batch.row_count:
+            self._columns = {
+                name: select_rows(column, row_indices) for name, column in self._columns.items()
+            }
 
-    def _read_column(self, batch: Batch, plan: ColumnPlan, name: str) -> None:
-        column = batch.columns.get(name)
-        if column is None:
+    def _read_columns(
+        self, batch: Batch, plan: ColumnPlan, names: Sequence[str]
+    ) -> dict[str, Column]:
+        columns = {}
+        for name in names:
+            column = batch.columns.get(name)
+            if column is None or column.kind == "unsupported":
+                self._report_unusable_column(batch, plan, name)
+            elif name in plan.roles.text_columns and column.kind == "integer":
+                column = index_column(column)
+                labels = np.array([str(entry) for entry in get_entries(column).tolist()], object)
+                columns[name] = replace(column, kind="string", dictionary=labels)
+            else:
+                columns[name] = column
+        return columns
+
+    def _report_unusable_column(self, batch: Batch, plan: ColumnPlan, name: str) -> None:
+        self._unusable_names.add(name)
+        if name in batch.columns:
+            problem = f"Column {name!r} must occur once and hold numbers, text, booleans or dates."
+            self.add_error("invalid_value", name, problem, self.row_count)
+        else:
             note = max((get_column_note(item, name) for item in plan.expressions), default="")
             remedy = suggest_match(name, batch.column_names) or f" {note or 'Check its name.'}"
             self.add_error(
-                "invalid_model", name, f"There is no column {name!r}.{remedy}", batch.row_count
+                "invalid_model", name, f"There is no column {name!r}.{remedy}", self.row_count
             )
-        elif column.kind == "unsupported":
-            problem = "The column must occur once and hold numbers, text, booleans or dates."
-            self.add_error("invalid_value", name, problem, batch.row_count)
-        elif name in plan.roles.text_columns and column.kind == "integer":
-            column = index_column(column)
-            labels = np.array([str(entry) for entry in get_entries(column).tolist()], object)
-            self._columns[name] = replace(column, kind="string", dictionary=labels)
-        else:
-            self._columns[name] = column
 
-    def _select_rows(self, where: Input, names: Sequence[str]) -> None:
+    def _find_selected_rows(self, where: Input) -> NDArray[np.uint32]:
         condition = self._evaluate(where)
-        if condition is not None and condition.nulls is not None:
-            self._report_nulls(where, condition.nulls, _NULL_CONDITION_PROBLEM)
-        if condition is None or is_entirely_null(condition):
-            self.row_count = 0
-            return
-        if condition.kind != "boolean":
+        if (
+            condition is not None
+            and condition.kind != "boolean"
+            and not is_entirely_null(condition)
+        ):
             problem = f"`where` must be a condition such as `year >= 2020`, not {where.name!r}."
-            self.add_error("invalid_model", where.name, problem, 0)
-            self.row_count = 0
-            return
+            self.add_error("invalid_model", "where", problem, 0)
+            condition = None
+        if condition is None:
+            return np.zeros(0, np.uint32)
         is_selected = get_values(condition) != 0
         if condition.nulls is not None:
+            self._report_nulls(where, condition.nulls, _NULL_CONDITION_REMEDY)
             is_selected &= ~condition.nulls
-        if not is_selected.all():
-            indices = np.flatnonzero(is_selected)
-            self.row_count = len(indices)
-            self._columns = {
-                name: select_rows(self._columns[name], indices)
-                for name in names
-                if name in self._columns
-            }
+        return np.flatnonzero(is_selected).astype(np.uint32)
 
     def add_error(self, code: ReasonCode, column: str, problem: str, row_count: int) -> None:
         """Record an error once. One without rows is a property of the model, not of the block."""
@@ -118,6 +133,10 @@ class Selection:
             self.errors.append(error)
 
     def _evaluate(self, item: Input) -> Column | None:
+        if self._unusable_names and self._unusable_names.intersection(
+            list_columns(item.expression)
+        ):
+            return None
         try:
             return evaluate_expression(item.expression, self._columns, self.row_count)
         except EvaluationError as error:
@@ -129,30 +148,26 @@ class Selection:
             self.add_error(
                 code, ", ".join(names) or item.name, problem, error.row_count or self.row_count
             )
-        except KeyError as error:
-            if error.args[0] not in list_columns(item.expression):  # a missing column is recorded
-                raise
         return None
 
-    def _report_nulls(self, item: Input, nulls: NDArray[np.bool_], problem: str) -> None:
+    def _report_nulls(self, item: Input, nulls: NDArray[np.bool_], remedy: str) -> None:
         unexplained = nulls
         for name in list_columns(item.expression):
             column_nulls = mark_nan_as_null(self._columns[name]).nulls
             if column_nulls is not None and (row_count := np.count_nonzero(column_nulls & nulls)):
+                problem = f"Column {name!r} has nulls or NaN. {remedy}"
                 self.add_error("null_value", name, problem, int(row_count))
                 unexplained = unexplained & ~column_nulls
         if unexplained.any():
-            self._report_undefined(item, int(np.count_nonzero(unexplained)))
+            problem = (
+                f"{item.name} is undefined, as 0 / 0 or the logarithm of a negative number is."
+            )
+            self._report_rows(item, problem, int(np.count_nonzero(unexplained)))
 
-    def _report_undefined(self, item: Input, row_count: int) -> None:
-        cause = (
-            "" if item.expression.operator == "column" else ", as the logarithm of zero or 0 / 0 is"
-        )
-        problem = (
-            f"{item.name} is undefined, infinite or beyond ±{MAXIMUM_MAGNITUDE:g}{cause}."
-            " Correct the data, limit the values with clip(), or exclude the rows with `where`."
-        )
-        self.add_error("invalid_value", _name_columns(item), problem, row_count)
+    def report_infinite(self, item: Input, row_count: int) -> None:
+        example = "" if item.expression.operator == "column" else ", as log(0) and 1 / 0 are,"
+        problem = f"{item.name} is infinite{example} or exceeds {MAXIMUM_MAGNITUDE:g} in magnitude."
+        self._report_rows(item, problem, row_count)
 
     def evaluate_input(self, item: Input, allows_nulls: bool = False) -> Column | None:
         """Return a column of any kind, in which NaN is a null."""
@@ -161,7 +176,7 @@ class Selection:
             return column
         column = mark_nan_as_null(column)
         if column.nulls is not None and not allows_nulls:
-            self._report_nulls(item, column.nulls, _NULL_PROBLEM)
+            self._report_nulls(item, column.nulls, _NULL_REMEDY)
         return column
 
     def evaluate_number(self, item: Input) -> Column | None:
@@ -173,30 +188,30 @@ class Selection:
         if is_entirely_null(column):
             return None
         if column.kind not in NUMERIC_KINDS:
-            remedy = (
-                "Store it as a number"
-                if column.kind == "string"
-                else "Use year(), month() or a difference of dates"
-            )
-            problem = f"{item.name} must be a number, not a {column.kind}. {remedy}, or use it as a factor with C()."
+            remedy = _TEXT_REMEDY if column.kind == "string" else _DATE_REMEDY
+            problem = f"{item.name} must be a number, not a {column.kind}. {remedy}"
             self.add_error("invalid_model", _name_columns(item), problem, self.row_count)
             return None
         bounds = get_range(column)
-        if not all(abs(bound) <= MAXIMUM_MAGNITUDE for bound in bounds):
-            self._report_undefined(item, _count_rows(column, lambda x: abs(x) > MAXIMUM_MAGNITUDE))
-        return Column(
-            column.kind,
-            column.values,
-            column.dictionary,
-            column.nulls,
-            column.is_dictionary_exact,
-            bounds,
+        if bounds[0] < -MAXIMUM_MAGNITUDE or bounds[1] > MAXIMUM_MAGNITUDE:
+            self.report_infinite(item, _count_rows(column, lambda x: abs(x) > MAXIMUM_MAGNITUDE))
+        return (
+            column
+            if column.bounds
+            else Column(
+                column.kind,
+                column.values,
+                column.dictionary,
+                column.nulls,
+                column.is_dictionary_exact,
+                bounds,
+            )
         )
 
     def evaluate_roles(self, roles: Roles, family: Family) -> list[Column | None]:
         """Return the response, exposure, offset and weights."""
         items = (roles.response, roles.exposure, roles.offset, roles.weights)
-        columns = [item and self.evaluate_number(item) for item in items]
+        columns = [self.evaluate_number(item) if item else None for item in items]
         if not self.checks_values:
             return columns
         response, exposure, _, weights = columns
@@ -223,8 +238,9 @@ class Selection:
 
     def _report_rows(self, item: Input, problem: str, row_count: int) -> None:
         if row_count:
-            remedy = "Correct the data, or exclude the rows with `where`."
-            self.add_error("invalid_value", _name_columns(item), f"{problem} {remedy}", row_count)
+            names = _name_columns(item)
+            remedy = f"Correct {names!r}, or exclude the rows with `where`."
+            self.add_error("invalid_value", names, f"{problem} {remedy}", row_count)
 
 
 def _name_columns(item: Input) -> str:

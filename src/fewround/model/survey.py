@@ -82,7 +82,7 @@ def survey_inputs(
             survey.numbers[expression] = _summarize_number(aggregate, index, selected_row_count)
         else:
             labels = aggregate.labels[f"levels:{index}"]
-            label_kinds = aggregate.labels.get(f"kinds:{index}", set())
+            label_kinds = aggregate.labels[f"kinds:{index}"]
             survey.factors[probe.input.name] = LabelSummary(expression, labels, label_kinds)
     return survey
 

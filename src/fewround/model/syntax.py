@@ -58,6 +58,8 @@ def refuse_text(text: str, problem: object) -> RefusalError:
 
 def parse_syntax(text: str) -> ast.expr:
     """Parse `text`, in which a column's name may be enclosed in backquotes."""
+    if "#" in STRING_OR_QUOTED_NAME.sub("", text):  # Python would ignore the rest of the line
+        raise UnsupportedSyntaxError("enclose a column name that has a # in backquotes")
     source = STRING_OR_QUOTED_NAME.sub(
         lambda match: match[0] if match[1] is None else f" Q({match[1]!r}) ", text
     )
@@ -169,8 +171,8 @@ def translate_node(node: ast.expr) -> Expression:
             return _translate_operation(boolean_operator, operands)
         case ast.Compare(left, [comparison], [right]):
             return _translate_comparison(left, comparison, right)
-        case ast.Compare(left, [first, second], [ast.Name() | ast.Call() as middle, right]) if (
-            not any(isinstance(child, ast.Compare) for child in ast.walk(middle))
+        case ast.Compare(left, [first, second], [middle, right]) if not any(
+            isinstance(child, ast.Compare) for child in ast.walk(middle)
         ):
             pair = (
                 _translate_comparison(left, first, middle),

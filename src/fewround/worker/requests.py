@@ -7,8 +7,9 @@ import fewround.estimation.requests  # each of these modules defines requests
 import fewround.model.requests
 import fewround.review.recomputation
 import fewround.review.requests  # noqa: F401
-from fewround.blocks.reader import compile_decoders
+from fewround.blocks.compilation import compile_decoders
 from fewround.kernels import compilation
+from fewround.model.row_loops import compile_row_loops
 from fewround.protocol.codec import create_decoder
 from fewround.protocol.exchange import Request
 from fewround.review.histograms import compile_histograms
@@ -26,4 +27,5 @@ def compile_kernels() -> None:
     """Compile or load all Numba code, so that no job waits for it. No thread is started."""
     compile_decoders()
     compile_histograms()
+    compile_row_loops()
     compilation.compile_kernels()

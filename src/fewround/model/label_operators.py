@@ -1,0 +1,116 @@
+"""Operators that map each distinct value of one operand to a label, a number or a flag."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+import xxhash
+
+from fewround.model.columns import (
+    NUMERIC_KINDS,
+    TIME_KINDS,
+    convert_to_labels,
+    count_rows,
+    get_entries,
+    index_column,
+)
+from fewround.model.expressions import Expression
+from fewround.model.operands import (
+    Array,
+    EvaluationError,
+    apply_function,
+    convert_to_microseconds,
+    index_narrow_integers,
+    require_kinds,
+)
+from fewround.model.row_loops import compute_hashes
+from fewround.protocol.aggregate import Label
+from fewround.protocol.rows import Column
+
+
+def _convert_keys(expression: Expression, column: Column, keys: Sequence[Label]) -> list[Label]:
+    """Return the labels of the dictionary of `column`, if they can be compared with `keys`."""
+    if any(isinstance(key, str) == (column.kind in NUMERIC_KINDS) for key in keys):
+        raise EvaluationError(f"the listed values do not have the type {column.kind}", expression)
+    return convert_to_labels(column.kind, get_entries(column))
+
+
+def _test_membership(expression: Expression, column: Column) -> Column:
+    if column.dictionary is None and column.values.dtype.kind in "iu" and column.kind == "integer":
+        keys = [key for key in expression.constants if type(key) is int]
+        if len(keys) == len(expression.constants):
+            return apply_function("boolean", partial(np.isin, test_elements=keys), [column])
+    column = index_column(column)
+    members = set(expression.constants)
+    labels = _convert_keys(expression, column, expression.constants)
+    return apply_function(
+        "boolean", lambda _: np.array([label in members for label in labels]), [column]
+    )
+
+
+def _map_labels(expression: Expression, column: Column) -> Column:
+    """Evaluate `group` or `lookup`. `constants` are the default, then each key and its result."""
+    default, *pairs = expression.constants
+    mapping = dict(zip(pairs[::2], pairs[1::2], strict=True))
+    column = index_column(column)
+    labels = _convert_keys(expression, column, list(mapping))
+    if expression.operator == "group":
+        groups = [mapping.get(label, label if default is None else default) for label in labels]
+        return apply_function("string", lambda _: np.array(groups, object), [column])
+    numbers = np.array([mapping.get(label, default) for label in labels], np.float64)
+    if row_count := count_rows(column, np.isnan(numbers)):
+        problem = "a value is not a key of lookup(); add it, or pass default="
+        raise EvaluationError(problem, expression, row_count)
+    return apply_function("float", lambda _: numbers, [column])
+
+
+def _assign_bands(expression: Expression, column: Column) -> Column:
+    """Evaluate `cut`. `constants` are `right`, `include_lowest`, then edges between labels."""
+    require_kinds(expression, [column], NUMERIC_KINDS, "a number")
+    is_right_closed, includes_lowest, *bands = expression.constants
+    edges = np.array(bands[::2], np.float64)
+    # After this adjustment, band k holds the values with edges[k] < value <= edges[k + 1].
+    lowered = slice(int(bool(includes_lowest)) if is_right_closed else None)
+    edges[lowered] = np.nextafter(edges[lowered], -np.inf)
+    column = index_narrow_integers(column)
+    entries = get_entries(column).astype(np.float64, copy=False)
+    if row_count := count_rows(column, (entries <= edges[0]) | (entries > edges[-1])):
+        problem = "a value is outside the edges of cut(); extend them, for example to -inf and inf"
+        raise EvaluationError(problem, expression, row_count)
+    indices = np.zeros(len(entries), np.min_scalar_type(len(edges)))
+    for edge in edges[1:-1]:  # faster than a binary search, which mispredicts its branches
+        indices += entries > edge
+    labels = np.array(bands[1::2], object)
+    if column.dictionary is None:
+        return Column("string", indices, labels, column.nulls)
+    return replace(column, kind="string", dictionary=labels[indices])
+
+
+def _compute_hash(expression: Expression, column: Column) -> Column:
+    """Return 32 bits that depend only on the value and the seed. Saved fits rely on them."""
+
+    def compute(entries: Array) -> Array:
+        if column.kind == "string":
+            digests = (xxhash.xxh3_64_intdigest(str(text).encode()) for text in entries)
+            bits = np.fromiter(digests, np.uint64, len(entries))
+        elif entries.dtype.kind == "f":
+            numbers = entries.astype(np.float64)
+            integers = numbers.astype(np.int64)
+            bits = np.where(integers == numbers, integers, numbers.view(np.int64)).view(np.uint64)
+        else:
+            bits = entries.view(np.uint64) if entries.itemsize == 8 else entries.astype(np.uint64)
+        return compute_hashes(bits, int(str(expression.constants[0])))
+
+    if column.kind in TIME_KINDS:
+        column = convert_to_microseconds(expression, column)
+    return apply_function("integer", compute, [column])
+
+
+LABEL_OPERATORS: dict[str, Callable[[Expression, Column], Column]] = {
+    "in": _test_membership,
+    "group": _map_labels,
+    "lookup": _map_labels,
+    "cut": _assign_bands,
+    "hash": _compute_hash,
+}

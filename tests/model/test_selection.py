@@ -1,0 +1,206 @@
+"""Row selection and data errors."""
+
+from datetime import date, datetime
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from fewround.model.binding import bind_design
+from fewround.model.columns import get_values
+from fewround.protocol.specification import ModelSpecification
+from tests.support.designs import bind_tables, create_table, encode_tables, get_refusal
+from tests.support.rows import create_source
+
+TABLE = create_table(
+    y=[0, 1, 2, 3],
+    year=[2019, 2020, 2021, 2022],
+    region=["a", "b", "c", "b"],
+    amount=[None, 5.0, float("nan"), -1.0],
+    flag=[True, False, True, False],
+    id=[2**60, 2**60 + 1, 2**60 + 2, 7],
+    start=[date(1969, 12, 31), date(2020, 2, 29), date(2021, 1, 1), date(2022, 7, 1)],
+    end=[
+        datetime(1970, 1, 1, 12),
+        datetime(2021, 1, 1),
+        datetime(2021, 1, 1),
+        datetime(2022, 7, 3),
+    ],
+)
+
+
+def select_rows(where, table=TABLE):
+    bound = bind_tables("y ~ 1", table[:1], table[1:], where=where)
+    rows = np.concatenate(
+        [get_values(batch.response) for batch in encode_tables(bound.design, table)]
+    )
+    assert (bound.selected_row_count, bound.excluded_row_count) == (
+        len(rows),
+        len(table) - len(rows),
+    )
+    return rows.tolist()
+
+
+@pytest.mark.parametrize(
+    ("where", "expected"),
+    [
+        ("year >= 2021", [2, 3]),
+        ("2020 <= year < 2022", [1, 2]),
+        ("year == 2020.0 or region == 'a'", [0, 1]),
+        ("(year > 2019) & ~(region == 'b')", [2]),
+        ("region in ['a', 'c']", [0, 2]),
+        ("region not in ('a',) and not flag", [1, 3]),
+        ("region > 'a'", [1, 2, 3]),
+        ("flag", [0, 2]),
+        ("flag == False", [1, 3]),
+        ("isnull(amount)", [0, 2]),
+        ("amount is not None", [1, 3]),
+        ("notnull(amount) and amount > 0", [1]),
+        ("amount > 0 or isnull(amount)", [0, 1, 2]),
+        ("fillna(amount, 0) == 0", [0, 2]),
+        (f"id == {2**60 + 1}", [1]),
+        (f"id in [{2**60 + 2}, 7]", [2, 3]),
+        ("id % 2 == 1", [1, 3]),
+        ("start >= '2020-02-29'", [1, 2, 3]),
+        ("start in ['2021-01-01']", [2]),
+        ("end == date('2021-01-01')", [1, 2]),
+        ("end == '2021-01-01T02:00+02:00'", [1, 2]),
+        ("year(start) == 1969 and month(start) == 12", [0]),
+        ("1 < end - start <= 2", [0, 3]),
+    ],
+)
+def test_where(where, expected):
+    assert select_rows(where) == expected
+
+
+@pytest.mark.parametrize(
+    ("where", "code", "expected"),
+    [
+        ("amount > 0", "null_value", "notnull"),
+        ("year > 3000", "invalid_model", "none of the 4 rows"),
+        ("year", "invalid_model", "must be a condition"),
+        ("year == '2020'", "invalid_model", "text is compared with a number"),
+        ("region in [1]", "invalid_model", "type string"),
+        ("start > 2020", "invalid_model", "date is needed"),
+        ("start > '31/12/2020'", "invalid_model", "2024-12-31"),
+        ("yeer > 1", "invalid_model", "Did you mean 'year'"),
+    ],
+)
+def test_invalid_where(where, code, expected):
+    reason = get_refusal("y ~ 1", TABLE, where=where).reason
+    assert reason.code == code
+    assert expected in reason.message
+
+
+def test_rows_are_selected_before_they_are_validated():
+    recent = create_table(
+        year=[2020, 2021, 2021], x=[None, 1.0, 2.0], y=[-1, 0, 1], a=["old", "p", "q"]
+    )
+    bound = bind_tables("y ~ log(x) + a", create_table(year=[2010]), recent, where="year == 2021")
+    assert bound.design.factors[0].levels == ("p", "q")
+    assert bound.design.variables[0].minimum == 0
+
+
+def test_hash_is_fixed_across_releases():
+    table = create_table(k=[0, 1234567], text=["", ""])
+    design = bind_tables("y ~ hash(k) + hash(k, seed=1) + hash(text)", table).design
+    first, second, text = (
+        get_values(column).tolist() for column in encode_tables(design, table)[0].variables
+    )
+    # The published outputs of SplitMix64 for the states 0 and 1234567.
+    assert first == [0xE220A8397B1DCDAF >> 32, 6457827717110365317 >> 32]
+    assert second == [0x6E789E6AA1B965F4 >> 32, 3203168211198807973 >> 32]
+    digest = create_table(k=[0x2D06800538D394C2], text=[""])  # XXH3 of no bytes
+    assert text[0] == get_values(encode_tables(design, digest)[0].variables[0])[0]
+
+
+def test_holdout_does_not_depend_on_storage():
+    ids = np.arange(-5000, 5000)
+    holdouts = [
+        select_rows("hash(id) % 10 < 2", create_table(y=ids + 5000, id=ids.astype(dtype)))
+        for dtype in (np.int16, np.int64, np.float32, np.float64)
+    ]
+    assert all(holdout == holdouts[0] for holdout in holdouts)
+    assert 1850 < len(holdouts[0]) < 2150
+    narrow = create_table(y=ids[4900:5100] + 5000, id=ids[4900:5100].astype(np.int8))
+    assert select_rows("hash(id) % 10 < 2", narrow) == [
+        row for row in holdouts[0] if 4900 <= row < 5100
+    ]
+
+
+def test_all_errors_of_a_pass_are_reported_without_values():
+    first = create_table(
+        y=[1, -77771, 1, 1, 0],
+        x=[None, float("nan"), 1.0, float("inf"), 1.0],
+        d=[0, -77772, 0, 1, 1],
+        a=["p", None, "p", "q", "q"],
+        e=[-77773.0, 1.0, 0.0, 0.0, 0.0],
+        w=[1, 1, 1, 1, -77774],
+    )
+    second = create_table(x=[None, None], d=[1, 1], a=["p", "p"], e=[1, 1], w=[1, 1])
+    refusal = get_refusal("y ~ x + x:a + log(d) + a", first, second, exposure="e", weights="w")
+    found = sorted(
+        (item.block_id, item.column, item.code, item.row_count) for item in refusal.errors
+    )
+    assert found == [
+        ("block-0", "a", "null_value", 1),
+        ("block-0", "d", "invalid_value", 1),
+        ("block-0", "d", "invalid_value", 2),
+        ("block-0", "e", "invalid_value", 1),
+        ("block-0", "e", "invalid_value", 2),
+        ("block-0", "w", "invalid_value", 1),
+        ("block-0", "x", "invalid_value", 1),
+        ("block-0", "x", "null_value", 2),
+        ("block-0", "y", "invalid_value", 1),
+        ("block-1", "x", "null_value", 2),
+    ]
+    assert "7777" not in str(refusal)
+
+
+def test_error_counts_add_up_over_batches():
+    source = create_source(create_table(x=[None, 1.0, 2.0] * 10), "block", batch_row_count=4)
+    request = next(bind_design(ModelSpecification(formula="y ~ x + I(x ** 2)"))).request
+    assert [(item.block_id, item.row_count) for item in request.compute(source).errors] == [
+        ("block", 10)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("options", "response"),
+    [
+        ({"family": "gamma"}, 0),
+        ({"family": "binomial"}, 2),
+        ({"family": "tweedie", "power": 1.5}, -1),
+    ],
+)
+def test_response_outside_the_domain(options, response):
+    (error,) = get_refusal("y ~ 1", create_table(y=[1, response]), **options).errors
+    assert (error.code, error.column, error.row_count) == ("invalid_value", "y", 1)
+
+
+def test_valid_edge_cases():
+    table = create_table(y=[True, False], e=[1.0, 0.0], w=[0, 1])
+    assert bind_tables("y ~ 1", table, exposure="e", weights="w").selected_row_count == 2
+    assert bind_tables("y ~ 1", table, family="binomial").selected_row_count == 2
+
+
+@pytest.mark.parametrize(
+    ("formula", "options", "expected"),
+    [
+        ("y ~ Region", {}, "Did you mean 'region'"),
+        ("y ~ 1", {"exposure": "lgo(year)"}, "Did you mean"),
+        ("y ~ 1", {"offset": "logarithm_of_something(year)"}, "is not supported"),
+        ("region ~ 1", {}, "must be a number"),
+        ("y ~ start", {}, "year()"),
+        ("y ~ log(region)", {}, "needs a number"),
+        ("y ~ nested", {}, "hold numbers"),
+        ("y ~ C(1 / (year - 2020))", {}, "infinite"),
+    ],
+)
+def test_unusable_column(formula, options, expected):
+    table = TABLE.append_column("nested", pa.array([[1]] * 4))
+    assert expected in str(get_refusal(formula, table, **options))
+
+
+def test_no_rows():
+    assert "no rows" in str(get_refusal("y ~ year", TABLE[:0]))
