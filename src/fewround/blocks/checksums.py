@@ -13,7 +13,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from fewround.blocks.columns import allocate_array
+from fewround.blocks.memory import allocate_array
 from fewround.blocks.partitions import Partitions
 
 EXTENT_BYTES = 2**17  # the bytes under one checksum: small enough to stay in the L2 cache

@@ -4,11 +4,12 @@ import sys
 from dataclasses import replace
 from typing import Any
 
-import numba
 import numpy as np
 import pyarrow as pa
-from numpy.typing import DTypeLike, NDArray
+from numpy.typing import NDArray
 
+from fewround.blocks.bit_packing import compile_function
+from fewround.blocks.memory import allocate_array, copy_array
 from fewround.protocol.rows import Column, ColumnKind
 
 Nulls = NDArray[np.bool_] | None
@@ -17,18 +18,15 @@ _MICROSECONDS_PER_UNIT = {"s": 1_000_000, "ms": 1_000, "us": 1}
 _EXACT_DECIMAL_PRECISION = 15  # every integer with this many digits is a float64
 
 
-def allocate_array(length: int, dtype: DTypeLike) -> NDArray[Any]:
-    """Return an uninitialized array from Arrow's pool, which reuses memory and uses huge pages."""
-    return np.frombuffer(pa.allocate_buffer(length * np.dtype(dtype).itemsize), dtype)
-
-
 def select_index_dtype(entry_count: int) -> np.dtype[Any]:
     return np.min_scalar_type(max(entry_count - 1, 0))
 
 
 def convert_column(array: pa.Array | pa.ChunkedArray) -> Column:
-    """Convert an Arrow array of any type. Text that is not UTF-8 raises `ValueError`."""
+    """Convert an Arrow array of any type."""
     if isinstance(array, pa.ChunkedArray):
+        if pa.types.is_dictionary(array.type):  # the union may exceed a narrow index type
+            array = array.cast(pa.dictionary(pa.int32(), array.type.value_type))
         array = array.combine_chunks()
     if array.null_count == len(array):
         return create_null_column(len(array))
@@ -40,16 +38,14 @@ def convert_column(array: pa.Array | pa.ChunkedArray) -> Column:
         return convert_column(array.dictionary_decode())
     if _is_text(array.type):
         return _convert_text(array.dictionary_encode())
-    kind = get_numeric_kind(array.type)
+    kind = _get_numeric_kind(array.type)
     if kind is None:
         return create_unsupported_column(len(array))
     nulls = _get_nulls(array)
-    if nulls is not None:
-        array = array.fill_null(array[int(nulls.argmin())])
-    return create_numeric_column(kind, _convert_numbers(array), nulls)
+    return create_numeric_column(kind, _convert_numbers(_fill_nulls(array, nulls)), nulls)
 
 
-def get_numeric_kind(arrow_type: pa.DataType) -> ColumnKind | None:
+def _get_numeric_kind(arrow_type: pa.DataType) -> ColumnKind | None:
     if pa.types.is_integer(arrow_type):
         return "integer"
     if pa.types.is_floating(arrow_type) or pa.types.is_decimal(arrow_type):
@@ -97,9 +93,15 @@ def create_dictionary_column(
     return Column(kind, indices, dictionary, nulls, is_dictionary_exact=True)
 
 
-def gather_values(dictionary: NDArray[Any], indices: NDArray[Any]) -> NDArray[Any]:
-    output = allocate_array(len(indices), dictionary.dtype)
-    return dictionary.take(indices, out=output, mode="clip")  # "raise" would buffer the output
+def gather_values(
+    dictionary: NDArray[Any], indices: NDArray[Any], output: NDArray[Any] | None = None
+) -> NDArray[Any]:
+    """Return `dictionary[indices]` for valid unsigned `indices`, without widening them first."""
+    if output is None:
+        output = allocate_array(len(indices), dictionary.dtype)
+    word_dtype = f"u{dictionary.itemsize}"  # one compiled function serves all types of a width
+    _gather_words(dictionary.view(word_dtype), indices, output.view(word_dtype))
+    return output
 
 
 def slice_column(column: Column, start: int, stop: int) -> Column:
@@ -124,7 +126,13 @@ def count_column_bytes(column: Column) -> int:
     return byte_count
 
 
-@numba.njit(nogil=True, cache=True)  # type: ignore[untyped-decorator]
+@compile_function
+def _gather_words(dictionary: NDArray[Any], indices: NDArray[Any], output: NDArray[Any]) -> None:
+    for row in range(len(indices)):
+        output[row] = dictionary[indices[row]]
+
+
+@compile_function
 def _mark_used_entries(indices: NDArray[Any], is_used: NDArray[np.bool_]) -> int:
     """Return the number of distinct `indices`, reading only until every entry has occurred."""
     used_count = 0
@@ -143,8 +151,18 @@ def _is_text(arrow_type: pa.DataType) -> bool:
     return arrow_type in (*strings, pa.binary(), pa.large_binary(), pa.binary_view())
 
 
+def _view_numbers(array: pa.Array) -> NDArray[Any]:
+    return np.from_dlpack(array)  # `to_numpy` would import pandas
+
+
 def _get_nulls(array: pa.Array) -> Nulls:
-    return array.is_null().to_numpy(zero_copy_only=False) if array.null_count else None
+    if not array.null_count:
+        return None
+    return _view_numbers(array.is_null().cast(pa.uint8())).astype(np.bool_)
+
+
+def _fill_nulls(array: pa.Array, nulls: Nulls) -> pa.Array:
+    return array if nulls is None else array.fill_null(array[int(nulls.argmin())])
 
 
 def _convert_text(array: pa.DictionaryArray) -> Column:
@@ -152,11 +170,10 @@ def _convert_text(array: pa.DictionaryArray) -> Column:
         labels = array.dictionary.cast(pa.large_string()).to_pylist()
     except pa.ArrowInvalid:
         return create_unsupported_column(len(array))  # binary data that is not text
-    indices, nulls = array.indices, _get_nulls(array)
-    if nulls is not None:
-        indices = indices.fill_null(indices[int(nulls.argmin())])
-    narrow_indices = indices.to_numpy().astype(select_index_dtype(len(labels)))
-    return create_dictionary_column("string", narrow_indices, np.array(labels, object), nulls)
+    nulls = _get_nulls(array)
+    wide_indices = _view_numbers(_fill_nulls(array.indices, nulls))
+    indices = copy_array(wide_indices, select_index_dtype(len(labels)))
+    return create_dictionary_column("string", indices, np.array(labels, object), nulls)
 
 
 def _convert_numbers(array: pa.Array) -> NDArray[Any]:
@@ -164,7 +181,7 @@ def _convert_numbers(array: pa.Array) -> NDArray[Any]:
     if pa.types.is_decimal(arrow_type):
         return _convert_decimals(array)
     if pa.types.is_timestamp(arrow_type):
-        ticks: NDArray[np.int64] = array.view(pa.int64()).to_numpy()
+        ticks = _view_numbers(array.view(pa.int64()))
         unit = arrow_type.unit
         return ticks // 1000 if unit == "ns" else ticks * _MICROSECONDS_PER_UNIT[unit]
     if pa.types.is_date(arrow_type):
@@ -173,10 +190,8 @@ def _convert_numbers(array: pa.Array) -> NDArray[Any]:
         array = array.cast(pa.uint8())
     elif pa.types.is_float16(arrow_type):
         array = array.cast(pa.float32())
-    view = array.to_numpy()
-    values = allocate_array(len(view), view.dtype)  # `view` may retain a much larger buffer
-    values[:] = view
-    return values
+    view = _view_numbers(array)
+    return copy_array(view, view.dtype)  # `view` may retain a much larger buffer
 
 
 def _convert_decimals(array: pa.Array) -> NDArray[np.float64]:
@@ -184,15 +199,15 @@ def _convert_decimals(array: pa.Array) -> NDArray[np.float64]:
     precision, scale = array.type.precision, array.type.scale
     if not 0 <= scale <= precision <= _EXACT_DECIMAL_PRECISION:
         return _convert_numbers(array.cast(pa.string()).cast(pa.float64()))
-    unscaled = array.cast(pa.decimal64(precision, scale)).view(pa.int64()).to_numpy()
-    return np.asarray(unscaled / 10.0**scale)
+    unscaled: NDArray[np.int64] = _view_numbers(
+        array.cast(pa.decimal64(precision, scale)).view(pa.int64())
+    )
+    return np.divide(unscaled, 10.0**scale, dtype=np.float64)
 
 
 def _narrow_integers(values: NDArray[Any], minimum: int, maximum: int) -> NDArray[Any]:
     for dtype in (np.int16, np.int32):
         limits = np.iinfo(dtype)
         if limits.bits < 8 * values.itemsize and limits.min <= minimum and maximum <= limits.max:
-            narrow = allocate_array(len(values), dtype)
-            narrow[:] = values
-            return narrow
+            return copy_array(values, dtype)
     return values

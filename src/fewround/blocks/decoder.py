@@ -1,12 +1,12 @@
 """Decoding of row ranges of one Parquet file."""
 
 from bisect import bisect_right
-from collections.abc import Iterator
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fewround.blocks.checksums import VerifiedFile
+from fewround.blocks.chunks import ChunkDecoder, UnsupportedChunkError
 from fewround.blocks.columns import convert_column, create_unsupported_column
 from fewround.blocks.records import list_row_group_boundaries, read_footer
 from fewround.protocol.rows import Column
@@ -18,30 +18,51 @@ _ARROW_BUFFER_BYTES = 2**20
 class FileDecoder:
     """Decodes columns of one file for one thread. A column's ranges must be read in order."""
 
-    def __init__(self, file: VerifiedFile, column_names: tuple[str, ...]) -> None:
+    def __init__(self, file: VerifiedFile) -> None:
         self._file = file
-        self._column_names = column_names
         self._metadata = read_footer(file)
         self._boundaries = list_row_group_boundaries(self._metadata)
-        self._arrow_cursors: dict[str, _ArrowCursor] = {}
+        reader = open_arrow_reader(file, self._metadata)
+        self._schema = reader.schema_arrow
+        self._column_indices = {
+            path[0]: index for index, path in enumerate(reader.column_paths) if len(path) == 1
+        }
+        # By column: the current row group, and its decoder unless it needs Arrow.
+        self._chunks: dict[str, tuple[int, ChunkDecoder | None]] = {}
+        self._arrow_cursors: dict[str, ArrowCursor] = {}
 
     def decode_column(self, name: str, start: int, stop: int) -> Column:
         """Raises `ValueError`, `OSError` or `pyarrow.ArrowException` if the content is invalid."""
-        paths = open_arrow_reader(self._file, self._metadata).column_paths
-        if [name] not in paths or self._column_names.count(name) > 1:
-            return create_unsupported_column(stop - start)  # nested or ambiguous
-        return self._decode_with_arrow(name, paths.index([name]), start, stop)
-
-    def _decode_with_arrow(self, name: str, column_index: int, start: int, stop: int) -> Column:
+        if name not in self._column_indices or self._schema.get_field_index(name) < 0:
+            return create_unsupported_column(stop - start)  # nested, or one of two with this name
         group_index = bisect_right(self._boundaries, start) - 1
+        group_start, group_stop = self._boundaries[group_index : group_index + 2]
+        try:
+            if stop <= group_stop and (chunk := self._get_chunk(name, group_index)):
+                return chunk.decode_rows(start - group_start, stop - group_start)
+        except UnsupportedChunkError:
+            self._chunks[name] = (group_index, None)
+        return self._decode_with_arrow(name, group_index, start, stop)
+
+    def _get_chunk(self, name: str, group_index: int) -> ChunkDecoder | None:
+        if name not in self._chunks or self._chunks[name][0] != group_index:
+            index, group = self._column_indices[name], self._metadata.row_group(group_index)
+            is_optional = self._metadata.schema.column(index).max_definition_level > 0
+            arrow_type = self._schema.field(name).type
+            chunk = ChunkDecoder(
+                self._file, group.column(index), arrow_type, is_optional, group.num_rows
+            )
+            self._chunks[name] = (group_index, chunk)
+        return self._chunks[name][1]
+
+    def _decode_with_arrow(self, name: str, group_index: int, start: int, stop: int) -> Column:
         cursor = self._arrow_cursors.get(name)
         if cursor is None or cursor.row < self._boundaries[group_index]:
+            column_index = self._column_indices[name]
             reader = open_arrow_reader(self._file, self._metadata, [column_index])
-            groups = range(group_index, self._metadata.num_row_groups)
-            batches = reader.iter_batches(_ARROW_BATCH_ROWS, groups, [column_index], False)
-            cursor = _ArrowCursor(reader, batches, self._boundaries[group_index])
+            cursor = ArrowCursor(reader, group_index, self._boundaries[group_index], [column_index])
             self._arrow_cursors[name] = cursor
-        return convert_column(cursor.read_rows(start, stop))
+        return convert_column(cursor.read_rows(start, stop).column(0))
 
 
 def open_arrow_reader(
@@ -61,26 +82,32 @@ def open_arrow_reader(
     return reader
 
 
-class _ArrowCursor:
-    """Reads one column forwards, so that a large row group is decoded only once in a pass."""
+class ArrowCursor:
+    """Reads forwards, so that a large row group is decoded only once in a pass."""
 
-    def __init__(self, reader: pq.ParquetReader, batches: Iterator[pa.RecordBatch], row: int):
+    def __init__(
+        self,
+        reader: pq.ParquetReader,
+        group_index: int,
+        row: int,
+        column_indices: list[int] | None,
+    ) -> None:
+        """Begin at row group `group_index`, whose first row has the number `row`."""
         self.row = row  # the first row of `_pending`
-        self._reader = reader  # `batches` is valid only while its reader exists
-        self._batches = batches
-        self._pending = pa.nulls(0)
+        self._reader = reader  # `_batches` is valid only while its reader exists
+        groups = range(group_index, reader.num_row_groups)
+        self._batches = reader.iter_batches(_ARROW_BATCH_ROWS, groups, column_indices, False)
+        self._pending: pa.RecordBatch | None = None
 
-    def read_rows(self, start: int, stop: int) -> pa.ChunkedArray:
-        arrays = []
+    def read_rows(self, start: int, stop: int) -> pa.Table:
+        batches = []
         while self.row < stop:
-            if not len(self._pending):
-                batch = next(self._batches, None)
-                if batch is None:
-                    raise ValueError("a column has fewer rows than its Parquet footer states")
-                self._pending = batch.column(0)
-            row_count = min(len(self._pending), stop - self.row)
+            batch = self._pending or next(self._batches, None)
+            if batch is None:
+                raise ValueError("a column has fewer rows than its Parquet footer states")
+            row_count = min(len(batch), stop - self.row)
             if self.row + row_count > start:
-                arrays.append(self._pending[max(start - self.row, 0) : row_count])
-            self._pending = self._pending[row_count:]
+                batches.append(batch[max(start - self.row, 0) : row_count])
+            self._pending = batch[row_count:]
             self.row += row_count
-        return pa.chunked_array(arrays)
+        return pa.Table.from_batches(batches)

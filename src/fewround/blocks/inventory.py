@@ -71,9 +71,12 @@ class Scanner:
         """Return the copies of a block as of the last scan, whole files before pieces."""
         return self._get_state(dataset).files_by_block.get(block_id, [])
 
-    def list_block_ids(self) -> set[str]:
-        """Return the blocks of every dataset as of its last scan."""
-        return {block for state in list(self._states.values()) for block in state.files_by_block}
+    def list_files(self) -> list[BlockFile]:
+        """Return the readable files of every dataset as of its last scan."""
+        states = list(self._states.values())
+        return [
+            file for state in states for group in state.files_by_block.values() for file in group
+        ]
 
     def invalidate_file(self, dataset: str, file: BlockFile, problem: str | None = None) -> None:
         """Have the next scan hash `file` again or, given a `problem`, report that instead."""

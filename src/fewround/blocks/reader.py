@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
+import psutil
 import pyarrow as pa
 
 from fewround.blocks.cache import ColumnCache, compute_default_capacity
@@ -17,9 +18,12 @@ from fewround.blocks.checksums import (
 from fewround.blocks.columns import slice_column
 from fewround.blocks.decoder import FileDecoder
 from fewround.blocks.inventory import Scanner, describe_content_error
+from fewround.blocks.memory import HUGE_PAGE_BYTES, POOL, REGION_BYTES
 from fewround.blocks.partitions import check_stored_partition, create_partition_column
 from fewround.blocks.records import BlockFile
 from fewround.protocol.rows import Batch, Column
+
+_RESERVED_BYTES_PER_ROW = 40  # the columns of a typical model, however wide the table is
 
 
 class BlockUnavailableError(Exception):
@@ -34,9 +38,7 @@ class BlockUnavailableError(Exception):
 class BlockReader:
     """Thread-safe. `cache_bytes` of None selects a share of the machine's memory."""
 
-    def __init__(
-        self, scanner: Scanner, state_directory: Path | str, cache_bytes: int | None
-    ) -> None:
+    def __init__(self, scanner: Scanner, cache_bytes: int | None) -> None:
         self.cache = ColumnCache(compute_default_capacity() if cache_bytes is None else cache_bytes)
         self._scanner = scanner
         self._scanner_generation = scanner.generation
@@ -44,6 +46,22 @@ class BlockReader:
     def list_cached_blocks(self) -> set[str]:
         self._evict_removed_blocks()
         return self.cache.list_block_ids()
+
+    def reserve_memory(self) -> None:
+        """Fault in the memory that the scanned blocks will probably need once they are decoded.
+
+        It decodes nothing and may take seconds: call it in a thread after an inventory changes.
+        """
+        estimate = sum(
+            min(2 * file.size, _RESERVED_BYTES_PER_ROW * (file.stop - file.start))
+            for file in self._scanner.list_files()
+        )
+        target = min(estimate, self.cache.capacity_bytes)
+        while (byte_count := min(target - POOL.mapped_bytes, REGION_BYTES)) >= 4 * HUGE_PAGE_BYTES:
+            memory = psutil.virtual_memory()
+            if memory.available < memory.total // 4:
+                return
+            POOL.reserve_region(byte_count)
 
     def iterate_batches(
         self, dataset: str, block_id: str, start: int, stop: int, column_names: Sequence[str]
@@ -92,7 +110,7 @@ class BlockReader:
         generation = self._scanner.generation
         if generation != self._scanner_generation:
             self._scanner_generation = generation
-            self.cache.retain_blocks(self._scanner.list_block_ids())
+            self.cache.retain_blocks({file.block_id for file in self._scanner.list_files()})
 
 
 class _FilePass(ExitStack):
@@ -144,13 +162,9 @@ class _FilePass(ExitStack):
         if self._decoder is None:
             descriptor = self.enter_context(open_regular_file(self._path))
             verified_file = VerifiedFile(descriptor, file.size, file.checksums)
-            self._decoder = FileDecoder(verified_file, file.column_names)
+            self._decoder = FileDecoder(verified_file)
         column = self._decoder.decode_column(name, start - file.start, stop - file.start)
         if name in self._partitions:
             check_stored_partition(name, self._partitions[name], column)
         self._cache.offer_column((file.block_id, start, stop, name), column)
         return column
-
-
-def compile_decoders() -> None:
-    """Import and compile what decoding needs, without starting a thread."""

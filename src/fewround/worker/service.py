@@ -43,7 +43,7 @@ def run_worker(configuration: WorkerConfiguration) -> None:
     scanner = Scanner(configuration.data_directory, state_directory)
     for dataset in scanner.list_datasets():
         scanner.scan(dataset)
-    reader = BlockReader(scanner, state_directory, configuration.cache_bytes)
+    reader = BlockReader(scanner, configuration.cache_bytes)
     runner = TaskRunner(reader, configuration.thread_count or len(os.sched_getaffinity(0)))
     worker = Worker(scanner, reader, runner, MarkFile(state_directory / "store-mark.json"))
     run_node(configuration.name, _serve(configuration, worker))

@@ -1,0 +1,22 @@
+"""Compilation of the decoders before a worker reports ready."""
+
+import numpy as np
+import pyarrow.compute  # noqa: F401 (Arrow would import it during the first cast)
+
+from fewround.blocks.bit_packing import read_varint
+from fewround.blocks.columns import create_dictionary_column, gather_values
+from fewround.blocks.page_headers import parse_pages
+from fewround.blocks.pages import decode_pages
+
+
+def compile_decoders() -> None:
+    """Compile or load every specialization. It starts no thread, so the process may then fork."""
+    data = np.zeros(1, np.uint8)
+    read_varint(data, 0)
+    pages, _ = parse_pages(data, True)
+    decode_pages(data, pages, True, data, data, data, 1, data, 1, data)
+    for index_dtype in (np.uint8, np.uint16, np.uint32):
+        indices = np.zeros(1, index_dtype)
+        create_dictionary_column("integer", indices, data, None)
+        for word_dtype in (np.uint8, np.uint16, np.uint32, np.uint64):
+            gather_values(np.zeros(1, word_dtype), indices)

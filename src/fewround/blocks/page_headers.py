@@ -1,0 +1,133 @@
+"""The table of a column chunk's pages, parsed from their Thrift compact-protocol headers."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fewround.blocks.bit_packing import ZERO, Bytes, compile_function, read_varint
+
+Pages = NDArray[Any]
+
+PAGE_DTYPE = np.dtype(
+    [
+        ("content", np.int64),  # DICTIONARY, INDICES or VALUES
+        ("offset", np.int64),  # of the first byte after the header
+        ("stored_size", np.int64),
+        ("decoded_size", np.int64),
+        ("value_count", np.int64),  # rows, or dictionary entries
+        ("level_size", np.int64),  # version 2: the uncompressed levels that begin the page; else -1
+        ("is_compressed", np.int64),
+        ("checksum", np.int64),  # CRC-32 of the stored bytes, or -1
+    ]
+)
+DICTIONARY, INDICES, VALUES = range(3)
+
+MAXIMUM_PAGE_BYTES = 2**27
+MAXIMUM_PAGE_VALUES = 2**21
+
+# Constants of parquet.thrift.
+_DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2 = 0, 2, 3
+_PLAIN, _PLAIN_DICTIONARY, _RLE, _RLE_DICTIONARY = 0, 2, 3, 8
+# Type codes of the compact protocol.
+_STOP, _TRUE, _FALSE, _INT16, _INT64, _BINARY, _STRUCT = 0, 1, 2, 4, 6, 8, 12
+
+_ABSENT = -(2**62)
+_PAGES_PER_CALL = 512
+_FIELD_COUNT = 10
+_MAXIMUM_DEPTH = 3  # the header, the header of its page type, and the statistics
+
+
+def parse_pages(data: Bytes, is_optional: bool) -> tuple[Pages, int]:
+    """Parse up to 512 pages, until `data` ends or a header is invalid or unsupported.
+
+    Also returns the position of the next header, which may be after the end of `data`.
+    """
+    pages = np.empty(_PAGES_PER_CALL, PAGE_DTYPE)
+    fields = np.empty((_MAXIMUM_DEPTH, _FIELD_COUNT), np.int64)
+    page_count, position = _fill_pages(data, is_optional, pages, fields)
+    return pages[:page_count], position
+
+
+@compile_function
+def _fill_pages(
+    data: Bytes, is_optional: bool, pages: Pages, fields: NDArray[np.int64]
+) -> tuple[int, int]:
+    page_count, position = ZERO, ZERO
+    while page_count < len(pages):
+        offset = _parse_fields(data, position, fields)
+        if offset < 0 or not _describe_page(fields[0], fields[1], is_optional, pages[page_count]):
+            break
+        pages[page_count]["offset"] = offset
+        position = offset + pages[page_count]["stored_size"]
+        page_count += 1
+    return page_count, position
+
+
+@compile_function
+def _parse_fields(data: Bytes, position: int, fields: NDArray[np.int64]) -> int:
+    """Store integers and booleans at `fields[depth, field id]`; return the end position or -1."""
+    fields.fill(_ABSENT)
+    depth = 0
+    fields[0, 0] = 0  # field ids begin at 1, so column 0 has the current id of each depth
+    while position < len(data):
+        id_increment, type_code = int(data[position]) >> 4, int(data[position]) & 15
+        position += 1
+        if type_code == _STOP:
+            if depth == 0:
+                return position
+            depth -= 1
+            continue
+        if id_increment == 0:
+            return -1
+        fields[depth, 0] += id_increment
+        if type_code == _STRUCT and depth + 1 < _MAXIMUM_DEPTH:
+            depth += 1
+            fields[depth, 0] = 0
+            continue
+        value = 1 if type_code == _TRUE else 0
+        if _INT16 <= type_code <= _INT64:
+            zigzag, position = read_varint(data, position)
+            value = (zigzag >> 1) ^ -(zigzag & 1)
+        elif type_code == _BINARY:
+            length, position = read_varint(data, position)
+            position += min(length, len(data))
+        elif type_code > _FALSE:
+            return -1
+        if fields[depth, 0] < _FIELD_COUNT:
+            fields[depth, fields[depth, 0]] = value
+    return -1
+
+
+@compile_function
+def _describe_page(
+    header: NDArray[np.int64], details: NDArray[np.int64], is_optional: bool, page: Any
+) -> bool:
+    """Fill `page` from the fields of PageHeader and its nested header; return if it is usable."""
+    page_type, decoded_size, stored_size, checksum = header[1], header[2], header[3], header[4]
+    value_count, encoding, level_size, is_compressed = details[1], details[2], -1, True
+    if page_type == _DATA_PAGE_V2:
+        encoding, level_size, is_compressed = details[4], details[5], details[7] != 0
+        if details[6] != 0 or not 0 <= level_size <= min(stored_size, decoded_size):
+            return False
+    elif page_type == _DATA_PAGE:
+        if is_optional and details[3] != _RLE:
+            return False
+    elif page_type != _DICTIONARY_PAGE or encoding == _RLE_DICTIONARY:
+        return False
+    if page_type == _DICTIONARY_PAGE:
+        page["content"] = DICTIONARY
+    else:
+        page["content"] = VALUES if encoding == _PLAIN else INDICES
+    page["stored_size"] = stored_size
+    page["decoded_size"] = decoded_size
+    page["value_count"] = value_count
+    page["level_size"] = level_size
+    page["is_compressed"] = is_compressed
+    page["checksum"] = -1 if checksum == _ABSENT else checksum & 0xFFFFFFFF
+    return bool(
+        encoding in (_PLAIN, _PLAIN_DICTIONARY, _RLE_DICTIONARY)
+        and 0 <= stored_size <= MAXIMUM_PAGE_BYTES
+        and 0 <= decoded_size <= MAXIMUM_PAGE_BYTES
+        and 0 <= value_count <= MAXIMUM_PAGE_VALUES
+    )

@@ -1,0 +1,125 @@
+"""Compiled decoding of PLAIN and dictionary pages, with Zstandard decompression in the same loop.
+
+A page is decompressed into a buffer that stays in the processor's cache. Its dictionary indices
+are then unpacked straight into the dtype that the column cache keeps.
+"""
+
+from typing import Any
+
+import llvmlite.binding
+import numpy as np
+from numba import types
+from zstandard.backend_cffi import ffi, lib  # type: ignore[attr-defined]
+
+from fewround.blocks.bit_packing import (
+    ONE,
+    ZERO,
+    Bytes,
+    compile_function,
+    decode_runs,
+    read_varint,
+    read_word,
+)
+from fewround.blocks.page_headers import DICTIONARY, INDICES, Pages
+
+
+def _import_zstd_function(name: str, argument_count: int) -> Any:
+    """Make a function of the library callable from compiled code. Pointers pass as integers."""
+    symbol = f"fewround_{name}"
+    llvmlite.binding.add_symbol(symbol, int(ffi.cast("uintptr_t", ffi.addressof(lib, name))))
+    return types.ExternalFunction(symbol, types.intp(*[types.intp] * argument_count))
+
+
+_create_context = _import_zstd_function("ZSTD_createDCtx", 0)
+_free_context = _import_zstd_function("ZSTD_freeDCtx", 1)
+_decompress_frames = _import_zstd_function("ZSTD_decompressDCtx", 5)
+_copy_memory = types.ExternalFunction("memmove", types.intp(types.intp, types.intp, types.intp))
+
+
+@compile_function
+def decode_pages(
+    data: Bytes,
+    pages: Pages,
+    is_zstd: bool,
+    scratch: Bytes,
+    dictionary: Bytes,
+    indices: Bytes,
+    index_size: int,
+    values: Bytes,
+    value_size: int,
+    levels: Bytes,
+) -> tuple[int, int]:
+    """Decode `pages`, whose offsets refer to `data`. Null rows are left out of the outputs.
+
+    Dictionary-encoded rows precede PLAIN ones, and row `n` is item `n` of `indices` or `values`.
+    `levels` is empty for a required column; otherwise, if some row is null, it receives 0 for
+    each null row and 1 for the others. Returns the number of indices and of all rows that are
+    not null, or (-1, -1) for invalid input.
+    """
+    context = _create_context()
+    row_count, index_count, value_count = ZERO, ZERO, ZERO
+    is_valid = context != 0
+    for page in pages:
+        if not is_valid:
+            break
+        stored = data[page["offset"] : page["offset"] + page["stored_size"]]
+        level_size = max(page["level_size"], 0)
+        buffer = dictionary if page["content"] == DICTIONARY else scratch
+        level_data, body = stored[:level_size], buffer[: page["decoded_size"] - level_size]
+        is_compressed = is_zstd and page["is_compressed"] != 0
+        is_valid = _decompress_body(context, is_compressed, stored[level_size:], body)
+        if page["content"] == DICTIONARY or not is_valid:
+            continue
+        count = page["value_count"]
+        if len(levels):
+            if page["level_size"] < 0:
+                level_stop = 4 + (read_word(body, ZERO) & 0xFFFFFFFF)
+                level_data, body = body[4:level_stop], body[level_stop:]
+            count = _decode_levels(level_data, levels, row_count, count, value_count < row_count)
+            is_valid = count >= 0
+        if count > 0 and page["content"] == INDICES:
+            is_valid = index_count == value_count and len(body) > 0
+            if is_valid:
+                output = indices[index_count * index_size :]
+                is_valid = decode_runs(body[1:], ZERO + body[0], output, index_size, count)
+            index_count += count
+        elif count > 0:
+            is_valid = _copy_bytes(body, values[value_count * value_size :], count * value_size)
+        row_count += page["value_count"]
+        value_count += count
+    _free_context(context)
+    return (index_count, value_count) if is_valid else (-1, -1)
+
+
+@compile_function
+def _decompress_body(context: int, is_compressed: bool, body: Bytes, target: Bytes) -> bool:
+    """Return whether `body` fills `target` exactly."""
+    if not is_compressed:
+        return len(body) == len(target) and _copy_bytes(body, target, len(target))
+    source_address, target_address = np.intp(body.ctypes.data), np.intp(target.ctypes.data)
+    size = _decompress_frames(context, target_address, len(target), source_address, len(body))
+    return bool(size == len(target))
+
+
+@compile_function
+def _decode_levels(data: Bytes, levels: Bytes, start: int, count: int, has_nulls: bool) -> int:
+    """Count a page's rows that are not null, or return -1. Write `levels` only if needed."""
+    header, position = read_varint(data, ZERO)
+    if not has_nulls and header == 2 * count and position < len(data) and data[position] == 1:
+        return count
+    if not decode_runs(data, ONE, levels[start:], ONE, count):
+        return -1
+    present_count = 0
+    for level in levels[start : start + count]:
+        present_count += int(level)
+    if present_count < count and not has_nulls:
+        levels[:start].fill(1)
+    return present_count
+
+
+@compile_function
+def _copy_bytes(source: Bytes, target: Bytes, byte_count: int) -> bool:
+    if byte_count > min(len(source), len(target)):
+        return False
+    _copy_memory(np.intp(target.ctypes.data), np.intp(source.ctypes.data), byte_count)
+    return True
