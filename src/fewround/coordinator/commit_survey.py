@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
+from functools import cached_property
 
 from msgspec.structs import replace
 
@@ -15,7 +16,9 @@ class Survey:
 
     def __init__(self, dataset: DatasetRecord, inventories: Mapping[str, Inventory]) -> None:
         self.has_local_paths = dataset.worker_local_paths
-        self.silent_workers = sorted(set(dataset.members) - inventories.keys())
+        self.workers = set(inventories)
+        self.workers_with_files = {worker for worker in inventories if inventories[worker].files}
+        self.silent_workers = sorted(set(dataset.members) - self.workers)
         self.unreadable = [
             UnreadableFile(problem.path, worker, problem.message)
             for worker in sorted(inventories)
@@ -28,7 +31,6 @@ class Survey:
         self.blocks = self.whole | {  # blocks with any copy, even a partial one
             identity: self._merge_pieces(identity) for identity in self.pieces
         }
-        self._empty_ids = {block.id for block in self.whole.values() if not block.row_count}
 
     def count_replicas(self, identity: str) -> int:
         """Return the number of workers that hold the block's least replicated row."""
@@ -40,7 +42,11 @@ class Survey:
 
     def has_empty_file(self, block: HeldBlock) -> bool:
         """Return whether `block` is empty and a file with its bytes exists under any name."""
-        return block.id in self._empty_ids
+        return not block.row_count and block.id in self._empty_ids
+
+    @cached_property
+    def _empty_ids(self) -> set[str]:
+        return {block.id for block in self.whole.values() if not block.row_count}
 
     def list_paths(self, block: HeldBlock) -> list[str]:
         """Return the distinct paths of `block`'s locations, in order."""
@@ -61,23 +67,22 @@ class Survey:
         return location.partition(":")[2] if self.has_local_paths else location
 
     def _add_files(self, worker: str, files: Iterable[FileEntry]) -> None:
-        holders = (worker,)
+        holders, whole = (worker,), self.whole
         for file in files:
+            path, block_id, row_count = file.path, file.block_id, file.row_count
             if file.piece is not None:
-                self.pieces[file.block_id].append((worker, file.path, file.piece))
+                self.pieces[block_id].append((worker, path, file.piece))
                 continue
-            identity = get_identity(file.block_id, file.path, file.row_count)
-            locations: tuple[str, ...] = (f"{worker}:{file.path}",) if self.has_local_paths else ()
-            known = self.whole.get(identity)
+            identity = get_identity(block_id, path, row_count)
+            locations: tuple[str, ...] = (f"{worker}:{path}",) if self.has_local_paths else ()
+            known = whole.get(identity)
             if known is None:
-                block = HeldBlock(file.block_id, file.path, file.row_count, holders, locations)
-            else:
-                if locations or known.locations or known.path != file.path:
-                    merged = {*known.get_locations(), *(locations or (file.path,))}
-                    locations = tuple(sorted(merged))
-                all_holders = known.holders + holders * (known.holders[-1] != worker)
-                block = HeldBlock(known.id, known.path, known.row_count, all_holders, locations)
-            self.whole[identity] = block
+                whole[identity] = HeldBlock(block_id, path, row_count, holders, locations)
+                continue
+            if locations or known.locations or known.path != path:
+                locations = tuple(sorted({*known.get_locations(), *(locations or (path,))}))
+            all_holders = known.holders if known.holders[-1] == worker else known.holders + holders
+            whole[identity] = HeldBlock(known.id, known.path, row_count, all_holders, locations)
 
     def _merge_pieces(self, identity: str) -> HeldBlock:
         pieces = self.pieces[identity]

@@ -1,7 +1,6 @@
 """A dataset's block lists as a log of differences with occasional checkpoints. No I/O."""
 
 from collections.abc import Iterable, Mapping, Set
-from operator import attrgetter
 
 import msgspec
 import xxhash
@@ -41,8 +40,12 @@ def create_entry(
     committed_at: float,
 ) -> LogEntry:
     """Return the entry that turns `previous` into `blocks`."""
-    removed = sorted(previous.keys() - blocks.keys())
-    updated = {key: block for key, block in blocks.items() if previous.get(key) != block}
+    removed = sorted(key for key in previous if key not in blocks)
+    updated = {
+        key: block
+        for key, block in blocks.items()
+        if (known := previous.get(key)) is not block and known != block
+    }
     added = sorted(
         (key, block.path)
         for key, block in updated.items()
@@ -85,7 +88,7 @@ def replay_entries(entries: Iterable[bytes]) -> BlockTable:
 
 def create_snapshot(name: str, snapshot_id: str, blocks: BlockTable) -> Snapshot:
     """Return `blocks` in the order of path and id, which results refer to by index."""
-    ordered = sorted(blocks.values(), key=attrgetter("path", "id"))
+    ordered = sorted(blocks.values(), key=lambda block: f"{block.path}\0{block.id}")
     return Snapshot(
         name, snapshot_id, tuple(Block(block.id, block.path, block.row_count) for block in ordered)
     )

@@ -1,5 +1,6 @@
 """A compact set of block identities: five years of nightly commits add 1.5 million."""
 
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Set
 
 import numpy as np
@@ -15,7 +16,7 @@ class IdentitySet(Set[str]):
     def __init__(self, packed: bytes) -> None:
         halves = np.frombuffer(packed, dtype=">u8").astype(np.uint64).reshape(-1, 2)
         order = np.argsort(halves[:, 0])
-        self._high, self._low = halves[order, 0], halves[order, 1]
+        self._high, self._low = halves[order, 0].data, halves[order, 1].data
         self._added: set[str] = set()
 
     @classmethod
@@ -31,12 +32,11 @@ class IdentitySet(Set[str]):
             return True
         if not isinstance(identity, str):
             return False
-        high, low = map(np.uint64, divmod(int(identity, 16), 2**64))
-        start, stop = self._high.searchsorted(high), self._high.searchsorted(high, "right")
-        return bool(start < stop) and low in self._low[start:stop]
+        high, low = divmod(int(identity, 16), 2**64)
+        return low in self._low[bisect_left(self._high, high) : bisect_right(self._high, high)]
 
     def __iter__(self) -> Iterator[str]:
-        for high, low in zip(self._high.tolist(), self._low.tolist(), strict=True):
+        for high, low in zip(self._high, self._low, strict=True):
             yield f"{high:016x}{low:016x}"
         yield from self._added
 
