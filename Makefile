@@ -1,5 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
+export PATH := $(CURDIR)/.tools/bin:$(PATH)
 
 .PHONY: demo test lint install
 
@@ -7,14 +8,18 @@ demo: install
 	$(BIN)/fewround demo
 
 test: install
-	$(BIN)/pytest --numprocesses auto --maxprocesses 8
+	tools/install-etcd
+	$(BIN)/python -c "from fewround.worker.requests import compile_kernels; compile_kernels()"
+	$(BIN)/pytest --numprocesses logical --maxprocesses 8
 
 lint: install
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
+	$(BIN)/lint-imports
 
 install: .venv/installed
+	$(BIN)/python -m compileall -q src
 
 .venv/installed: pyproject.toml requirements.lock
 	$(PYTHON) -m venv .venv

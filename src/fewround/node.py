@@ -1,6 +1,7 @@
 """Process set-up that coordinators and workers share."""
 
 import asyncio
+import functools
 import gc
 import signal
 import sys
@@ -28,10 +29,24 @@ def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
         ],
         logger_factory=structlog.WriteLoggerFactory(sys.stderr),
     )
-    threadpool_limits(1)  # the node decides its own parallelism
+    limit_library_threads()
     gc.freeze()
     gc.set_threshold(_ALLOCATIONS_PER_COLLECTION)
     uvloop.run(_run_until_signal(main))
+
+
+@functools.cache  # the search for libraries is slow, and a forked process inherits its effect
+def limit_library_threads() -> None:
+    """Keep BLAS in the calling thread: a node decides its own parallelism."""
+    threadpool_limits(1)
+
+
+async def sleep_before_retry(seconds: float) -> None:
+    """Sleep, unless a `TaskGroup` raised its errors in place of this task's cancellation."""
+    task = asyncio.current_task()
+    if task and task.cancelling():
+        raise asyncio.CancelledError
+    await asyncio.sleep(seconds)
 
 
 async def _run_until_signal(main: Coroutine[Any, Any, None]) -> None:

@@ -11,6 +11,7 @@ from fewround.coordinator.connection import WorkerConnection
 from fewround.coordinator.core.roster import SILENT_SECONDS
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Leader
+from fewround.node import sleep_before_retry
 from fewround.protocol.messages import Welcome
 from fewround.store.interface import (
     LeadershipLostError,
@@ -43,7 +44,7 @@ class Coordinator:
                 await self._run_term(await Repository.open(self._store))
             except* (LeadershipLostError, StoreUnavailableError, StoreFullError) as errors:
                 logger.warning("term_ended", error=repr(errors.exceptions[0]))
-            await asyncio.sleep(_TERM_RETRY_SECONDS)
+            await sleep_before_retry(_TERM_RETRY_SECONDS)
 
     def get_leader(self, *, needs_confirmation: bool = True) -> Leader:
         """Return the current term, or raise `ApiError` if this coordinator must not answer."""

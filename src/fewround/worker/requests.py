@@ -3,6 +3,8 @@
 import functools
 import operator
 
+import scipy.special  # noqa: F401  # the families import it on first use, which a job would wait for
+
 import fewround.estimation.requests  # each of these modules defines requests
 import fewround.model.requests
 import fewround.review.recomputation
@@ -10,6 +12,7 @@ import fewround.review.requests  # noqa: F401
 from fewround.blocks.compilation import compile_decoders
 from fewround.kernels import compilation
 from fewround.model.row_loops import compile_row_loops
+from fewround.node import limit_library_threads
 from fewround.protocol.codec import create_decoder
 from fewround.protocol.exchange import Request
 from fewround.review.histograms import compile_histograms
@@ -25,6 +28,7 @@ decode_request = create_decoder(functools.reduce(operator.or_, _list_subclasses(
 @functools.cache
 def compile_kernels() -> None:
     """Compile or load all Numba code, so that no job waits for it. No thread is started."""
+    limit_library_threads()
     compile_decoders()
     compile_histograms()
     compile_row_loops()

@@ -15,7 +15,7 @@ from fewround.blocks.inventory import Scanner
 from fewround.blocks.reader import BlockReader
 from fewround.configuration import WorkerConfiguration
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
-from fewround.node import run_node
+from fewround.node import run_node, sleep_before_retry
 from fewround.protocol.messages import (
     CONNECT_PATH,
     MAXIMUM_RECONNECT_SECONDS,
@@ -44,6 +44,7 @@ def run_worker(configuration: WorkerConfiguration) -> None:
     for dataset in scanner.list_datasets():
         scanner.scan(dataset)
     reader = BlockReader(scanner, configuration.cache_bytes)
+    reader.reserve_memory()
     runner = TaskRunner(reader, configuration.thread_count or len(os.sched_getaffinity(0)))
     worker = Worker(scanner, reader, runner, MarkFile(state_directory / "store-mark.json"))
     run_node(configuration.name, _serve(configuration, worker))
@@ -85,7 +86,7 @@ async def _maintain_connection(
             if problem != logged_problem:
                 logged_problem = problem
                 logger.warning("not_connected", coordinator=url, error=problem)
-        await asyncio.sleep(random.uniform(backoff / 2, backoff))
+        await sleep_before_retry(random.uniform(backoff / 2, backoff))
         backoff = min(2 * backoff, MAXIMUM_RECONNECT_SECONDS)
 
 

@@ -111,6 +111,7 @@ class Session:
             if inventory is not previous:
                 version = secrets.token_hex(8)
                 worker.versions[scan.dataset] = (inventory, version)
+                asyncio.get_running_loop().run_in_executor(None, worker.reader.reserve_memory)
         changed = None if version == scan.known_version else inventory
         await self._send_message(
             ScanReply(scan.scan_id, scan.dataset, scan.job_id, received_at, version, changed)
