@@ -6,7 +6,7 @@ import signal
 import pyarrow.compute as pc
 import pytest
 
-from fewround import ClientError, RefusalError
+from fewround import RefusalError
 from tests.end_to_end.portfolio import (
     FIT,
     FORMULA,
@@ -83,7 +83,7 @@ def test_python_client_returns_a_fit_or_raises_the_refusal(cluster):
     with pytest.raises(RefusalError, match="Did you mean 'region'") as refusal:
         cluster.client.fit("claims", "claims ~ C(regoin)")
     assert refusal.value.reason.code == "invalid_model"
-    with pytest.raises(ClientError, match="exposur"):
+    with pytest.raises(TypeError, match="Did you mean 'exposure'"):
         cluster.client.fit("claims", FORMULA, exposur="exposure")
 
 

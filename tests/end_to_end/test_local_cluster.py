@@ -68,6 +68,7 @@ def test_up_starts_only_stopped_nodes_and_down_stops_paused_ones(tmp_path, state
     pids = read_pids(state)
     run_command("cluster", "down", "--state-dir", state)
     assert not any(map(is_alive, pids.values()))
+    run_command("store", "backup", tmp_path / "backup", "--config", state / "coordinator.toml")
     run_cluster_up(state)
     assert cluster.run_json("show", document["job_id"]) == document
     assert cluster.run_json(*FIT, exit_code=3)["reason"]["code"] == "uncommitted_changes"
@@ -93,12 +94,15 @@ def test_reused_pid_and_occupied_port(tmp_path, state):
 def test_refused_first_commit_exits_with_3_and_can_be_resolved(tmp_path, state):
     write_table(TABLE[:5000], tmp_path / "data/site a/claims/part-0.parquet")
     write_table(TABLE[5000:], tmp_path / "data/site b/claims/part-0.parquet")
-    outcome = run_cluster_up(state, exit_code=3)["commits"]["claims"]
+    write_table(TABLE, tmp_path / "data/site b/not a dataset/part-0.parquet")
+    (outcome,) = run_cluster_up(state, exit_code=3)["commits"].values()
     assert "--worker-local-paths" in outcome["obstacles"][0]["message"]
     assert run_cluster_up(state, "--worker-local-paths")["started"] == []
     assert_matches_pooled_fit(RunningCluster(state).run_json(*FIT), TABLE)
     error = run_cluster_up(state, "--coordinators", 3, exit_code=1)["error"]
     assert "created with --coordinators 1" in error["message"]
+    RunningCluster(state).pause("coordinator-1")
+    assert "paused: coordinator-1" in run_cluster_up(state, exit_code=1)["error"]["message"]
 
 
 def test_three_coordinators_survive_a_kill_a_pause_and_a_lost_etcd_disk(tmp_path, state):

@@ -73,9 +73,7 @@ def add_dataset_commit_arguments(parser: ArgumentParser) -> None:
         ("--remove", "confirm that these paths are deleted"),
         ("--reinstate", "accept an earlier version of these paths"),
     ):
-        parser.add_argument(
-            option, action="extend", nargs="+", default=[], metavar="GLOB", help=description
-        )
+        parser.add_argument(option, action="append", default=[], metavar="GLOB", help=description)
 
 
 def run_dataset_commit(arguments: Namespace) -> int:

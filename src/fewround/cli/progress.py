@@ -6,6 +6,7 @@ import sys
 import time
 
 from fewround.cli.output import ERASE_LINE, print_notice
+from fewround.client.errors import ClientError
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -31,8 +32,8 @@ def wait_with_progress(client: Client, job_id: str) -> bytes:
 
     try:
         return client.wait(job_id, show_status)
-    except BaseException as error:
-        if last_phase is not None or getattr(error, "code", "unreachable") == "unreachable":
+    except (KeyboardInterrupt, ClientError) as error:
+        if isinstance(error, KeyboardInterrupt) or error.code == "unreachable":
             error.add_note(
                 f"Job {job_id} was not cancelled. `fewround show {job_id} --wait` resumes "
                 f"waiting, and `fewround cancel {job_id}` cancels it."

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import sys
 
 from fewround.cli.output import (
     EXIT_FAILURE,
@@ -30,8 +31,10 @@ def print_result(content: bytes, arguments: Namespace) -> int:
         except OSError as error:
             error.add_note(f"`fewround show {document['job_id']} --output FILE` writes it again.")
             raise
-    if arguments.json:
-        print(content.decode())
+    if arguments.json and sys.stdout.isatty():
+        print_json(document)  # escapes the control characters that JSON allows
+    elif arguments.json:
+        sys.stdout.buffer.write(content + b"\n")
     if document["status"] != "complete":
         print_notice(describe_unsuccessful_job(document))
         return EXIT_REFUSED if document["status"] == "refused" else EXIT_FAILURE

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import operator
 import os
 
 from fewround.client.errors import ClientError, CommitRefusedError
@@ -40,6 +41,7 @@ class Client:
 
     def fit(self, dataset: str, formula: str, **settings: Any) -> Fit:
         """Fit a model and wait for it. `settings` are those of `create_fit_submission`."""
+        check_setting_names(settings)
         job = self.submit(create_fit_submission(dataset, formula, **settings))
         return self.get_fit(job["job_id"])
 
@@ -168,7 +170,7 @@ class Client:
         return self._send("DELETE", path)
 
     def _send(self, method: str, path: str, body: object = None) -> Document:
-        content = b"" if body is None else json.dumps(body).encode()
+        content = b"" if body is None else json.dumps(body, default=operator.index).encode()
         document: Document = json.loads(self._transport.send_request(method, path, content)[1])
         return document
 
@@ -205,6 +207,16 @@ def create_fit_submission(
             "delay_timeout": delay_timeout,
         }
     )
+
+
+def check_setting_names(names: Iterable[str]) -> None:
+    from fewround.errors import suggest_match
+    from fewround.protocol.specification import ModelSpecification
+
+    known = [*ModelSpecification.__struct_fields__, *(create_fit_submission.__kwdefaults__ or ())]
+    for name in names:
+        if name not in known:
+            raise TypeError(f"fit() has no setting {name!r}.{suggest_match(name, known)}")
 
 
 def omit_null_values(values: Document) -> Document:

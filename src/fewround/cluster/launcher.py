@@ -6,21 +6,21 @@ It reads a JSON list of [role, name] from standard input. The state directory is
 import fcntl
 import gc
 import json
+import math
 import os
+import resource
 import sys
 import traceback
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-import psutil
-
 from fewround.cluster.etcd import create_etcd_settings, has_data
 from fewround.cluster.formats import format_json, write_private_file
 from fewround.cluster.state import LocalCluster, LocalNode, load_cluster
 from fewround.configuration import WorkerConfiguration
 
-CACHE_SHARE = 0.5  # of the machine's memory, for all workers together
+PROCESS_BYTES = 16 * 2**20  # the private memory of a forked worker, beside its cache
 
 
 def launch_nodes(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
@@ -30,35 +30,48 @@ def launch_nodes(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
             fork_node(node, partial(run_local_etcd, cluster, node, is_joining))
         elif node.role == "coordinator":
             fork_node(node, partial(run_local_coordinator, cluster, node))
-    workers = [node for node in nodes if node.role == "worker"]
-    if workers:
-        run_worker = preload_worker()
-        for node in workers:
-            fork_node(node, partial(run_worker, create_worker_configuration(cluster, node)))
+    if workers := [node for node in nodes if node.role == "worker"]:
+        launch_workers(cluster, workers)
 
 
-def preload_worker() -> Callable[[WorkerConfiguration], None]:
+def launch_workers(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
     gc.disable()  # a collection would leave gaps that the workers fill, copying their pages
+    from fewround.blocks.cache import compute_default_capacity
     from fewround.worker.requests import compile_kernels
     from fewround.worker.service import run_worker
 
     compile_kernels()
     gc.freeze()
     gc.enable()
-    return run_worker
+    worker_count = len(cluster.layout.worker_names)
+    cache_share = compute_default_capacity() // worker_count
+    for node in nodes:
+        configuration = WorkerConfiguration(
+            name=node.name,
+            coordinators=cluster.layout.coordinator_urls,
+            token=cluster.layout.worker_token,
+            data_directory=str(Path(cluster.layout.data_root) / node.name),
+            state_directory=str(node.state_directory),
+            cache_bytes=max(cache_share - PROCESS_BYTES, cache_share // 4),
+            thread_count=math.ceil(len(os.sched_getaffinity(0)) / worker_count),
+        )
+        fork_node(node, partial(run_worker, configuration))
 
 
 def fork_node(node: LocalNode, run_node: Callable[[], None]) -> None:
     """Start a detached process that holds the lock on the node's pid file until it exits."""
     for path in (node.pid_path, node.log_path):
         path.parent.mkdir(parents=True, exist_ok=True)
-    with node.pid_path.open("a") as pid_file, node.log_path.open("ab") as log:
+    node.pid_path.touch()
+    with node.pid_path.open("r+b") as pid_file, node.log_path.open("ab") as log:
         if node.is_running():
             return
         fcntl.flock(pid_file, fcntl.LOCK_EX)
         pid_file.truncate(0)
-        if pid := os.fork():
-            pid_file.write(str(pid))
+        child_pid = os.fork()
+        # Both write it, because the launcher may be interrupted and the child may not have run yet.
+        os.pwrite(pid_file.fileno(), b"%d" % (child_pid or os.getpid()), 0)
+        if child_pid:
             return
         exit_code = 1
         try:
@@ -91,23 +104,12 @@ def run_local_coordinator(cluster: LocalCluster, node: LocalNode) -> None:
     run_coordinator(cluster.create_coordinator_configuration(node))
 
 
-def create_worker_configuration(cluster: LocalCluster, node: LocalNode) -> WorkerConfiguration:
-    worker_count = len(cluster.layout.worker_names)
-    return WorkerConfiguration(
-        name=node.name,
-        coordinators=cluster.layout.coordinator_urls,
-        token=cluster.layout.worker_token,
-        data_directory=str(Path(cluster.layout.data_root) / node.name),
-        state_directory=str(node.state_directory),
-        cache_bytes=int(psutil.virtual_memory().total * CACHE_SHARE / worker_count),
-        thread_count=-(-len(os.sched_getaffinity(0)) // worker_count),
-    )
-
-
 def main() -> None:
     root = Path(sys.argv[1])
     cluster = load_cluster(root)
     assert cluster is not None
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))  # a socket per worker
     launch_nodes(cluster, [LocalNode(root, role, name) for role, name in json.load(sys.stdin)])
     os._exit(0)  # finalization would write to the shared pages and delay the caller
 

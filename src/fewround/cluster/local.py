@@ -5,7 +5,6 @@ import os
 import secrets
 import shutil
 import signal
-import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -13,17 +12,16 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from fewround.client.client import Client
 from fewround.client.errors import ClientError, CommitRefusedError
 from fewround.cluster.ports import reserve_ports
-from fewround.cluster.processes import is_paused, send_signal, start_nodes, stop_nodes
-from fewround.cluster.state import ClusterError, Layout, LocalCluster, LocalNode, load_cluster
-from fewround.errors import abbreviate_names
-
-START_TIMEOUT_SECONDS = 300.0
-POLL_SECONDS = 0.05
+from fewround.cluster.processes import is_paused, send_signal, stop_nodes
+from fewround.cluster.readiness import start_stopped_nodes
+from fewround.cluster.state import ClusterError, Layout, LocalCluster, load_cluster
+from fewround.protocol.datasets import DatasetName
 
 
 @dataclass(frozen=True)
@@ -62,7 +60,7 @@ def start_cluster(
         )
         cluster.save_layout()
         started = start_stopped_nodes(cluster, on_notice)
-        commits = commit_new_datasets(cluster, replica_count, worker_local_paths)
+        commits = commit_new_datasets(cluster, replica_count, worker_local_paths, on_notice)
     paused = [node.name for node in cluster.list_nodes() if is_paused(node)]
     return StartReport(cluster.configuration_path, [node.name for node in started], paused, commits)
 
@@ -149,48 +147,6 @@ def check_compatibility(
         )
 
 
-def start_stopped_nodes(cluster: LocalCluster, on_notice: Callable[[str], None]) -> list[LocalNode]:
-    """Return the nodes that were started, once every node that is not paused is ready."""
-    started: list[LocalNode] = []
-    deadline = time.monotonic() + START_TIMEOUT_SECONDS
-    while True:
-        # Repeated, because a node that was killed just before this call may still be exiting.
-        stopped = [node for node in cluster.list_nodes() if not node.is_running()]
-        for node in set(stopped) & set(started):
-            raise ClusterError(f"{node.role} {node.name} exited. {node.describe_log()}")
-        if stopped:
-            counts = Counter(node.role for node in stopped)
-            on_notice(f"Starting nodes: {', '.join(f'{counts[role]} {role}' for role in counts)}")
-            start_nodes(cluster, stopped)
-            started += stopped
-        elif not started:
-            cluster.save_client_configuration()
-        problem = find_unready_nodes(cluster)
-        if problem is None:
-            return started
-        if time.monotonic() > deadline:
-            raise ClusterError(
-                f"the cluster is not ready after {START_TIMEOUT_SECONDS} s: {problem}"
-            )
-        time.sleep(POLL_SECONDS)
-
-
-def find_unready_nodes(cluster: LocalCluster) -> str | None:
-    try:
-        client = Client(cluster.configuration_path, timeout=0, on_notice=lambda _: None)
-        workers = client.get_status()["workers"]
-    except ClientError as error:
-        if error.code != "unreachable":
-            raise
-        return error.message
-    ready = {worker["name"] for worker in workers if worker["state"] == "ready"}
-    pending = [n for n in cluster.list_nodes("worker") if n.name not in ready and not is_paused(n)]
-    if pending:
-        names = abbreviate_names(node.name for node in pending)
-        return f"the workers {names} have not connected. See {pending[0].log_path}."
-    return None
-
-
 def count_dataset_workers(cluster: LocalCluster) -> Counter[str]:
     """Return, for each dataset, the number of workers whose directory for it is not empty."""
     return Counter(
@@ -202,21 +158,31 @@ def count_dataset_workers(cluster: LocalCluster) -> Counter[str]:
 
 
 def commit_new_datasets(
-    cluster: LocalCluster, replica_count: int, worker_local_paths: bool
+    cluster: LocalCluster,
+    replica_count: int,
+    worker_local_paths: bool,
+    on_notice: Callable[[str], None],
 ) -> dict[str, dict[str, Any]]:
     """Commit each dataset that has no snapshot. Later changes need `dataset commit`."""
-    client = Client(cluster.configuration_path)
+    client = Client(cluster.configuration_path, on_notice=on_notice)
     existing = client.list_datasets()
     outcomes = {}
     for name, worker_count in sorted(count_dataset_workers(cluster).items()):
         if name in existing and client.get_dataset(name)["snapshot"] is not None:
             continue
         try:
+            msgspec.convert(name, DatasetName)
             client.create_dataset(name, worker_count, replica_count, worker_local_paths)
             outcomes[name] = client.commit_dataset(name)
+        except msgspec.ValidationError:
+            on_notice(
+                f"Skipped {name!r}: a dataset's name has only A-Z, a-z, 0-9, '_', '.' and '-'"
+            )
         except CommitRefusedError as error:
             outcomes[name] = error.outcome
         except ClientError as error:
             error.add_note(f"The cluster is running, but the dataset {name!r} is not committed.")
             raise
+    if not (existing or outcomes):
+        on_notice(f"Found no dataset: expected files in {cluster.layout.data_root}/WORKER/DATASET/")
     return outcomes
