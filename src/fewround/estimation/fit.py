@@ -59,9 +59,9 @@ def fit_model(
     return {
         "model": msgspec.to_builtins(specification),
         "row_count": bound.selected_row_count,
-        **_describe_solution(problem, convergence, log_likelihood),
+        **_describe_solution(convergence, log_likelihood),
         "merged_levels": bound.merged_levels,
-        "design": msgspec.to_builtins(bound.design),
+        "design": msgspec.to_builtins(convergence.problem.design),
         "manifest": {
             "excluded_row_count": bound.excluded_row_count,
             "pilot": {**pilot, "estimate": (problem.transform @ estimate).tolist()},
@@ -98,10 +98,9 @@ def _find_pilot(
     }
 
 
-def _describe_solution(
-    problem: Problem, convergence: Convergence, log_likelihood: float | None
-) -> dict[str, Any]:
-    solution, row_count = convergence.solution, problem.summary.informative_row_count
+def _describe_solution(convergence: Convergence, log_likelihood: float | None) -> dict[str, Any]:
+    problem, solution = convergence.problem, convergence.solution
+    row_count = problem.summary.informative_row_count
     coefficients = problem.transform @ solution.estimate
     return {
         "deviance": solution.deviance,

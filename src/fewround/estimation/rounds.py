@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from fewround.errors import RefusalError
 from fewround.estimation.accuracy import Solution, assess_step
 from fewround.estimation.anchor import compute_null_intercept
+from fewround.estimation.centering import convert_estimate, recenter_problem
 from fewround.estimation.diagnosis import create_conditioning_refusal, create_separation_refusal
 from fewround.estimation.evaluation import Evaluation, correct_intercept, evaluate_estimate
 from fewround.estimation.matrices import Decomposition, decompose_matrix
@@ -25,12 +26,13 @@ _SAFE_CHANGE = 0.5
 
 @dataclass(frozen=True, slots=True)
 class RoundOutcome:
-    estimate: FloatArray  # after the round's step, in working parameters
+    coefficients: FloatArray  # after the round's step
     drift_bound: float | None  # None if the step has no certificate
 
 
 @dataclass(frozen=True, slots=True)
 class Convergence:
+    problem: Problem  # its design has the working parameters of `solution`
     solution: Solution
     null_deviance: float
     rounds: list[RoundOutcome]
@@ -38,9 +40,24 @@ class Convergence:
 
 @dataclass(frozen=True, slots=True)
 class _NewtonStep:
+    """The last estimate that did not raise the deviance, and the Newton step from it."""
+
+    problem: Problem
     sums: Evaluation
     decomposition: Decomposition
     step: FloatArray
+    solution: Solution | None
+
+    @property
+    def drift_bound(self) -> float | None:
+        if self.solution is None or math.isinf(self.solution.drift_bound):
+            return None
+        return self.solution.drift_bound
+
+    @property
+    def claim_decrease(self) -> float:
+        """The fall of the deviance that the step predicts, in units of one claim."""
+        return float(self.sums.gradient @ self.step) / self.problem.claim_information
 
 
 def run_rounds(
@@ -48,73 +65,77 @@ def run_rounds(
 ) -> Generator[Exchange, Aggregate, Convergence]:
     """Iterate from any `estimate`, in working parameters, to a certified solution."""
     null_fit = NullFit(compute_null_intercept(problem), math.inf, is_accurate=False)
-    accepted: _NewtonStep | None = None
-    solution: Solution | None = None
+    newton: _NewtonStep | None = None
     rounds: list[RoundOutcome] = []
     while len(rounds) < MAXIMUM_ROUND_COUNT:
         sums, null_sums = yield from evaluate_estimate(problem, estimate, null_fit.intercept)
         null_fit = update_null_fit(problem, null_fit, null_sums)
         sums = sums and correct_intercept(problem, sums)
-        origin = _find_retreat_origin(problem, sums, accepted, null_fit)
-        if origin is not None:
+        origin, deviance_limit = _get_retreat_origin(problem, newton, null_fit)
+        if sums is None or _is_overshoot(problem, sums, origin, deviance_limit):
             estimate = origin + shorten_step(problem.geometry, origin, estimate - origin)
-            rounds.append(RoundOutcome(estimate, None))
+            rounds.append(RoundOutcome(problem.transform @ estimate, None))
             continue
-        assert sums is not None
-        decomposition = decompose_matrix(sums.hessian)
-        accepted = _NewtonStep(sums, decomposition, decomposition.solve(sums.gradient))
-        solution = assess_step(problem, sums, decomposition, accepted.step)
-        if solution is not None and solution.is_accurate(tolerance):
-            rounds.append(RoundOutcome(solution.estimate, solution.drift_bound))
+        newton = _compute_newton_step(problem, sums)
+        if newton.solution is not None and newton.solution.is_accurate(tolerance):
+            coefficients = problem.transform @ newton.solution.estimate
+            rounds.append(RoundOutcome(coefficients, newton.drift_bound))
             null_fit = yield from complete_null_fit(problem, null_fit)
-            return Convergence(solution, null_fit.deviance, rounds)
-        if not decomposition.is_well_conditioned and _is_stationary(problem, accepted):
+            return Convergence(problem, newton.solution, null_fit.deviance, rounds)
+        problem = recenter_problem(problem, sums.hessian)
+        if problem is newton.problem and _is_degenerate(newton):
             break
-        estimate = sums.estimate + adjust_step(problem, sums.hessian, accepted.step)
-        is_bounded = solution is not None and math.isfinite(solution.drift_bound)
-        rounds.append(
-            RoundOutcome(estimate, solution.drift_bound if solution and is_bounded else None)
-        )
-    raise _explain_failure(problem, accepted, solution, tolerance)
+        estimate = sums.estimate + adjust_step(newton.problem, sums.hessian, newton.step)
+        estimate = convert_estimate(estimate, newton.problem, problem)
+        rounds.append(RoundOutcome(problem.transform @ estimate, newton.drift_bound))
+    raise _explain_failure(newton, tolerance)
 
 
-def _find_retreat_origin(
-    problem: Problem, sums: Evaluation | None, accepted: _NewtonStep | None, null_fit: NullFit
-) -> FloatArray | None:
-    """Return the last good estimate if `sums` shows that the move from it went too far."""
+def _compute_newton_step(problem: Problem, sums: Evaluation) -> _NewtonStep:
+    decomposition = decompose_matrix(sums.hessian)
+    step = decomposition.solve(sums.gradient)
+    solution = assess_step(problem, sums, decomposition, step)
+    return _NewtonStep(problem, sums, decomposition, step, solution)
+
+
+def _get_retreat_origin(
+    problem: Problem, newton: _NewtonStep | None, null_fit: NullFit
+) -> tuple[FloatArray, float]:
+    """Return the last good estimate, and the deviance above which a move from it is undone."""
+    if newton is not None:
+        origin = convert_estimate(newton.sums.estimate, newton.problem, problem)
+        return origin, newton.sums.deviance * (1 + 1e-10)
     geometry = problem.geometry
-    if accepted is None:
-        origin = geometry.constant * null_fit.intercept
-        limit = _START_DEVIANCE_RATIO * null_fit.deviance if geometry.has_constant else math.inf
-    else:
-        origin, limit = accepted.sums.estimate, accepted.sums.deviance * (1 + 1e-10)
-    if sums is None:
-        return origin
-    change = problem.family.curvature_rate * geometry.bound_magnitude(sums.estimate - origin)
-    return origin if sums.deviance > limit and change > _SAFE_CHANGE else None
+    limit = _START_DEVIANCE_RATIO * null_fit.deviance if geometry.has_constant else math.inf
+    return geometry.constant * null_fit.intercept, limit
 
 
-def _is_stationary(problem: Problem, newton: _NewtonStep) -> bool:
-    """Return whether the step lowers the deviance by a small part of one claim's contribution."""
-    decrease = float(newton.sums.gradient @ newton.step)
-    return problem.family.curvature_rate == 0 or decrease < 1e-3 * problem.claim_information
+def _is_overshoot(
+    problem: Problem, sums: Evaluation, origin: FloatArray, deviance_limit: float
+) -> bool:
+    change = problem.geometry.bound_magnitude(sums.estimate - origin)
+    return sums.deviance > deviance_limit and problem.family.curvature_rate * change > _SAFE_CHANGE
 
 
-def _explain_failure(
-    problem: Problem, newton: _NewtonStep | None, solution: Solution | None, tolerance: float
-) -> RefusalError:
-    if newton is not None and solution is None:
-        # Under separation the deviance settles while the predictor keeps moving by 1 per round.
+def _is_degenerate(newton: _NewtonStep) -> bool:
+    """Return whether the deviance has settled at an estimate with ill-conditioned information."""
+    is_settled = newton.problem.family.curvature_rate == 0 or newton.claim_decrease < 1e-3
+    return is_settled and not newton.decomposition.is_well_conditioned
+
+
+def _explain_failure(newton: _NewtonStep | None, tolerance: float) -> RefusalError:
+    if newton is not None and newton.solution is None:
+        problem = newton.problem
+        # Under separation the deviance settles while a predictor keeps moving by 1 per round.
         is_moving = problem.geometry.bound_magnitude(newton.step) > _SAFE_CHANGE
-        decrease = float(newton.sums.gradient @ newton.step)
-        if problem.can_be_separated and is_moving and decrease < 100 * problem.claim_information:
+        if problem.can_be_separated and is_moving and newton.claim_decrease < 100:
             return create_separation_refusal(problem.design, problem.geometry, newton.step)
         if not newton.decomposition.is_well_conditioned:
             return create_conditioning_refusal(problem.design, newton.decomposition)
-    if solution is not None and math.isfinite(solution.drift_bound):
+    if newton is not None and newton.drift_bound is not None:
         return RefusalError(
             "not_converged",
-            f"After {MAXIMUM_ROUND_COUNT} rounds the drift bound is {solution.drift_bound:.2g}"
+            f"After {MAXIMUM_ROUND_COUNT} rounds the drift bound is {newton.drift_bound:.2g}"
             f" standard errors and the tolerance is {tolerance:g}. Raise the tolerance, or centre a"
             " response that is far larger than its residuals.",
         )

@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from fewround.estimation.geometry import IndexArray
 from fewround.kernels.columns import decode_column
@@ -69,32 +70,37 @@ def draw_sample(
     is_stratified = interval > 1 and get_family(design.specification).lower_boundary is not None
     claim_allowance = _CLAIM_QUOTA * source.row_count // interval
     generator = np.random.default_rng(source.row_count)
-    parts: list[list[Leaf]] = [[] for _ in range(sampling.leaf_count)]
+    parts, claim_intervals = [], []
     for batch in batches:
-        indices = _draw_indices(batch.row_count, interval, generator)
-        intervals = np.full(len(indices), float(interval))
+        indices, claim_interval = _draw_indices(batch.row_count, interval, generator), interval
         if is_stratified:
-            indices, intervals, claim_count = _add_claims(
-                batch, indices, interval, claim_allowance, generator
+            claims, claim_interval = _draw_claims(batch, interval, claim_allowance, generator)
+            claim_allowance -= len(claims)
+            responses = decode_column(
+                replace(batch.response, values=batch.response.values[indices])
             )
-            claim_allowance -= claim_count
-        leaves = generator.integers(sampling.leaf_count, size=len(indices), dtype=np.uint8)
-        for leaf, leaf_parts in enumerate(parts):
-            positions = np.flatnonzero(leaves == leaf)
-            if len(positions):
-                leaf_parts.append(
-                    Leaf(select_rows(batch, indices[positions]), intervals[positions])
-                )
-    sample = Sample(sampling, [_join_parts(parts.pop()) for _ in range(sampling.leaf_count)])
-    source.memo[_MEMO_KEY] = sample
+            indices = np.sort(np.concatenate([indices[responses == 0], claims]), kind="stable")
+        parts.append(select_rows(batch, indices))
+        claim_intervals.append(float(claim_interval))
+    leaves: list[Leaf | None] = [None] * sampling.leaf_count
+    if parts:
+        intervals = np.repeat(claim_intervals, [part.row_count for part in parts])
+        rows = concatenate_batches(parts)
+        parts.clear()
+        intervals[rows.response.values == 0] = interval
+        labels = generator.integers(sampling.leaf_count, size=rows.row_count, dtype=np.uint8)
+        leaves = [_create_leaf(rows, intervals, labels == leaf) for leaf in range(len(leaves))]
+    source.memo[_MEMO_KEY] = sample = Sample(sampling, leaves)
     return sample
 
 
-def _join_parts(parts: list[Leaf]) -> Leaf | None:
-    if not parts:
+def _create_leaf(
+    rows: EncodedBatch, intervals: FloatArray, is_member: NDArray[np.bool_]
+) -> Leaf | None:
+    indices = np.flatnonzero(is_member)
+    if not len(indices):
         return None
-    batch = concatenate_batches([part.batch for part in parts])
-    intervals = np.concatenate([part.intervals for part in parts])
+    batch, intervals = select_rows(rows, indices), intervals[indices]
     weights = intervals if batch.weights is None else intervals * decode_column(batch.weights)
     return Leaf(replace(batch, weights=Column("float", weights)), intervals)
 
@@ -106,23 +112,12 @@ def _draw_indices(count: int, interval: int, generator: np.random.Generator) -> 
     return indices if indices[-1] < count else indices[:-1]
 
 
-def _add_claims(
-    batch: EncodedBatch,
-    indices: IndexArray,
-    interval: int,
-    claim_allowance: int,
-    generator: np.random.Generator,
-) -> tuple[IndexArray, FloatArray, int]:
-    """Replace the rows with a claim among `indices` by all such rows, or by a denser sample.
-
-    Return the indices, the interval of each, and how many of them have a claim.
-    """
+def _draw_claims(
+    batch: EncodedBatch, interval: int, allowance: int, generator: np.random.Generator
+) -> tuple[IndexArray, int]:
+    """Return the rows with a claim and their interval, which is 1 within `allowance`."""
     claims = find_nonzero_rows(batch.response)
-    responses = decode_column(replace(batch.response, values=batch.response.values[indices]))
-    others = indices[responses == 0]
-    claim_interval = 1
-    if len(claims) > max(claim_allowance, 0):
-        claim_interval = math.ceil(len(claims) * interval / batch.row_count)
-        claims = claims[_draw_indices(len(claims), claim_interval, generator)]
-    intervals = np.repeat([float(interval), float(claim_interval)], [len(others), len(claims)])
-    return np.concatenate([others, claims]), intervals, len(claims)
+    if len(claims) <= max(allowance, 0):
+        return claims, 1
+    claim_interval = math.ceil(len(claims) * interval / batch.row_count)
+    return claims[_draw_indices(len(claims), claim_interval, generator)], claim_interval

@@ -1,7 +1,7 @@
 """The first exchange after the levels: it draws the sample and returns its cross products."""
 
 from collections.abc import Generator, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -21,7 +21,7 @@ from fewround.estimation.sampling import (
 )
 from fewround.kernels.columns import decode_column
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
-from fewround.kernels.selection import select_rows
+from fewround.kernels.selection import find_nonzero_rows, select_rows
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.families import Family, get_family
 from fewround.protocol.aggregate import Aggregate, FloatArray, merge_aggregates
@@ -80,7 +80,10 @@ class SummaryRequest(DesignRequest, frozen=True):
             for batch in batches:
                 sums["exact"][0] += count_informative_rows(batch)
                 if not family.has_dispersion_parameter:
-                    sums["exact"][1] += compute_saturated_log_likelihood(family, 1.0, [batch])
+                    # A zero response adds nothing, so only the other rows are read.
+                    responses = replace(batch, factors=(), variables=())
+                    claims = select_rows(responses, find_nonzero_rows(batch.response))
+                    sums["exact"][1] += compute_saturated_log_likelihood(family, 1.0, [claims])
                 yield batch
 
         sample = draw_sample(self.design, self.sampling, source, observe_batches())
