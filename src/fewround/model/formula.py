@@ -29,7 +29,6 @@ from fewround.model.term_algebra import Operand, OperandTerm, expand_formula
 from fewround.protocol.aggregate import Label
 from fewround.protocol.specification import ModelSpecification
 
-MAXIMUM_INTERACTION_ORDER = 6
 MAXIMUM_OFFSET_COUNT = 50
 MAXIMUM_POLYNOMIAL_DEGREE = 8
 
@@ -143,9 +142,6 @@ def _parse_terms(operand_terms: list[OperandTerm]) -> tuple[list[FormulaTerm], l
     terms, offsets = [], []
     for operands in operand_terms:
         name = ":".join(operand.text for operand in operands) or "Intercept"
-        if len(operands) > MAXIMUM_INTERACTION_ORDER:
-            message = f"An interaction has at most {MAXIMUM_INTERACTION_ORDER} operands: {name}."
-            raise RefusalError("limit_exceeded", message, [name])
         components = tuple(map(parse_operand, operands))
         if all(component.kind != "offset" for component in components):
             terms.append(FormulaTerm(name, components))

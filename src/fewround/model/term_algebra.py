@@ -5,6 +5,7 @@ Its parser evaluates Python text, so it receives a placeholder for every name an
 
 import ast
 import functools
+import itertools
 import re
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -23,6 +24,8 @@ from fewround.model.syntax import (
     read_literal,
     refuse_text,
 )
+
+MAXIMUM_INTERACTION_ORDER = 6
 
 # In units of one term copied, about 0.2 µs. It covers a sum of the most terms that a model has.
 _EXPANSION_BUDGET = MAXIMUM_PARAMETER_COUNT**2
@@ -75,7 +78,13 @@ class _BudgetedResolver(DefaultOperatorResolver):  # type: ignore[misc]
                 f" {MAXIMUM_PARAMETER_COUNT} parameters. List the interactions that you need.",
                 ["formula"],
             )
-        return function(left, right)
+        terms = function(left, right)
+        if symbol not in ("+", "-") and any(
+            term.degree > MAXIMUM_INTERACTION_ORDER for term in terms
+        ):
+            message = f"An interaction has at most {MAXIMUM_INTERACTION_ORDER} operands."
+            raise RefusalError("limit_exceeded", f"{message} Shorten the longest.", ["formula"])
+        return terms
 
 
 def expand_formula(formula: str) -> tuple[list[OperandTerm], list[OperandTerm]]:
@@ -112,9 +121,8 @@ def expand_formula(formula: str) -> tuple[list[OperandTerm], list[OperandTerm]]:
 def _substitute_operands(formula: str, operands: dict[str, Operand]) -> str:
     """Return `formula` with a placeholder for each operand, and record those in `operands`."""
     # The tokenizer misreads brackets in quoted text, such as the label '(18, 25]'.
-    prefix = "quoted"
-    while prefix in formula:
-        prefix += "x"
+    taken = set(re.findall(r"quoted\d+x", formula))
+    prefix = next(text for index in itertools.count() if (text := f"quoted{index}x") not in taken)
     quotations: dict[str, str] = {}
 
     def hide_quotation(match: re.Match[str]) -> str:
