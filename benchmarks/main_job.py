@@ -18,6 +18,7 @@ from support import (
     describe_seconds,
     generate_data,
     prepare_machine,
+    shuffle_terms,
     start_cluster,
 )
 
@@ -44,9 +45,7 @@ def list_levels(truth):
 
 def create_unseen_formula(truth, generator):
     """Return the same model with its terms in another order and other reference levels."""
-    response, _, right_side = truth["formula"].partition(" ~ ")
-    terms = right_side.split(" + ")
-    formula = f"{response} ~ {' + '.join(generator.sample(terms, len(terms)))}"
+    formula = shuffle_terms(truth["formula"], generator)
     for name, labels in list_levels(truth).items():
         reference = generator.choice(labels)
         formula = formula.replace(f"C({name})", f"C({name}, Treatment(reference={reference!r}))")

@@ -83,6 +83,10 @@ class Cluster:
     def run_command(self, *words):
         return run_command(*words, "--config", self.config)
 
+    def commit_dataset(self, worker_count):
+        self.run_command("dataset", "create", DATASET, "--workers", worker_count)
+        _, self.commit_seconds = self.run_command("dataset", "commit", DATASET)
+
     def fit(self, formula, **options):
         words = [f"--{name}={value}" for name, value in options.items()]
         return self.run_command("fit", DATASET, "--formula", formula, *words)
@@ -103,8 +107,8 @@ def start_cluster(data_root):
             stack.callback(run_command, "cluster", "down", "--state-dir", state)
             _, seconds = run_command("cluster", "up", data_root, "--state-dir", state)
         cluster = Cluster(Path(state, "cluster.json"), seconds)
-        cluster.run_command("dataset", "create", DATASET, "--workers", len(directories))
-        _, cluster.commit_seconds = cluster.run_command("dataset", "commit", DATASET)
+        if directories:
+            cluster.commit_dataset(len(directories))
         yield cluster
 
 
@@ -119,21 +123,37 @@ def hide_directories(directories):
 
 def check_fit(document, table, parameter_count, **model):
     """Compare a result with the pooled fit of `table`, and return its drift."""
-    estimates = {row["name"]: row["estimate"] for row in document["coefficients"]}
-    pooled = fit_pooled(table, estimates, **model)
+    return compare_fit(
+        document, fit_pooled(table, get_estimates(document), **model), parameter_count
+    )
+
+
+def get_estimates(document):
+    return {row["name"]: row["estimate"] for row in document["coefficients"]}
+
+
+def compare_fit(document, pooled, parameter_count):
+    """Raise AssertionError unless the result matches `pooled`. Return its drift."""
+    estimates = get_estimates(document)
     drift = pooled.measure_drift(estimates)
     error = max(
         abs(row["standard_error"] / pooled.standard_errors[row["name"]] - 1)
         for row in document["coefficients"]
     )
     counts = (len(estimates), document["row_count"])
-    if counts != (parameter_count, len(table)):
+    if counts != (parameter_count, pooled.row_count):
         raise AssertionError(
-            f"expected {parameter_count, len(table)} parameters and rows: {counts}"
+            f"expected {parameter_count, pooled.row_count} parameters and rows: {counts}"
         )
     if not (drift <= DRIFT_LIMIT and error <= STANDARD_ERROR_LIMIT):
         raise AssertionError(f"wrong answer: drift {drift}, relative standard error off by {error}")
     return drift
+
+
+def shuffle_terms(formula, generator):
+    response, _, right_side = formula.partition(" ~ ")
+    terms = right_side.split(" + ")
+    return f"{response} ~ {' + '.join(generator.sample(terms, len(terms)))}"
 
 
 def describe_seconds(values):
@@ -144,5 +164,8 @@ def describe_seconds(values):
 
 def describe_exchanges(document):
     manifest = document["manifest"]
-    steps = [*manifest["exchanges"], *({"name": "round"} | step for step in manifest["rounds"])]
+    steps = [
+        *manifest["exchanges"],
+        *({"name": "round"} | step for step in manifest.get("rounds", ())),
+    ]
     return ", ".join(f"{step['name']} {step['seconds']:.3f}" for step in steps)

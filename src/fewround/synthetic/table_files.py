@@ -93,9 +93,11 @@ def parse_cells(text: str, delimiter: str, column_count: int) -> pa.Table:
         return "skip"
 
     names = [str(index) for index in range(column_count)]
+    # pyarrow accepts a quoted cell that is never closed. Such a cell absorbs this blank row too.
+    blank_row = '""' + delimiter * (column_count - 1)
     try:
         table = pyarrow.csv.read_csv(
-            pa.BufferReader(f"{text}\n".encode()),
+            pa.BufferReader(f"{text}\n{blank_row}\n".encode()),
             pyarrow.csv.ReadOptions(column_names=names, use_threads=False),
             pyarrow.csv.ParseOptions(
                 delimiter=delimiter, newlines_in_values=True, invalid_row_handler=handle_invalid_row
@@ -112,6 +114,8 @@ def parse_cells(text: str, delimiter: str, column_count: int) -> pa.Table:
         ) from error
     cells = [pc.utf8_trim_whitespace(column) for column in table.columns]
     is_filled = pc.not_equal(pc.binary_join_element_wise(*cells, ""), "")
+    if is_filled[-1].as_py():
+        raise ValueError(f"a quotation mark in row {len(table)} is never closed. Correct the row.")
     return pa.table(cells, names).filter(is_filled)
 
 
