@@ -26,7 +26,7 @@ COMMANDS = {
     "evaluate": ("review_commands", "Compute deviance, lift, Gini and actual against expected."),
     "report": ("review_commands", "Write a fit's HTML report."),
     "tables": ("review_commands", "Write a fit's rating tables as CSV."),
-    "predict": ("review_commands", "Score a local Parquet or CSV file."),
+    "predict": ("predict_command", "Score a local Parquet or CSV file."),
     "dataset create": ("dataset_commands", "Declare a dataset."),
     "dataset commit": ("dataset_commands", "Make the next snapshot from the workers' files."),
     "dataset show": ("dataset_commands", "Print a dataset's snapshot and missing files."),

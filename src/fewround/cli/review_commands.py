@@ -1,4 +1,4 @@
-"""Commands that check, compare, evaluate, present and apply a fit."""
+"""Commands that check, compare, evaluate and present a fit."""
 
 from __future__ import annotations
 
@@ -124,43 +124,6 @@ def run_tables(arguments: Namespace) -> int:
         print_json({"rows": list_rating_rows(fit)})
     elif arguments.output is None:
         sys.stdout.buffer.write(format_rating_tables(fit))
-    return 0
-
-
-def add_predict_arguments(parser: ArgumentParser) -> None:
-    from fewround.cli.csv_arguments import add_csv_arguments
-
-    add_fit_arguments(parser)
-    parser.add_argument("input", help="a Parquet or CSV file with the model's columns")
-    parser.add_argument(
-        "--output",
-        metavar="FILE",
-        required=True,
-        help="the input with the predictions: CSV if the name ends in .csv, otherwise Parquet",
-    )
-    parser.add_argument(
-        "--column", default="prediction", help="the new column's name (default: prediction)"
-    )
-    add_csv_arguments(parser)
-
-
-def run_predict(arguments: Namespace) -> int:
-    from fewround.cli.csv_arguments import create_csv_format
-    from fewround.report.csv_output import format_csv
-    from fewround.report.scoring import format_parquet, predict_table, read_scoring_file
-
-    check_output_path(arguments.output)
-    fit = Fit(load_result(arguments.fit, arguments)).document
-    table = read_scoring_file(fit, arguments.input, create_csv_format(arguments))
-    if arguments.column in table.column_names:
-        raise UsageError(
-            f"{arguments.input} already has a column {arguments.column!r}. Pass --column NAME."
-        )
-    scored = table.append_column(arguments.column, [predict_table(fit, table)])
-    format_table = format_csv if arguments.output.lower().endswith(".csv") else format_parquet
-    write_output(arguments.output, format_table(scored))
-    text = f"Wrote {len(scored):,} rows with the column {arguments.column!r} to {arguments.output}."
-    print_document({"path": arguments.output, "row_count": len(scored)}, text, arguments.json)
     return 0
 
 

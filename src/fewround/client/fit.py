@@ -40,9 +40,9 @@ class Fit:
         self.null_deviance: float = document["null_deviance"]
         self.pearson_chi2: float = document["pearson_chi2"]
         self.scale: float = document["dispersion"]
-        self.llf: float = document["log_likelihood"]
-        self.aic: float = document["aic"]
-        self.bic: float = document["bic"]
+        self.llf: float | None = document["log_likelihood"]
+        self.aic: float | None = document["aic"]
+        self.bic: float | None = document["bic"]
 
     def __repr__(self) -> str:
         return f"<Fit {self.job_id}: {self.document['model']['formula']}>"

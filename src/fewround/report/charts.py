@@ -4,12 +4,13 @@ import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
-WIDTH = 540
-LEFT, RIGHT, TOP, BOTTOM = 52, 530, 12, 212
+NARROW_WIDTH, WIDE_WIDTH = 540, 1128
+LEFT, RIGHT_MARGIN, TOP, BOTTOM = 52, 10, 12, 212
 BAR_HEIGHT = 70  # of the largest bar
-CHARACTER_WIDTH = 6.2  # mean advance of a tick label's character
+LABEL_ANGLE = math.radians(50)  # as in the template
 MINIMUM_LABEL_SPACING = 15
-MAXIMUM_LABEL_CHARACTERS = 16
+MAXIMUM_LABEL_WIDTH = 125
+MAXIMUM_NARROW_COLUMN_COUNT = 30
 
 
 @dataclass(frozen=True)
@@ -34,6 +35,8 @@ class Marks:
 class Chart:
     title: str
     is_ordered: bool  # True joins the points with a line
+    is_wide: bool
+    width: int
     column_width: float
     height: int = BOTTOM + 26
     are_labels_rotated: bool = False
@@ -57,7 +60,10 @@ def create_chart(
     is_ordered: bool = False,
 ) -> Chart:
     """Lay out one column per label. `baseline` is a value that the vertical axis includes."""
-    chart = Chart(title, is_ordered, (RIGHT - LEFT) / max(len(labels), 1))
+    is_wide = len(labels) > MAXIMUM_NARROW_COLUMN_COUNT
+    width = WIDE_WIDTH if is_wide else NARROW_WIDTH
+    column_width = (width - LEFT - RIGHT_MARGIN) / max(len(labels), 1)
+    chart = Chart(title, is_ordered, is_wide, width, column_width)
     columns = [round(LEFT + (index + 0.5) * chart.column_width, 1) for index in range(len(labels))]
     values = [value for item in series for value in item.values if value is not None]
     values += [
@@ -100,15 +106,37 @@ def format_number(value: float | None, digit_count: int = 4) -> str:
 
 
 def _add_x_ticks(chart: Chart, columns: Sequence[float], labels: Sequence[str]) -> None:
-    limit = MAXIMUM_LABEL_CHARACTERS
-    texts = [label if len(label) <= limit else label[: limit - 1] + "…" for label in labels]
-    text_width = CHARACTER_WIDTH * max(map(len, texts), default=0)
-    stride = 1
-    if text_width + 4 > chart.column_width:
-        chart.are_labels_rotated = True
-        chart.height = BOTTOM + 22 + math.ceil(text_width * 0.8)
-        stride = math.ceil(MINIMUM_LABEL_SPACING / chart.column_width)
-    chart.x_ticks = list(zip(columns, texts, strict=True))[::stride]
+    chart.x_ticks = list(zip(columns, labels, strict=True))
+    if all(_estimate_width(label) + 4 <= chart.column_width for label in labels):
+        return
+    stride = math.ceil(MINIMUM_LABEL_SPACING / chart.column_width)
+    chart.are_labels_rotated = True
+    chart.x_ticks = [
+        (x, _shorten_label(label, min(MAXIMUM_LABEL_WIDTH, x / math.cos(LABEL_ANGLE) - 10)))
+        for x, label in chart.x_ticks[::stride]
+    ]
+    width = max(_estimate_width(text) for _, text in chart.x_ticks)
+    chart.height = BOTTOM + 22 + math.ceil(width * math.sin(LABEL_ANGLE))
+
+
+def _estimate_width(text: str) -> float:
+    """Return about the most pixels that `text` needs in a sans-serif font of 11 pixels."""
+    return sum(
+        11
+        if character in "mwMW@%" or character > "\u1000"
+        else 4
+        if character in " .,-ijlft()[]"
+        else 7.2
+        for character in text
+    )
+
+
+def _shorten_label(label: str, width: float) -> str:
+    text, length = label, min(len(label), int(width / 4))
+    while _estimate_width(text) > width:
+        length -= 1
+        text = label[:length] + "…"
+    return text
 
 
 def _create_axis(

@@ -168,13 +168,18 @@ def compare_blocks(first: list[Document], second: list[Document]) -> Document:
         counts = {f"{n}_row_count": side[path]["row_count"] for n, side in sides if path in side}
         return {"path": path, **counts}
 
-    kept = [(first_paths[key], path) for key, path in second_paths.items() if key in first_paths]
+    unchanged = {(b["id"], b["path"]) for b in first} & {(b["id"], b["path"]) for b in second}
+    renamed = [
+        {"first_path": first_paths[block["id"]], "path": block["path"]}
+        for block in second
+        if block["id"] in first_paths and (block["id"], block["path"]) not in unchanged
+    ]
     return {
         "added": [describe(path) for path in only_second if path not in only_first],
         "removed": [describe(path) for path in only_first if path not in only_second],
         "rewritten": [describe(path) for path in only_second if path in only_first],
-        "renamed": [{"first_path": old, "path": new} for old, new in kept if old != new],
-        "unchanged_count": sum(old == new for old, new in kept),
+        "renamed": renamed,
+        "unchanged_count": len(unchanged),
     }
 
 
@@ -219,7 +224,7 @@ def _get_reference(factor: Factor) -> Label:
 
 
 def _relate_polynomials(design: Design, basis: Design) -> Substitutions:
-    """Write the orthogonal polynomials of `design`, which depend on its rows, in those of `basis`."""
+    """Write the orthogonal polynomials of `design`, which depend on rows, in those of `basis`."""
     substitutions: Substitutions = {}
     for name in design.polynomials.keys() & basis.polynomials.keys():
         columns, targets = design.polynomials[name], basis.polynomials[name]

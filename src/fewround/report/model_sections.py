@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from fewround.report.charts import Series, create_chart, format_number
+from fewround.report.curves import list_curves
 from fewround.report.layout import Card, Section, Table
 from fewround.report.rating_tables import Cell, RatingTable, exponentiate, list_rating_tables
 
@@ -15,15 +16,23 @@ MAXIMUM_UNSORTED_LEVEL_COUNT = 40  # more levels than this are readable only in 
 def describe_relativities(fit: Document, evaluation: Document | None) -> Section:
     link = fit["model"]["link"]
     name = {"log": "Relativity", "logit": "Odds ratio", "identity": "Effect"}[link]
-    exposures = {
-        (table["name"],): {(group["label"],): group["exposure"] for group in table["groups"]}
+    exposures = {  # a band is represented by its lower edge
+        table["name"]: {
+            group.get("lower", group["label"]): group["exposure"] for group in table["groups"]
+        }
         for table in (evaluation["tables"] if evaluation else ())
+    }
+    numeric_exposures = {
+        column: {key: size for key, size in sizes.items() if type(key) in (int, float)}
+        for column, sizes in exposures.items()
     }
     exposure_name = _name_exposure(fit)
     tables = list_rating_tables(fit)
     cards = [
-        _describe_rating_table(table, name, exposures.get(table.factor_names), exposure_name)
-        for table in tables
+        _describe_rating_table(
+            table, name, exposures.get(":".join(table.factor_names)), exposure_name
+        )
+        for table in [*tables, *list_curves(fit, numeric_exposures)]
         if table.factor_names
     ]
     rows = [
@@ -36,7 +45,10 @@ def describe_relativities(fit: Document, evaluation: Document | None) -> Section
         note = "per unit of the term"
         cards.append(Card("Base and numeric terms", Table(header, rows), note=note))
     title = {"Relativity": "Relativities"}.get(name, f"{name}s")
-    note = "Each level against its factor's reference, with 95% confidence intervals."
+    note = (
+        "Each level against its factor's reference, and each value of a numeric column against its"
+        " most frequent band, with 95% confidence intervals. Interactions have their own charts."
+    )
     return Section("relativities", title, note, cards)
 
 
@@ -67,7 +79,7 @@ def describe_evaluation(fit: Document, evaluation: Document | None) -> Section:
         notes = [] if table["is_in_model"] else ["not in the model"]
         if not is_ordered and len(groups) > MAXIMUM_UNSORTED_LEVEL_COUNT:
             groups = sorted(groups, key=lambda group: _get_rate(group, "expected") or 0.0)
-            notes.append(f"{len(groups):,} levels, by expected rate")
+            notes.append(f"{len(groups):,} levels, sorted by expected rate")
         card = _describe_groups(table["name"], groups, exposure_name, is_ordered, "; ".join(notes))
         cards.append(card)
     return Section("evaluation", title, note, cards, figures)
@@ -122,13 +134,17 @@ def _describe_rating_table(
 ) -> Card:
     cells, notes = table.cells, ["per unit"] if table.variable_name else []
     is_ordered = len(table.factor_names) == 1 and _are_ordered([cell.levels[0] for cell in cells])
-    if not is_ordered and len(cells) > MAXIMUM_UNSORTED_LEVEL_COUNT:
+    if (
+        not is_ordered
+        and len(table.factor_names) == 1
+        and len(cells) > MAXIMUM_UNSORTED_LEVEL_COUNT
+    ):
         cells = sorted(cells, key=lambda cell: cell.estimate)
-        notes.append(f"{len(cells):,} levels, by {name.lower()}")
+        notes.append(f"{len(cells):,} levels, sorted by {name.lower()}")
     if not any(cell.coefficient for cell in cells):
         notes.append("fixed")
     convert = _get_conversion(name)
-    labels = [" × ".join("other" if x is None else str(x) for x in cell.levels) for cell in cells]
+    labels = [" × ".join(map(_format_level, cell.levels)) for cell in cells]
     intervals = [
         (convert(cell.coefficient["lower"]), convert(cell.coefficient["upper"]))
         if cell.coefficient
@@ -139,7 +155,7 @@ def _describe_rating_table(
     rows = [[label, *_format_cell(cell, name)] for label, cell in zip(labels, cells, strict=True)]
     bars = None
     if exposures is not None:
-        bars = Series(exposure_name, [exposures.get(cell.levels, 0.0) for cell in cells])
+        bars = Series(exposure_name, [exposures.get(cell.levels[0], 0.0) for cell in cells])
         header.append(exposure_name)
         rows = [[*row, format_number(size)] for row, size in zip(rows, bars.values, strict=True)]
     chart = create_chart(
@@ -194,6 +210,10 @@ def _get_conversion(name: str) -> Callable[[float], float]:
 
 def _get_rate(group: Document, key: str) -> float | None:
     return group[key] / group["exposure"] if group["exposure"] else None
+
+
+def _format_level(level: Any) -> str:
+    return "other" if level is None else f"{level:.10g}" if isinstance(level, float) else str(level)
 
 
 def _format_cell(cell: Cell, name: str) -> list[str]:

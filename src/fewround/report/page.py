@@ -25,7 +25,7 @@ _ENVIRONMENT = jinja2.Environment(
     undefined=jinja2.StrictUndefined,
 )
 _ENVIRONMENT.globals.update(
-    {name: getattr(charts, name) for name in ("WIDTH", "LEFT", "RIGHT", "TOP", "BOTTOM")}
+    {name: getattr(charts, name) for name in ("LEFT", "RIGHT_MARGIN", "TOP", "BOTTOM")}
 )
 
 
@@ -39,7 +39,7 @@ def render_report(fit: Document, evaluation: Document | None = None) -> str:
         )
     model, manifest = fit["model"], fit["manifest"]
     problems = verify_result(fit)
-    settings = [f"{key} {value}" for key, value in model.items() if key != "formula" and value]
+    settings = [f"{key}: {value}" for key, value in model.items() if key != "formula" and value]
     sections = [
         describe_relativities(fit, evaluation),
         describe_evaluation(fit, evaluation),

@@ -4,6 +4,7 @@ import itertools
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
+from statistics import NormalDist
 from typing import Any
 
 from fewround.model.design import Design, Factor, Variable
@@ -13,6 +14,7 @@ from fewround.protocol.aggregate import Label
 
 Document = dict[str, Any]
 
+NORMAL_QUANTILE = NormalDist().inv_cdf(0.975)  # of the results' 95% intervals
 OTHER_LEVELS_NOTE = "also for unlisted levels"
 
 

@@ -35,15 +35,15 @@ def describe_convergence(fit: Document) -> Section:
         [
             name.replace("_", " ").capitalize(),
             f"{entry['seconds']:.3f}",
-            *(format_number(entry[key]) for key in ("bytes", "row_count")),
-            format_number(sum(entry["discarded"].values())),
+            *(format_number(entry.get(key)) for key in ("bytes", "row_count")),
+            format_number(sum(entry.get("discarded", {}).values())),
         ]
         for name, entry in exchanges
     ]
     header = ["Exchange", "Seconds", "Bytes", "Rows", "Discarded replies"]
     note = (
-        "The largest distance, in standard errors, from each round's starting estimate to the result."
-        " The last point is the proven bound on the result's distance from the pooled fit."
+        "The largest distance, in standard errors, from each round's starting estimate to the"
+        " result. The last point is the proven bound on the result's distance from the pooled fit."
     )
     cards = [
         Card(

@@ -1,25 +1,20 @@
 """Predictions from a saved fit for local rows, with the workers' encoding and kernel."""
 
-import os
 from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
-from msgspec.structs import replace
 
 from fewround.blocks.columns import convert_column
 from fewround.errors import RefusalError
 from fewround.kernels.predictor import compute_predictor
-from fewround.model.design import Design
 from fewround.model.encoding import Encoder, create_scoring_design
 from fewround.model.expressions import Expression
 from fewround.model.families import get_family
 from fewround.model.saved import convert_to_working, load_model
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Batch
-from fewround.synthetic.table_files import CsvFormat, read_table
 
 Document = dict[str, Any]
 
@@ -51,38 +46,38 @@ def predict_frame(fit: Document, frame: Any) -> FloatArray:
     import pandas as pd
 
     frame = pd.DataFrame(frame)
-    used = Encoder(create_scoring_design(load_model(fit)[0])).column_names
+    used = list_input_columns(fit)
     # Unused columns may have any content; their names serve the hint for a missing column.
     unused = pa.nulls(len(frame))
     columns = {"": unused} | {
-        str(name): pa.array(frame[name], from_pandas=True) if name in used else unused
+        str(name): _convert_series(frame[name]) if name in used else unused
         for name in frame.columns
     }
     return predict_table(fit, pa.table(columns))
 
 
-def read_scoring_file(
-    fit: Document, path: str | os.PathLike[str], csv_format: CsvFormat
-) -> pa.Table:
-    """Read a file. In CSV, a column that was text in the fit stays text, even if it has digits."""
-    names = _list_text_columns(load_model(fit)[0])
-    return read_table(path, replace(csv_format, text_columns={*csv_format.text_columns, *names}))
+def list_input_columns(fit: Document) -> list[str]:
+    return Encoder(create_scoring_design(load_model(fit)[0])).column_names
 
 
-def format_parquet(table: pa.Table) -> bytes:
-    stream = pa.BufferOutputStream()
-    pq.write_table(table, stream, compression="zstd")
-    return bytes(stream.getvalue())
-
-
-def _list_text_columns(design: Design) -> set[str]:
-    names = set()
+def list_text_columns(fit: Document) -> set[str]:
+    """Return the input columns that must be text."""
+    design, _ = load_model(fit)
+    names: set[str] = set()
     for factor in design.factors:
         is_text = any(isinstance(x, str) and x != factor.missing_label for x in factor.levels)
         names.update(_find_text_columns(factor.expression, is_text))
     for item in (*design.variables, design.roles.exposure, design.roles.offset):
         names.update(_find_text_columns(item.expression, False) if item else ())
     return names
+
+
+def _convert_series(series: Any) -> pa.Array:
+    try:
+        return pa.array(series, from_pandas=True)
+    except pa.ArrowException as error:
+        message = f"The column {series.name!r} must have values of one type ({error})."
+        raise RefusalError("invalid_value", message, [series.name]) from None
 
 
 def _find_text_columns(expression: Expression, is_text: bool) -> Iterator[str]:

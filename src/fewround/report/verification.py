@@ -10,10 +10,13 @@ from msgspec import Meta, Struct
 
 from fewround.errors import abbreviate_names
 from fewround.protocol.tokens import compute_estimate_digest
+from fewround.report.rating_tables import NORMAL_QUANTILE, exponentiate
 
 Document = dict[str, Any]
 Count = Annotated[int, Meta(ge=0)]
 
+DRIFT_MEASUREMENT_ERROR = 0.02  # relative: the second-order term of the dense pass's last step
+EXACT_FIT_TOLERANCE = 1e-9  # relative to the largest coefficient
 STANDARD_ERROR_TOLERANCE = 0.01  # relative
 DEVIANCE_RELATIVE_TOLERANCE = 1e-5
 DEVIANCE_ABSOLUTE_TOLERANCE = 0.02
@@ -63,14 +66,18 @@ class _Coefficient(Struct):
     statistic: float | None
     lower: float
     upper: float
+    p_value: float | None
+    relativity: float | None
 
 
 class _Design(Struct):
+    specification: Document
     parameter_names: list[str]
 
 
 class _Result(Struct):
     job_id: str
+    model: Document
     row_count: Count
     design: _Design
     coefficients: list[_Coefficient]
@@ -79,7 +86,7 @@ class _Result(Struct):
 
 
 def verify_result(fit: Document, recomputation: Document | None = None) -> list[str]:
-    """Return a sentence for each problem of a complete fit, against its `recomputation` if given."""
+    """Return a sentence for each problem of a complete fit, and of its `recomputation`."""
     try:
         result = msgspec.convert(fit, _Result)
     except msgspec.ValidationError as error:
@@ -93,7 +100,7 @@ def verify_result(fit: Document, recomputation: Document | None = None) -> list[
 
 
 def measure_differences(fit: Document, recomputation: Document) -> dict[str, float]:
-    """Return the drift, the largest relative error of a standard error, and the deviance's error."""
+    """Return the drift, the standard errors' largest relative error and the deviance's error."""
     pairs = list(zip(fit["coefficients"], recomputation["coefficients"], strict=True))
     return {
         "drift": max(abs(a["estimate"] - b["estimate"]) / b["standard_error"] for a, b in pairs),
@@ -116,7 +123,7 @@ def _check_totals(result: _Result) -> Iterator[str]:
     if repeated := [block.path for block in manifest.blocks if counts[block.id] > 1]:
         yield f"A block is listed more than once: {abbreviate_names(repeated)}."
     if diagnostics.round_count != len(manifest.rounds):
-        yield f"The fit took {diagnostics.round_count} rounds, but {len(manifest.rounds)} are listed."
+        yield f"{len(manifest.rounds)} of the fit's {diagnostics.round_count} rounds are listed."
     if len({entry.token for entry in manifest.rounds}) < len(manifest.rounds):
         yield "Two rounds have the same token."
     if not 0 <= diagnostics.drift_bound <= diagnostics.tolerance:
@@ -133,21 +140,38 @@ def _check_coefficients(result: _Result) -> Iterator[str]:
     if [entry.name for entry in result.coefficients] != names or sizes != {len(names)}:
         yield "The coefficients, covariance and round estimates do not all match the design."
         return
-    inconsistent = []
-    for index, entry in enumerate(result.coefficients):
-        error = entry.standard_error
-        slack = 1e-9 * (abs(entry.estimate) + error)
-        if not (
-            math.isclose(error * error, result.covariance[index][index])
-            and abs((entry.lower + entry.upper) / 2 - entry.estimate) <= slack
-            and (entry.statistic is None or abs(entry.statistic * error - entry.estimate) <= slack)
-        ):
-            inconsistent.append(entry.name)
-    if inconsistent:
+    if result.model != result.design.specification:
+        yield "The model is not that of the design."
+    covariance = result.covariance
+    errors = [entry.standard_error for entry in result.coefficients]
+    if inconsistent := [
+        entry.name
+        for index, entry in enumerate(result.coefficients)
+        if not _is_consistent(entry, covariance[index][index])
+        or any(
+            abs(covariance[index][other] - covariance[other][index]) > 1e-9 * errors[index] * error
+            for other, error in enumerate(errors[:index])
+        )
+    ]:
         yield (
-            "The estimate, standard error, interval and covariance disagree for"
+            "The estimate, standard error, test, interval and covariance disagree for"
             f" {abbreviate_names(inconsistent)}."
         )
+
+
+def _is_consistent(entry: _Coefficient, variance: float) -> bool:
+    estimate, error = entry.estimate, entry.standard_error
+    margin = NORMAL_QUANTILE * error
+    estimates = [entry.lower + margin, entry.upper - margin]
+    pairs = [(error * error, variance)]
+    if entry.statistic is not None:
+        estimates.append(entry.statistic * error)
+        pairs.append((entry.p_value or 0.0, math.erfc(abs(entry.statistic) / math.sqrt(2))))
+    if entry.relativity is not None:
+        pairs.append((entry.relativity, exponentiate(estimate)))
+    return all(math.isclose(*pair, abs_tol=1e-300) for pair in pairs) and all(
+        abs(value - estimate) <= 1e-9 * (abs(estimate) + error) for value in estimates
+    )
 
 
 def _check_round(result: _Result, entry: _Round) -> Iterator[str]:
@@ -172,11 +196,11 @@ def _check_round(result: _Result, entry: _Round) -> Iterator[str]:
         yield f"it covers blocks that are not listed, at the indices {abbreviate_names(unknown)}."
     paths_by_problem = defaultdict(list)
     for index, block in enumerate(blocks):
+        workers = {worker for *_, worker in ranges[index]}
         if problem := _find_tiling_problem(sorted(ranges[index]), block.row_count):
             paths_by_problem[problem].append(block.path)
-        elif entry is manifest.rounds[-1] and block.row_count:
-            if {worker for *_, worker in ranges[index]} != set(block.workers):
-                paths_by_problem["other workers are listed for"].append(block.path)
+        elif entry is manifest.rounds[-1] and workers != set(block.workers):
+            paths_by_problem["other workers are listed for"].append(block.path)
     for problem, paths in paths_by_problem.items():
         yield f"{problem} {abbreviate_names(paths)}."
 
@@ -200,11 +224,22 @@ def _check_recomputation(fit: Document, recomputation: Document) -> Iterator[str
     if snapshot != fit["manifest"]["snapshot"] or names[0] != names[1]:
         yield f"Job {recomputation['job_id']} recomputed another model or snapshot."
         return
+    listed, stored = (
+        {(block["path"], block["id"], block["row_count"]) for block in side["manifest"]["blocks"]}
+        for side in (fit, recomputation)
+    )
+    if paths := sorted({path for path, *_ in listed ^ stored}):
+        yield f"The blocks differ from those of the snapshot: {abbreviate_names(paths)}."
     if recomputation["row_count"] != fit["row_count"]:
         yield f"The workers have {recomputation['row_count']:,} rows, not {fit['row_count']:,}."
     differences = measure_differences(fit, recomputation)
     bound = fit["manifest"]["diagnostics"]["drift_bound"]
-    if not differences["drift"] <= bound:
+    if fit["manifest"]["diagnostics"]["is_exact_fit"]:  # its standard errors are rounding errors
+        scale = max(abs(entry["estimate"]) for entry in fit["coefficients"])
+        errors = [e["drift"] * e["standard_error"] for e in recomputation["coefficients"]]
+        if max(errors) <= EXACT_FIT_TOLERANCE * scale:
+            differences |= {"drift": 0.0, "standard_error": 0.0}
+    if not differences["drift"] <= bound * (1 + DRIFT_MEASUREMENT_ERROR):
         name = max(recomputation["coefficients"], key=lambda entry: entry["drift"])["name"]
         yield (
             f"{name} is {differences['drift']:.3g} standard errors from the pooled fit, beyond the"

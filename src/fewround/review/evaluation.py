@@ -137,7 +137,7 @@ def _list_tables(
         groups = [describe_group(label, totals) for label, totals in pairs if totals[0]]
         tables.append((factor.name, factor.expression, "levels", groups))
     for index, item in enumerate(bandings):
-        groups = merge_bands(sums[f"bands:{index}"], item.edges)
+        groups = merge_bands(sums[f"bands:{index}"], item.edges, item.variable.minimum)
         tables.append((item.variable.name, item.variable.expression, "bands", groups))
     return [
         {

@@ -54,11 +54,16 @@ def choose_edges(minimum: float, maximum: float, is_integer: bool) -> FloatArray
     return np.pad(np.array(inner, np.float64), (0, EDGE_COUNT - len(inner)), mode="edge")
 
 
-def merge_bands(totals: FloatArray, edges: FloatArray) -> list[Group]:
+def merge_bands(totals: FloatArray, edges: FloatArray, minimum: float) -> list[Group]:
     """Return up to `BAND_COUNT` bands of similar exposure, and then the null rows, the last bin."""
     starts, sums = _merge_bins(totals[:-1], BAND_COUNT)
-    limits = ["-inf", *(f"{edges[start - 1]:.15g}" for start in starts[1:]), "inf"]
-    groups = [describe_group(f"[{limits[i]}, {limits[i + 1]})", row) for i, row in enumerate(sums)]
+    lower_edges = [minimum, *(float(edges[start - 1]) for start in starts[1:])]
+    limits = ["-inf", *(f"{edge:.15g}" for edge in lower_edges[1:]), "inf"]
+    groups = [
+        describe_group(f"[{limits[index]}, {limits[index + 1]})", row)
+        | {"lower": lower_edges[index]}
+        for index, row in enumerate(sums)
+    ]
     return groups + ([describe_group("(null)", totals[-1])] if totals[-1, 0] else [])
 
 

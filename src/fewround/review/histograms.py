@@ -32,13 +32,14 @@ def add_rows(totals: FloatArray, indices: Indices, rows: FloatArray) -> None:
 @numba.njit(nogil=True, cache=True)  # type: ignore[untyped-decorator]
 def find_bands(edges: FloatArray, values: FloatArray) -> Indices:
     """Count the `EDGE_COUNT` sorted `edges` that are at most each value. NaN gets one more."""
-    indices = np.empty(len(values), np.uint32)
+    indices = np.zeros(len(values), np.uint32)
+    for shift in range(7, -1, -1):  # one step for all rows at a time: their loads are independent
+        step = np.uint64(1 << shift)
+        middles = edges[step - np.uint64(1) :]
+        for row in range(len(values)):
+            indices[row] += step * np.uint64(middles[indices[row]] <= values[row])
     for row in range(len(values)):
-        index = np.uint64(0)
-        for shift in range(7, -1, -1):  # without branches, which would be mispredicted
-            step = np.uint64(1 << shift)
-            index += step * np.uint64(edges[index + step - np.uint64(1)] <= values[row])
-        indices[row] = EDGE_COUNT + 1 if np.isnan(values[row]) else index
+        indices[row] = EDGE_COUNT + 1 if np.isnan(values[row]) else indices[row]
     return indices
 
 

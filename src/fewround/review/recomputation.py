@@ -18,12 +18,15 @@ from fewround.protocol.exchange import Exchange, Program, Request
 from fewround.protocol.rows import Column, RowSource
 from fewround.protocol.specification import ModelSpecification
 
-CHUNK_ROW_COUNT = 2048
+CHUNK_ROW_COUNT = 2**15  # with shorter NumPy calls, threads mostly wait for the interpreter lock
+TILE_ROW_COUNT = 2**11  # of one dense matrix
 CANONICAL_FAMILIES = ("poisson", "binomial", "gaussian")  # observed = expected information
 # A Newton step measures the drift to second order. Another pass follows a step, in standard
 # errors, within this range: a shorter one is accurate, and a longer one exceeds every tolerance.
 REFINED_STEP_RANGE = (0.02, 3.0)
 MAXIMUM_PASS_COUNT = 6
+
+Entry = tuple[Any, Any]  # a term's nonzero column in each row, and its value
 
 
 class DenseSumsRequest(Request, frozen=True):
@@ -34,91 +37,97 @@ class DenseSumsRequest(Request, frozen=True):
 
     def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
         size = len(self.design.parameter_names)
-        shapes = {"score": (size,), "observed": (size, size), "totals": (3,)}
+        shapes = {"score": (size,), "observed": (size, size), "totals": (4,)}
         if self.design.specification.family not in CANONICAL_FAMILIES:
             shapes["expected"] = (size, size)
         return shapes
 
     def compute(self, source: RowSource) -> Aggregate:
         sums = {name: np.zeros(shape) for name, shape in self.get_sum_shapes().items()}
-        # The last column receives the cells that have no parameter.
-        matrix = np.empty((CHUNK_ROW_COUNT, len(self.estimate) + 1))
-        parameters = [np.array(term.parameter_indices) for term in self.design.terms]
-        parameters = [indices % matrix.shape[1] for indices in parameters]
         with np.errstate(all="ignore"):  # the caller refuses sums that are not finite
             for batch in iterate_encoded_batches(self.design, source):
                 for start in range(0, batch.row_count, CHUNK_ROW_COUNT):
-                    rows = slice(start, min(start + CHUNK_ROW_COUNT, batch.row_count))
-                    self._add_chunk(sums, matrix[: rows.stop - start], parameters, batch, rows)
+                    stop = min(start + CHUNK_ROW_COUNT, batch.row_count)
+                    self._add_chunk(sums, batch, slice(start, stop))
         return Aggregate(sums=sums)
 
-    def _add_chunk(
-        self,
-        sums: dict[str, FloatArray],
-        matrix: FloatArray,
-        parameters: list[Any],
-        batch: EncodedBatch,
-        rows: slice,
-    ) -> None:
-        row_count, width = matrix.shape
+    def _add_chunk(self, sums: dict[str, FloatArray], batch: EncodedBatch, rows: slice) -> None:
+        size = len(self.estimate)
+        entries = list(self._iterate_terms(batch, rows))
         exposure = _read_values(batch.exposure, rows, 1.0)
         weights = _read_values(batch.weights, rows, 1.0) * (exposure > 0)
         predictor = np.log(np.where(exposure > 0, exposure, 1.0))
         predictor += _read_values(batch.offset, rows, 0.0)
         estimate = np.append(self.estimate, 0.0)
-        row_starts = np.arange(0, row_count * width, width)
-        entries = []
-        for columns, value in self._iterate_terms(parameters, batch, rows):
+        for columns, value in entries:
             predictor += estimate.take(columns) * value
-            entries.append((row_starts + columns, value))
         response = _read_values(batch.response, rows, 0.0)
         score, observed, expected, deviance, pearson = _evaluate_rows(
             self.design.specification, response, predictor
         )
-        sums["totals"] += (row_count, weights @ deviance, weights @ pearson)
-        matrix.fill(0.0)
-        for name, information in (("expected", expected), ("observed", observed)):
-            if name in sums:
-                root = np.sqrt(weights * information)
-                for indices, value in entries:
-                    matrix.ravel()[indices] = root * value
-                sums[name] += (matrix.T @ matrix)[:-1, :-1]
-        sums["score"] += (np.where(root > 0, weights * score / root, 0.0) @ matrix)[:-1]
+        counts = (len(weights), int(np.count_nonzero(weights)))
+        sums["totals"] += (*counts, weights @ deviance, weights @ pearson)
+        if "expected" in sums:
+            product = _multiply_densely(entries, np.sqrt(weights * expected), size)
+            sums["expected"] += product[:size, :size]
+        # With the working residual as one more column, the same product also gives the score.
+        roots = np.sqrt(weights * observed)
+        residuals = np.where(roots > 0, score / observed, 0.0)
+        product = _multiply_densely([*entries, (size + 1, residuals)], roots, size)
+        sums["observed"] += product[:size, :size]
+        sums["score"] += product[:size, size + 1]
 
-    def _iterate_terms(
-        self, parameters: list[Any], batch: EncodedBatch, rows: slice
-    ) -> Iterator[tuple[Any, Any]]:
-        """Yield each term's nonzero column in every row, and its value."""
-        for term, indices in zip(self.design.terms, parameters, strict=True):
+    def _iterate_terms(self, batch: EncodedBatch, rows: slice) -> Iterator[Entry]:
+        """A cell without a parameter gets the column after the last parameter's."""
+        for term in self.design.terms:
             cells: Any = 0
             for position, index in enumerate(term.factor_indices):
                 levels = _read_column(batch.factors[index], rows).astype(np.intp)
                 level_count = len(self.design.factors[index].levels)
                 cells = cells * level_count + levels if position else levels
+            columns = (np.array(term.parameter_indices) % (len(self.estimate) + 1)).take(cells)
             if term.variable_index is None:
-                yield indices.take(cells), 1.0
+                yield columns, 1.0
             else:
                 variable = self.design.variables[term.variable_index]
                 values = _read_values(batch.variables[term.variable_index], rows, 0.0)
-                yield indices.take(cells), (values - variable.center) / variable.scale
+                yield columns, (values - variable.center) / variable.scale
+
+
+def _multiply_densely(entries: list[Entry], roots: FloatArray, size: int) -> FloatArray:
+    """Return X' diag(`roots`**2) X for the matrix X of `size` + 2 columns that has `entries`."""
+    positions = np.arange(len(roots)) % TILE_ROW_COUNT * (size + 2)
+    indices = np.empty((len(entries), len(roots)), np.intp)
+    values = np.empty(indices.shape)
+    for index, (columns, value) in enumerate(entries):
+        np.add(positions, columns, out=indices[index])
+        np.multiply(roots, value, out=values[index])
+    product = np.zeros((size + 2, size + 2))
+    for start in range(0, len(roots), TILE_ROW_COUNT):
+        rows = slice(start, min(start + TILE_ROW_COUNT, len(roots)))
+        matrix = np.zeros((rows.stop - start, size + 2))
+        matrix.ravel()[indices[:, rows]] = values[:, rows]
+        product += matrix.T @ matrix
+    return product
 
 
 def recompute_fit(fit: dict[str, Any]) -> Program:
-    """Return the pooled estimate, standard errors and deviance, and the drift of `fit` from them."""
+    """Return the pooled estimate, standard errors and deviance, and the drift of `fit`."""
     design, claimed = load_model(fit)
     transform = get_coefficient_transform(design)
     estimate = claimed
     for _ in range(MAXIMUM_PASS_COUNT):
         request = DenseSumsRequest(design, convert_to_working(design, estimate))
         sums = (yield Exchange("recompute", request)).sums
-        row_count, deviance, pearson = sums["totals"].tolist()
+        row_count, weighted_row_count, deviance, pearson = sums["totals"].tolist()
         dispersion = 1.0
         specification = design.specification
         if specification.dispersion or specification.family not in ("poisson", "binomial"):
-            dispersion = pearson / max(row_count - len(claimed), 1)
+            dispersion = pearson / max(weighted_row_count - len(claimed), 1)
         working_step = _invert_information(sums["observed"]) @ sums["score"]
         covariance = _invert_information(sums.get("expected", sums["observed"]))
         errors = np.sqrt(dispersion * np.sum((transform @ covariance) * transform, axis=1))
+        errors = np.maximum(errors, 1e-150)  # an exact fit has no dispersion
         step = transform @ working_step
         estimate = estimate + step
         if not REFINED_STEP_RANGE[0] < np.max(np.abs(step) / errors) < REFINED_STEP_RANGE[1]:

@@ -1,0 +1,203 @@
+"""`Fit`, `predict` and the rating tables, from a saved fit without a cluster."""
+
+import csv
+import io
+import re
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+from fewround import ClientError, Fit, RefusalError
+from fewround.cli.main import main
+from fewround.report.csv_output import format_csv
+from tests.support.fits import MODELS, create_policies, fit_family, fit_locally, fit_statsmodels
+
+TERMS = "C(area) * fuel + code + C(power) + age + I(age ** 2) + fuel:log(density)"
+
+
+@pytest.fixture(scope="module")
+def policies():
+    return create_policies()
+
+
+@pytest.fixture(scope="module")
+def frequency(policies):
+    return Fit(fit_family(policies, "poisson", TERMS))
+
+
+@pytest.fixture
+def run_predict(frequency, tmp_path, monkeypatch, capsys):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.delenv("FEWROUND_CONFIG", raising=False)
+
+    def run(*words, fit=frequency, exit_code=0):
+        fit.save("fit.json")
+        assert main(["predict", "fit.json", *words]) == exit_code, capsys.readouterr()
+        return capsys.readouterr().err
+
+    return run
+
+
+def multiply_tables(tables, frame, columns):
+    """Apply the documented rule. `columns` has the values of the factors and the variables."""
+    product = pd.Series(1.0, frame.index)
+    for row in tables.to_dict("records"):
+        matches = pd.Series(True, frame.index)
+        for key in row:
+            if key.startswith("factor_") and row[key]:
+                matches &= columns[row[key]].astype(str) == row[key.replace("factor", "level")]
+        value = columns[row["variable"]] if row["variable"] else 1
+        product *= np.where(matches, float(row["relativity"]) ** value, 1)
+    return product
+
+
+@pytest.mark.parametrize("family", MODELS)
+def test_attributes_match_statsmodels(policies, family):
+    fit, expected = (
+        Fit(fit_family(policies, family, TERMS)),
+        fit_statsmodels(policies, family, TERMS),
+    )
+    for name in ("params", "bse", "tvalues", "pvalues"):
+        pd.testing.assert_series_equal(
+            getattr(fit, name), getattr(expected, name), rtol=0.01, atol=1e-4
+        )
+    pd.testing.assert_frame_equal(fit.conf_int(0.1), expected.conf_int(0.1), rtol=1e-3, atol=1e-4)
+    pd.testing.assert_frame_equal(fit.cov_params(), expected.cov_params(), rtol=0.01, atol=1e-7)
+    if family == "negative_binomial":  # the Pearson scale is no parameter of its likelihood
+        expected.llf = expected.llf_scaled(1.0)
+        expected.aic = 2 * len(expected.params) - 2 * expected.llf
+    for name in ("nobs", "df_resid", "deviance", "scale", "pearson_chi2", "llf", "aic"):
+        assert getattr(fit, name) == pytest.approx(getattr(expected, name), rel=1e-4), name
+    assert fit.bic == pytest.approx(fit.aic + (np.log(fit.nobs) - 2) * len(fit.params))
+    shuffled = policies.sample(frac=0.5, random_state=0)
+    inputs = shuffled.drop(columns=[MODELS[family][0], "weight"])
+    pd.testing.assert_series_equal(
+        fit.predict(inputs), expected.fittedvalues[shuffled.index], atol=1e-5
+    )
+
+
+def test_predict_accepts_other_containers(policies, frequency):
+    rows = policies[:5]
+    expected = list(frequency.predict(rows))
+    variants = [
+        pa.Table.from_pandas(rows),
+        rows.to_dict("list"),
+        rows.astype({"area": "category", "power": float, "age": "Int16"}),
+        rows.assign(unused=[object(), 1, "a", None, 2.5]),
+    ]
+    for variant in variants:
+        assert list(frequency.predict(variant)) == pytest.approx(expected)
+    assert frequency.predict(rows[:0]).empty
+    assert list(frequency.predict(rows.assign(exposure=0))) == [0] * 5
+
+
+@pytest.mark.parametrize(
+    ("change", "text"),
+    [
+        (lambda rows: rows.assign(area="Z"), "no level 'Z'"),
+        (lambda rows: rows.assign(code=10), "are text"),
+        (lambda rows: rows.assign(code=["10", 11, "10"]), "code"),
+        (lambda rows: rows.assign(age=[1, np.nan, 2]), r"age \(1 of 3 rows\)"),
+        (lambda rows: rows.rename(columns={"age": "Age"}), "Did you mean 'Age'"),
+    ],
+)
+def test_predict_names_the_problem(policies, frequency, change, text):
+    with pytest.raises(RefusalError, match=text):
+        frequency.predict(change(policies[:3]))
+
+
+def test_predict_honours_the_fallback_and_the_missing_level(policies):
+    terms = "C(area, fallback='B') + C(channel, missing='none')"
+    fit = Fit(fit_locally(policies, f"claims ~ {terms}", where="age > 30"))
+    scores = fit.predict({"area": ["Z", "B", "B", "B"], "channel": ["web", "web", None, "none"]})
+    assert scores[0] == scores[1] != scores[2] == scores[3]
+    notes = fit.get_rating_tables().set_index("level_1").note
+    assert (notes["B"], notes["none"]) == ("also for unlisted levels", "for null values")
+
+
+def test_product_of_rating_tables_is_the_prediction(policies, tmp_path):
+    offset = "offset(log(lookup(channel, {'agent': 1.1, 'web': 0.9})))"
+    frame = policies.dropna(subset="channel")
+    formula = f"claims ~ {TERMS} + poly(discount, 2) + {offset}"
+    fit = Fit(fit_locally(frame, formula, exposure="exposure"))
+    fit.save(tmp_path / "fit.json")
+    assert main(["tables", str(tmp_path / "fit.json"), "--output", str(tmp_path / "t.csv")]) == 0
+    tables = pd.read_csv(tmp_path / "t.csv", dtype=str, keep_default_na=False)
+    columns = dict(frame) | {"C(area)": frame.area, "C(power)": frame.power}
+    columns |= {"I(age ** 2)": frame.age**2, "log(density)": np.log(frame.density)}
+    for row in tables[tables.note.str.startswith("poly")].itertuples():
+        polynomial, z = re.fullmatch(r"poly\(x\) is (.*) with z = (.*)", row.note).groups()
+        x = pd.DataFrame({"x": frame.discount})
+        columns[row.variable] = x.assign(z=x.eval(z)).eval(polynomial)
+    product = multiply_tables(tables, frame, columns) * frame.exposure
+    np.testing.assert_allclose(product, fit.predict(frame), rtol=1e-10)
+
+
+def test_rating_tables_of_the_identity_link_have_no_relativity(policies):
+    tables = Fit(fit_family(policies, "gaussian", "fuel")).get_rating_tables()
+    assert "relativity" not in tables
+    assert list(tables.table) == ["Intercept", "fuel", "fuel", "offset"]
+    assert tables.iloc[-1][["variable", "estimate"]].tolist() == ["discount", 1]
+
+
+def test_csv_text_cannot_start_a_formula():
+    escaped = ["=1+1", "+A1", "-A1", "@SUM(A1)", "\t=1", " =1", "'=1", '=HYPERLINK("a,b")\n']
+    unchanged = ["-1.5", "a=b", "'s-Hertogenbosch", "é", ""]
+    text = pa.array(escaped + unchanged)
+    content = format_csv(pa.table({"=a": text, "b": text.dictionary_encode()})).decode()
+    header, *rows = csv.reader(io.StringIO(content, newline=""))
+    assert header == ["'=a", "b"]
+    assert rows == [[cell, cell] for cell in [f"'{label}" for label in escaped] + unchanged]
+
+
+def test_command_keeps_the_rows_and_columns_of_parquet(policies, frequency, run_predict):
+    rows = policies.sample(500, random_state=0).reset_index(drop=True)
+    rows.to_parquet("in.parquet")
+    run_predict("in.parquet", "--output", "out.parquet")
+    expected = rows.assign(prediction=frequency.predict(rows))
+    pd.testing.assert_frame_equal(pd.read_parquet("out.parquet"), expected)
+    assert "--column" in run_predict("out.parquet", "--output", "again.parquet", exit_code=2)
+
+
+def test_command_reads_csv_codes_with_the_types_of_the_fit(policies, frequency, run_predict):
+    rows = policies[policies.code != "01"][:3].assign(note=["1.50", "NA", "007"], day="31/12/2024")
+    rows.to_csv("in.csv", index=False)
+    run_predict("in.csv", "--output", "out.csv", "--column", "rate")
+    scored = pd.read_csv("out.csv", dtype={"note": str}, keep_default_na=False)
+    assert list(scored.columns) == [*rows.columns, "rate"]
+    assert (list(scored.note), scored.day[0]) == (["1.50", "NA", "007"], "31/12/2024")
+    np.testing.assert_allclose(scored.rate, frequency.predict(rows))
+
+
+def test_command_reads_the_keys_of_groups_as_text(policies, run_predict):
+    fit = Fit(fit_locally(policies, "claims ~ C(group(code, {'x': ['10']}, default='y'))"))
+    pd.DataFrame({"code": ["10", "11"]}).to_csv("in.csv", index=False)
+    run_predict("in.csv", "--output", "out.parquet", fit=fit)
+    expected = fit.predict({"code": ["10", "11"]})
+    assert list(pd.read_parquet("out.parquet").prediction) == list(expected)
+
+
+def test_command_writes_nothing_for_an_unknown_level(policies, run_predict, tmp_path):
+    policies[:3].assign(area=["A", "Q", "B"]).to_csv("in.csv", index=False)
+    assert "no level 'Q'" in run_predict("in.csv", "--output", "out.csv", exit_code=3)
+    assert not (tmp_path / "out.csv").exists()
+
+
+def test_load_returns_what_was_saved_and_rejects_other_files(frequency, tmp_path):
+    path = tmp_path / "fit.json"
+    frequency.save(path)
+    assert Fit.load(path).document == frequency.document
+    header = '{"format_version": 1, "job_id": "x", "kind": "fit", "status": '
+    contents = {
+        path.read_text()[:-9]: "truncated",
+        "[]": "not a fewround result",
+        '{"format_version": 2}': "later release",
+        header + '"refused"}': "'refused'",
+        header + '"complete"}': "lacks model",
+    }
+    for content, text in contents.items():
+        path.write_text(content)
+        with pytest.raises(ClientError, match=text):
+            Fit.load(path)

@@ -1,0 +1,76 @@
+"""The dense pass against statsmodels, on correct and on altered coefficients."""
+
+import copy
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from fewround import RefusalError
+from fewround.report.verification import measure_differences
+from fewround.review.recomputation import recompute_fit
+from tests.support.fits import (
+    MODELS,
+    create_policies,
+    fit_family,
+    fit_locally,
+    fit_statsmodels,
+    split_frame,
+)
+from tests.support.rows import run_program
+
+TERMS = "C(area) * fuel + age + I(age ** 2) + fuel:log(density)"
+
+
+@pytest.fixture(scope="module")
+def policies():
+    return create_policies()
+
+
+@pytest.mark.parametrize("family", MODELS)
+@pytest.mark.parametrize("shift", [0.0, 0.005, 0.5])
+def test_drift_and_figures_match_statsmodels(policies, family, shift):
+    fit, reference = fit_family(policies, family, TERMS), fit_statsmodels(policies, family, TERMS)
+    for entry in fit["coefficients"]:
+        entry["estimate"] = float(reference.params[entry["name"]])
+    fit["coefficients"][3]["estimate"] += shift * float(reference.bse.iloc[3])
+    result = run_program(recompute_fit(fit), split_frame(policies))
+    assert result["drift"] == pytest.approx(shift, rel=1e-3, abs=2e-5)
+    assert result["row_count"] == len(policies)
+    assert result["deviance"] == pytest.approx(reference.deviance, rel=1e-8)
+    errors = [entry["standard_error"] for entry in result["coefficients"]]
+    np.testing.assert_allclose(errors, reference.bse, rtol=1e-3)
+
+
+def test_rows_without_weight_or_exposure_add_nothing(policies):
+    frame = policies.copy()
+    frame.loc[:999, ["exposure", "claims"]] = 0
+    frame.loc[1000:2999, "weight"] = 0
+    settings = {"exposure": "exposure", "weights": "weight", "dispersion": "pearson"}
+    fit = fit_locally(frame, f"claims ~ {TERMS}", where="age > 20", **settings)
+    result = run_program(recompute_fit(fit), split_frame(frame))
+    assert result["row_count"] == (frame.age > 20).sum()
+    assert max(measure_differences(fit, result).values()) < 1e-3
+
+
+def test_inconsistent_design_is_refused_before_it_reaches_a_worker(policies):
+    fit = fit_family(policies, "poisson", "C(area) + age")
+    changes = [
+        ("parameter_indices", [-1, 1, 2, 99]),
+        ("parameter_indices", [1, 2, 3]),
+        ("factor_indices", [7]),
+        ("variable_index", 5),
+        ("name", None),
+    ]
+    for key, value in changes:
+        damaged = copy.deepcopy(fit)
+        damaged["design"]["terms"][1][key] = value
+        with pytest.raises(RefusalError, match="damaged"):
+            next(recompute_fit(damaged))
+
+
+def test_no_kernel_is_imported():
+    script = "import sys, fewround.review.recomputation; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
+    assert not [name for name in modules if name.startswith("fewround.kernels")]
