@@ -48,7 +48,8 @@ def multiply_tables(tables, frame, columns):
         for key in row:
             if key.startswith("factor_") and row[key]:
                 matches &= columns[row[key]].astype(str) == row[key.replace("factor", "level")]
-        value = columns[row["variable"]] if row["variable"] else 1
+        name, _, unit = row["variable"].partition(" / ")
+        value = columns[name] / float(unit or 1) if name else 1
         product *= np.where(matches, float(row["relativity"]) ** value, 1)
     return product
 
@@ -120,17 +121,18 @@ def test_predict_honours_the_fallback_and_the_missing_level(policies):
 def test_product_of_rating_tables_is_the_prediction(policies, tmp_path):
     offset = "offset(log(lookup(channel, {'agent': 1.1, 'web': 0.9})))"
     frame = policies.dropna(subset="channel")
-    formula = f"claims ~ {TERMS} + poly(discount, 2) + {offset}"
+    formula = f"claims ~ {TERMS} + poly(density, 2) + I(discount * 1e-6) + {offset}"
     fit = Fit(fit_locally(frame, formula, exposure="exposure"))
     fit.save(tmp_path / "fit.json")
     assert main(["tables", str(tmp_path / "fit.json"), "--output", str(tmp_path / "t.csv")]) == 0
     tables = pd.read_csv(tmp_path / "t.csv", dtype=str, keep_default_na=False)
     columns = dict(frame) | {"C(area)": frame.area, "C(power)": frame.power}
     columns |= {"I(age ** 2)": frame.age**2, "log(density)": np.log(frame.density)}
+    columns["I(discount * 1e-06)"] = frame.discount * 1e-6  # per unit, its relativity overflows
     for row in tables[tables.note.str.startswith("poly")].itertuples():
         polynomial, z = re.fullmatch(r"poly\(x\) is (.*) with z = (.*)", row.note).groups()
-        x = pd.DataFrame({"x": frame.discount})
-        columns[row.variable] = x.assign(z=x.eval(z)).eval(polynomial)
+        x = pd.DataFrame({"x": frame.density})
+        columns[row.table] = x.assign(z=x.eval(z)).eval(polynomial)
     product = multiply_tables(tables, frame, columns) * frame.exposure
     np.testing.assert_allclose(product, fit.predict(frame), rtol=1e-10)
 

@@ -102,7 +102,7 @@ def format_number(value: float | None, digit_count: int = 4) -> str:
         return "–"
     if 1000 <= abs(value) < 1e15 and (abs(value) >= 10 ** (digit_count - 1) or value % 1 == 0):
         return f"{value:,.0f}"
-    return f"{value:.{digit_count}g}"
+    return f"{value:,.{digit_count}g}"
 
 
 def _add_x_ticks(chart: Chart, columns: Sequence[float], labels: Sequence[str]) -> None:

@@ -36,7 +36,7 @@ def describe_relativities(fit: Document, evaluation: Document | None) -> Section
         if table.factor_names
     ]
     rows = [
-        [table.name, *_format_cell(table.cells[0], name)]
+        [table.variable_name or table.name, *_format_cell(table.cells[0], name)]
         for table in tables
         if not table.factor_names
     ]
@@ -132,7 +132,10 @@ def describe_coefficients(fit: Document) -> Section:
 def _describe_rating_table(
     table: RatingTable, name: str, exposures: dict[Any, float] | None, exposure_name: str
 ) -> Card:
-    cells, notes = table.cells, ["per unit"] if table.variable_name else []
+    cells, notes = (
+        table.cells,
+        [f"per unit of {table.variable_name}"] if table.variable_name else [],
+    )
     is_ordered = len(table.factor_names) == 1 and _are_ordered([cell.levels[0] for cell in cells])
     if (
         not is_ordered
@@ -213,7 +216,13 @@ def _get_rate(group: Document, key: str) -> float | None:
 
 
 def _format_level(level: Any) -> str:
-    return "other" if level is None else f"{level:.10g}" if isinstance(level, float) else str(level)
+    return (
+        "other"
+        if level is None
+        else format_number(level, 5)
+        if isinstance(level, float)
+        else str(level)
+    )
 
 
 def _format_cell(cell: Cell, name: str) -> list[str]:

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from statistics import NormalDist
 from typing import Any
 
-from fewround.model.design import Design, Factor, Variable
+from fewround.model.design import Design, Factor, Term, Variable
 from fewround.model.expressions import Expression
 from fewround.model.saved import load_model
 from fewround.protocol.aggregate import Label
@@ -16,6 +16,8 @@ Document = dict[str, Any]
 
 NORMAL_QUANTILE = NormalDist().inv_cdf(0.975)  # of the results' 95% intervals
 OTHER_LEVELS_NOTE = "also for unlisted levels"
+_SCALED_KEYS = ("estimate", "standard_error", "lower", "upper")
+_LARGEST_UNSCALED_ESTIMATE = 5.0  # a relativity of 148 per unit
 
 
 @dataclass(frozen=True)
@@ -44,10 +46,13 @@ def list_rating_tables(fit: Document) -> list[RatingTable]:
         variable = None if term.variable_index is None else design.variables[term.variable_index]
         definitions = list(_define_polynomials(variable))
         cells = []
+        unit = _choose_unit(fit, term) if variable else 1.0
         indices = itertools.product(*(range(len(factor.levels)) for factor in factors))
         for level_indices, index in zip(indices, term.parameter_indices, strict=True):
             pairs = list(zip(factors, level_indices, strict=True))
-            coefficient = fit["coefficients"][index] if index >= 0 else None
+            coefficient = None
+            if index >= 0:
+                coefficient = {key: fit["coefficients"][index][key] * unit for key in _SCALED_KEYS}
             notes = [] if coefficient else ["reference"]
             notes += [note for pair in pairs for note in _describe_level(*pair, len(pairs) > 1)]
             levels = tuple(factor.levels[level_index] for factor, level_index in pairs)
@@ -55,7 +60,10 @@ def list_rating_tables(fit: Document) -> list[RatingTable]:
             cells.append(Cell(levels, estimate, coefficient, "; ".join(notes + definitions)))
         names = tuple(factor.name for factor in factors)
         name = ":".join([*names, *([variable.name] if variable else [])]) or "Intercept"
-        tables.append(RatingTable(name, names, variable.name if variable else None, cells))
+        divisor = "" if unit == 1 else f" / {unit:g}"
+        tables.append(
+            RatingTable(name, names, variable.name + divisor if variable else None, cells)
+        )
     return tables + _list_offset_tables(design)
 
 
@@ -87,6 +95,12 @@ def list_rating_rows(fit: Document) -> list[Document]:
 def exponentiate(value: float) -> float:
     """Return exp(`value`), or infinity instead of an overflow."""
     return math.exp(value) if value < 709 else math.inf
+
+
+def _choose_unit(fit: Document, term: Term) -> float:
+    """Return a power of ten of the term's variable for which the relativities are representable."""
+    largest = max(abs(fit["coefficients"][i]["estimate"]) for i in term.parameter_indices if i >= 0)
+    return 1.0 if largest <= _LARGEST_UNSCALED_ESTIMATE else 10.0 ** -math.ceil(math.log10(largest))
 
 
 def _describe_level(factor: Factor, level_index: int, is_interaction: bool) -> Iterator[str]:
