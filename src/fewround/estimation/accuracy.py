@@ -19,7 +19,7 @@ _DRIFT_ROUNDING = 1e-6
 _EPSILON = float(np.finfo(np.float64).eps)
 _SUM_ROUNDING = 1e-13  # the relative error of a sum over many rows
 # Residuals within this many rounding errors of the predictor are those of an exact fit.
-_EXACT_FIT_RESIDUAL = 64.0
+_EXACT_FIT_RESIDUAL = 1024.0
 
 
 @dataclass(frozen=True, slots=True)

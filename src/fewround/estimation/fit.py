@@ -13,12 +13,11 @@ from fewround.estimation.inference import (
     compute_term_tests,
     describe_coefficients,
 )
-from fewround.estimation.intervals import choose_initial_interval, revise_interval
+from fewround.estimation.intervals import choose_sampling, revise_interval
 from fewround.estimation.likelihood import compute_log_likelihood
 from fewround.estimation.pilot import run_pilot
 from fewround.estimation.problem import Problem, define_problem
 from fewround.estimation.rounds import Convergence, run_rounds
-from fewround.estimation.sampling import Sampling
 from fewround.estimation.settings import Settings
 from fewround.estimation.start import check_start, convert_start, read_design
 from fewround.model.binding import bind_design
@@ -47,10 +46,10 @@ def fit_model(
         check_start(link, start)
     frozen = None if design_from is None else read_design(design_from)
     bound = yield from bind_design(specification, frozen)
-    sampling = create_sampling(settings, bound.selected_row_count)
+    sampling = choose_sampling(settings, bound.selected_row_count)
     problem = yield from define_problem(bound.design, sampling)
     if start is None:
-        estimate, pilot = yield from _find_pilot(problem, sampling, settings, options.tolerance)
+        estimate, pilot = yield from _find_pilot(problem, settings, options.tolerance)
     else:
         estimate = convert_start(problem, start)
         pilot = {"method": "start", "order": None, "start": start.get("job_id")}
@@ -70,18 +69,11 @@ def fit_model(
     }
 
 
-def create_sampling(settings: Settings, row_count: int) -> Sampling:
-    return Sampling(
-        interval=settings.sampling_interval or choose_initial_interval(row_count),
-        minimum_row_count=settings.minimum_sample_row_count,
-        leaf_count=2**settings.order,
-    )
-
-
 def _find_pilot(
-    problem: Problem, sampling: Sampling, settings: Settings, tolerance: float
+    problem: Problem, settings: Settings, tolerance: float
 ) -> Generator[Exchange, Aggregate, tuple[FloatArray, dict[str, Any]]]:
     """Return the pilot estimate and its manifest entry."""
+    sampling = problem.sampling
     if settings.sampling_interval is None:
         interval = revise_interval(problem, sampling.interval, tolerance)
         sampling = structs.replace(sampling, interval=interval)

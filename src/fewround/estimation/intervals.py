@@ -7,21 +7,33 @@ import numpy as np
 from fewround.estimation.accuracy import MAXIMUM_LOG_ERROR
 from fewround.estimation.certificate import certify_step
 from fewround.estimation.problem import Problem
+from fewround.estimation.sampling import Sampling
+from fewround.estimation.settings import Settings
 
 # Drawing and fitting a sample costs about this many passes over it, so a sample denser than one
 # row in this many costs more than the second round that it can save.
-_BREAK_EVEN_INTERVAL = 10
+_BREAK_EVEN_INTERVAL = 16
 _MAXIMUM_INTERVAL = 128
 # A pooled sample of this many rows is enough to certify in the second round.
-_TWO_ROUND_SAMPLE_ROW_COUNT = 600_000
+_TWO_ROUND_SAMPLE_ROW_COUNT = 200_000
 # The variance of an unsampled pilot around the pooled estimate, in squared standard errors.
 _PILOT_VARIANCE = 0.02
 _SAFETY_FACTOR = 0.8
 _DRAW_COUNT = 3
 
 
-def choose_initial_interval(row_count: int) -> int:
-    """Return the interval for the summary, when only the number of rows is known.
+def choose_sampling(settings: Settings, row_count: int) -> Sampling:
+    """Return the sampling of the summary, when only the number of rows is known."""
+    return Sampling(
+        interval=settings.sampling_interval or _choose_initial_interval(row_count),
+        pooled_row_count=row_count,
+        minimum_row_count=settings.minimum_sample_row_count,
+        leaf_count=2**settings.order,
+    )
+
+
+def _choose_initial_interval(row_count: int) -> int:
+    """Aim at one round if that is likely to be affordable, and otherwise at two.
 
     The bound after one round is proportional to interval / sqrt(row_count). The constant is that
     of a typical frequency model, for which `revise_interval` then keeps the summary's sample.

@@ -3,6 +3,8 @@
 from collections.abc import Generator
 from dataclasses import dataclass
 
+from msgspec import structs
+
 from fewround.errors import RefusalError
 from fewround.estimation.diagnosis import diagnose_design
 from fewround.estimation.geometry import Geometry, create_geometry
@@ -21,9 +23,11 @@ class Problem:
     family: Family
     geometry: Geometry
     transform: FloatArray  # coefficients = transform @ working parameters
+    sampling: Sampling
     summary: Summary
     # Of X'X over the rows of the rarer side: the information, roughly, in standard error units.
     claim_decomposition: Decomposition
+    is_diagnosis_deferred: bool
 
     @property
     def residual_degrees_of_freedom(self) -> int:
@@ -64,16 +68,32 @@ def define_problem(design: Design, sampling: Sampling) -> Generator[Exchange, Ag
             "Every selected row has zero exposure or zero weight, so there is nothing to fit."
             " Check the exposure and weights columns and the row filter.",
         )
+    if min(summary.side_counts) == 0 and sampling.interval > 1:
+        sampling = structs.replace(sampling, interval=1)
+        summary = yield from summarize_rows(design, sampling)
     decompositions = [decompose_matrix(gram) for gram in summary.side_grams]
-    if not all(decomposition.is_well_conditioned for decomposition in decompositions):
+    family = get_family(design.specification)
+    is_suspect = not all(decomposition.is_well_conditioned for decomposition in decompositions)
+    # A uniform sample often lacks a rare level. Without a boundary there is no separation, and
+    # the rounds reveal aliasing, so the diagnosis can wait until they fail.
+    is_deferred = is_suspect and family.lower_boundary is None and sampling.interval > 1
+    if is_suspect and not is_deferred:
         yield from diagnose_design(design)
+    if min(summary.side_counts) == 0:
+        raise RefusalError(
+            "limit_exceeded",
+            "So few rows have a positive weight that the largest sample has none of them. Select"
+            " those rows with a row filter.",
+        )
     problem = Problem(
         design,
-        get_family(design.specification),
+        family,
         create_geometry(design),
         get_coefficient_transform(design),
+        sampling,
         summary,
         decompositions[summary.side_counts.index(min(summary.side_counts))],
+        is_deferred,
     )
     if problem.has_estimated_dispersion and problem.residual_degrees_of_freedom <= 0:
         raise RefusalError(

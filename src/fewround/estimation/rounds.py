@@ -8,7 +8,11 @@ from fewround.errors import RefusalError
 from fewround.estimation.accuracy import Solution, assess_step
 from fewround.estimation.anchor import compute_null_intercept
 from fewround.estimation.centering import convert_estimate, recenter_problem
-from fewround.estimation.diagnosis import create_conditioning_refusal, create_separation_refusal
+from fewround.estimation.diagnosis import (
+    create_conditioning_refusal,
+    create_separation_refusal,
+    diagnose_design,
+)
 from fewround.estimation.evaluation import Evaluation, correct_intercept, evaluate_estimate
 from fewround.estimation.matrices import Decomposition, decompose_matrix
 from fewround.estimation.null_model import NullFit, complete_null_fit, update_null_fit
@@ -88,6 +92,8 @@ def run_rounds(
         estimate = sums.estimate + adjust_step(newton.problem, sums.hessian, newton.step)
         estimate = convert_estimate(estimate, newton.problem, problem)
         rounds.append(RoundOutcome(problem.transform @ estimate, newton.drift_bound))
+    if problem.is_diagnosis_deferred:
+        yield from diagnose_design(problem.design)
     raise _explain_failure(newton, tolerance)
 
 

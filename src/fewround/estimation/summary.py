@@ -87,7 +87,7 @@ class SummaryRequest(DesignRequest, frozen=True):
                 yield batch
 
         sample = draw_sample(self.design, self.sampling, source, observe_batches())
-        interval = compute_minimum_interval(self.design, source.row_count)
+        interval = compute_minimum_interval(self.design, self.sampling, source)
         parts = [Aggregate(sums=sums, maxima={"minimum_interval": float(interval)})]
         for leaf in filter(None, sample.leaves):
             source.check_interrupt()

@@ -1,0 +1,107 @@
+"""No bound is below the true error, from any point and for any design."""
+
+import numpy as np
+import pytest
+
+from fewround.estimation.accuracy import assess_step
+from fewround.estimation.certificate import certify_step
+from fewround.estimation.evaluation import correct_intercept, evaluate_estimate
+from fewround.estimation.intervals import choose_sampling
+from fewround.estimation.matrices import decompose_matrix
+from fewround.estimation.problem import define_problem
+from fewround.estimation.settings import Settings
+from fewround.kernels.predictor import compute_predictor
+from tests.support.designs import bind_tables, encode_tables
+from tests.support.oracle import fit_dense
+from tests.support.portfolios import FAMILY_FIELDS, FORMULA, create_frame
+from tests.support.rows import create_source, run_program
+
+FORMULAS = [FORMULA, "y ~ C(a) * C(b) + C(b):x", "y ~ 0 + x + z", "y ~ 0 + C(a)", "y ~ 1"]
+
+
+def create_problem(frame, formula, family, **fields):
+    design = bind_tables(formula, frame, family=family, **FAMILY_FIELDS[family], **fields).design
+    sources = [create_source(frame)]
+    program = define_problem(design, choose_sampling(Settings(), len(frame)))
+    return run_program(program, sources), sources
+
+
+def evaluate_sums(problem, sources, estimate):
+    return run_program(evaluate_estimate(problem, estimate, 0.0), sources)[0]
+
+
+@pytest.mark.parametrize("formula", FORMULAS)
+@pytest.mark.parametrize("family", FAMILY_FIELDS)
+def test_bounds_cover_true_errors_from_perturbed_points(family, formula):
+    frame, fields = create_frame(family, 2500, seed=1), {"weights": "w", "offset": "o"}
+    problem, sources = create_problem(frame, formula, family, **fields)
+    expected = fit_dense(frame, formula, family, **FAMILY_FIELDS[family], **fields)
+    generator = np.random.default_rng(0)
+    root, certified_count = np.linalg.cholesky(expected.covariance), 0
+    for index, size in enumerate(np.geomspace(1e-3, 3, 40)):
+        # Alternate between a move in all directions and a move of one coefficient.
+        move = root @ generator.normal(size=len(root))
+        if index % 2:
+            move = expected.standard_errors * (np.arange(len(root)) == index // 2 % len(root))
+        start = np.linalg.solve(problem.transform, expected.estimates + size * move)
+        sums = evaluate_sums(problem, sources, start)
+        sums = correct_intercept(problem, sums) if index % 3 else sums
+        decomposition = decompose_matrix(sums.hessian)
+        solution = assess_step(problem, sums, decomposition, decomposition.solve(sums.gradient))
+        if solution is None:
+            continue
+        certified_count += 1
+        errors = problem.transform @ solution.estimate - expected.estimates
+        assert np.abs(errors / expected.standard_errors).max() <= solution.drift_bound
+        ratios = np.sqrt(solution.covariance.diagonal()) / expected.standard_errors
+        assert np.abs(np.log(ratios)).max() <= solution.log_standard_error_bound + 1e-8
+        assert abs(solution.deviance - expected.deviance) <= solution.deviance_error_bound + 1e-8
+    assert certified_count >= 20
+
+
+@pytest.mark.parametrize("formula", FORMULAS[:2])
+def test_level_wise_score_bound_is_valid_and_tighter(formula):
+    frame = create_frame("poisson", 30_000)
+    frame = frame[(frame.a != 4) | (frame.index < 1500)]  # a level with about 30 rows
+    problem, sources = create_problem(frame, formula, "poisson")
+    optimum = np.linalg.solve(problem.transform, fit_dense(frame, formula).estimates)
+    generator, ratios = np.random.default_rng(0), []
+    root = decompose_matrix(evaluate_sums(problem, sources, optimum).hessian).compute_inverse_root()
+    for _ in range(20):
+        start = optimum + root @ generator.normal(0, 0.1, len(root))
+        sums = evaluate_sums(problem, sources, start)
+        decomposition = decompose_matrix(sums.hessian)
+        step, local_root = decomposition.solve(sums.gradient), decomposition.compute_inverse_root()
+        level_wise, plain = (
+            certify_step(problem.geometry, sums.hessian, local_root, step, is_level_wise=flag)
+            for flag in (True, False)
+        )
+        score = evaluate_sums(problem, sources, start + step).gradient
+        assert np.linalg.norm(score @ local_root) <= level_wise.score_norm <= plain.score_norm
+        ratios.append(level_wise.score_norm / plain.score_norm)
+    assert np.median(ratios) < 0.9
+
+
+@pytest.mark.parametrize("formula", [*FORMULAS, "y ~ x * z + I(x ** 3) + C(a):C(b)"])
+def test_predictor_bounds_cover_every_row(formula):
+    frame = create_frame("gaussian", 2000)
+    problem, _ = create_problem(frame, formula, "gaussian")
+    (batch,) = encode_tables(problem.design, frame)
+    for parameters in np.random.default_rng(0).normal(size=(20, len(problem.transform))):
+        predictors = compute_predictor(problem.design, parameters, batch)
+        assert predictors.max() <= problem.geometry.bound_above(parameters) + 1e-9
+        assert np.abs(predictors).max() <= problem.geometry.bound_magnitude(parameters) + 1e-9
+
+
+@pytest.mark.parametrize("family", ["poisson", "gamma", "tweedie"])
+def test_intercept_correction_equals_a_pass_at_the_shifted_point(family):
+    problem, sources = create_problem(create_frame(family), FORMULA, family, weights="w")
+    start = np.random.default_rng(0).normal(0.3, 0.2, len(problem.transform))
+
+    shifted = correct_intercept(problem, evaluate_sums(problem, sources, start))
+
+    expected = evaluate_sums(problem, sources, shifted.estimate)
+    assert abs(shifted.estimate[0] - start[0]) > 0.1
+    assert expected.gradient[0] == pytest.approx(0, abs=1e-7)
+    for field in ("gradient", "hessian", "expected_hessian", "deviance", "pearson"):
+        assert getattr(shifted, field) == pytest.approx(getattr(expected, field), abs=1e-7)

@@ -1,0 +1,115 @@
+"""Every reported figure against statsmodels on the pooled rows."""
+
+import json
+
+import numpy as np
+import pytest
+import statsmodels.api as sm
+from formulaic import model_matrix
+
+from fewround.protocol.specification import FitOptions
+from tests.support.portfolios import (
+    FAMILY_FIELDS,
+    FORMULA,
+    create_frame,
+    fit_blocks,
+    get_values,
+    split_rows,
+)
+
+STATSMODELS_FAMILIES = {
+    "poisson": sm.families.Poisson(),
+    "binomial": sm.families.Binomial(),
+    "gamma": sm.families.Gamma(sm.families.links.Log()),
+    "tweedie": sm.families.Tweedie(var_power=1.5),
+    "gaussian": sm.families.Gaussian(),
+    "negative_binomial": sm.families.NegativeBinomial(alpha=0.5),
+}
+
+
+def fit_statsmodels(frame, formula, family, weights=None, offset=None, scale=None):
+    response, matrix = model_matrix(formula, frame)
+    model = sm.GLM(
+        response.to_numpy()[:, 0],
+        matrix,
+        STATSMODELS_FAMILIES[family],
+        var_weights=weights and frame[weights],
+        offset=offset and frame[offset],
+    )
+    return model.fit(tol=1e-12, scale=scale), matrix.model_spec.term_indices
+
+
+@pytest.mark.parametrize("layout", ["skewed", "partitioned"])
+@pytest.mark.parametrize("family", FAMILY_FIELDS)
+def test_figures_match_statsmodels(family, layout):
+    frame = create_frame(family)
+    is_skewed = layout == "skewed"
+    blocks = split_rows(frame) if is_skewed else [block for _, block in frame.groupby("a")]
+    formula = FORMULA if is_skewed else "y ~ C(a) + C(b) * x + z + I(z ** 2)"
+    roles = {"weights": "w", "offset": "o"} if is_skewed else {}
+    scale = "X2" if family == "negative_binomial" else None
+    expected, term_indices = fit_statsmodels(frame, formula, family, scale=scale, **roles)
+
+    result = fit_blocks(blocks, formula, family, options=FitOptions(tolerance=1e-5), **roles)
+
+    json.dumps(result, allow_nan=False)
+    assert list(get_values(result, "name")) == list(expected.params.index)
+    assert np.abs((get_values(result, "estimate") - expected.params) / expected.bse).max() < 1e-5
+    intervals = expected.conf_int()
+    for field, values in {
+        "standard_error": expected.bse,
+        "statistic": expected.tvalues,
+        "p_value": expected.pvalues,
+        "lower": intervals[0],
+        "upper": intervals[1],
+    }.items():
+        assert get_values(result, field) == pytest.approx(values.to_numpy(), rel=1e-3, abs=1e-4)
+    relativities = (
+        [None] * len(expected.params) if family == "gaussian" else np.exp(expected.params)
+    )
+    assert list(get_values(result, "relativity")) == pytest.approx(list(relativities))
+    assert np.allclose(result["covariance"], expected.cov_params(), rtol=2e-3, atol=1e-6)
+    assert result["deviance"] == pytest.approx(expected.deviance, rel=1e-8)
+    assert result["null_deviance"] == pytest.approx(expected.null_deviance, rel=1e-6)
+    assert result["pearson_chi2"] == pytest.approx(expected.pearson_chi2, rel=1e-4)
+    assert result["dispersion"] == pytest.approx(expected.scale, rel=1e-4)
+    assert result["residual_degrees_of_freedom"] == expected.df_resid
+    if scale:  # the likelihood of a negative binomial has no dispersion
+        likelihood_fit = fit_statsmodels(frame, formula, family, **roles)[0]
+    else:
+        likelihood_fit = expected
+    assert result["log_likelihood"] == pytest.approx(likelihood_fit.llf, rel=1e-5)
+    assert result["aic"] == pytest.approx(likelihood_fit.aic, rel=1e-5)
+    assert result["bic"] == pytest.approx(likelihood_fit.bic_llf, rel=1e-5)
+    assert [test["term"] for test in result["term_tests"]][1:] == list(map(str, term_indices))[1:]
+    for test, indices in zip(result["term_tests"], term_indices.values(), strict=True):
+        wald = expected.wald_test(np.eye(len(expected.params))[indices], scalar=True)
+        assert test["degrees_of_freedom"] == len(indices)
+        assert test["statistic"] == pytest.approx(wald.statistic, rel=2e-3, abs=1e-4)
+        assert test["p_value"] == pytest.approx(wald.pvalue, abs=1e-4)
+
+
+def test_quasi_poisson_scales_standard_errors_only():
+    frame = create_frame("negative_binomial")
+    expected, _ = fit_statsmodels(frame, FORMULA, "poisson", scale="X2")
+
+    result = fit_blocks(split_rows(frame), dispersion="pearson")
+
+    assert result["dispersion"] == pytest.approx(expected.scale, rel=1e-3)
+    assert result["dispersion"] > 1.2
+    assert get_values(result, "standard_error") == pytest.approx(expected.bse.to_numpy(), rel=0.01)
+    assert result["log_likelihood"] == pytest.approx(fit_blocks([frame])["log_likelihood"])
+
+
+@pytest.mark.parametrize("column", ["e", "w"])
+def test_rows_without_exposure_or_weight_change_only_the_row_count(column):
+    frame = create_frame("tweedie")
+    empty_rows = frame[:500].assign(y=0.0, **{column: 0.0})
+    fields = {"exposure": "e", "weights": "w", "options": FitOptions(tolerance=1e-5)}
+
+    expected = fit_blocks([frame], family="tweedie", **fields)
+    result = fit_blocks([frame, empty_rows], family="tweedie", **fields)
+
+    assert result["row_count"] == expected["row_count"] + 500
+    for field in ("deviance", "null_deviance", "dispersion", "bic", "residual_degrees_of_freedom"):
+        assert result[field] == pytest.approx(expected[field], rel=1e-5)

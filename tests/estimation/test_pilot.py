@@ -1,0 +1,178 @@
+"""The sample, the local fits and what the pilot costs."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from fewround.estimation import sampling
+from fewround.estimation.fit import fit_model
+from fewround.estimation.intervals import choose_sampling
+from fewround.estimation.local_fits import EXTRAPOLATION_WEIGHTS
+from fewround.estimation.settings import Settings
+from fewround.model.encoding import iterate_encoded_batches
+from fewround.protocol.aggregate import merge_aggregates
+from fewround.protocol.codec import encode_value
+from fewround.protocol.specification import FitOptions, ModelSpecification
+from fewround.synthetic.generator import generate_table
+from fewround.synthetic.portfolio import MAIN_FORMULA
+from tests.support.designs import bind_tables
+from tests.support.oracle import fit_dense
+from tests.support.portfolios import (
+    FORMULA,
+    check_against_oracle,
+    create_frame,
+    draw_response,
+    fit_blocks,
+    get_round_count,
+    get_values,
+    split_rows,
+)
+from tests.support.rows import create_source
+
+SAMPLED = Settings(sampling_interval=40, minimum_sample_row_count=1)
+
+
+def drive_fit(specification, settings, compute_replies):
+    """Return the result of a fit whose replies come from `compute_replies(exchange)`."""
+    program, aggregate = fit_model(specification, FitOptions(), settings=settings), None
+    try:
+        while True:
+            aggregate = merge_aggregates(compute_replies(program.send(aggregate)))
+    except StopIteration as stop:
+        return stop.value
+
+
+def measure_pilot_drift(result):
+    differences = result["manifest"]["pilot"]["estimate"] - get_values(result, "estimate")
+    return np.abs(differences / get_values(result, "standard_error")).max()
+
+
+def draw_leaves(frame, formula="y ~ x", settings=SAMPLED):
+    design, source = bind_tables(formula, frame).design, create_source(frame, batch_row_count=9000)
+    batches = iterate_encoded_batches(design, source)
+    plan = choose_sampling(settings, len(frame))
+    return sampling.draw_sample(design, plan, source, batches).leaves
+
+
+@pytest.mark.parametrize("order", [0, 1, 2])
+def test_extrapolation_weights_cancel_errors_up_to_the_order(order):
+    weights = np.array(EXTRAPOLATION_WEIGHTS[order])
+    fit_counts = 2.0 ** np.arange(order + 1)
+    moments = [weights @ fit_counts**power for power in range(order + 1)]
+    assert moments == pytest.approx([1] + [0] * order)
+
+
+def test_extrapolation_removes_most_of_the_bias_of_small_blocks():
+    blocks = split_rows(create_frame("poisson", 60_000), [1] * 200)
+    distances = []
+    for order in (0, 1, 2):
+        result = fit_blocks(blocks, settings=Settings(order=order, compares_anchor=False))
+        errors = result["manifest"]["pilot"]["estimate"] - get_values(result, "estimate")
+        distances.append(np.sqrt(errors @ np.linalg.solve(result["covariance"], errors)))
+    assert max(distances[1:]) < distances[0] / 2
+
+
+def test_rare_binomial_failures_are_all_sampled():
+    frame = create_frame("binomial", 20_000)
+    frame["y"] = 1.0 * (frame.index % 1000 != 7)
+    result = fit_blocks([frame], "y ~ x", "binomial", settings=SAMPLED)
+    check_against_oracle(result, fit_dense(frame, "y ~ x", "binomial"))
+    assert measure_pilot_drift(result) < 1
+
+
+def test_sample_without_a_positive_weight_is_redrawn():
+    frame = create_frame("gamma")
+    frame["w"] *= frame.index % 1000 == 7
+    settings = Settings(sampling_interval=1000, minimum_sample_row_count=1)
+    result = fit_blocks([frame], "y ~ x", "gamma", weights="w", settings=settings)
+    check_against_oracle(result, fit_dense(frame[frame.w > 0], "y ~ x", "gamma", weights="w"))
+
+
+def test_sample_keeps_rare_claims_and_does_not_follow_a_period():
+    frame = pd.DataFrame({"x": np.arange(120_000) % 8 * 1.0, "y": np.arange(120_000) % 97 == 0})
+    leaves = draw_leaves(frame)
+    x, y, weights = (
+        np.concatenate([get_column(leaf.batch).values for leaf in leaves])
+        for get_column in (lambda b: b.variables[0], lambda b: b.response, lambda b: b.weights)
+    )
+    assert weights @ y == frame.y.sum()
+    assert np.bincount(x.astype(int), weights) == pytest.approx([15_000] * 8, rel=0.2)
+    assert len(x) < 5000
+
+
+def test_sample_of_common_claims_is_bounded_by_memory(monkeypatch):
+    monkeypatch.setattr(sampling, "MAXIMUM_SAMPLE_BYTES", 100_000)
+    frame = create_frame("poisson", 100_000)
+    leaves = draw_leaves(frame, settings=Settings(sampling_interval=1))
+    assert sum(leaf.batch.row_count for leaf in leaves) < 10_000
+    total = sum(leaf.batch.weights.values @ leaf.batch.response.values for leaf in leaves)
+    assert total == pytest.approx(frame.y.sum(), rel=0.1)
+
+
+@pytest.mark.parametrize("keeps_memo", [True, False])
+def test_rows_are_read_for_the_pilot_only_if_the_sample_is_lost(keeps_memo):
+    frame, names = create_frame("poisson", 20_000), []
+    source = create_source(frame)
+    iterate_batches = source.iterate_batches
+
+    def compute_replies(exchange):
+        def record_pass(column_names):
+            names.append(exchange.name)
+            yield from iterate_batches(column_names)
+
+        source.iterate_batches = record_pass
+        if not keeps_memo:
+            source.memo.clear()
+        return [exchange.request.compute(source)]
+
+    result = drive_fit(ModelSpecification(formula=FORMULA), SAMPLED, compute_replies)
+
+    check_against_oracle(result, fit_dense(frame, FORMULA))
+    assert ("pilot" in names) != keeps_memo
+    assert not any(isinstance(value, sampling.Sample) for value in source.memo.values())
+
+
+def test_quorum_without_any_row_of_two_levels_still_gives_a_good_start():
+    frame = create_frame("poisson", 30_000)
+    sources = [create_source(block) for _, block in frame.groupby("a")]
+
+    def compute_replies(exchange):
+        responders = sources[1:-1] if exchange.accepts_quorum else sources
+        return [exchange.request.compute(source) for source in responders]
+
+    result = drive_fit(ModelSpecification(formula=FORMULA), Settings(), compute_replies)
+
+    check_against_oracle(result, fit_dense(frame, FORMULA))
+    assert measure_pilot_drift(result) < 2
+    assert get_round_count(result) <= 2
+
+
+def test_workers_with_different_models_get_a_refined_pilot():
+    generator = np.random.default_rng(0)
+    blocks = [create_frame("poisson", 60_000, seed) for seed in range(4)]
+    for index, block in enumerate(blocks):
+        block["x"] = np.exp(block.x / 2)
+        block["y"] = draw_response("poisson", 2 + index / 2 + block.x * index / 4, generator)
+
+    def fit_with(**changes):
+        settings = Settings(sampling_interval=30, minimum_sample_row_count=1, **changes)
+        return fit_blocks(blocks, settings=settings, dispersion="pearson")
+
+    refined, plain = fit_with(), fit_with(compares_anchor=False, refinement_limit=0)
+
+    assert refined["manifest"]["pilot"]["refinement_count"] > 0
+    assert measure_pilot_drift(refined) < measure_pilot_drift(plain) / 2
+
+
+def test_a_fit_of_60_parameters_moves_under_200_kilobytes_per_worker():
+    source, sizes = create_source(generate_table(100_000, claim_rate=0.2)), []
+
+    def compute_replies(exchange):
+        reply = exchange.request.compute(source)
+        sizes.extend(len(encode_value(message)) for message in (exchange.request, reply))
+        return [reply]
+
+    specification = ModelSpecification(formula=MAIN_FORMULA, exposure="exposure")
+    drive_fit(specification, SAMPLED, compute_replies)
+
+    assert sum(sizes) < 200_000
