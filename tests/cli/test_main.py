@@ -7,9 +7,10 @@ import sys
 
 import pytest
 
-from fewround import __version__
+from fewround import Client, __version__
 from fewround.cli.main import COMMANDS, main
 from fewround.cli.output import print_text
+from fewround.cli.progress import wait_with_progress
 from fewround.client.text import format_table
 from fewround.files import write_atomically
 from tests.support.cluster import COMMAND
@@ -81,6 +82,25 @@ def test_options_override_the_model_file(tmp_path, capsys):
     assert body["model"] == {"formula": "y ~ x", "exposure": "years"}
     assert body["options"] == {"order": 0}
     assert capsys.readouterr().out == "7\n"
+
+
+@pytest.mark.parametrize("is_terminal", [False, True])
+def test_progress_shows_each_phase(tmp_path, capsys, monkeypatch, is_terminal):
+    def create_status(phase, covered_row_count):
+        progress = {"phase": phase, "round_count": 1, "row_count": 2000}
+        progress["covered_row_count"] = covered_row_count
+        return 202, {"status": "running", "progress": progress}
+
+    statuses = [create_status("pilot", 0), create_status("pilot", 1000), create_status("round", 0)]
+    responses = iter([*statuses, (200, {})])
+    monkeypatch.setattr(sys.stderr, "isatty", lambda: is_terminal)
+    with run_stub(lambda *_: next(responses)) as stub:
+        assert wait_with_progress(Client(write_configuration(tmp_path, stub.url)), "7") == b"{}"
+    output, progress = capsys.readouterr()
+    assert (output, progress.count("\n")) == ("", 0 if is_terminal else 2)
+    assert "running: pilot, 0 of 2,000 rows" in progress
+    assert ("running: pilot, 1,000 of 2,000 rows" in progress) == is_terminal
+    assert "running: round 1" in progress
 
 
 def test_labels_cannot_control_the_terminal(capsys):

@@ -187,6 +187,16 @@ def test_bad_row_is_refused_with_its_cause(cluster, column, value, code):
     assert ("C(region)[T.x]" if code == "separation" else "5.parquet") in reason["message"]
 
 
+def test_merged_level_is_printed_with_its_label_escaped(cluster):
+    rows = TABLE.to_pylist()
+    rows[-1] |= {"region": "\x1b[2J", "claims": 0}
+    commit_table(cluster, "merged", pa.Table.from_pylist(rows))
+    words = ["fit", "merged", "--formula"]
+    text = cluster.run_command(*words, "claims ~ C(region, fallback='west')").stdout
+    assert r"the claim-free level '\x1b[2J' counts as 'west' (1 row" in text
+    assert "\x1b" not in cluster.run_command(*words, "claims ~ C(region)", exit_code=3).stderr
+
+
 def test_truncated_file_is_named_and_never_skipped(cluster):
     commit_table(cluster, "truncated")
     os.truncate(cluster.data_root / "w1/truncated/1.parquet", 1000)

@@ -22,9 +22,10 @@ def format_fit(document: dict[str, Any]) -> str:
     sections = [
         format_model(document["model"]),
         format_coefficients(document["coefficients"]),
+        "\n".join(map(format_merged_level, document["merged_levels"])),
         format_statistics(document),
     ]
-    return "\n\n".join(sections)
+    return "\n\n".join(filter(None, sections))
 
 
 def format_model(model: dict[str, Any]) -> str:
@@ -43,6 +44,14 @@ def format_coefficients(coefficients: list[dict[str, Any]]) -> str:
 
 def format_cell(value: float | None, key: str) -> str:
     return "" if value is None else format(value, COEFFICIENT_COLUMNS[key][1])
+
+
+def format_merged_level(merge: dict[str, Any]) -> str:
+    return escape_text(
+        f"{merge['factor']}: the {merge['reason'].replace('_', '-')} level {merge['level']!r} "
+        f"counts as {merge['fallback']!r} ({format_count(merge['row_count'], 'row')}, "
+        f"exposure {merge['exposure']:,.6g})"
+    )
 
 
 def format_statistics(document: dict[str, Any]) -> str:
