@@ -9,7 +9,7 @@ import pytest
 from fewround.cli import store_commands
 from fewround.cli.main import main
 from fewround.cli.node_commands import load_coordinator_configuration
-from fewround.cluster.deployment import format_toml
+from fewround.cluster.formats import format_toml
 from fewround.coordinator.datasets import commit_dataset
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import Inventory
@@ -35,7 +35,7 @@ class Site:
         self.path = directory / "coordinator.toml"
         settings = {"name": "c", "host": "127.0.0.1", "port": 0, "state_directory": "state"}
         tokens = {"client_tokens": ["a"], "worker_tokens": ["b"]}
-        self.path.write_text(format_toml(settings | tokens | {"etcd_endpoints": etcd_endpoints}))
+        self.path.write_bytes(format_toml(settings | tokens | {"etcd_endpoints": etcd_endpoints}))
 
     def open_repository(self):
         return open_repository(open_store(load_coordinator_configuration(self.path)))

@@ -83,6 +83,7 @@ async def test_sqlite_log_cut_at_any_length_has_a_prefix_of_the_writes(tmp_path)
     results = [GENERATOR.randbytes(size) for size in (100, 1_500_000, 30_000)]
     async with open_repository(store) as repository:
         assert store._connection.execute("PRAGMA synchronous").fetchone() == (2,)  # FULL
+        store._connection.execute("PRAGMA wal_autocheckpoint = 0")  # the log only grows
         await repository.save_job(create_status("0", "running"), SUBMISSION)
         acknowledged_lengths = []
         for number, result in enumerate(results):

@@ -100,18 +100,17 @@ class Selection:
     def _create_block(self, key: str) -> HeldBlock:
         """Return the entry of a selected identity in the next snapshot."""
         block, previous = self.survey.blocks[key], self.previous.get(key)
-        is_whole = key in self.survey.whole
-        if is_whole:
-            path = self._choose_path(block, (previous or block).path)
-            current = set(block.get_locations())
-        else:
-            path = (previous or block).path
+        paths = self.list_selected_paths(block) if key in self.survey.whole else []
+        path = (previous or block).path
+        if paths:
+            path, current = path if path in paths else paths[0], set(block.get_locations())
+        else:  # held only as pieces, or under a name that --files leaves out
             current = set((previous or block).get_locations())
         # Explicit locations also keep a block that has only pieces from counting as settled.
-        locations = () if is_whole and current == {path} else tuple(sorted(current))
+        locations = () if paths and current == {path} else tuple(sorted(current))
         if previous is None:
             return replace(block, path=path, locations=locations)
-        former = {*previous.get_locations(), *previous.former_locations} - current
+        known = {*previous.get_locations(), *previous.former_locations, *self.get_locations(key)}
         silent_holders = set(previous.holders).intersection(self.survey.silent_workers)
         return HeldBlock(
             block.id,
@@ -119,12 +118,8 @@ class Selection:
             block.row_count,
             holders=tuple(sorted(silent_holders.union(block.holders))),
             locations=locations,
-            former_locations=tuple(sorted(former - self.new_by_location.keys())),
+            former_locations=tuple(sorted(known - current - self.new_by_location.keys())),
         )
-
-    def _choose_path(self, block: HeldBlock, preferred: str) -> str:
-        paths = self.list_selected_paths(block)
-        return preferred if preferred in paths or not paths else paths[0]
 
     def list_selected_paths(self, block: HeldBlock) -> list[str]:
         """Return the paths of a surveyed block, without those that --files leaves out."""

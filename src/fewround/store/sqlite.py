@@ -20,13 +20,19 @@ from fewround.store.interface import (
 )
 
 DATABASE_NAME = "store.sqlite"
+# More than a checkpoint can add to the database: 256 pages of log and one write, 2 MiB together.
 _RESERVE_BYTES = 4 * 2**20
 _LOCK_POLL_SECONDS = 0.1
+# Returns up to 8 MiB of free pages to the disk, in steps whose log fits in the reserve's space.
+_VACUUM_STEP = "PRAGMA incremental_vacuum(128); PRAGMA wal_checkpoint(TRUNCATE);"
+_VACUUM_STEP_COUNT = 16
 _SCHEMA = """
+PRAGMA auto_vacuum = INCREMENTAL;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA fullfsync = ON;
 PRAGMA secure_delete = OFF;
+PRAGMA wal_autocheckpoint = 256;
 CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL);
 """
 
@@ -138,9 +144,11 @@ class SqliteStore:
         try:
             self._commit(values, prefixes)
         except sqlite3.Error as error:
-            if not (use_reserve and _is_disk_full(error)):
+            if not _is_disk_full(error):
                 raise
-            self._reserve_path.unlink(missing_ok=True)
+            self._reserve_path.unlink(missing_ok=True)  # lets a blocked checkpoint finish
+            if not use_reserve:
+                self._create_reserve()
             self._commit(values, prefixes)
 
     def _commit(self, values: Mapping[str, bytes], prefixes: Sequence[str]) -> None:
@@ -151,11 +159,11 @@ class SqliteStore:
             connection.executemany("REPLACE INTO entries VALUES (?, ?)", values.items())
 
     def _create_reserve(self) -> None:
-        if self._reserve_path.exists():
+        if self._reserve_path.exists() and self._reserve_path.stat().st_size == _RESERVE_BYTES:
             return
         assert self._connection is not None
-        # Moving the log into the database's free pages returns the log's space to the disk.
-        self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        for _ in range(_VACUUM_STEP_COUNT):
+            self._connection.executescript(_VACUUM_STEP)
         try:
             self._reserve_path.write_bytes(os.urandom(_RESERVE_BYTES))  # incompressible
         except OSError:
