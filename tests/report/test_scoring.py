@@ -163,6 +163,11 @@ def test_command_keeps_the_rows_and_columns_of_parquet(policies, frequency, run_
     assert "--column" in run_predict("out.parquet", "--output", "again.parquet", exit_code=2)
 
 
+def test_command_names_a_column_that_csv_cannot_hold(policies, run_predict):
+    policies[:2].assign(drivers=[[1], [2, 3]]).to_parquet("in.parquet")
+    assert "'drivers'" in run_predict("in.parquet", "--output", "out.csv", exit_code=3)
+
+
 def test_command_reads_csv_codes_with_the_types_of_the_fit(policies, frequency, run_predict):
     rows = policies[policies.code != "01"][:3].assign(note=["1.50", "NA", "007"], day="31/12/2024")
     rows.to_csv("in.csv", index=False)

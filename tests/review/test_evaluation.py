@@ -109,6 +109,17 @@ def test_columns_outside_the_model(policies, frequency):
     assert "area" not in [table["name"] for table in evaluation["tables"]]  # C(area) is the same
 
 
+def test_unknown_level_counts_as_the_fallback_and_by_shows_it(policies):
+    frame = policies.rename(columns={"density": "people per km"})
+    fit = fit_locally(frame, "claims ~ C(area, fallback='B') + log(`people per km`)")
+    frame = frame.assign(area=frame.area.replace("D", "Z"))
+    evaluation = evaluate(fit, frame, by=["area", "people per km"])
+    counts = frame.area.value_counts()
+    assert get_table(evaluation, "C(area, fallback='B')").row_count["B"] == counts.B + counts.Z
+    assert get_table(evaluation, "area").row_count["Z"] == counts.Z
+    assert len(evaluation["tables"]) == 3
+
+
 def test_lift_groups_are_deciles_of_exposure(policies, frequency):
     lift = pd.DataFrame(evaluate(frequency, policies)["lift"])
     totals = compute_totals(policies, "poisson", Fit(frequency).predict(policies))

@@ -9,7 +9,7 @@ import pytest
 
 from fewround import RefusalError
 from fewround.report.verification import measure_differences
-from fewround.review.recomputation import recompute_fit
+from fewround.review.recomputation import CHUNK_ROW_COUNT, recompute_fit
 from tests.support.fits import (
     MODELS,
     create_policies,
@@ -18,7 +18,7 @@ from tests.support.fits import (
     fit_statsmodels,
     split_frame,
 )
-from tests.support.rows import run_program
+from tests.support.rows import create_source, run_program
 
 TERMS = "C(area) * fuel + age + I(age ** 2) + fuel:log(density)"
 
@@ -52,6 +52,13 @@ def test_rows_without_weight_or_exposure_add_nothing(policies):
     result = run_program(recompute_fit(fit), split_frame(frame))
     assert result["row_count"] == (frame.age > 20).sum()
     assert max(measure_differences(fit, result).values()) < 1e-3
+
+
+def test_batch_of_several_chunks():
+    frame = create_policies(2 * CHUNK_ROW_COUNT + 1)
+    fit = fit_family(frame, "gamma", TERMS)
+    result = run_program(recompute_fit(fit), [create_source(frame)])
+    assert result["drift"] < 1e-4
 
 
 def test_inconsistent_design_is_refused_before_it_reaches_a_worker(policies):

@@ -6,6 +6,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
+from fewround.errors import RefusalError
 from fewround.report.rating_tables import list_rating_rows
 
 # Apostrophes before the sign also match, so that removing the added one restores every text.
@@ -16,8 +17,15 @@ _NUMBER_PATTERN = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
 def format_csv(table: pa.Table) -> bytes:
     """Return `table` as UTF-8, with an apostrophe before text that would start a formula."""
     names = _escape_formulas(pa.array(table.column_names)).to_pylist()
+    columns = []
+    for name, column in zip(table.column_names, table.columns, strict=True):
+        try:
+            columns.append(_escape_formulas(column))
+        except pa.ArrowException:
+            message = f"CSV cannot hold the {column.type} column {name!r}. Write Parquet instead."
+            raise RefusalError("invalid_value", message, [name]) from None
     stream = pa.BufferOutputStream()
-    pyarrow.csv.write_csv(pa.table([_escape_formulas(c) for c in table.columns], names), stream)
+    pyarrow.csv.write_csv(pa.table(columns, names), stream)
     return bytes(stream.getvalue())
 
 

@@ -79,8 +79,8 @@ def _choose_groupings(
     """Divide the model's numeric columns and `by` into those to band and those with levels."""
     names = list_columns(*(variable.expression for variable in design.variables))
     inputs = {create_column(name): Input(name, create_column(name)) for name in names}
-    known = {factor.expression for factor in design.factors}
-    known_names = {factor.name for factor in design.factors}
+    known = {factor.expression for factor in design.factors if factor.fallback_index is None}
+    known_names = {*names, *(factor.name for factor in design.factors)}
     categorical = []
     for text in dict.fromkeys(by):
         component = parse_factor(text)
@@ -98,7 +98,8 @@ def _choose_groupings(
     for index, item in enumerate(inputs.values()):
         kinds = aggregate.labels.get(str(index), set())
         if not kinds or not kinds <= {"integer", "float"}:
-            categorical += [item.name] if item.name in by else []
+            is_requested = item.name in by and item.expression not in known
+            categorical += [item.name] if is_requested else []
             continue
         minimum, maximum = aggregate.minima[str(index)], aggregate.maxima[str(index)]
         if kinds == {"integer"} and maximum - minimum < MAXIMUM_UNBANDED_RANGE:

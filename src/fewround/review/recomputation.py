@@ -18,7 +18,7 @@ from fewround.protocol.exchange import Exchange, Program, Request
 from fewround.protocol.rows import Column, RowSource
 from fewround.protocol.specification import ModelSpecification
 
-CHUNK_ROW_COUNT = 2**15  # with shorter NumPy calls, threads mostly wait for the interpreter lock
+CHUNK_ROW_COUNT = 2**14  # with shorter NumPy calls, threads mostly wait for the interpreter lock
 TILE_ROW_COUNT = 2**11  # of one dense matrix
 CANONICAL_FAMILIES = ("poisson", "binomial", "gaussian")  # observed = expected information
 # A Newton step measures the drift to second order. Another pass follows a step, in standard
@@ -27,6 +27,34 @@ REFINED_STEP_RANGE = (0.02, 3.0)
 MAXIMUM_PASS_COUNT = 6
 
 Entry = tuple[Any, Any]  # a term's nonzero column in each row, and its value
+
+
+class _DenseMatrix:
+    """Buffers for the design matrix of one chunk. Reusing them avoids page faults.
+
+    After the parameters' columns come one for cells without a parameter and one for residuals.
+    """
+
+    def __init__(self, design: Design) -> None:
+        self._tile = np.empty((TILE_ROW_COUNT, len(design.parameter_names) + 2))
+        self._row_starts = np.arange(CHUNK_ROW_COUNT) % TILE_ROW_COUNT * self._tile.shape[1]
+        self._indices = np.empty((len(design.terms) + 1, CHUNK_ROW_COUNT), np.intp)
+        self._values = np.empty(self._indices.shape)
+
+    def multiply(self, entries: list[Entry], roots: FloatArray) -> FloatArray:
+        """Return X' diag(`roots`**2) X for the matrix X that has `entries`."""
+        used = (slice(len(entries)), slice(len(roots)))
+        indices, values = self._indices[used], self._values[used]
+        for index, (columns, value) in enumerate(entries):
+            np.add(self._row_starts[: len(roots)], columns, out=indices[index])
+            np.multiply(roots, value, out=values[index])
+        product = np.zeros((self._tile.shape[1],) * 2)
+        for start in range(0, len(roots), TILE_ROW_COUNT):
+            rows, tile = slice(start, start + TILE_ROW_COUNT), self._tile[: len(roots) - start]
+            tile.fill(0.0)
+            tile.ravel()[indices[:, rows]] = values[:, rows]
+            product += tile.T @ tile
+        return product
 
 
 class DenseSumsRequest(Request, frozen=True):
@@ -44,14 +72,17 @@ class DenseSumsRequest(Request, frozen=True):
 
     def compute(self, source: RowSource) -> Aggregate:
         sums = {name: np.zeros(shape) for name, shape in self.get_sum_shapes().items()}
+        matrix = _DenseMatrix(self.design)
         with np.errstate(all="ignore"):  # the caller refuses sums that are not finite
             for batch in iterate_encoded_batches(self.design, source):
                 for start in range(0, batch.row_count, CHUNK_ROW_COUNT):
                     stop = min(start + CHUNK_ROW_COUNT, batch.row_count)
-                    self._add_chunk(sums, batch, slice(start, stop))
+                    self._add_chunk(sums, matrix, batch, slice(start, stop))
         return Aggregate(sums=sums)
 
-    def _add_chunk(self, sums: dict[str, FloatArray], batch: EncodedBatch, rows: slice) -> None:
+    def _add_chunk(
+        self, sums: dict[str, FloatArray], matrix: _DenseMatrix, batch: EncodedBatch, rows: slice
+    ) -> None:
         size = len(self.estimate)
         entries = list(self._iterate_terms(batch, rows))
         exposure = _read_values(batch.exposure, rows, 1.0)
@@ -68,17 +99,16 @@ class DenseSumsRequest(Request, frozen=True):
         counts = (len(weights), int(np.count_nonzero(weights)))
         sums["totals"] += (*counts, weights @ deviance, weights @ pearson)
         if "expected" in sums:
-            product = _multiply_densely(entries, np.sqrt(weights * expected), size)
+            product = matrix.multiply(entries, np.sqrt(weights * expected))
             sums["expected"] += product[:size, :size]
         # With the working residual as one more column, the same product also gives the score.
         roots = np.sqrt(weights * observed)
         residuals = np.where(roots > 0, score / observed, 0.0)
-        product = _multiply_densely([*entries, (size + 1, residuals)], roots, size)
+        product = matrix.multiply([*entries, (size + 1, residuals)], roots)
         sums["observed"] += product[:size, :size]
         sums["score"] += product[:size, size + 1]
 
     def _iterate_terms(self, batch: EncodedBatch, rows: slice) -> Iterator[Entry]:
-        """A cell without a parameter gets the column after the last parameter's."""
         for term in self.design.terms:
             cells: Any = 0
             for position, index in enumerate(term.factor_indices):
@@ -92,23 +122,6 @@ class DenseSumsRequest(Request, frozen=True):
                 variable = self.design.variables[term.variable_index]
                 values = _read_values(batch.variables[term.variable_index], rows, 0.0)
                 yield columns, (values - variable.center) / variable.scale
-
-
-def _multiply_densely(entries: list[Entry], roots: FloatArray, size: int) -> FloatArray:
-    """Return X' diag(`roots`**2) X for the matrix X of `size` + 2 columns that has `entries`."""
-    positions = np.arange(len(roots)) % TILE_ROW_COUNT * (size + 2)
-    indices = np.empty((len(entries), len(roots)), np.intp)
-    values = np.empty(indices.shape)
-    for index, (columns, value) in enumerate(entries):
-        np.add(positions, columns, out=indices[index])
-        np.multiply(roots, value, out=values[index])
-    product = np.zeros((size + 2, size + 2))
-    for start in range(0, len(roots), TILE_ROW_COUNT):
-        rows = slice(start, min(start + TILE_ROW_COUNT, len(roots)))
-        matrix = np.zeros((rows.stop - start, size + 2))
-        matrix.ravel()[indices[:, rows]] = values[:, rows]
-        product += matrix.T @ matrix
-    return product
 
 
 def recompute_fit(fit: dict[str, Any]) -> Program:
