@@ -16,7 +16,8 @@ from numpy.typing import NDArray
 from fewround.blocks.memory import allocate_array
 from fewround.blocks.partitions import Partitions
 
-EXTENT_BYTES = 2**17  # the bytes under one checksum: small enough to stay in the L2 cache
+READ_BYTES = 2**19  # read at once, and hashed while still in the L2 cache
+_EXTENT_BYTES = 2**16  # under one checksum
 _CHECKSUM_BYTES = 8
 
 Signature = tuple[int, int, int, int, int]
@@ -46,23 +47,26 @@ def hash_file(descriptor: int, size: int, partitions: Partitions) -> tuple[str, 
     """Return the block identity of the first `size` bytes, and the checksum of each extent."""
     identity = xxhash.xxh3_128()
     checksums = bytearray()
-    buffer = memoryview(bytearray(min(size, EXTENT_BYTES)))
-    for offset in range(0, size, EXTENT_BYTES):
-        extent = buffer[: size - offset]
-        _read_exactly(descriptor, extent, offset)
-        identity.update(extent)
-        checksums += xxhash.xxh3_64_digest(extent)
+    buffer = memoryview(bytearray(min(size, READ_BYTES)))
+    for offset in range(0, size, READ_BYTES):
+        content = buffer[: size - offset]
+        checksums += _read_extents(descriptor, content, offset)
+        identity.update(content)
     if partitions:
         identity.update(msgspec.json.encode(partitions))
     return identity.hexdigest(), bytes(checksums)
 
 
-def _read_exactly(descriptor: int, buffer: memoryview, offset: int) -> None:
-    while buffer:
-        byte_count = os.preadv(descriptor, [buffer], offset)
+def _read_extents(descriptor: int, buffer: memoryview, offset: int) -> bytes:
+    """Fill `buffer` from the file at `offset`, and return the checksums of its extents."""
+    position = 0
+    while position < len(buffer):
+        byte_count = os.preadv(descriptor, [buffer[position:]], offset + position)
         if not byte_count:
             raise FileChangedError
-        buffer, offset = buffer[byte_count:], offset + byte_count
+        position += byte_count
+    extents = (buffer[start : start + _EXTENT_BYTES] for start in range(0, position, _EXTENT_BYTES))
+    return b"".join(map(xxhash.xxh3_64_digest, extents))
 
 
 class VerifiedFile(io.RawIOBase):
@@ -84,7 +88,7 @@ class VerifiedFile(io.RawIOBase):
         if start >= stop:
             return self._window[:0]
         if start < self._window_start or stop > self._window_start + len(self._window):
-            self._load_window(start - start % EXTENT_BYTES, stop + -stop % EXTENT_BYTES)
+            self._load_window(start - start % _EXTENT_BYTES, stop + -stop % _EXTENT_BYTES)
         return self._window[start - self._window_start : stop - self._window_start]
 
     def read_footer_size(self) -> int:
@@ -93,11 +97,11 @@ class VerifiedFile(io.RawIOBase):
 
     def _load_window(self, start: int, stop: int) -> None:
         window = allocate_array(min(stop, self.size) - start, np.uint8)
-        for offset in range(start, stop, EXTENT_BYTES):
-            extent = window.data[offset - start : offset - start + EXTENT_BYTES]
-            _read_exactly(self._descriptor, extent, offset)
-            index = offset // EXTENT_BYTES * _CHECKSUM_BYTES
-            if xxhash.xxh3_64_digest(extent) != self._checksums[index : index + _CHECKSUM_BYTES]:
+        for offset in range(0, len(window), READ_BYTES):
+            content = window.data[offset : offset + READ_BYTES]
+            checksums = _read_extents(self._descriptor, content, start + offset)
+            index = (start + offset) // _EXTENT_BYTES * _CHECKSUM_BYTES
+            if not self._checksums.startswith(checksums, index):
                 raise FileChangedError
         self._window_start, self._window = start, window
 

@@ -162,12 +162,15 @@ class ChunkDecoder:
         return entries.view(self._dtype)
 
 
+def get_chunk_offset(metadata: pq.ColumnChunkMetaData) -> int:
+    offset: int = metadata.data_page_offset
+    return min(metadata.dictionary_page_offset or offset, offset)
+
+
 def _read_page_table(
     file: VerifiedFile, metadata: pq.ColumnChunkMetaData, is_optional: bool
 ) -> Pages:
-    position = metadata.data_page_offset
-    if 0 < (metadata.dictionary_page_offset or 0) < position:
-        position = metadata.dictionary_page_offset
+    position = get_chunk_offset(metadata)
     stop = position + metadata.total_compressed_size
     if not 0 < position < stop <= file.size:
         raise UnsupportedChunkError

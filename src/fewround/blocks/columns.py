@@ -182,8 +182,9 @@ def _convert_numbers(array: pa.Array) -> NDArray[Any]:
         return _convert_decimals(array)
     if pa.types.is_timestamp(arrow_type):
         ticks = _view_numbers(array.view(pa.int64()))
-        unit = arrow_type.unit
-        return ticks // 1000 if unit == "ns" else ticks * _MICROSECONDS_PER_UNIT[unit]
+        if arrow_type.unit == "ns":
+            return np.asarray(ticks // 1000)
+        return np.asarray(ticks * _MICROSECONDS_PER_UNIT[arrow_type.unit])
     if pa.types.is_date(arrow_type):
         array = array.cast(pa.date32(), safe=False).view(pa.int32())
     elif pa.types.is_boolean(arrow_type):
@@ -202,7 +203,7 @@ def _convert_decimals(array: pa.Array) -> NDArray[np.float64]:
     unscaled: NDArray[np.int64] = _view_numbers(
         array.cast(pa.decimal64(precision, scale)).view(pa.int64())
     )
-    return np.divide(unscaled, 10.0**scale, dtype=np.float64)
+    return unscaled.astype(np.float64) / float(10**scale)
 
 
 def _narrow_integers(values: NDArray[Any], minimum: int, maximum: int) -> NDArray[Any]:

@@ -6,13 +6,14 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fewround.blocks.checksums import VerifiedFile
-from fewround.blocks.chunks import ChunkDecoder, UnsupportedChunkError
+from fewround.blocks.chunks import ChunkDecoder, UnsupportedChunkError, get_chunk_offset
 from fewround.blocks.columns import convert_column, create_unsupported_column
 from fewround.blocks.records import list_row_group_boundaries, read_footer
 from fewround.protocol.rows import Column
 
 _ARROW_BATCH_ROWS = 2**16
 _ARROW_BUFFER_BYTES = 2**20
+_MAXIMUM_PREFETCH_BYTES = 2**23
 
 
 class FileDecoder:
@@ -37,12 +38,23 @@ class FileDecoder:
             return create_unsupported_column(stop - start)  # nested, or one of two with this name
         group_index = bisect_right(self._boundaries, start) - 1
         group_start, group_stop = self._boundaries[group_index : group_index + 2]
+        if stop > group_stop:
+            self._prefetch_row_groups(group_index, bisect_right(self._boundaries, stop - 1) - 1)
         try:
             if stop <= group_stop and (chunk := self._get_chunk(name, group_index)):
                 return chunk.decode_rows(start - group_start, stop - group_start)
         except UnsupportedChunkError:
             self._chunks[name] = (group_index, None)
         return self._decode_with_arrow(name, group_index, start, stop)
+
+    def _prefetch_row_groups(self, first_index: int, last_index: int) -> None:
+        """Read small row groups at once: each column would otherwise read most of their extents."""
+        first = self._metadata.row_group(first_index).column(0)
+        last = self._metadata.row_group(last_index).column(self._metadata.num_columns - 1)
+        start = get_chunk_offset(first)
+        stop = get_chunk_offset(last) + last.total_compressed_size
+        if 0 < start < stop <= start + _MAXIMUM_PREFETCH_BYTES:
+            self._file.read_range(start, stop)
 
     def _get_chunk(self, name: str, group_index: int) -> ChunkDecoder | None:
         if name not in self._chunks or self._chunks[name][0] != group_index:

@@ -5,7 +5,6 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -17,7 +16,8 @@ from fewround.blocks.directories import describe_read_error, list_files
 from fewround.blocks.records import BlockFile, inspect_file, is_timestamp_recent
 from fewround.protocol.datasets import DatasetName, FileEntry, FileProblem, Inventory
 
-_RECORD_FORMAT = 1  # seeds the checksum of saved records, so that other formats are ignored
+_MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
+_RECORD_FORMAT = 2  # seeds the checksum of saved records, so that other formats are ignored
 
 
 class _Record(Struct, frozen=True, array_like=True, gc=False):
@@ -34,6 +34,8 @@ class _DatasetState:
     records: dict[str, _Record] | None = None  # None before the first scan
     inventory: Inventory = field(default_factory=Inventory)
     files_by_block: dict[str, list[BlockFile]] = field(default_factory=dict)
+    # By block identity and checksums, which tell the pieces of a block apart.
+    decoding_problems: dict[tuple[str, bytes], str] = field(default_factory=dict)
 
 
 class Scanner:
@@ -57,6 +59,7 @@ class Scanner:
             listing = list_files(directory)
             previous = self._load_records(dataset) if state.records is None else state.records
             records = _update_records(directory, listing.files, previous)
+            _apply_decoding_problems(records, state.decoding_problems)
             if records != previous:
                 self._save_records(dataset, records)
             inventory = _create_inventory(records, listing.files, listing.problems)
@@ -79,14 +82,14 @@ class Scanner:
         ]
 
     def invalidate_file(self, dataset: str, file: BlockFile, problem: str | None = None) -> None:
-        """Have the next scan hash `file` again or, given a `problem`, report that instead."""
+        """Have the next scan hash `file` again, and report `problem` if its bytes are the same."""
         state = self._get_state(dataset)
         with state.lock:
-            records = state.records or {}
-            if file.path in records and records[file.path].file == file:
-                signature = records[file.path].signature if problem else None
-                records[file.path] = _Record(signature, problem=problem or "")
-                state.files_by_block = _group_by_block(records)
+            if problem:
+                state.decoding_problems[file.block_id, file.checksums] = problem
+            if state.records and state.records.get(file.path, _Record(None)).file == file:
+                state.records[file.path] = _Record(None)
+                state.files_by_block = _group_by_block(state.records)
 
     def _get_state(self, dataset: str) -> _DatasetState:
         if dataset not in self._states and not _is_dataset_name(dataset):
@@ -129,11 +132,23 @@ def _update_records(
         if path in previous and previous[path].signature == get_signature(status)
     }
     changed = {path: status for path, status in statuses.items() if path not in records}
-    if changed:
-        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
-            inspected = executor.map(partial(_create_record, directory), changed, changed.values())
-            records.update(zip(changed, inspected, strict=True))
-    return records
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        futures = {
+            path: executor.submit(_create_record, directory, path, status)
+            for path, status in changed.items()
+            if status.st_size >= _MINIMUM_THREADED_BYTES
+        }
+        for path in changed.keys() - futures.keys():
+            records[path] = _create_record(directory, path, changed[path])
+    return records | {path: future.result() for path, future in futures.items()}
+
+
+def _apply_decoding_problems(
+    records: dict[str, _Record], problems: dict[tuple[str, bytes], str]
+) -> None:
+    for path, record in records.items():
+        if record.file and (problem := problems.get((record.file.block_id, record.file.checksums))):
+            records[path] = _Record(record.signature, problem=problem)
 
 
 def _create_record(directory: Path, path: str, status: os.stat_result) -> _Record:

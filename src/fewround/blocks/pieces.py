@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import xxhash
 from msgspec import Meta, Struct
 
-from fewround.blocks.checksums import EXTENT_BYTES, VerifiedFile, hash_file, open_regular_file
+from fewround.blocks.checksums import READ_BYTES, VerifiedFile, hash_file, open_regular_file
 from fewround.blocks.partitions import Partitions
 from fewround.protocol.datasets import Piece
 
@@ -61,6 +61,6 @@ def _compute_checksum(file: VerifiedFile, encoded_label: bytes) -> tuple[int, st
     offset = footer_start + label_start + len(encoded_label) - len(b'"}') - _HASH_LENGTH
     checksum = xxhash.xxh3_128()
     for start, stop in ((0, offset), (offset + _HASH_LENGTH, file.size)):
-        for position in range(start, stop, EXTENT_BYTES):
-            checksum.update(file.read_range(position, min(position + EXTENT_BYTES, stop)).data)
+        for position in range(start, stop, READ_BYTES):
+            checksum.update(file.read_range(position, min(position + READ_BYTES, stop)).data)
     return offset, checksum.hexdigest()

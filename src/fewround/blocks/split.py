@@ -36,7 +36,7 @@ def split_block(
     """Write `piece_count` pieces of a block or of a piece, by default beside it. `file` stays.
 
     The partition values in the path below `dataset_directory` are part of the block's identity;
-    the argument is needed only if the path is ambiguous. Bad input raises `ValueError`.
+    the argument is needed only if the path is ambiguous. A failure raises `ValueError`.
     """
     file = _make_absolute(file)
     root = _make_absolute(dataset_directory) if dataset_directory else _find_partition_root(file)
@@ -50,8 +50,8 @@ def split_block(
         return _write_pieces(file, source, piece_count, output_directory or file.parent)
     except FileChangedError as error:
         raise ValueError(f"Cannot split {file}: it changed while it was being read.") from error
-    except (ValueError, pa.ArrowException) as error:
-        raise ValueError(f"Cannot split {file}: {error}.") from error
+    except (ValueError, OSError, pa.ArrowException) as error:
+        raise ValueError(f"Cannot split {file}: {str(error).strip().rstrip('.')}.") from error
 
 
 def _make_absolute(path: Path) -> Path:
