@@ -14,7 +14,7 @@ def create_server_context(configuration: CoordinatorConfiguration) -> ssl.SSLCon
     if configuration.certificate_file is None:
         return None
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    context.load_cert_chain(configuration.certificate_file, configuration.key_file)
+    _load_certificate(context, configuration.certificate_file, configuration.key_file)
     return context
 
 
@@ -22,7 +22,19 @@ def create_client_context(
     ca_file: str | None, certificate_file: str | None = None, key_file: str | None = None
 ) -> ssl.SSLContext:
     """Trust only `ca_file`, or the system's authorities if it is None."""
-    context = ssl.create_default_context(cafile=ca_file)
+    try:
+        context = ssl.create_default_context(cafile=ca_file)
+    except OSError as error:
+        raise OSError(f"cannot load ca_file {ca_file} as a PEM certificate: {error}") from error
     if certificate_file is not None:
-        context.load_cert_chain(certificate_file, key_file)
+        _load_certificate(context, certificate_file, key_file)
     return context
+
+
+def _load_certificate(context: ssl.SSLContext, certificate_file: str, key_file: str | None) -> None:
+    try:
+        context.load_cert_chain(certificate_file, key_file)
+    except OSError as error:  # OpenSSL's message names no file
+        raise OSError(
+            f"cannot load certificate_file {certificate_file} with key_file {key_file}: {error}"
+        ) from error

@@ -47,6 +47,7 @@ def test_version(capsys):
         (["cluster", "down", "--state_dir", "x"], "Did you mean '--state-dir'?"),
         (["fit", "claims"], "no formula"),
         ([*FIT, "--tolerance", "nan"], "expected a finite number"),
+        ([*FIT, "--order", "3"], "choose from 0, 1, 2"),
         ([*FIT, "--no-wait", "--output", "x"], "not allowed with"),
         ([*FIT, "--model", "absent.toml"], "cannot read absent.toml"),
         (FIT, "FEWROUND_CONFIG"),

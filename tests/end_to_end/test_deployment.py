@@ -15,7 +15,7 @@ from fewround.cli.main import main
 from fewround.cli.node_commands import load_coordinator_configuration
 from fewround.cluster.ports import reserve_ports
 from fewround.configuration import WorkerConfiguration
-from fewround.tls import create_client_context
+from fewround.tls import create_client_context, create_server_context
 from tests.end_to_end.portfolio import (
     FORMULA,
     assert_matches_pooled_fit,
@@ -174,6 +174,9 @@ def test_init_is_private_and_never_overwrites(tmp_path):
     assert configuration.etcd_endpoints == [f"https://{name}.invalid:2379" for name in "abc"]
     assert configuration.client_tokens[0] not in (root / "worker/worker.toml").read_text()
     assert configuration.worker_tokens[0] not in (root / "cluster.json").read_text()
+    shutil.copy(root / "coordinator-2/key.pem", configuration.key_file)
+    with pytest.raises(OSError, match=r"with key_file .*coordinator-1/key\.pem"):
+        create_server_context(configuration)
     assert main(["init", str(root), "--renew-tokens"]) == 0
     assert "cache_bytes = 1000" in (root / "worker/worker.toml").read_text()
 

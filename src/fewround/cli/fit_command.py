@@ -49,6 +49,7 @@ JOB_OPTIONS: Options = {
     "idempotency_key": (str, "KEY", "a repeated key returns the same job"),
     "delay_timeout": (parse_finite_number, "SECONDS", "the wait for lost rows (default: 1800)"),
 }
+CHOICES: dict[str, tuple[object, ...]] = {"dispersion": ("pearson",), "order": (0, 1, 2)}
 
 
 def add_fit_arguments(parser: ArgumentParser) -> None:
@@ -56,7 +57,9 @@ def add_fit_arguments(parser: ArgumentParser) -> None:
     parser.add_argument("--model", metavar="FILE.toml", help="a model file; options override it")
     for key, (value_type, placeholder, description) in (MODEL_OPTIONS | JOB_OPTIONS).items():
         option = f"--{key.replace('_', '-')}"
-        parser.add_argument(option, type=value_type, metavar=placeholder, help=description)
+        parser.add_argument(
+            option, type=value_type, choices=CHOICES.get(key), metavar=placeholder, help=description
+        )
     completion = parser.add_mutually_exclusive_group()
     add_output_argument(completion)
     completion.add_argument("--no-wait", action="store_true", help="print only the job id")

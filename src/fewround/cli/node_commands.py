@@ -9,6 +9,7 @@ import msgspec
 
 from fewround.cli.arguments import UsageError
 from fewround.cli.input_files import read_toml_file
+from fewround.cli.output import print_notice
 from fewround.configuration import CoordinatorConfiguration, WorkerConfiguration
 
 Configuration = TypeVar("Configuration", CoordinatorConfiguration, WorkerConfiguration)
@@ -45,6 +46,8 @@ def run_worker(arguments: Namespace) -> int:
     if arguments.name is not None:
         settings["name"] = arguments.name
     configuration = convert_settings(arguments.config, WorkerConfiguration, settings)
+    if not Path(configuration.data_directory).is_dir():  # a volume may be mounted later
+        print_notice(f"data_directory {configuration.data_directory} does not exist yet")
     from fewround.worker import service
 
     service.run_worker(configuration)

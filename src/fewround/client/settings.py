@@ -45,6 +45,4 @@ def read_settings(path: str) -> tuple[list[Endpoint], str]:
     ca_file = settings.get("ca_file")
     if ca_file is not None:
         ca_file = os.path.join(os.path.dirname(path), str(ca_file))  # noqa: PTH118, PTH120
-        if not os.access(ca_file, os.R_OK):
-            raise ValueError(f'"ca_file" {ca_file} is not a readable file')
     return [Endpoint(str(url), ca_file) for url in urls], token

@@ -7,7 +7,7 @@ import shutil
 import signal
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -68,7 +68,7 @@ def start_cluster(
 def stop_cluster(state_directory: str | Path) -> list[str]:
     """Stop all nodes, and return the names of those that were running. The state stays."""
     root = Path(state_directory).resolve()
-    with lock_directory(root):
+    with lock_directory(root) if root.is_dir() else nullcontext():
         cluster = load_cluster(root)
         if cluster is None:
             raise ClusterError(f"{root} is not the state directory of a local cluster")
