@@ -35,6 +35,7 @@ class EtcdGateway:
         self.failure_count = 0  # of attempts; the request of a failed one may still be applied
         self._tls_context = tls_context
         self._index = 0
+        self._latencies: dict[str, float] = {}  # of the last successful attempt, by path
         self._session: aiohttp.ClientSession | None = None
 
     async def call(
@@ -59,11 +60,15 @@ class EtcdGateway:
     async def _retry_request(self, path: str, body: bytes | None, timeout: float) -> Any:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout
-        attempt_seconds = _FIRST_ATTEMPT_SECONDS
+        # On slow disks, a fixed timeout would make every write wait for its own duplicates.
+        attempt_seconds = max(_FIRST_ATTEMPT_SECONDS, 2 * self._latencies.get(path, 0))
         while True:
             index, started_at = self._index, loop.time()
             try:
-                return await self._send_request(self.endpoints[index] + path, body, attempt_seconds)
+                url = self.endpoints[index] + path
+                response = await self._send_request(url, body, attempt_seconds)
+                self._latencies[path] = loop.time() - started_at
+                return response
             except EtcdRejectionError:
                 raise
             except StoreUnavailableError:

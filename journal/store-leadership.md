@@ -1,0 +1,60 @@
+# Leadership, fencing and a full store
+
+Figures are from `python -m benchmarks.store_failover`, on one busy 32-core machine with etcd 3.4.23.
+
+## A write that times out
+
+A write that times out on one member may still apply later. With a fence on the leader key's
+creation alone, a retry is unsafe: the first attempt can arrive after the next write and undo it.
+
+| Option | Outcome |
+|---|---|
+| End the term at every timeout | Not built: each paused member would restart all running jobs |
+| Every write compares the leader key's value and replaces it with a random one | Chosen. At most one attempt applies, and the failure branch shows whether one did |
+
+The same `Store` object serves successive terms, so a write queued by an earlier term's repository
+would have passed the new term's fence. Every write therefore names its term.
+
+## Longest gap between two saved jobs
+
+Five runs each; the coordinator starts on the endpoint of etcd's leader. Median and worst, in seconds.
+
+| Fault | First timeout 0.5 s | At least twice the last latency (chosen) | Failovers |
+|---|---|---|---|
+| Coordinator killed | 2.12, 2.42 | 2.33, 2.41 | 1 |
+| Coordinator paused | 2.31, 2.44 | 2.35, 2.44 | 1 |
+| etcd leader killed | 2.08, 2.08 | 2.08, 2.13 | 0 |
+| etcd leader paused | 3.12, 3.13 | 1.18, 3.13 | 0 |
+| Both paused | 4.43, 5.11 | 4.69, 5.17 | 1 |
+
+The columns differ by noise: the length of an election is random. The adaptive timeout is for slow
+disks, where a fixed one sends every write several times; its gain there was not measured.
+
+"Both" is slow because a new etcd leader extends every lease. A heartbeat key with a takeover by
+compare-and-swap would avoid that at the price of several disk writes a second; it was not built.
+
+With 32 spinning processes on the same 2 cores as all six nodes, ten runs of 9 s had no failover,
+and the longest gap was 0.22 s.
+
+## etcd's quota
+
+The first plan was to wait for the `NOSPACE` alarm. Under it etcd grants no lease and accepts no put,
+so no coordinator could lead in order to delete. Ordinary writes now stop at 85% of the quota; the
+start of a term and deletions may use the rest. The alarm is still cleared if it occurs.
+
+The first test failed: after three deletions and a physical compaction the store was still full.
+In isolation, with 16 MB deleted, `dbSizeInUse` was 15.9 MB after one compaction, the same 0.3 s
+later, and 16 KB after one more put and compaction. Freed pages count only after a later write.
+
+## A full disk under SQLite
+
+With `max_page_count` as the limit, the first version passed. On a 40 MB tmpfs
+(`experiments/store_full_disk.py`) it failed three times:
+
+| Failure | Cause | Change |
+|---|---|---|
+| A deletion failed after the 4 MiB reserve was released | The blocked checkpoint of up to 1,000 pages took that space | Checkpoint at 256 pages |
+| Writes stayed refused after deletions | Free pages stayed in the file, so the reserve never fitted again | Incremental vacuum in steps of 128 pages |
+| The same, with the reserve present | Deletions fitted in the log, whose checkpoint stayed blocked | Any write that finds the disk full releases the reserve, vacuums, and retries once |
+
+After these, 80 seeded schedules with restarts and another program filling the disk pass.
