@@ -110,7 +110,7 @@ def fit_dense(
 ):
     """Fit a pandas frame or an Arrow table. The arguments are those of `ModelSpecification`."""
     frame = frame.to_pandas() if hasattr(frame, "to_pandas") else frame
-    frame = frame.astype({name: float for name in frame.select_dtypes("float32")})
+    frame = frame.astype(dict.fromkeys(frame.select_dtypes("float32"), float))
     left, right = model_matrix(formula, frame, na_action="raise", context={"np": np})
     matrix = right.to_numpy(float)
     response = left.to_numpy(float)[:, -1]

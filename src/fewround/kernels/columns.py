@@ -3,40 +3,62 @@
 Compiled code receives a column as a *descriptor*: integers that give its arrays and its format.
 """
 
-from collections.abc import Sequence
-from typing import Any
+import functools
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
 from numpy.typing import NDArray
 
-from fewround.kernels.intrinsics import (
-    BYTE_LANE_COUNT,
-    Pointer,
-    advance_pointer,
-    cast_pointer,
-    look_up_bytes,
-    prefetch_address,
+from fewround.kernels.intrinsics import Pointer, advance_pointer, cast_pointer, define_intrinsic
+from fewround.kernels.jit import compile_callback, define_inline
+from fewround.kernels.vector_ir import (
+    broadcast_scalar,
+    emit_loop,
+    gather_vector,
+    load_scalar,
+    load_vector,
+    permute_vector,
+    store_vector,
 )
-from fewround.kernels.jit import define_helper, define_inline
+from fewround.model.columns import get_values as decode_column  # noqa: F401
 from fewround.protocol.rows import Column
 
-FORMAT, ITEM_SIZE, VALUES, DICTIONARY, ENTRY_COUNT, BYTE_TABLE = range(6)
-DESCRIPTOR_LENGTH = BYTE_TABLE + BYTE_LANE_COUNT // 8
-ABSENT = -1
+_STEP_ROW_COUNT = 32  # also the number of entries in a byte table
 
-_FORMATS = {
-    np.dtype(code): index for index, code in enumerate("u1 u2 u4 u8 i1 i2 i4 i8 f4 f8".split())
-}
-_FORMATS[np.dtype(np.bool_)] = 0
-_PADDING = (0,) * (DESCRIPTOR_LENGTH - BYTE_TABLE)
+# The fields of a descriptor.
+_FORMAT, ITEM_SIZE, VALUES, _DICTIONARY, _ENTRY_COUNT, _BYTE_TABLE = range(6)
+_DESCRIPTOR_LENGTH = _BYTE_TABLE + _STEP_ROW_COUNT // 8
 # NumPy's C interface fixes an array's data pointer as the first field after the object header.
-# Reading it there takes nanoseconds; `array.ctypes.data` takes as long as 200 rows.
+# Reading it there takes a nanosecond; `array.ctypes.data` takes as long as a hundred rows.
 _DATA_OFFSET = object.__basicsize__
 
 
-def decode_column(column: Column) -> NDArray[Any]:
-    """Return each row's value, in the dtype of the dictionary or of the values."""
-    return column.values if column.dictionary is None else column.dictionary.take(column.values)
+class _Format(NamedTuple):
+    is_factor: bool
+    dtype: np.dtype[Any]
+    has_dictionary: bool = False  # of uint16 levels for a factor, otherwise of float64
+    has_byte_table: bool = False  # a copy of the dictionary that fits in a register
+
+
+_INTEGER_DTYPES = [np.dtype(f"{kind}{size}") for kind in "ui" for size in (1, 2, 4, 8)]
+_LEVEL_DTYPES = [*_INTEGER_DTYPES, np.dtype(np.bool_)]
+_FORMATS = [
+    *(_Format(False, dtype) for dtype in (*_LEVEL_DTYPES, np.dtype("f4"), np.dtype("f8"))),
+    *(_Format(True, dtype) for dtype in _LEVEL_DTYPES),
+    *(_Format(kind, dtype, True) for kind in (False, True) for dtype in _INTEGER_DTYPES[:3]),
+    _Format(True, np.dtype(np.uint8), True, True),
+]
+_FORMAT_CODES = {form[:3]: code for code, form in enumerate(_FORMATS[:-1])}
+_ABSENT = -1
+_BYTE_NUMBERS, _INDEXED_NUMBERS, _INDEXED_LEVELS = (
+    _FORMAT_CODES[is_factor, np.dtype(np.uint8), has_dictionary]
+    for is_factor, has_dictionary in ((False, False), (False, True), (True, True))
+)
+_PERMUTED_LEVELS = len(_FORMATS) - 1
 
 
 def describe_columns(
@@ -45,149 +67,156 @@ def describe_columns(
     """Return the descriptors, and arrays that the caller must keep alive while it uses them."""
     fields: list[int] = []
     arrays = []
-    for index, column in enumerate((*factors, *numbers)):
-        if column is None:
-            fields += (ABSENT, 0, 0, 0, 0, *_PADDING)
-            continue
-        values, dictionary = np.ascontiguousarray(column.values), column.dictionary
-        if len(values) != row_count:
-            raise ValueError(f"A column has {len(values)} values for row_count={row_count}.")
-        arrays.append(values)
-        fields += (_FORMATS[values.dtype], values.itemsize, id(values))
-        if dictionary is None:
-            fields += (0, 0, *_PADDING)
-        else:
-            dtype = np.uint16 if index < len(factors) else np.float64
-            dictionary = np.ascontiguousarray(dictionary, dtype)
-            arrays.append(dictionary)
-            fields += (id(dictionary), len(dictionary), *_PADDING)
-    return np.array(fields, np.int64), arrays
+    for is_factor, columns, entry_dtype in ((True, factors, "u2"), (False, numbers, "f8")):
+        for column in columns:
+            if column is None:
+                fields += (_ABSENT, 0, 0, 0, 0)
+                continue
+            values, dictionary = np.ascontiguousarray(column.values), column.dictionary
+            if len(values) != row_count:
+                raise ValueError(f"A column has {len(values)} values for row_count={row_count}.")
+            arrays.append(values)
+            code = _FORMAT_CODES[is_factor, values.dtype, dictionary is not None]
+            if dictionary is None:
+                fields += (code, values.itemsize, id(values), 0, 0)
+            else:
+                dictionary = np.ascontiguousarray(dictionary, entry_dtype)
+                arrays.append(dictionary)
+                fields += (code, values.itemsize, id(values), id(dictionary), len(dictionary))
+    descriptors = np.zeros((len(factors) + len(numbers), _DESCRIPTOR_LENGTH), np.int64)
+    descriptors[:, :_BYTE_TABLE] = np.array(fields, np.int64).reshape(-1, _BYTE_TABLE)
+    return descriptors, arrays
 
 
 @define_inline
 def get_descriptor(descriptors: Pointer, index: int) -> Pointer:
-    return advance_pointer(descriptors, index * DESCRIPTOR_LENGTH)
+    return advance_pointer(descriptors, index * _DESCRIPTOR_LENGTH)
 
 
-@define_helper
-def resolve_descriptors(descriptors: Pointer, count: int, factor_count: int) -> None:
-    """Replace each array object by its data, and copy small factor dictionaries to bytes."""
+@define_inline
+def resolve_descriptors(descriptors: Pointer, count: int) -> None:
     for index in range(count):
-        descriptor = get_descriptor(descriptors, index)
-        for field in (VALUES, DICTIONARY):
-            if descriptor[field]:
-                descriptor[field] = cast_pointer(descriptor[field] + _DATA_OFFSET, np.intp)[0]
-        if index < factor_count and descriptor[ENTRY_COUNT] <= BYTE_LANE_COUNT:
-            table = cast_pointer(advance_pointer(descriptor, BYTE_TABLE), np.uint8)
-            for entry in range(descriptor[ENTRY_COUNT]):
-                table[entry] = cast_pointer(descriptor[DICTIONARY], np.uint16)[entry]
+        _resolve_descriptor(get_descriptor(descriptors, index))
 
 
 @define_inline
-def _scale_values(values: Pointer, count: int, output: Pointer, shift: Any) -> None:
-    center, multiplier = shift
-    for row in range(count):
-        output[row] = (np.float64(values[row]) - center) * multiplier
+def _resolve_descriptor(descriptor: Pointer) -> None:
+    """Replace the array objects by their data, and select a faster format if one applies."""
+    for field in range(VALUES, _DICTIONARY + 1):
+        if descriptor[field]:
+            descriptor[field] = cast_pointer(descriptor[field] + _DATA_OFFSET, np.intp)[0]
+    entry_count, entry = descriptor[_ENTRY_COUNT], 0
+    if descriptor[_FORMAT] == _INDEXED_LEVELS and entry_count <= _STEP_ROW_COUNT:
+        levels = cast_pointer(descriptor[_DICTIONARY], np.uint16)
+        table = cast_pointer(advance_pointer(descriptor, _BYTE_TABLE), np.uint8)
+        while entry < entry_count and levels[entry] < 256:
+            table[entry] = levels[entry]
+            entry += 1
+        if entry == entry_count:
+            descriptor[_FORMAT] = _PERMUTED_LEVELS
+    elif descriptor[_FORMAT] == _INDEXED_NUMBERS:
+        numbers = cast_pointer(descriptor[_DICTIONARY], np.float64)
+        while entry < entry_count and numbers[entry] == entry:
+            entry += 1
+        if entry == entry_count:
+            descriptor[_FORMAT] = _BYTE_NUMBERS
 
 
-@define_inline
-def _scale_entries(
-    indices: Pointer, dictionary: Pointer, count: int, output: Pointer, shift: Any
+_READER_SIGNATURE = types.void(
+    types.CPointer(types.int64),
+    types.intp,
+    types.intp,
+    types.CPointer(types.float64),
+    types.float64,
+    types.float64,
+)
+
+
+@functools.cache
+def compile_reader() -> Any:
+    """Return the callback `(descriptor, start, count, output, center, multiplier)`.
+
+    For a numeric column it writes `(value - center) * multiplier` for `count` rows. For a factor it
+    adds `level index * multiplier` to the uint16 codes in `output`. An absent column does nothing.
+    """
+
+    def read_column(
+        descriptor: Pointer, start: int, count: int, output: Pointer, center: float, scale: float
+    ) -> None:
+        _read_column(descriptor, start, count, output, center, scale)
+
+    return compile_callback(read_column, "read_column", _READER_SIGNATURE)
+
+
+@define_intrinsic
+def _read_column(
+    _: Any, _descriptor: Any, _start: Any, _count: Any, _output: Any, _center: Any, _scale: Any
+) -> Any:
+    def generate(_context: Any, builder: Any, _: Any, arguments: Any) -> None:
+        end = builder.append_basic_block()
+        switch = builder.switch(load_scalar(builder, arguments[0], _FORMAT), end)
+        for code, form in enumerate(_FORMATS):
+            block = builder.append_basic_block()
+            switch.add_case(code, block)
+            builder.position_at_end(block)
+            _emit_reader(builder, form, *arguments)
+            builder.branch(end)
+        builder.position_at_end(end)
+
+    return _READER_SIGNATURE, generate
+
+
+def _emit_reader(
+    builder: Any,
+    form: _Format,
+    descriptor: Any,
+    start: Any,
+    count: Any,
+    output: Any,
+    center: Any,
+    multiplier: Any,
 ) -> None:
-    center, multiplier = shift
-    for row in range(count):
-        output[row] = (dictionary[indices[row]] - center) * multiplier
+    size = form.dtype.itemsize
+    floats = {4: ir.FloatType(), 8: ir.DoubleType()}
+    item = floats[size] if form.dtype.kind == "f" else ir.IntType(8 * size)
+    entry = ir.IntType(16) if form.is_factor else ir.DoubleType()
+    values = builder.inttoptr(load_scalar(builder, descriptor, VALUES), item.as_pointer())
+    dictionary = builder.inttoptr(load_scalar(builder, descriptor, _DICTIONARY), entry.as_pointer())
+    table = builder.gep(descriptor, [cgutils.intp_t(_BYTE_TABLE)])
+    output = builder.bitcast(output, entry.as_pointer())
+    if form.is_factor:
+        multiplier = builder.fptoui(multiplier, entry)
 
-
-@define_helper
-def load_numbers(
-    descriptor: Pointer, start: int, count: int, output: Pointer, shift: tuple[float, float]
-) -> None:
-    """Write `(value - center) * multiplier` for `count` rows, where `shift` has both constants."""
-    code, size = descriptor[FORMAT], descriptor[ITEM_SIZE]
-    address = descriptor[VALUES] + start * size
-    if descriptor[DICTIONARY]:
-        dictionary = cast_pointer(descriptor[DICTIONARY], np.float64)
-        if size == 1:
-            _scale_entries(cast_pointer(address, np.uint8), dictionary, count, output, shift)
-        elif size == 2:
-            _scale_entries(cast_pointer(address, np.uint16), dictionary, count, output, shift)
+    def emit_rows(row: Any, width: int) -> None:
+        source, target = builder.gep(values, [builder.add(start, row)]), builder.gep(output, [row])
+        if form.has_byte_table and width > 1:
+            entries = (load_vector(builder, pointer, item, width) for pointer in (table, source))
+            vector = _convert_vector(builder, permute_vector(builder, *entries), "u", entry)
+        elif form.has_dictionary:
+            vector = gather_vector(builder, dictionary, source, width)
         else:
-            _scale_entries(cast_pointer(address, np.uint32), dictionary, count, output, shift)
-    elif code == 0:
-        _scale_values(cast_pointer(address, np.uint8), count, output, shift)
-    elif code == 1:
-        _scale_values(cast_pointer(address, np.uint16), count, output, shift)
-    elif code == 2:
-        _scale_values(cast_pointer(address, np.uint32), count, output, shift)
-    elif code == 3:
-        _scale_values(cast_pointer(address, np.uint64), count, output, shift)
-    elif code == 4:
-        _scale_values(cast_pointer(address, np.int8), count, output, shift)
-    elif code == 5:
-        _scale_values(cast_pointer(address, np.int16), count, output, shift)
-    elif code == 6:
-        _scale_values(cast_pointer(address, np.int32), count, output, shift)
-    elif code == 7:
-        _scale_values(cast_pointer(address, np.int64), count, output, shift)
-    elif code == 8:
-        _scale_values(cast_pointer(address, np.float32), count, output, shift)
-    elif code == 9:
-        _scale_values(cast_pointer(address, np.float64), count, output, shift)
-
-
-@define_inline
-def _add_values(levels: Pointer, count: int, codes: Pointer, stride: int) -> None:
-    for row in range(count):
-        codes[row] += np.int64(levels[row]) * stride
-
-
-@define_inline
-def _add_entries(
-    indices: Pointer, dictionary: Pointer, count: int, codes: Pointer, stride: int
-) -> None:
-    for row in range(count):
-        codes[row] += dictionary[indices[row]] * stride
-
-
-@define_helper
-def add_levels(
-    descriptor: Pointer, start: int, count: int, codes: Pointer, factor: Any, buffer: Pointer
-) -> None:
-    """Add `level index * factor.stride` to `count` codes. `buffer` has room for as many bytes."""
-    size, stride = descriptor[ITEM_SIZE], factor.stride
-    address = descriptor[VALUES] + start * size
-    if descriptor[DICTIONARY]:
-        dictionary = cast_pointer(descriptor[DICTIONARY], np.uint16)
-        is_small = descriptor[ENTRY_COUNT] <= BYTE_LANE_COUNT and factor.level_count <= 256
-        if size == 1:
-            indices = cast_pointer(address, np.uint8)
-            whole = count - count % BYTE_LANE_COUNT if is_small else 0
-            table = advance_pointer(descriptor, BYTE_TABLE)
-            for row in range(0, whole, BYTE_LANE_COUNT):
-                look_up_bytes(table, advance_pointer(indices, row), advance_pointer(buffer, row))
-            _add_values(buffer, whole, codes, stride)
-            indices, codes = advance_pointer(indices, whole), advance_pointer(codes, whole)
-            _add_entries(indices, dictionary, count - whole, codes, stride)
-        elif size == 2:
-            _add_entries(cast_pointer(address, np.uint16), dictionary, count, codes, stride)
+            vector = load_vector(builder, source, item, width)
+            vector = _convert_vector(builder, vector, form.dtype.kind, entry)
+        multipliers = broadcast_scalar(builder, multiplier, width)
+        if form.is_factor:
+            codes = load_vector(builder, target, entry, width)
+            store_vector(builder, target, builder.add(codes, builder.mul(vector, multipliers)))
         else:
-            _add_entries(cast_pointer(address, np.uint32), dictionary, count, codes, stride)
-    elif size == 1:
-        _add_values(cast_pointer(address, np.uint8), count, codes, stride)
-    elif size == 2:
-        _add_values(cast_pointer(address, np.uint16), count, codes, stride)
-    elif size == 4:
-        _add_values(cast_pointer(address, np.uint32), count, codes, stride)
+            vector = builder.fsub(vector, broadcast_scalar(builder, center, width))
+            store_vector(builder, target, builder.fmul(vector, multipliers))
+
+    width = 8 if form.has_dictionary and not form.has_byte_table else _STEP_ROW_COUNT
+    whole_count = builder.and_(count, count.type(-width))
+    for first, stop, step in ((count.type(0), whole_count, width), (whole_count, count, 1)):
+        with emit_loop(builder, first, stop, step) as row:
+            emit_rows(row, step)
+
+
+def _convert_vector(builder: Any, vector: Any, kind: str, element: Any) -> Any:
+    """Convert a vector of the NumPy `kind` to float64 values or to uint16 level indices."""
+    convert: Callable[[Any, Any], Any]
+    if isinstance(element, ir.IntType):
+        convert = builder.zext if vector.type.element.width < element.width else builder.trunc
     else:
-        _add_values(cast_pointer(address, np.int64), count, codes, stride)
-
-
-@define_helper
-def prefetch_rows(descriptors: Pointer, column_count: int, start: int, count: int) -> None:
-    """Start loading rows from memory. The hardware does not follow so many interleaved streams."""
-    for index in range(column_count):
-        descriptor = get_descriptor(descriptors, index)
-        address = descriptor[VALUES] + start * descriptor[ITEM_SIZE]
-        for offset in range(0, count * descriptor[ITEM_SIZE], 64):
-            prefetch_address(address + offset)
+        convert = {"f": builder.fpext, "i": builder.sitofp}.get(kind, builder.uitofp)
+    return convert(vector, ir.VectorType(element, vector.type.count))

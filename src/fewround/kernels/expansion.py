@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from fewround.kernels.intrinsics import Pointer, advance_pointer, get_pointer
-from fewround.kernels.jit import define_helper, define_kernel
+from fewround.kernels.intrinsics import advance_pointer, get_pointer
+from fewround.kernels.jit import define_inline, define_kernel
 from fewround.kernels.layout import Plan
 from fewround.protocol.aggregate import FloatArray
 
@@ -21,45 +21,35 @@ def _expand_tables(
 ) -> None:
     """Add each product of two features once to `half`, and half of each feature's square."""
     starts, parameters = get_pointer(plan.parameter_starts), get_pointer(plan.parameters)
-    features, feature_starts = get_pointer(plan.features), get_pointer(plan.feature_starts)
-    total, size = get_pointer(buffer), len(gradient)
-    for parameter in range(size):
-        output = advance_pointer(get_pointer(half), parameter * size)
-        first, stop = feature_starts[parameter], feature_starts[parameter + 1]
-        if first == stop:
-            continue
-        feature = features[first]
-        if feature < plan.lane_count:
-            row = advance_pointer(get_pointer(tables), feature * plan.lane_count)
-            gradient[parameter] = tables[plan.score_lane * plan.lane_count + feature]
-            _spread_products(starts, parameters, row, feature, output)
+    products = get_pointer(buffer)
+    for parameter in range(len(gradient)):
+        output = advance_pointer(get_pointer(half), parameter * len(gradient))
+        first, width = plan.feature_starts[parameter], 0
+        for position in range(first, plan.feature_starts[parameter + 1]):
+            feature = plan.features[position]
+            row_start, width, square_index, score_index = _locate_feature(plan, feature)
+            row = advance_pointer(get_pointer(tables), row_start)
+            gradient[parameter] += row[score_index]
             for index in range(starts[feature], starts[feature + 1]):
-                output[parameters[index]] += 0.5 * row[feature]
-            continue
-        group_index = 0
-        while feature >= plan.groups[group_index].first_feature + plan.groups[group_index].cell_count:
-            group_index += 1
-        group = plan.groups[group_index]
-        width = group.first_feature
-        for column in range(width):
-            total[column] = 0.0
-        for position in range(first, stop):
-            feature = features[position]
-            offset = group.table_start + (feature - width) * group.table_stride
-            row = advance_pointer(get_pointer(tables), offset)
+                output[parameters[index]] += 0.5 * row[square_index]
+            # The features of a parameter are in one group, so their rows have the same width.
             for column in range(width):
-                total[column] += row[column]
-            for index in range(starts[feature], starts[feature + 1]):
-                output[parameters[index]] += 0.5 * row[group.lane]
-        gradient[parameter] = total[plan.score_lane]
-        _spread_products(starts, parameters, total, width, output)
+                products[column] = row[column] + (products[column] if position > first else 0.0)
+        for column in range(width):
+            for index in range(starts[column], starts[column + 1]):
+                output[parameters[index]] += products[column]
 
 
-@define_helper
-def _spread_products(
-    starts: Pointer, parameters: Pointer, products: Pointer, count: int, output: Pointer
-) -> None:
-    """Add the product with each of the first `count` features to that feature's parameters."""
-    for feature in range(count):
-        for index in range(starts[feature], starts[feature + 1]):
-            output[parameters[index]] += products[feature]
+@define_inline
+def _locate_feature(plan: Plan, feature: int) -> tuple[int, int, int, int]:
+    """Return where a feature's row starts, and the number of earlier features that it covers.
+
+    Then return the offsets from that start to its square and to its product with the score.
+    """
+    for index in range(len(plan.groups) - 1, -1, -1):
+        group = plan.groups[index]
+        if feature >= group.first_feature:
+            row_start = group.table_start + (feature - group.first_feature) * group.table_stride
+            return row_start, group.first_feature, group.lane, plan.score_lane
+    score_index = (plan.score_lane - feature) * plan.lane_stride + feature
+    return feature * plan.lane_stride, feature, feature, score_index

@@ -12,9 +12,8 @@ from fewround.model import families
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
-# Kernels neither allocate nor raise. "contract" allows fused multiply-add and nothing else.
-OPTIONS: dict[str, Any] = {"error_model": "numpy", "fastmath": {"contract"}, "_nrt": False}
-_HELPER_OPTIONS = {**OPTIONS, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+# Kernels neither allocate nor raise, so they need no reference counts and no checks for zero.
+_OPTIONS: dict[str, Any] = {"error_model": "numpy", "_nrt": False}
 
 
 def _hash_sources() -> str:
@@ -33,26 +32,16 @@ def _set_cache_name(function: Callable[..., Any], name: str) -> None:
 def define_kernel(function: Function) -> Function:
     """Compile a function that Python calls, on first use, and cache it on disk."""
     _set_cache_name(function, function.__name__)
-    return cast(Function, numba.njit(nogil=True, cache=True, **OPTIONS)(function))
+    return cast(Function, numba.njit(nogil=True, cache=True, **_OPTIONS)(function))
 
 
 def compile_callback(function: Callable[..., Any], name: str, signature: Any) -> Any:
     """Compile a function that kernels call through its `address`, and cache it on disk."""
     _set_cache_name(function, name)
-    return numba.cfunc(signature, cache=True, **OPTIONS)(function)
-
-
-def define_helper(function: Function) -> Function:
-    """Make a function callable from kernels."""
-    return cast(Function, register_jitable(**_HELPER_OPTIONS)(function))
+    return numba.cfunc(signature, cache=True, **_OPTIONS)(function)
 
 
 def define_inline(function: Function) -> Function:
-    """Make a function callable from kernels, and inline it so that their loops vectorize."""
-    return cast(Function, register_jitable(**_HELPER_OPTIONS, forceinline=True)(function))
-
-
-def define_reduction(function: Function) -> Function:
-    """Make a function callable from kernels, and let it reorder its additions."""
-    options = {**_HELPER_OPTIONS, "fastmath": {"contract", "reassoc"}}
-    return cast(Function, register_jitable(**options)(function))
+    """Make a function callable from kernels, which inline it."""
+    options = {"forceinline": True, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+    return cast(Function, register_jitable(**_OPTIONS, **options)(function))

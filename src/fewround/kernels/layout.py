@@ -19,8 +19,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.errors import RefusalError
-from fewround.kernels.intrinsics import LANE_COUNT
 from fewround.kernels.tile import FIRST_VARIABLE
+from fewround.kernels.vector_ir import LANE_COUNT
+from fewround.kernels.vectors import BLOCK_SIZE
 from fewround.model.design import Design, Term
 
 MAXIMUM_FEATURE_COUNT = 2**16  # a cell's code is its feature index, as a uint16
@@ -37,10 +38,8 @@ GROUP = np.dtype(
 )
 INPUT = np.dtype(
     [
-        ("stride", np.intp),  # of a factor within its group's cells
-        ("level_count", np.intp),
         ("center", np.float64),
-        ("multiplier", np.float64),  # 1 / scale
+        ("multiplier", np.float64),  # 1 / scale, or the stride of a factor within its group
     ]
 )
 
@@ -58,6 +57,7 @@ class Plan(NamedTuple):
     features: NDArray[np.intp]
     score_lane: int  # the number of variables plus 1
     lane_count: int
+    lane_stride: int  # of the table of lanes by lanes
     first_lane_column: int  # in the tile
     first_code_column: int
 
@@ -67,6 +67,7 @@ class Layout:
     plan: Plan
     factor_indices: tuple[int, ...]  # in the order of `plan.inputs`
     variable_indices: tuple[int, ...]
+    owners: NDArray[np.intp]  # the feature of each entry of `plan.parameters`
     column_count: int  # of the tile
     table_size: int  # the table of lanes by lanes comes first
 
@@ -82,22 +83,23 @@ class _Group:
 
 
 def choose_cell_limit(row_count: int | None) -> int:
-    """Return the largest size of a merged group. Large tables repay their cost on many rows."""
-    import os
-    if "CELLS" in os.environ: return int(os.environ["CELLS"])
-    if row_count is None or row_count >= 30_000:
-        return 160
-    return 48 if row_count >= 2_000 else 24
+    """Return the largest size of a merged group. Large tables repay their cost on many rows.
+
+    Beyond 128 cells the tables of pairs outgrow the second-level cache (journal/kernel.md).
+    """
+    if row_count is None or row_count >= 10_000:
+        return 128
+    return 48 if row_count >= 1_000 else 24
 
 
-def get_layout(design: Design, cell_limit: int) -> Layout:
+def get_layout(design: Design, row_count: int | None) -> Layout:
     """Plan the passes over a design. Only the factors and variables of its terms are read."""
     return _create_layout(
         design.terms,
         tuple([len(factor.levels) for factor in design.factors]),
         tuple([(variable.center, variable.scale) for variable in design.variables]),
         len(design.parameter_names),
-        cell_limit,
+        choose_cell_limit(row_count),
     )
 
 
@@ -122,33 +124,38 @@ def _create_layout(
         else:
             features[lane] += term.parameter_indices
     groups = [group for lane in singles for group in _merge_groups(singles[lane], cell_limit)]
-    records, table_size = _allocate_tables(groups, lane_count)
+    lane_stride = _round_to_vectors(len(lanes) + BLOCK_SIZE)  # the last block may overhang
+    records, table_size = _allocate_tables(groups, lane_count, lane_stride**2)
     features += [cell for group in groups for cell in _list_cell_parameters(group)]
     inputs = [
-        (math.prod(shape[position + 1 :]), level_count, 0.0, 0.0)
+        (0.0, float(math.prod(shape[position + 1 :])))
         for shape in (list(group.level_counts.values()) for group in groups)
-        for position, level_count in enumerate(shape)
+        for position in range(len(shape))
     ]
-    inputs += [(0, 0, scalings[i][0], 1.0 / scalings[i][1]) for i in variable_indices]
-    first_code_column = FIRST_VARIABLE + 2 * lane_count + 2  # blocks of 3 read past the lanes
+    inputs += [(scalings[i][0], 1.0 / scalings[i][1]) for i in variable_indices]
+    first_code_column = FIRST_VARIABLE + lane_count + lane_stride
+    owners, indices = _index_features(features, parameter_count)
     plan = Plan(
         np.array(inputs, INPUT),
         records,
-        *_index_features(features, parameter_count),
+        *indices,
         len(lanes),
         lane_count,
+        lane_stride,
         FIRST_VARIABLE + lane_count,
         first_code_column,
     )
     factor_indices = tuple(index for group in groups for index in group.level_counts)
-    column_count = first_code_column + len(groups)
-    return Layout(plan, factor_indices, tuple(variable_indices), column_count, table_size)
+    column_count = first_code_column + 2 * len(groups)  # the codes, then their rows' addresses
+    return Layout(plan, factor_indices, tuple(variable_indices), owners, column_count, table_size)
 
 
-def _allocate_tables(groups: list[_Group], lane_count: int) -> tuple[NDArray[Any], int]:
+def _allocate_tables(
+    groups: list[_Group], feature_count: int, table_size: int
+) -> tuple[NDArray[Any], int]:
     """Return the `GROUP` records and the total size of the tables."""
     records = []
-    feature_count, table_size, input_count = lane_count, lane_count**2, 0
+    input_count = 0
     for group in groups:
         cell_count = group.count_cells()
         # An odd number of cache lines per row spreads the rows over all cache sets.
@@ -167,15 +174,17 @@ def _round_to_vectors(count: int) -> int:
     return -(-count // LANE_COUNT) * LANE_COUNT
 
 
-def _index_features(features: list[list[int]], parameter_count: int) -> tuple[Any, Any, Any, Any]:
-    """Return the parameters of each feature and the features of each parameter, as in `Plan`."""
+def _index_features(
+    features: list[list[int]], parameter_count: int
+) -> tuple[Any, tuple[Any, Any, Any, Any]]:
+    """Return `Layout.owners`, and the arrays of `Plan` that relate features and parameters."""
     parameters = np.array([index for feature in features for index in feature], np.intp)
     owners = np.repeat(np.arange(len(features)), [len(feature) for feature in features])
     owners, parameters = owners[parameters >= 0], parameters[parameters >= 0]
     order = np.argsort(parameters, kind="stable")
     parameter_starts = np.searchsorted(owners, np.arange(len(features) + 1))
     feature_starts = np.searchsorted(parameters[order], np.arange(parameter_count + 1))
-    return parameter_starts, parameters, feature_starts, owners[order]
+    return owners, (parameter_starts, parameters, feature_starts, owners[order])
 
 
 def _merge_groups(singles: list[_Group], cell_limit: int) -> list[_Group]:

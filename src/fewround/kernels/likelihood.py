@@ -5,31 +5,36 @@ from typing import Any
 
 import numpy as np
 
-from fewround.kernels.columns import decode_column
+from fewround.kernels.selection import find_nonzero_rows
+from fewround.model.columns import get_float_values, select_rows
 from fewround.model.design import EncodedBatch
 from fewround.model.families import Family
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.rows import Column
 
 
 def compute_saturated_log_likelihood(
     family: Family, dispersion: float, batches: Iterable[EncodedBatch]
 ) -> float:
     """Return the log-likelihood of the model whose means equal the responses."""
-    total = 0.0
-    for batch in batches:
-        response = decode_column(batch.response)
-        # A response at a boundary has probability 1 in the saturated model.
-        is_counted = np.ones(batch.row_count, np.bool_)
-        for boundary in (family.lower_boundary, family.upper_boundary):
-            if boundary is not None:
-                is_counted &= response != boundary
-        for column in (batch.exposure, batch.weights):
-            if column is not None:
-                is_counted &= decode_column(column) > 0
-        weights: Any = 1.0
-        if batch.weights is not None:
-            weights = decode_column(batch.weights)[is_counted].astype(np.float64)
-        values = response[is_counted].astype(np.float64)
-        total += float(
-            family.saturated_function(values, weights, dispersion, family.parameter).sum()
-        )
-    return total
+    return sum(_sum_batch(family, dispersion, batch) for batch in batches)
+
+
+def _sum_batch(family: Family, dispersion: float, batch: EncodedBatch) -> float:
+    # A response at a boundary has probability 1 in the saturated model, and most rows are at zero.
+    rows = find_nonzero_rows(batch.response) if family.lower_boundary == 0 else None
+
+    def read_rows(column: Column) -> FloatArray:
+        return get_float_values(column if rows is None else select_rows(column, rows))
+
+    response = read_rows(batch.response)
+    is_counted = np.ones(len(response), np.bool_)
+    if batch.exposure is not None:
+        is_counted &= read_rows(batch.exposure) > 0
+    weights: Any = 1.0
+    if batch.weights is not None:
+        weights = read_rows(batch.weights)
+        is_counted &= weights > 0
+        weights = weights[is_counted]
+    terms = family.saturated_function(response[is_counted], weights, dispersion, family.parameter)
+    return float(terms.sum())

@@ -1,54 +1,84 @@
 """Each family's row function, compiled to a loop over a tile."""
 
 import functools
-from collections.abc import Callable
 from typing import Any
 
-from numba.extending import overload
+from numba import types
+from numba.core import cgutils
 
-from fewround.kernels.elementary import compute_exp, compute_log
-from fewround.kernels.intrinsics import CALLBACK_SIGNATURE, Pointer
-from fewround.kernels.jit import OPTIONS, compile_callback, define_inline
+from fewround.kernels.intrinsics import Pointer, define_intrinsic
+from fewround.kernels.jit import compile_callback
 from fewround.kernels.tile import (
     COLUMN_STRIDE,
-    DEVIANCE,
     EXPECTED,
     EXPOSURE,
     OBSERVED,
-    PEARSON,
     PREDICTOR,
     RESPONSE,
     SCORE,
     WEIGHTS,
 )
-from fewround.model import families
+from fewround.kernels.tracing import FLOATS, TRACED_LANE_COUNT, Traced
+from fewround.kernels.vector_ir import FLOAT, add_lanes, emit_loop, load_vector, store_vector
+from fewround.model.families import FAMILIES
 
-_INLINE = {**OPTIONS, "forceinline": True}
-overload(families.exp, _INLINE, strict=False)(lambda value: compute_exp)
-overload(families.log, _INLINE, strict=False)(lambda value: compute_log)
+TOTAL_COUNT = 4  # the score, observed information, deviance and Pearson term
+_POINTER = types.CPointer(types.float64)
+_SIGNATURE = types.void(_POINTER, types.intp, types.float64, _POINTER)
 
 
 @functools.cache
-def compile_loss(row_function: Callable[..., families.RowTerms]) -> Any:
-    """Return a callback that fills a tile's weighted score, information, deviance and Pearson."""
-    define_inline(row_function)
+def compile_loss(family_name: str) -> Any:
+    """Return the callback `(tile, row_count, parameter, totals)` of a family.
 
-    def evaluate_tile(tile: Pointer, count: int, parameter: float) -> None:
-        for row in range(count):
-            exposure = tile[EXPOSURE * COLUMN_STRIDE + row]
-            weight = tile[WEIGHTS * COLUMN_STRIDE + row]
-            score, observed, expected, deviance, pearson = row_function(
-                tile[RESPONSE * COLUMN_STRIDE + row],
-                tile[PREDICTOR * COLUMN_STRIDE + row],
-                exposure,
-                parameter,
-            )
-            # A selection, not a product: the terms of a row that adds nothing may be infinite.
-            is_counted = (exposure != 0.0) & (weight != 0.0)
-            tile[SCORE * COLUMN_STRIDE + row] = weight * score if is_counted else 0.0
-            tile[OBSERVED * COLUMN_STRIDE + row] = weight * observed if is_counted else 0.0
-            tile[EXPECTED * COLUMN_STRIDE + row] = weight * expected if is_counted else 0.0
-            tile[DEVIANCE * COLUMN_STRIDE + row] = weight * deviance if is_counted else 0.0
-            tile[PEARSON * COLUMN_STRIDE + row] = weight * pearson if is_counted else 0.0
+    It writes the weighted score and information of each row, and zeros up to the next multiple of
+    `TRACED_LANE_COUNT`. It adds the sums of the rows to `totals`.
+    """
+    family_index = [family.name for family in FAMILIES].index(family_name)
 
-    return compile_callback(evaluate_tile, row_function.__name__, CALLBACK_SIGNATURE)
+    def evaluate_tile(tile: Pointer, count: int, parameter: float, totals: Pointer) -> None:
+        _evaluate_tile(family_index, tile, count, parameter, totals)
+
+    return compile_callback(evaluate_tile, family_name, _SIGNATURE)
+
+
+@define_intrinsic(prefer_literal=True)
+def _evaluate_tile(
+    _: Any, family_index: Any, _tile: Any, _count: Any, _parameter: Any, _totals: Any
+) -> Any:
+    def generate(_context: Any, builder: Any, _: Any, arguments: Any) -> None:
+        _trace_tile(builder, FAMILIES[family_index.literal_value].row_function, *arguments[1:])
+
+    return _SIGNATURE.return_type(family_index, *_SIGNATURE.args), generate
+
+
+def _trace_tile(
+    builder: Any, row_function: Any, tile: Any, count: Any, parameter: Any, output: Any
+) -> None:
+    def locate(column: int, row: Any) -> Any:
+        return builder.gep(tile, [builder.add(row, row.type(column * COLUMN_STRIDE))])
+
+    lanes = Traced(builder, FLOATS(list(map(float, range(TRACED_LANE_COUNT)))))
+    parameters = Traced(builder, lanes.convert(parameter))
+    totals = [cgutils.alloca_once_value(builder, FLOATS(0.0)) for _ in range(TOTAL_COUNT)]
+    with emit_loop(builder, count.type(0), count, TRACED_LANE_COUNT) as row:
+        response, predictor, exposure, weight = (
+            Traced(builder, load_vector(builder, locate(column, row), FLOAT, TRACED_LANE_COUNT))
+            for column in (RESPONSE, PREDICTOR, EXPOSURE, WEIGHTS)
+        )
+        terms = row_function(response, predictor, exposure, parameters)
+        is_row = lanes < builder.sitofp(builder.sub(count, row), parameter.type)
+        is_counted = is_row & (exposure != 0.0) & (weight != 0.0)
+        # A selection, not a product: the terms of a row that adds nothing may be infinite.
+        score, observed, expected, deviance, pearson = (
+            is_counted.select(weight * term, 0.0).value for term in terms
+        )
+        for column, value in ((SCORE, score), (OBSERVED, observed), (EXPECTED, expected)):
+            store_vector(builder, locate(column, row), value)
+        for total, value in zip(totals, (score, observed, deviance, pearson), strict=True):
+            builder.store(builder.fadd(builder.load(total), value), total)
+    for index, total in enumerate(totals):
+        target = builder.gep(output, [count.type(index)])
+        builder.store(
+            builder.fadd(builder.load(target), add_lanes(builder, builder.load(total))), target
+        )

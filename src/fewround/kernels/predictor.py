@@ -1,139 +1,130 @@
 """The linear predictor of each row."""
 
+from collections.abc import Sequence
+from typing import Any
+
 import numpy as np
 from numpy.typing import NDArray
 
 from fewround.kernels.columns import (
-    add_levels,
-    decode_column,
+    compile_reader,
     describe_columns,
     get_descriptor,
-    load_numbers,
     resolve_descriptors,
 )
-from fewround.kernels.intrinsics import Pointer, advance_pointer, cast_pointer, get_pointer
-from fewround.kernels.jit import define_helper, define_kernel
-from fewround.kernels.layout import Layout, Plan, choose_cell_limit, get_layout
+from fewround.kernels.intrinsics import Pointer, advance_pointer, call_address, get_pointer
+from fewround.kernels.jit import define_inline, define_kernel
+from fewround.kernels.layout import Layout, Plan, get_layout
 from fewround.kernels.tile import (
-    COLUMN_STRIDE,
     FIRST_VARIABLE,
-    LEVELS,
+    OFFSET,
+    PREDICTOR,
     TILE_ROW_COUNT,
-    allocate_aligned,
+    create_tile,
     get_codes,
     get_column,
 )
+from fewround.kernels.vectors import add_entries, add_multiple, check_codes, fill_codes
+from fewround.model.columns import get_values
 from fewround.model.design import Design, EncodedBatch
 from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.rows import Column
 
 INVALID_LEVEL_MESSAGE = "A factor column has a level index that is outside its design's levels."
 
 
 def compute_predictor(design: Design, estimate: FloatArray, batch: EncodedBatch) -> FloatArray:
     """Return x'estimate + offset + log(exposure) for each row: -inf where exposure is zero."""
-    layout = get_layout(design, choose_cell_limit(batch.row_count))
+    layout = get_layout(design, batch.row_count)
     predictor = np.zeros(batch.row_count)
-    if batch.offset is not None:
-        predictor += decode_column(batch.offset)
     if batch.exposure is not None:
         with np.errstate(divide="ignore"):
-            predictor += np.log(decode_column(batch.exposure), dtype=np.float64)
-    descriptors, _arrays = describe_columns(
-        [batch.factors[index] for index in layout.factor_indices],
-        [batch.variables[index] for index in layout.variable_indices],
-        batch.row_count,
-    )
-    effects = compute_effects(design, layout, estimate)
-    if not _predict_batch(layout.plan, descriptors, effects, create_tile(layout), predictor):
+            np.log(get_values(batch.exposure), out=predictor, dtype=np.float64)
+    if batch.offset is not None:
+        predictor += get_values(batch.offset)
+    descriptors, _arrays = describe_batch(layout, batch, ())
+    effects, tile = compute_effects(layout, estimate), create_tile(layout.column_count)
+    reader_address = compile_reader().address
+    if not _predict_batch(layout.plan, reader_address, descriptors, effects, tile, predictor):
         raise ValueError(INVALID_LEVEL_MESSAGE)
     return predictor
 
 
-def compute_effects(design: Design, layout: Layout, estimate: FloatArray) -> FloatArray:
+def describe_batch(
+    layout: Layout, batch: EncodedBatch, roles: Sequence[Column | None]
+) -> tuple[NDArray[np.int64], list[NDArray[Any]]]:
+    """Describe the columns of `layout.plan.inputs`, then `roles`."""
+    factors = [batch.factors[index] for index in layout.factor_indices]
+    variables = [batch.variables[index] for index in layout.variable_indices]
+    return describe_columns(factors, [*variables, *roles], batch.row_count)
+
+
+def compute_effects(layout: Layout, estimate: FloatArray) -> FloatArray:
     """Return each feature's coefficient: the sum of its parameters."""
-    if np.shape(estimate) != (len(design.parameter_names),):
-        shape, count = np.shape(estimate), len(design.parameter_names)
-        raise ValueError(f"The estimate has shape {shape} for a design of {count} parameters.")
     plan = layout.plan
-    effects = np.zeros(len(plan.parameter_starts) - 1)
-    _sum_parameters(plan, np.array(estimate, np.float64), effects)
-    return effects
-
-
-def create_tile(layout: Layout) -> FloatArray:
-    tile = allocate_aligned(layout.column_count * COLUMN_STRIDE)
-    tile[FIRST_VARIABLE * COLUMN_STRIDE : (FIRST_VARIABLE + 1) * COLUMN_STRIDE] = 1.0
-    return tile
-
-
-@define_kernel
-def _sum_parameters(plan: Plan, estimate: FloatArray, effects: FloatArray) -> None:
-    for feature in range(len(effects)):
-        for index in range(plan.parameter_starts[feature], plan.parameter_starts[feature + 1]):
-            effects[feature] += estimate[plan.parameters[index]]
+    values, size = np.array(estimate, np.float64), len(plan.feature_starts) - 1
+    if values.shape != (size,):
+        raise ValueError(f"The estimate has shape {values.shape} for {size} parameters.")
+    weights, feature_count = values.take(plan.parameters), len(plan.parameter_starts) - 1
+    return np.asarray(np.bincount(layout.owners, weights, feature_count), np.float64)
 
 
 @define_kernel
 def _predict_batch(
     plan: Plan,
-    descriptor_array: NDArray[np.int64],
+    reader_address: int,
+    descriptors: NDArray[np.int64],
     effects: FloatArray,
     tile_array: FloatArray,
     predictor: FloatArray,
 ) -> bool:
-    descriptors, tile = get_pointer(descriptor_array), get_pointer(tile_array)
-    resolve_descriptors(descriptors, len(plan.inputs), len(plan.inputs) - plan.score_lane + 1)
+    tile = get_pointer(tile_array)
+    resolve_descriptors(get_pointer(descriptors), len(descriptors))
     for start in range(0, len(predictor), TILE_ROW_COUNT):
         count = min(TILE_ROW_COUNT, len(predictor) - start)
-        if not load_features(plan, descriptors, start, count, tile):
+        if not load_features(plan, reader_address, get_pointer(descriptors), start, count, tile):
             return False
+        evaluate_predictor(plan, get_pointer(effects), tile, count)
         output = advance_pointer(get_pointer(predictor), start)
-        add_effects(plan, get_pointer(effects), tile, count, output, output)
+        for row in range(count):
+            output[row] += get_column(tile, PREDICTOR)[row]
     return True
 
 
-@define_helper
-def load_features(plan: Plan, descriptors: Pointer, start: int, count: int, tile: Pointer) -> bool:
+@define_inline
+def load_features(
+    plan: Plan, reader_address: int, descriptors: Pointer, start: int, count: int, tile: Pointer
+) -> bool:
     """Fill the tile's codes and variables. Return False if a code is outside its group."""
-    buffer = cast_pointer(get_column(tile, LEVELS), np.uint8)
     index = 0
-    for group_index in range(len(plan.groups)):
-        group = plan.groups[group_index]
-        codes = get_codes(tile, plan.first_code_column + group_index)
-        first = np.uint16(group.first_feature)
-        for row in range(TILE_ROW_COUNT):  # rows past `count` get a valid cell
-            codes[row] = first
+    for position in range(len(plan.groups)):
+        group, output = plan.groups[position], get_column(tile, plan.first_code_column + position)
+        codes = get_codes(output, 0)
+        fill_codes(codes, count, group.first_feature)  # rows past `count` stay in the first cell
         while index < group.input_stop:
-            descriptor = get_descriptor(descriptors, index)
-            add_levels(descriptor, start, count, codes, plan.inputs[index], buffer)
+            descriptor, stride = get_descriptor(descriptors, index), plan.inputs[index].multiplier
+            call_address(reader_address, (descriptor, start, count, output, 0.0, stride))
             index += 1
-        last_cell = np.uint16(0)
-        for row in range(TILE_ROW_COUNT):
-            last_cell = max(last_cell, np.uint16(codes[row] - first))
-        if last_cell >= group.cell_count:
+        if not check_codes(codes, count, group.first_feature, group.cell_count):
             return False
     for lane in range(1, plan.score_lane):
-        variable, output = plan.inputs[index], get_column(tile, FIRST_VARIABLE + lane)
-        shift = (variable.center, variable.multiplier)
-        load_numbers(get_descriptor(descriptors, index), start, count, output, shift)
+        descriptor, output = (
+            get_descriptor(descriptors, index),
+            get_column(tile, FIRST_VARIABLE + lane),
+        )
+        center, multiplier = plan.inputs[index].center, plan.inputs[index].multiplier
+        call_address(reader_address, (descriptor, start, count, output, center, multiplier))
         index += 1
     return True
 
 
-@define_helper
-def add_effects(
-    plan: Plan, effects: Pointer, tile: Pointer, count: int, offset: Pointer, output: Pointer
-) -> None:
-    """Write `offset` plus the effects of the tile's features to `output`."""
-    intercept = effects[0]
-    for row in range(count):
-        output[row] = offset[row] + intercept
-    for lane in range(1, plan.score_lane):
-        slope, values = effects[lane], get_column(tile, FIRST_VARIABLE + lane)
-        for row in range(count):
-            output[row] += slope * values[row]
-    for group_index in range(len(plan.groups)):
-        codes = get_codes(tile, plan.first_code_column + group_index)
-        values = get_column(tile, FIRST_VARIABLE + plan.groups[group_index].lane)
-        for row in range(count):
-            output[row] += effects[codes[row]] * values[row]
+@define_inline
+def evaluate_predictor(plan: Plan, effects: Pointer, tile: Pointer, count: int) -> None:
+    """Fill the tile's predictor from its offset and features."""
+    output, variables = get_column(tile, PREDICTOR), get_column(tile, FIRST_VARIABLE)
+    for lane in range(plan.score_lane):
+        addends = output if lane else get_column(tile, OFFSET)
+        add_multiple(output, count, addends, get_column(variables, lane), effects[lane])
+    for index in range(len(plan.groups)):
+        codes = get_codes(tile, plan.first_code_column + index)
+        add_entries(output, count, effects, codes, get_column(variables, plan.groups[index].lane))

@@ -1,12 +1,13 @@
 """Subsets and unions of encoded rows."""
 
+import functools
 from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.kernels.columns import decode_column
+from fewround.model import columns
 from fewround.model.design import EncodedBatch
 from fewround.protocol.rows import Column
 
@@ -23,10 +24,7 @@ def find_nonzero_rows(column: Column) -> NDArray[np.intp]:
 
 def select_rows(batch: EncodedBatch, indices: NDArray[Any]) -> EncodedBatch:
     """Return a copy of the rows at `indices`."""
-
-    def select(column: Column) -> Column:
-        return Column(column.kind, column.values.take(indices), column.dictionary)
-
+    select = functools.partial(columns.select_rows, row_indices=indices)
     return EncodedBatch(
         len(indices),
         tuple(map(select, batch.factors)),
@@ -41,25 +39,34 @@ def select_rows(batch: EncodedBatch, indices: NDArray[Any]) -> EncodedBatch:
 def concatenate_batches(batches: Sequence[EncodedBatch]) -> EncodedBatch:
     """Return the rows of one or more batches of a design as one batch without dictionaries."""
 
-    def concatenate(columns: Sequence[Column]) -> Column:
-        return Column(columns[0].kind, np.concatenate([decode_column(c) for c in columns]))
-
-    def concatenate_optional(columns: list[Column | None], default: int) -> Column | None:
-        if not any(columns):
+    def concatenate_optional(parts: list[Column | None], default: int) -> Column | None:
+        if not any(parts):
             return None
-        return concatenate(
+        return _concatenate_columns(
             [
-                column or Column("float", np.full(batch.row_count, default, np.uint8))
-                for column, batch in zip(columns, batches, strict=True)
+                part or Column("float", np.full(batch.row_count, default, np.uint8))
+                for part, batch in zip(parts, batches, strict=True)
             ]
         )
 
+    factors = zip(*(batch.factors for batch in batches), strict=True)
+    variables = zip(*(batch.variables for batch in batches), strict=True)
     return EncodedBatch(
         sum(batch.row_count for batch in batches),
-        tuple(map(concatenate, zip(*(batch.factors for batch in batches), strict=True))),
-        tuple(map(concatenate, zip(*(batch.variables for batch in batches), strict=True))),
-        concatenate([batch.response for batch in batches]),
+        tuple(map(_concatenate_levels, factors)),
+        tuple(map(_concatenate_columns, variables)),
+        _concatenate_columns([batch.response for batch in batches]),
         concatenate_optional([batch.exposure for batch in batches], 1),
         concatenate_optional([batch.offset for batch in batches], 0),
         concatenate_optional([batch.weights for batch in batches], 1),
     )
+
+
+def _concatenate_columns(parts: Sequence[Column]) -> Column:
+    return Column(parts[0].kind, np.concatenate([columns.get_values(part) for part in parts]))
+
+
+def _concatenate_levels(parts: Sequence[Column]) -> Column:
+    levels = [columns.get_values(part) for part in parts]
+    dtype = np.uint8 if all(part.itemsize == 1 for part in levels) else np.uint16
+    return Column(parts[0].kind, np.concatenate(levels, dtype=dtype, casting="unsafe"))

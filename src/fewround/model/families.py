@@ -9,10 +9,12 @@ offset but not `log(exposure)`. It returns, for a unit weight and unit dispersio
     deviance               2 f
     Pearson term           (response - mean)**2 / variance
 
-where the loss f is half the unit deviance and derivatives are in the predictor. Row functions
-have no branches, so they accept NumPy arrays, and the kernels compile them to vector instructions.
+where the loss f is half the unit deviance and derivatives are in the predictor. Row functions are
+NumPy expressions of arithmetic, `exp`, `log`, `minimum` and `maximum`: they accept arrays, and the
+kernels compile the same code to vector instructions.
 """
 
+import functools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
@@ -29,54 +31,56 @@ RowTerms = tuple[Any, Any, Any, Any, Any]
 
 # The lower limit on means and on arguments of `log`, so that 0 * log(0) is 0.
 TINY = 1e-300
-
-
-def exp(value: Any) -> Any:
-    """`np.exp`, for which the kernels substitute a vectorizable implementation."""
-    return np.exp(value)
+_LOGIT_LIMIT = 300.0  # beyond it the binomial loss is linear to rounding
+_WRIGHT_LIMIT = 600.0  # on |log| of the argument of the Tweedie series; it overflows at 709
 
 
 def log(value: Any) -> Any:
-    """`np.log` of at least `TINY`, for which the kernels substitute a vectorizable one."""
     return np.log(np.maximum(value, TINY))
 
 
+@functools.singledispatch
+def multiply_lazily(factor: Any, compute: Callable[[], Any]) -> Any:
+    """Return `factor * compute()`. Kernels skip `compute` for runs of rows whose factor is zero."""
+    return factor * compute()
+
+
 def evaluate_poisson(response: Any, predictor: Any, exposure: Any, _: float) -> RowTerms:
-    mean = exposure * exp(predictor) + TINY
+    mean = exposure * np.exp(predictor) + TINY
     residual = response - mean
     precision = 1.0 / mean
-    deviance = 2.0 * (response * log(response * precision) - residual)
+    deviance = 2.0 * (multiply_lazily(response, lambda: log(response * precision)) - residual)
     return residual, mean, mean, deviance, residual * precision * residual
 
 
 def evaluate_binomial(response: Any, predictor: Any, exposure: Any, _: float) -> RowTerms:
-    odds = exposure * exp(predictor) + TINY
+    limited = np.minimum(np.maximum(predictor, -_LOGIT_LIMIT), _LOGIT_LIMIT)
+    odds = exposure * np.exp(limited) + TINY
     complement = 1.0 / (1.0 + odds)
     mean = odds * complement
     variance = mean * complement
     precision = 1.0 / variance
     failure = 1.0 - response
     residual = response * complement - failure * mean  # no cancellation as the mean nears 1
-    deviance = 2.0 * (
-        response * log(response * complement * precision) + failure * log(failure * (1.0 + odds))
-    )
-    return residual, variance, variance, deviance, residual * precision * residual
+    loss = multiply_lazily(response, lambda: log(response * complement * precision))
+    loss = loss + failure * log(failure * (1.0 + odds)) + residual * (limited - predictor)
+    return residual, variance, variance, 2.0 * loss, residual * precision * residual
 
 
 def evaluate_gamma(response: Any, predictor: Any, exposure: Any, _: float) -> RowTerms:
-    ratio = response / (exposure * exp(predictor) + TINY)
+    ratio = response / (exposure * np.exp(predictor) + TINY)
     score = ratio - 1.0
     return score, ratio, 1.0, 2.0 * (score - log(ratio)), score * score
 
 
 def evaluate_tweedie(response: Any, predictor: Any, exposure: Any, power: float) -> RowTerms:
-    mean = exposure * exp(predictor) + TINY
+    mean = exposure * np.exp(predictor) + TINY
     order = 2.0 - power
-    expected = exp(order * (predictor + log(exposure)))  # mean**(2 - power)
+    expected = np.exp(order * (predictor + log(exposure)))  # mean**(2 - power)
     ratio = response / mean
     score = expected * (ratio - 1.0)
     observed = expected * (order + (power - 1.0) * ratio)
-    saturated = exp(order * log(response)) * (response > 0.0)
+    saturated = multiply_lazily(response, lambda: np.exp((1.0 - power) * log(response)))
     deviance = (order * ratio * expected + (power - 1.0) * expected - saturated) * (
         2.0 / (order * (power - 1.0))
     )
@@ -91,14 +95,15 @@ def evaluate_gaussian(response: Any, predictor: Any, _exposure: Any, _: float) -
 def evaluate_negative_binomial(
     response: Any, predictor: Any, exposure: Any, shape: float
 ) -> RowTerms:
-    mean = exposure * exp(predictor) + TINY
+    mean = exposure * np.exp(predictor) + TINY
     precision = 1.0 / mean
     reciprocal = 1.0 / (mean + shape)
     ratio = (response + shape) * reciprocal
     residual = response - mean
     score = residual * shape * reciprocal
     expected = mean * shape * reciprocal
-    deviance = 2.0 * (response * log(response * precision) - (response + shape) * log(ratio))
+    gain = multiply_lazily(response, lambda: log(response * precision / ratio))
+    deviance = 2.0 * (gain - shape * log(ratio))
     return score, expected * ratio, expected, deviance, score * precision * residual
 
 
@@ -132,8 +137,27 @@ def saturate_tweedie(response: FloatArray, weights: Any, dispersion: float, powe
 
     shape = (2.0 - power) / (power - 1.0)
     rate = weights * response ** (2.0 - power) / (dispersion * (2.0 - power))
-    series = log_wright_bessel(shape, 0.0, rate * (rate * shape) ** shape)
+    log_argument = log(rate) + shape * log(rate * shape)
+    is_extreme = np.abs(log_argument) > _WRIGHT_LIMIT
+    series = log_wright_bessel(shape, 0.0, np.exp(np.where(is_extreme, 0.0, log_argument)))
+    series[is_extreme] = _sum_wright_series(log_argument[is_extreme], rate[is_extreme], shape)
     return series - rate * (1.0 + shape) - log(response)
+
+
+def _sum_wright_series(log_argument: FloatArray, peak: FloatArray, shape: float) -> Any:
+    """Return log Σ_j argument**j / (j! Γ(shape j)) from the terms around j = `peak`.
+
+    Terms half a standard deviation apart give the sum of a wide, smooth peak to rounding.
+    """
+    from scipy.special import gammaln
+
+    stride = np.maximum(np.floor(np.sqrt(peak / (1.0 + shape)) / 2.0), 1.0)
+    total = np.full(len(peak), -np.inf)
+    for distance in range(-32, 33) if len(peak) else ():
+        index = np.maximum(np.round(peak) + distance * stride, 0.0)
+        term = index * log_argument - gammaln(index + 1.0) - gammaln(shape * index)
+        total = np.logaddexp(total, term)
+    return total + np.log(stride)
 
 
 def saturate_gaussian(response: FloatArray, weights: Any, dispersion: float, _: float) -> Any:

@@ -1,0 +1,118 @@
+"""Compiling NumPy expressions to vector instructions.
+
+A function without branches that is called with `Traced` values emits LLVM IR instead of computing.
+Each value spans several registers, whose independent instructions hide each other's latency.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from llvmlite import ir
+from numba.core import cgutils
+from numpy.lib.mixins import NDArrayOperatorsMixin
+
+from fewround.kernels.vector_ir import broadcast_scalar
+from fewround.model.families import multiply_lazily
+
+TRACED_LANE_COUNT = 16
+FLOATS = ir.VectorType(ir.DoubleType(), TRACED_LANE_COUNT)
+_INTEGERS = ir.VectorType(ir.IntType(64), TRACED_LANE_COUNT)
+
+_ARITHMETIC = {np.add: "fadd", np.subtract: "fsub", np.multiply: "fmul", np.divide: "fdiv"}
+_COMPARISONS = {np.less: "<", np.greater: ">", np.not_equal: "!="}
+
+_LOG2_HIGH = float(np.float32(math.log(2.0)))  # its product with an exponent is exact
+_LOG2_LOW = -1.904654299957768e-09  # log(2) - _LOG2_HIGH
+_MANTISSA_BITS = 52
+_BIAS = 1023
+# Adding this rounds to an integer, and leaves that integer plus `_BIAS` in the low bits of the sum.
+_ROUNDER = 2.0**_MANTISSA_BITS + _BIAS
+_EXP_SERIES = [1.0 / math.factorial(degree) for degree in range(13)]
+_LOG_SERIES = [2.0 / degree for degree in range(1, 21, 2)]
+
+
+def _get_bits(value: float) -> int:
+    return int(np.float64(value).view(np.int64))
+
+
+class Traced(NDArrayOperatorsMixin):
+    """`TRACED_LANE_COUNT` floats, or the booleans of a comparison, in a function being compiled."""
+
+    def __init__(self, builder: Any, value: Any) -> None:
+        self.builder = builder
+        self.value = value
+
+    def convert(self, operand: Any) -> Any:
+        """Return the IR vector of a traced value, an IR scalar or a number."""
+        if isinstance(operand, Traced):
+            return operand.value
+        if isinstance(operand, ir.Value):
+            return broadcast_scalar(self.builder, operand, TRACED_LANE_COUNT)
+        return FLOATS(float(operand))
+
+    def select(self, if_true: Any, if_false: Any) -> "Traced":
+        operands = map(self.convert, (if_true, if_false))
+        return Traced(self.builder, self.builder.select(self.value, *operands))
+
+    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
+        builder, operands = self.builder, [self.convert(operand) for operand in inputs]
+        if ufunc in _ARITHMETIC:
+            emit = getattr(builder, _ARITHMETIC[ufunc])
+            return Traced(builder, emit(*operands, flags=["contract"]))  # allows multiply-add
+        if ufunc in _COMPARISONS:
+            compare = builder.fcmp_unordered if ufunc is np.not_equal else builder.fcmp_ordered
+            return Traced(builder, compare(_COMPARISONS[ufunc], *operands))
+        if ufunc is np.bitwise_and:
+            return Traced(builder, builder.and_(*operands))
+        if ufunc is np.maximum:  # NaN in the first operand propagates
+            return np.less(*inputs).select(inputs[1], inputs[0])
+        if ufunc is np.minimum:
+            return np.greater(*inputs).select(inputs[1], inputs[0])
+        if ufunc is np.exp:
+            return _trace_exp(self)
+        return _trace_log(self) if ufunc is np.log else NotImplemented
+
+
+@multiply_lazily.register(Traced)
+def _trace_lazy_product(factor: Traced, compute: Callable[[], Any]) -> Traced:
+    builder = factor.builder
+    product = cgutils.alloca_once_value(builder, FLOATS(0.0))
+    is_nonzero = builder.bitcast((factor != 0.0).value, ir.IntType(TRACED_LANE_COUNT))
+    with builder.if_then(cgutils.is_not_null(builder, is_nonzero)):
+        builder.store((factor * compute()).value, product)
+    return Traced(builder, builder.load(product))
+
+
+def _evaluate_polynomial(coefficients: Sequence[float], x: Traced) -> Any:
+    total: Any = coefficients[-1]
+    for coefficient in coefficients[-2::-1]:
+        total = total * x + coefficient
+    return total
+
+
+def _trace_exp(argument: Traced) -> Any:
+    """The relative error is below 1e-15. The result is infinite above 709.4, and never zero."""
+    builder = argument.builder
+    value: Any = np.minimum(np.maximum(argument, -708.0), 710.0)
+    rounded = value * (1.0 / math.log(2.0)) + _ROUNDER
+    exponent = rounded - _ROUNDER
+    remainder = (value - exponent * _LOG2_HIGH) - exponent * _LOG2_LOW  # at most log(2) / 2
+    bits = builder.shl(builder.bitcast(rounded.value, _INTEGERS), _INTEGERS(_MANTISSA_BITS))
+    power = Traced(builder, builder.bitcast(bits, FLOATS))
+    return _evaluate_polynomial(_EXP_SERIES, remainder) * power
+
+
+def _trace_log(argument: Traced) -> Any:
+    """The argument must be positive, finite and normal. The relative error is below 1e-15."""
+    builder, shift = argument.builder, _INTEGERS(_MANTISSA_BITS)
+    bits = builder.bitcast(argument.value, _INTEGERS)
+    root_distance = _INTEGERS(_get_bits(1.0) - _get_bits(math.sqrt(0.5)))
+    biased = builder.lshr(builder.add(bits, root_distance), shift)
+    rounded = builder.or_(biased, _INTEGERS(_get_bits(2.0**_MANTISSA_BITS)))
+    exponent = Traced(builder, builder.bitcast(rounded, FLOATS)) - _ROUNDER
+    reduced = builder.sub(bits, builder.shl(builder.sub(biased, _INTEGERS(_BIAS)), shift))
+    mantissa = Traced(builder, builder.bitcast(reduced, FLOATS))  # in [sqrt(1/2), sqrt(2))
+    x = (mantissa - 1.0) / (mantissa + 1.0)  # log(mantissa) is 2 atanh(x)
+    return exponent * math.log(2.0) + x * _evaluate_polynomial(_LOG_SERIES, x * x)

@@ -1,0 +1,112 @@
+"""Emitting LLVM IR for short vectors.
+
+The IR names no instruction set: LLVM splits each vector into the registers of the machine at hand.
+"""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any
+
+from llvmlite import ir
+from numba.core import cgutils
+
+LANE_COUNT = 8  # float64 values in a cache line
+FLOAT = ir.DoubleType()
+_INT32 = ir.IntType(32)
+
+
+@contextmanager
+def emit_loop(builder: Any, start: Any, stop: Any, step: int) -> Iterator[Any]:
+    """Yield the index of a loop that LLVM neither unrolls nor vectorizes again."""
+    with cgutils.for_range_slice(builder, start, stop, stop.type(step)) as (index, _):
+        yield index
+        last_block = builder.block
+    module = builder.module
+    option = module.add_metadata([ir.MetaDataString(module, "llvm.loop.disable_nonforced")])
+    loop = module.add_metadata([ir.MetaDataString(module, f"loop {len(module.metadata)}")])
+    loop.operands = (loop, option)  # a loop's metadata starts with a reference to itself
+    last_block.terminator.set_metadata("llvm.loop", loop)
+
+
+def load_scalar(builder: Any, pointer: Any, index: int) -> Any:
+    return builder.load(builder.gep(pointer, [cgutils.intp_t(index)], inbounds=True))
+
+
+def load_index(builder: Any, pointer: Any, index: int) -> Any:
+    """Load an unsigned integer, widened for address arithmetic."""
+    return builder.zext(load_scalar(builder, pointer, index), cgutils.intp_t)
+
+
+def load_vector(builder: Any, pointer: Any, element: Any = FLOAT, width: int = LANE_COUNT) -> Any:
+    vector_type = ir.VectorType(element, width)
+    return builder.load(builder.bitcast(pointer, vector_type.as_pointer()), align=1)
+
+
+def store_vector(builder: Any, pointer: Any, vector: Any) -> None:
+    builder.store(vector, builder.bitcast(pointer, vector.type.as_pointer()), align=1)
+
+
+def get_lane(builder: Any, vector: Any, lane: int) -> Any:
+    return builder.extract_element(vector, _INT32(lane))
+
+
+def build_vector(builder: Any, scalars: Sequence[Any]) -> Any:
+    vector = ir.VectorType(scalars[0].type, len(scalars))(ir.Undefined)
+    for lane, scalar in enumerate(scalars):
+        vector = builder.insert_element(vector, scalar, _INT32(lane))
+    return vector
+
+
+def shuffle_vectors(builder: Any, left: Any, right: Any, lanes: Sequence[int]) -> Any:
+    """Select `lanes` of the concatenation of two vectors."""
+    return builder.shuffle_vector(left, right, ir.VectorType(_INT32, len(lanes))(list(lanes)))
+
+
+def broadcast_scalar(builder: Any, scalar: Any, width: int = LANE_COUNT) -> Any:
+    vector = build_vector(builder, [scalar])
+    return shuffle_vectors(builder, vector, vector, [0] * width)
+
+
+def gather_vector(builder: Any, table: Any, indices: Any, width: int = LANE_COUNT) -> Any:
+    """Return `table[indices[i]]` for each lane. Scalar loads beat most gather instructions."""
+    offsets = (load_index(builder, indices, lane) for lane in range(width))
+    return build_vector(builder, [builder.load(builder.gep(table, [offset])) for offset in offsets])
+
+
+def permute_vector(builder: Any, table: Any, indices: Any) -> Any:
+    """Return `table[indices[i]]` for two vectors. LLVM emits pshufb, vpermb or tbl for bytes."""
+    lanes = (get_lane(builder, indices, lane) for lane in range(indices.type.count))
+    return build_vector(builder, [builder.extract_element(table, lane) for lane in lanes])
+
+
+def multiply_add(builder: Any, left: Any, right: Any, addend: Any) -> Any:
+    return builder.fadd(builder.fmul(left, right, flags=["contract"]), addend, flags=["contract"])
+
+
+def add_lanes(builder: Any, vector: Any) -> Any:
+    """Return the sum of a vector whose length is a power of 2."""
+    while half := vector.type.count // 2:
+        parts = (range(start, start + half) for start in (0, half))
+        vector = builder.fadd(*(shuffle_vectors(builder, vector, vector, part) for part in parts))
+    return get_lane(builder, vector, 0)
+
+
+def transpose_vectors(builder: Any, vectors: Sequence[Any]) -> Sequence[Any]:
+    """Transpose `LANE_COUNT` vectors by exchanging each bit of the vector and lane indices."""
+    lanes = range(LANE_COUNT)
+    for bit in (1, 2, 4):
+        low = [LANE_COUNT + (lane ^ bit) if lane & bit else lane for lane in lanes]
+        high = [lane + bit for lane in low]
+        vectors = [
+            shuffle_vectors(builder, vectors[i & ~bit], vectors[i | bit], high if i & bit else low)
+            for i in lanes
+        ]
+    return vectors
+
+
+def prefetch_address(builder: Any, address: Any) -> None:
+    """Start loading a cache line. Any address is allowed."""
+    function_type = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, *[_INT32] * 3])
+    function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
+    pointer = builder.inttoptr(address, cgutils.voidptr_t)
+    builder.call(function, [pointer, _INT32(0), _INT32(3), _INT32(1)])
