@@ -184,9 +184,9 @@ def test_damaged_pages_agree_with_arrow_or_are_reported(data, compression, page_
     original = file.read_bytes()
     page_bytes = pq.read_metadata(file).row_group(0).column(0).total_compressed_size
     compared_count = reported_count = 0
-    for _ in range(200):
+    for bit in random.choice(8 * page_bytes, 200, replace=False).tolist():
         damaged = bytearray(original)
-        damaged[4 + random.integers(page_bytes)] ^= 1 << random.integers(8)
+        damaged[4 + bit // 8] ^= 1 << bit % 8
         file.write_bytes(damaged)
         try:
             expected = pq.ParquetFile(file).read()["x"].to_pylist()

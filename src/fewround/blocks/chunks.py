@@ -1,6 +1,8 @@
 """The fast path: row ranges of a column chunk that has common types, codecs and encodings."""
 
 import zlib
+from bisect import bisect_left, bisect_right
+from itertools import accumulate
 from typing import Any
 
 import numpy as np
@@ -19,7 +21,21 @@ from fewround.blocks.columns import (
     select_index_dtype,
 )
 from fewround.blocks.memory import allocate_array, copy_array
-from fewround.blocks.page_headers import DICTIONARY, INDICES, PAGE_DTYPE, VALUES, Pages, parse_pages
+from fewround.blocks.page_headers import (
+    CHECKSUM,
+    CONTENT,
+    DECODED_SIZE,
+    DICTIONARY,
+    INDICES,
+    IS_COMPRESSED,
+    LEVEL_SIZE,
+    OFFSET,
+    STORED_SIZE,
+    VALUE_COUNT,
+    VALUES,
+    Pages,
+    parse_pages,
+)
 from fewround.blocks.pages import decode_pages
 from fewround.protocol.rows import Column, ColumnKind
 
@@ -65,24 +81,24 @@ class ChunkDecoder:
         self._file = file
         self._is_optional = is_optional
         pages = _read_page_table(file, metadata, is_optional)
-        contents = pages["content"].tolist()
+        contents = pages[:, CONTENT].tolist()
         dictionary_count = contents.count(DICTIONARY)
         self._dictionary_page, self._pages = pages[:dictionary_count], pages[dictionary_count:]
-        self._stop_rows = self._pages["value_count"].cumsum()
+        self._boundaries = list(accumulate(self._pages[:, VALUE_COUNT].tolist(), initial=0))
         if (
             contents != sorted(contents)
             or dictionary_count > 1
             or (self._kind == "string" and VALUES in contents)
-            or self._stop_rows[-1:].tolist() != [row_count]
+            or self._boundaries[-1] != row_count
         ):
             raise UnsupportedChunkError
 
     def decode_rows(self, start: int, stop: int) -> Column:
         """Decode the pages that overlap rows `start` to `stop` of the row group."""
-        first, last = self._stop_rows.searchsorted((start, stop - 1), "right").tolist()
-        pages = self._pages[first : last + 1]
-        first_row = int(self._stop_rows[first] - pages["value_count"][0])
-        row_count = int(self._stop_rows[last]) - first_row
+        first = bisect_right(self._boundaries, start) - 1
+        end = bisect_left(self._boundaries, stop)
+        pages, first_row = self._pages[first:end], self._boundaries[first]
+        row_count = self._boundaries[end] - first_row
         values, dictionary, levels = self._decode_pages(pages, row_count)
         nulls: Nulls = None
         if len(values) < row_count:
@@ -107,10 +123,10 @@ class ChunkDecoder:
         self, pages: Pages, row_count: int
     ) -> tuple[NDArray[Any], NDArray[Any] | None, Bytes]:
         """Return the values or indices of the rows that are not null, a dictionary, and levels."""
-        contents = pages["content"].tolist()
+        contents = pages[:, CONTENT].tolist()
         has_indices, has_values = INDICES in contents, VALUES in contents
         dictionary_page = self._dictionary_page[: 1 if has_indices else 0]
-        entry_count = sum(dictionary_page["value_count"].tolist())
+        entry_count = sum(dictionary_page[:, VALUE_COUNT].tolist())
         data, pages = self._read_pages(dictionary_page, pages)
         index_dtype, value_size = select_index_dtype(entry_count), self._dtype.itemsize
         index_bytes = allocate_array(
@@ -118,8 +134,8 @@ class ChunkDecoder:
         )
         plain = allocate_array(row_count * value_size * has_values, "u1")
         levels = allocate_array((row_count + PADDING_BYTES) * self._is_optional, "u1")
-        entries = allocate_array(sum(dictionary_page["decoded_size"].tolist()), "u1")
-        scratch = allocate_array(max(pages["decoded_size"].tolist()), "u1")
+        entries = allocate_array(sum(dictionary_page[:, DECODED_SIZE].tolist()), "u1")
+        scratch = allocate_array(max(pages[:, DECODED_SIZE].tolist()), "u1")
         outputs = (entries, index_bytes, index_dtype.itemsize, plain, value_size, levels)
         is_zstd = self._codec == "ZSTD"
         index_count, value_count = decode_pages(data, pages, is_zstd, scratch, *outputs)
@@ -138,11 +154,10 @@ class ChunkDecoder:
 
     def _read_pages(self, dictionary_page: Pages, data_pages: Pages) -> tuple[Bytes, Pages]:
         """Return the stored bytes of the pages, and one table whose offsets refer to them."""
-        pages = np.empty(len(dictionary_page) + len(data_pages), PAGE_DTYPE)
-        pages[: len(dictionary_page)], pages[len(dictionary_page) :] = dictionary_page, data_pages
-        offsets, sizes = pages["offset"], pages["stored_size"]
+        pages = np.concatenate((dictionary_page, data_pages))
+        offsets, sizes = pages[:, OFFSET], pages[:, STORED_SIZE]
         start, stop = int(offsets[0]), int(offsets[-1] + sizes[-1])
-        data_start = int(data_pages[0]["offset"])
+        data_start = int(data_pages[0, OFFSET])
         if data_start - start <= _WINDOW_BYTES:
             data = self._file.read_range(start, stop)
             offsets -= start
@@ -181,26 +196,26 @@ def _read_page_table(
         pages, byte_count = parse_pages(window, is_optional)
         if not len(pages) or position + byte_count > stop:
             raise UnsupportedChunkError
-        pages["offset"] += position
+        pages[:, OFFSET] += position
         tables.append(pages)
         position, window = position + byte_count, window[byte_count:]
     return tables[0] if len(tables) == 1 else np.concatenate(tables)
 
 
 def _check_page_checksums(data: Bytes, pages: Pages) -> None:
-    if max(pages["checksum"].tolist()) < 0:
+    if max(pages[:, CHECKSUM].tolist()) < 0:
         return
-    for offset, size, checksum in pages[["offset", "stored_size", "checksum"]].tolist():
+    for offset, size, checksum in pages[:, [OFFSET, STORED_SIZE, CHECKSUM]].tolist():
         if checksum >= 0 and zlib.crc32(data.data[offset : offset + size]) != checksum:
             raise UnsupportedChunkError
 
 
 def _decompress_snappy(data: Bytes, pages: Pages) -> Bytes:
     """Return the decompressed pages, and make the table `pages` refer to them."""
-    sizes = pages["decoded_size"]
+    sizes = pages[:, DECODED_SIZE]
     output = allocate_array(int(sizes.sum()), np.uint8)
     source, target, position = data.data, output.data, 0
-    fields = pages[["offset", "stored_size", "decoded_size", "level_size", "is_compressed"]]
+    fields = pages[:, [OFFSET, STORED_SIZE, DECODED_SIZE, LEVEL_SIZE, IS_COMPRESSED]]
     try:
         for offset, stored_size, size, level_size, is_compressed in fields.tolist():
             raw_size = max(level_size, 0) if is_compressed else size
@@ -215,7 +230,7 @@ def _decompress_snappy(data: Bytes, pages: Pages) -> Bytes:
             position += size
     except (OSError, ValueError) as error:
         raise UnsupportedChunkError from error
-    pages["offset"], pages["stored_size"] = sizes.cumsum() - sizes, sizes
+    pages[:, OFFSET], pages[:, STORED_SIZE] = sizes.cumsum() - sizes, sizes
     return output
 
 

@@ -1,26 +1,21 @@
 """The table of a column chunk's pages, parsed from their Thrift compact-protocol headers."""
 
-from typing import Any
-
 import numpy as np
 from numpy.typing import NDArray
 
 from fewround.blocks.bit_packing import ZERO, Bytes, compile_function, read_varint
 
-Pages = NDArray[Any]
+Pages = NDArray[np.int64]  # one row per page; a structured dtype would be slower to slice and pass
 
-PAGE_DTYPE = np.dtype(
-    [
-        ("content", np.int64),  # DICTIONARY, INDICES or VALUES
-        ("offset", np.int64),  # of the first byte after the header
-        ("stored_size", np.int64),
-        ("decoded_size", np.int64),
-        ("value_count", np.int64),  # rows, or dictionary entries
-        ("level_size", np.int64),  # version 2: the uncompressed levels that begin the page; else -1
-        ("is_compressed", np.int64),
-        ("checksum", np.int64),  # CRC-32 of the stored bytes, or -1
-    ]
-)
+CONTENT = 0  # DICTIONARY, INDICES or VALUES
+OFFSET = 1  # of the first byte after the header
+STORED_SIZE = 2
+DECODED_SIZE = 3
+VALUE_COUNT = 4  # rows, or dictionary entries
+LEVEL_SIZE = 5  # version 2: the uncompressed levels that begin the page; otherwise -1
+IS_COMPRESSED = 6
+CHECKSUM = 7  # CRC-32 of the stored bytes, or -1
+
 DICTIONARY, INDICES, VALUES = range(3)
 
 MAXIMUM_PAGE_BYTES = 2**27
@@ -43,7 +38,7 @@ def parse_pages(data: Bytes, is_optional: bool) -> tuple[Pages, int]:
 
     Also returns the position of the next header, which may be after the end of `data`.
     """
-    pages = np.empty(_PAGES_PER_CALL, PAGE_DTYPE)
+    pages = np.empty((_PAGES_PER_CALL, CHECKSUM + 1), np.int64)
     fields = np.empty((_MAXIMUM_DEPTH, _FIELD_COUNT), np.int64)
     page_count, position = _fill_pages(data, is_optional, pages, fields)
     return pages[:page_count], position
@@ -58,8 +53,8 @@ def _fill_pages(
         offset = _parse_fields(data, position, fields)
         if offset < 0 or not _describe_page(fields[0], fields[1], is_optional, pages[page_count]):
             break
-        pages[page_count]["offset"] = offset
-        position = offset + pages[page_count]["stored_size"]
+        pages[page_count, OFFSET] = offset
+        position = offset + pages[page_count, STORED_SIZE]
         page_count += 1
     return page_count, position
 
@@ -101,7 +96,10 @@ def _parse_fields(data: Bytes, position: int, fields: NDArray[np.int64]) -> int:
 
 @compile_function
 def _describe_page(
-    header: NDArray[np.int64], details: NDArray[np.int64], is_optional: bool, page: Any
+    header: NDArray[np.int64],
+    details: NDArray[np.int64],
+    is_optional: bool,
+    page: NDArray[np.int64],
 ) -> bool:
     """Fill `page` from the fields of PageHeader and its nested header; return if it is usable."""
     page_type, decoded_size, stored_size, checksum = header[1], header[2], header[3], header[4]
@@ -116,15 +114,15 @@ def _describe_page(
     elif page_type != _DICTIONARY_PAGE or encoding == _RLE_DICTIONARY:
         return False
     if page_type == _DICTIONARY_PAGE:
-        page["content"] = DICTIONARY
+        page[CONTENT] = DICTIONARY
     else:
-        page["content"] = VALUES if encoding == _PLAIN else INDICES
-    page["stored_size"] = stored_size
-    page["decoded_size"] = decoded_size
-    page["value_count"] = value_count
-    page["level_size"] = level_size
-    page["is_compressed"] = is_compressed
-    page["checksum"] = -1 if checksum == _ABSENT else checksum & 0xFFFFFFFF
+        page[CONTENT] = VALUES if encoding == _PLAIN else INDICES
+    page[STORED_SIZE] = stored_size
+    page[DECODED_SIZE] = decoded_size
+    page[VALUE_COUNT] = value_count
+    page[LEVEL_SIZE] = level_size
+    page[IS_COMPRESSED] = is_compressed
+    page[CHECKSUM] = -1 if checksum == _ABSENT else checksum & 0xFFFFFFFF
     return bool(
         encoding in (_PLAIN, _PLAIN_DICTIONARY, _RLE_DICTIONARY)
         and 0 <= stored_size <= MAXIMUM_PAGE_BYTES

@@ -20,7 +20,18 @@ from fewround.blocks.bit_packing import (
     read_varint,
     read_word,
 )
-from fewround.blocks.page_headers import DICTIONARY, INDICES, Pages
+from fewround.blocks.page_headers import (
+    CONTENT,
+    DECODED_SIZE,
+    DICTIONARY,
+    INDICES,
+    IS_COMPRESSED,
+    LEVEL_SIZE,
+    OFFSET,
+    STORED_SIZE,
+    VALUE_COUNT,
+    Pages,
+)
 
 
 def _import_zstd_function(name: str, argument_count: int) -> Any:
@@ -62,22 +73,22 @@ def decode_pages(
     for page in pages:
         if not is_valid:
             break
-        stored = data[page["offset"] : page["offset"] + page["stored_size"]]
-        level_size = max(page["level_size"], 0)
-        buffer = dictionary if page["content"] == DICTIONARY else scratch
-        level_data, body = stored[:level_size], buffer[: page["decoded_size"] - level_size]
-        is_compressed = is_zstd and page["is_compressed"] != 0
+        stored = data[page[OFFSET] : page[OFFSET] + page[STORED_SIZE]]
+        level_size = max(page[LEVEL_SIZE], 0)
+        buffer = dictionary if page[CONTENT] == DICTIONARY else scratch
+        level_data, body = stored[:level_size], buffer[: page[DECODED_SIZE] - level_size]
+        is_compressed = is_zstd and page[IS_COMPRESSED] != 0
         is_valid = _decompress_body(context, is_compressed, stored[level_size:], body)
-        if page["content"] == DICTIONARY or not is_valid:
+        if page[CONTENT] == DICTIONARY or not is_valid:
             continue
-        count = page["value_count"]
+        count = page[VALUE_COUNT]
         if len(levels):
-            if page["level_size"] < 0:
+            if page[LEVEL_SIZE] < 0:
                 level_stop = 4 + (read_word(body, ZERO) & 0xFFFFFFFF)
                 level_data, body = body[4:level_stop], body[level_stop:]
             count = _decode_levels(level_data, levels, row_count, count, value_count < row_count)
             is_valid = count >= 0
-        if count > 0 and page["content"] == INDICES:
+        if count > 0 and page[CONTENT] == INDICES:
             is_valid = index_count == value_count and len(body) > 0
             if is_valid:
                 output = indices[index_count * index_size :]
@@ -85,7 +96,7 @@ def decode_pages(
             index_count += count
         elif count > 0:
             is_valid = _copy_bytes(body, values[value_count * value_size :], count * value_size)
-        row_count += page["value_count"]
+        row_count += page[VALUE_COUNT]
         value_count += count
     _free_context(context)
     return (index_count, value_count) if is_valid else (-1, -1)

@@ -1,8 +1,9 @@
 """Batches of any row range of a block, from the column cache or from its files."""
 
+import threading
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from pathlib import Path
 
 import psutil
@@ -20,10 +21,12 @@ from fewround.blocks.decoder import FileDecoder
 from fewround.blocks.inventory import Scanner, describe_content_error
 from fewround.blocks.memory import HUGE_PAGE_BYTES, POOL, REGION_BYTES
 from fewround.blocks.partitions import check_stored_partition, create_partition_column
-from fewround.blocks.records import BlockFile
+from fewround.blocks.records import MINIMUM_SEGMENT_ROWS, BlockFile
 from fewround.protocol.rows import Batch, Column
 
 _RESERVED_BYTES_PER_ROW = 40  # the columns of a typical model, however wide the table is
+# Python dominates the decoding of a small segment, so threads would only contend for the GIL.
+_SMALL_SEGMENT_LOCK = threading.Lock()
 
 
 class BlockUnavailableError(Exception):
@@ -137,10 +140,12 @@ class _FilePass(ExitStack):
         index = bisect_right(self._file.segment_boundaries, start)
         segment_start, segment_stop = self._file.segment_boundaries[index - 1 : index + 1]
         stop = min(stop, segment_stop)
-        columns = {
-            name: self._read_column(name, start, stop, segment_start, segment_stop)
-            for name in self._names
-        }
+        is_small = segment_stop - segment_start < MINIMUM_SEGMENT_ROWS
+        with _SMALL_SEGMENT_LOCK if is_small else nullcontext():
+            columns = {
+                name: self._read_column(name, start, stop, segment_start, segment_stop)
+                for name in self._names
+            }
         return Batch(self._file.block_id, start, stop - start, columns, self._all_names)
 
     def _read_column(

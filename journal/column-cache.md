@@ -1,0 +1,71 @@
+# The column cache and its memory
+
+Figures are ns per row of the main job (32 cached bytes per row), on one core of a shared virtual
+machine.
+
+## Page faults cost more than decoding
+
+The first compiled decoder took 160–177 with a cache and 96–115 without, and the difference was system
+time. A page that the guest has not used recently also faults in the host.
+
+| First touch of 32 MB | ns/row |
+|---|---|
+| `np.empty` per column (4 KiB pages) | 15–18 |
+| Arrow's mimalloc pool (huge pages) | 1.3–1.6; once 8.9 |
+| `mmap` with `MADV_HUGEPAGE` | 1.4–1.5; once 9.6 |
+| Huge pages that the host must also supply, seen as system time while decoding | 50–130 |
+
+Huge pages remove the guest's faults but not the host's. Arrow's pool was the first choice, but it
+returns freed memory to the kernel, so even streaming refaulted (1,100–3,500 faults per 8 million
+rows, against about 45 with purging disabled), and it cannot reserve memory. Its purge delay can be set
+only by an environment variable before pyarrow is imported.
+
+`blocks/memory.py` is therefore a small best-fit pool over huge-page regions that keeps what is freed.
+`BlockReader.reserve_memory` faults regions in when a scan finds new files. It decodes nothing, and it
+moves the cost out of the fit without removing it. Fresh processes, alternately:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Cold decoding without a reservation | 38 | 87 | 116 |
+| Cold decoding after a reservation | 33 | 43 | 39 |
+| The reservation | 49 | 2 | 108 |
+
+48 million rows took 1,465 MiB of cache in 1,600 MiB of pool, and the process peaked at 1,763 MiB. So
+the main job's 50 million fit the default of half of a 4 GiB machine.
+
+## Unit of caching
+
+An entry is one column of a segment: a row group, a part of a large one (at most 2²⁰ rows and 256 MiB
+over all columns), or several small ones. One row group of 60 million rows and 543 MB streamed through a
+70 MiB cache at 20–22 ns per row (five columns, Snappy), and the process grew by 163 MiB, cache included.
+
+A request for at most half of a segment decodes and caches only its own rows, so threads and hedged
+tasks do not repeat each other's work. The cost: if the boundaries move between fits, those rows are
+decoded again.
+
+## Eviction
+
+LRU has no hits when passes repeat over more data than the cache holds. Never evicting keeps a share,
+but a dataset that nobody fits any more would stay for ever. The cache admits a column only in place
+of entries that have not been used since that column was last offered. With room for 3 of 30 blocks,
+passes decode 30, 27, 27, 27 blocks, and a new set of three decodes 3, 3, 0 (`tests/blocks/test_reader.py`).
+Blocks whose files are gone are dropped first.
+
+## A cache on disk: rejected
+
+`experiments/disk_cache.py`, 8 million rows, three runs:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Save, without `fsync` | 46 | 10 | 8 |
+| Load and check, from the page cache | 5 | 3 | 2 |
+| Decode, from the page cache | 65 | 36 | 31 |
+| Load and check, evicted from the guest's page cache | 47 | 7 | 6 |
+| Decode, evicted from the guest's page cache | 42 | 38 | 37 |
+
+Loading is much faster than decoding when the disk is: 6 ns per row is 5 GB/s, which is probably the
+host's cache. At 1.2 GB/s the 32 bytes would take 27 ns, about as long as decoding. It would save at
+most 1.5 s on the first fit after a worker restarts, and would help data that exceeds memory on a fast
+disk. It cannot help a cold fit, a loaded fit or a night's new files, and it would add 8–46 ns to the
+first of those. It also needs 1.5 times the data's disk space, and puts a second copy of the rows in
+the state directory. Reconsider it if data that exceeds memory becomes the main job.

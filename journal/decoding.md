@@ -1,0 +1,104 @@
+# Decoding Parquet
+
+## Problem
+
+A cold fit is mostly decoding. The main job has 17 columns (11 factors, 5 `float32`, a count) in zstd
+files of a million rows, written with pyarrow's defaults: 21 stored bytes per row, version 2 pages of
+20,000 rows, and floats that begin with a 1 MiB dictionary and fall back to PLAIN. The target was
+about 30 ns per row.
+
+All figures are ns per row on one core of a 32-core Zen 5 virtual machine that was shared with other
+work. The same zstd loop took between 22 and 36 ns within ten minutes, so each step below is stated
+beside the zstd time of its own run.
+
+## Roofline
+
+| Step | ns/row | How measured |
+|---|---|---|
+| Copy from the page cache, and checksums | 2.3–3.4 | `limit: read and hash` in `benchmarks/decoding.py`; the hash alone is 0.35 |
+| zstd | 23–30 | `limit: zstd`; about 1 GB/s, nearly all Huffman literals of float mantissas |
+| Bit unpacking, 12 narrow columns | 0.7 | 0.057 per value in a microbenchmark |
+| First touch of 32 bytes | 1.4, or 50–130 | see `column-cache.md` |
+| Sum | 27–35 | |
+
+## Options
+
+| Decoder | ns/row | Outcome |
+|---|---|---|
+| `ParquetFile.read` | 125–180 | Materializes strings |
+| The same with `read_dictionary` | 55–65 | Yields 32-bit indices and wide integers: narrowing, exact dictionaries and bounds are still to do |
+| pyarrow through verified reads, converted to compact columns (commit 60bc610) | 152–166 | Kept as the general path |
+| Numba page decoder, libzstd called from the loop | 31–47 | Chosen for flat integer, float, date and dictionary string columns in zstd, Snappy or no compression |
+
+Against bare `read_dictionary` the gain is only 1.3–1.5 times, since both spend the same time in zstd.
+Against the path that delivers the same columns it is about 4 times. The compiled path reports
+anything unusual or invalid as unsupported, and Arrow then decodes the chunk or names the fault, so
+there is one source of error messages.
+
+### Steps within the compiled decoder
+
+| Change | Time in the page loop beyond zstd | Other |
+|---|---|---|
+| First version | 23 | |
+| No reference counting (`_nrt=False`), `memmove` for PLAIN pages | 15 | |
+| `forceinline`, one bounds check per run | 12 | Compilation took 18 s |
+| Eight values per vector shift in place of three scalar mask steps | 4 | 0.19 → 0.057 per value alone; the scalar loop spilled its masks to the stack |
+| Compiled gather in place of `np.take`, which first widens indices to 64 bits | unchanged | 5.1 → 3.8 outside the loop |
+| Outputs as bytes with an item size, no literal arguments, no `forceinline` | 5 | Compilation 18 → 7 s; loading from the cache takes 0.45 s |
+
+### Wrong guesses
+
+- *Another zstd build is faster.* For 20 MB of floats: zstandard's cffi build 20.5, Debian's 1.5.4 20.0,
+  imagecodecs' 1.5.7 with the assembly loop 19.2, pyarrow 23.3, cramjam 23.2. The cffi build was kept:
+  it is already a dependency, and its functions have addresses that Numba can call.
+- *pyarrow's Snappy codec checks the output size.* It returns a buffer of the requested size from a
+  shorter stream, so the decoder compares the stream's own length prefix first.
+- *`Array.to_numpy` is harmless.* The general path imported pandas into every worker until it used DLPack.
+
+Not tried: a Huffman decoder of our own that interleaves the streams of several pages. It is the only
+large term left, and it would mean maintaining part of zstd.
+
+## Reading only the hashed bytes
+
+`mmap` was ruled out: truncation gives SIGBUS, and a rewrite changes bytes after they are checked.
+Hashing the whole file before each read would make a hedged eighth cost a whole read, and would need
+the file in memory. So the scan stores a checksum per extent, and each read copies and checks extents.
+
+| Extents | One thread | Six threads | Scan, six threads |
+|---|---|---|---|
+| 128 KiB, one read each | 36–44 | 27 | 14.1 |
+| 64 KiB, eight per read | 38–40 | 15 | 5.0 |
+
+With the first, every 12 µs of work released and reacquired the GIL twice. The machine was overloaded
+during both runs, so the scaling is a lower bound.
+
+## Other layouts
+
+Best of five, from `benchmarks/decoding.py --rows 2000000 LAYOUT` (the last four: best of three).
+
+| Layout | This decoder | `read_dictionary` alone |
+|---|---|---|
+| zstd | 38 | 56 |
+| zstd, an eighth of each file, per row of the file | 13 | |
+| Snappy | 18 | 22 |
+| Row groups of 10,000 rows (Arrow) | 154 | 104 |
+| Files of 2,000 rows | 661 | 530 |
+| No compression | 14 | 27 |
+| One row group of 2 million rows | 44 | 54 |
+| Gzip (Arrow) | 161 | 127 |
+| No dictionaries (Arrow for strings) | 265 | 337 |
+
+An eighth of a file costs a third of the whole, because it reads every page header and decompresses
+the floats' dictionaries if its rows use them.
+
+Small files remain a miss: 1.3 ms per file, nearly all Python, about 60 µs per column. A plain integer
+page table in place of a structured dtype gave 704 → 621 and 798 → 685 in two alternate runs. Threads
+made them slower (1,012 → 4,233 with six), so one lock now serializes small segments (1,119 → 1,723).
+For the same reason files under 1 MiB are hashed without threads (500 → 174 with six). The next step
+would be to parse the footer and decode all columns of a file in one compiled call.
+
+## Checks
+
+Property tests compare random layouts and row ranges with the written arrays, and single-bit damage
+with pyarrow's result. Files written by Spark (both writer versions), DuckDB, Polars and fastparquet
+were compared once with pyarrow's reading of them, and every column matched.
