@@ -74,10 +74,8 @@ def test_figures_match_statsmodels(family, layout):
     assert result["pearson_chi2"] == pytest.approx(expected.pearson_chi2, rel=1e-4)
     assert result["dispersion"] == pytest.approx(expected.scale, rel=1e-4)
     assert result["residual_degrees_of_freedom"] == expected.df_resid
-    if scale:  # the likelihood of a negative binomial has no dispersion
-        likelihood_fit = fit_statsmodels(frame, formula, family, **roles)[0]
-    else:
-        likelihood_fit = expected
+    # The likelihood of a negative binomial has no dispersion, so it is that of the default scale.
+    likelihood_fit = fit_statsmodels(frame, formula, family, **roles)[0] if scale else expected
     assert result["log_likelihood"] == pytest.approx(likelihood_fit.llf, rel=1e-5)
     assert result["aic"] == pytest.approx(likelihood_fit.aic, rel=1e-5)
     assert result["bic"] == pytest.approx(likelihood_fit.bic_llf, rel=1e-5)

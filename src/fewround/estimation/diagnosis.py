@@ -27,7 +27,7 @@ from fewround.estimation.passes import (
     find_informative_rows,
     find_sides,
 )
-from fewround.kernels.columns import decode_column
+from fewround.model.columns import get_values
 from fewround.model.design import Design, EncodedBatch, Term
 from fewround.model.families import get_family
 from fewround.protocol.aggregate import Aggregate, FloatArray
@@ -69,7 +69,7 @@ class DiagnosisRequest(DesignRequest, frozen=True):
         cells = np.zeros(batch.row_count, dtype=np.intp)
         for index in term.factor_indices:
             cells *= len(self.design.factors[index].levels)
-            cells += decode_column(batch.factors[index]).astype(np.intp)
+            cells += get_values(batch.factors[index]).astype(np.intp)
         return cells
 
 

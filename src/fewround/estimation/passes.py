@@ -7,8 +7,8 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
-from fewround.kernels.columns import decode_column
 from fewround.kernels.sums import Sums, compute_sums
+from fewround.model.columns import get_values
 from fewround.model.design import Design, EncodedBatch, Term
 from fewround.model.encoding import iterate_encoded_batches
 from fewround.model.families import FAMILIES_BY_NAME, Family
@@ -47,7 +47,7 @@ def find_informative_rows(batch: EncodedBatch) -> NDArray[np.bool_]:
     is_informative = np.ones(batch.row_count, dtype=np.bool_)
     for column in (batch.exposure, batch.weights):
         if column is not None:
-            is_informative &= decode_column(column) > 0
+            is_informative &= get_values(column) > 0
     return is_informative
 
 
@@ -70,7 +70,7 @@ def find_sides(family: Family, batch: EncodedBatch) -> list[NDArray[np.bool_]]:
     Rows on the first side stop a coefficient from falling without limit, and rows on the second
     stop it from rising. Without a lower boundary, the first side has every informative row.
     """
-    is_informative, response = find_informative_rows(batch), decode_column(batch.response)
+    is_informative, response = find_informative_rows(batch), get_values(batch.response)
     lower, upper = family.lower_boundary, family.upper_boundary
     sides = [is_informative if lower is None else is_informative & (response > lower)]
     return sides if upper is None else [*sides, is_informative & (response < upper)]

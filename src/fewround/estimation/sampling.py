@@ -11,8 +11,8 @@ import numpy as np
 from msgspec import Struct
 
 from fewround.estimation.geometry import IndexArray
-from fewround.kernels.columns import decode_column
 from fewround.kernels.selection import concatenate_batches, find_nonzero_rows, select_rows
+from fewround.model.columns import get_values
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.families import Family, get_family
 from fewround.protocol.aggregate import FloatArray
@@ -114,15 +114,15 @@ def _draw_strata(
     claims, common_response, claim_interval = find_nonzero_rows(batch.response), 0.0, 1
     if family.upper_boundary is not None and 2 * len(claims) > batch.row_count:
         common_response = family.upper_boundary
-        claims = np.flatnonzero(decode_column(batch.response) != common_response)
+        claims = np.flatnonzero(get_values(batch.response) != common_response)
     if len(claims) > allowance:
         claim_interval = math.ceil(len(claims) * interval / batch.row_count)
         claims = claims[_draw_indices(len(claims), claim_interval, generator)]
     indices = _draw_indices(batch.row_count, interval, generator)
-    responses = decode_column(replace(batch.response, values=batch.response.values[indices]))
+    responses = get_values(replace(batch.response, values=batch.response.values[indices]))
     indices = np.concatenate([indices[responses == common_response], claims])
     rows = select_rows(batch, np.sort(indices, kind="stable"))
-    is_common = decode_column(rows.response) == common_response
+    is_common = get_values(rows.response) == common_response
     return Leaf(rows, np.where(is_common, float(interval), float(claim_interval))), len(claims)
 
 
@@ -141,6 +141,6 @@ def _divide_parts(
         indices = np.flatnonzero(labels == label)
         if len(indices):
             batch, intervals = select_rows(rows, indices), all_intervals[indices]
-            weights = intervals * (decode_column(batch.weights) if batch.weights else 1.0)
+            weights = intervals * (get_values(batch.weights) if batch.weights else 1.0)
             leaves[label] = Leaf(replace(batch, weights=Column("float", weights)), intervals)
     return leaves

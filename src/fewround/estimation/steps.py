@@ -45,8 +45,8 @@ def adjust_step(problem: Problem, hessian: FloatArray, step: FloatArray) -> Floa
         return step
     # The shift of all rows comes first. It scales the information, and so the rest of the step.
     lower_share, exact_limit = _get_shift_model(problem)
-    newton_shift = np.clip(column_weights @ step / total, -exact_limit, exact_limit)
-    shift = float(solve_shift(newton_shift, lower_share))
+    newton_shift = float(np.clip(column_weights @ step / total, -exact_limit, exact_limit))
+    shift = float(solve_shift(np.array(newton_shift), lower_share))
     growth = max(1 + (1 - lower_share) * newton_shift, _MINIMUM_RATIO) * math.exp(
         -lower_share * shift
     )

@@ -1,7 +1,7 @@
 """The first exchange after the levels: it draws the sample and returns its cross products."""
 
 from collections.abc import Generator, Iterator, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -19,9 +19,9 @@ from fewround.estimation.sampling import (
     compute_minimum_interval,
     draw_sample,
 )
-from fewround.kernels.columns import decode_column
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
-from fewround.kernels.selection import find_nonzero_rows, select_rows
+from fewround.kernels.selection import select_rows
+from fewround.model.columns import get_values
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.families import Family, get_family
 from fewround.protocol.aggregate import Aggregate, FloatArray, merge_aggregates
@@ -80,10 +80,7 @@ class SummaryRequest(DesignRequest, frozen=True):
             for batch in batches:
                 sums["exact"][0] += count_informative_rows(batch)
                 if not family.has_dispersion_parameter:
-                    # A zero response adds nothing, so only the other rows are read.
-                    responses = replace(batch, factors=(), variables=())
-                    claims = select_rows(responses, find_nonzero_rows(batch.response))
-                    sums["exact"][1] += compute_saturated_log_likelihood(family, 1.0, [claims])
+                    sums["exact"][1] += compute_saturated_log_likelihood(family, 1.0, [batch])
                 yield batch
 
         sample = draw_sample(self.design, self.sampling, source, observe_batches())
@@ -142,7 +139,7 @@ class SummaryRequest(DesignRequest, frozen=True):
 def _decode_floats(column: Column | None, default: float, row_count: int) -> FloatArray:
     if column is None:
         return np.full(row_count, default)
-    return decode_column(column).astype(np.float64, copy=False)
+    return get_values(column).astype(np.float64, copy=False)
 
 
 def summarize_rows(design: Design, sampling: Sampling) -> Generator[Exchange, Aggregate, Summary]:
