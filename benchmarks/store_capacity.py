@@ -4,6 +4,8 @@ Usage: python -m benchmarks.store_capacity DIRECTORY [--store etcd] [--nights 18
 
 Every night 1% of the files are restated and 1% are replaced by files with new names. Each fit
 saves a document with a full covariance matrix, two rounds and every worker's contribution.
+Every 100th commit is timed, from the workers' inventories; the others write the same changes
+directly to the repository.
 """
 
 import argparse
@@ -23,6 +25,7 @@ from fewround.coordinator.datasets import commit_dataset
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import FileEntry, Inventory
 from fewround.store.etcd import EtcdStore
+from fewround.store.records import HeldBlock
 from fewround.store.repository import Repository
 from fewround.store.sqlite import SqliteStore
 from tests.support.etcd import run_etcd
@@ -40,6 +43,9 @@ class Fleet:
         self.workers = [f"worker-{index:03d}" for index in range(WORKER_COUNT)]
         self.files = [self.create_file(0) for _ in range(file_count)]
         self.holders = [self.generator.sample(self.workers, 2) for _ in self.files]
+        self.blocks = {}
+        for index in range(file_count):
+            self.add_block(index)
 
     def create_file(self, night, path=None):
         identifier = uuid.UUID(bytes=self.generator.randbytes(16))
@@ -51,7 +57,13 @@ class Fleet:
     def change_files(self, night):
         indices = self.generator.sample(range(len(self.files)), len(self.files) // 50)
         for number, index in enumerate(indices):
+            del self.blocks[self.files[index].block_id]
             self.files[index] = self.create_file(night, number % 2 and self.files[index].path)
+            self.add_block(index)
+
+    def add_block(self, index):
+        file, holders = self.files[index], tuple(sorted(self.holders[index]))
+        self.blocks[file.block_id] = HeldBlock(file.block_id, file.path, file.row_count, holders)
 
     def create_inventories(self):
         files = defaultdict(list)
@@ -105,6 +117,16 @@ class Timings:
             )
 
 
+async def commit_inventories(repository, fleet, night, timings):
+    inventories = fleet.create_inventories()
+    request = CommitRequest(expect_rows=sum(file.row_count for file in fleet.files))
+    with timings.measure("next commit" if night else "first commit"):
+        outcome = await commit_dataset(repository, "claims", request, inventories)
+    assert outcome.status == "committed", outcome.obstacles
+    with timings.measure("snapshot after a commit"):
+        await repository.load_snapshot("claims", outcome.snapshot)
+
+
 async def run_nights(store, fleet, night_count, timings):
     """Return the id and the block ids of one snapshot from the middle of the history."""
     async with open_repository(store) as repository:
@@ -112,19 +134,18 @@ async def run_nights(store, fleet, night_count, timings):
         await repository.create_dataset(creation)
         for night in range(night_count):
             fleet.change_files(night)
-            inventories, result = fleet.create_inventories(), fleet.create_result()
-            request = CommitRequest(expect_rows=sum(file.row_count for file in fleet.files))
-            with timings.measure("next commit" if night else "first commit"):
-                outcome = await commit_dataset(repository, "claims", request, inventories)
-            assert outcome.status == "committed", outcome.obstacles
-            with timings.measure("snapshot after a commit"):
-                await repository.load_snapshot("claims", outcome.snapshot)
+            if night % 100 == 0:
+                await commit_inventories(repository, fleet, night, timings)
+            else:
+                dataset = repository.datasets["claims"]
+                await repository.commit_snapshot(dataset, dict(fleet.blocks), fleet.workers)
+            result = fleet.create_result()
             with timings.measure("save job"):
                 await repository.save_job(create_status(f"job-{night}", "queued"), SUBMISSION)
             with timings.measure("finish job"):
                 await repository.finish_job(create_status(f"job-{night}"), result)
             if night == night_count // 2:
-                expected = outcome.snapshot, {file.block_id for file in fleet.files}
+                expected = repository.datasets["claims"].latest_snapshot, set(fleet.blocks)
     return expected
 
 

@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from base64 import b64encode
 from contextlib import ExitStack
 
@@ -75,6 +76,13 @@ async def test_paused_former_leader_can_neither_write_nor_confirm(empty_etcd, ac
         paused.kill()
         paused.wait()
         await store.close()
+
+
+@run_in_event_loop
+async def test_leader_keeps_its_lease_while_its_event_loop_is_busy(empty_etcd):
+    async with open_repository(EtcdStore(empty_etcd.endpoints)) as repository:
+        time.sleep(4)  # twice the lease
+        await repository.confirm_leadership()
 
 
 @run_in_event_loop

@@ -18,6 +18,7 @@ import structlog
 from msgspec import Struct
 
 from fewround.store.etcd_gateway import EtcdGateway
+from fewround.store.etcd_lease import keep_lease
 from fewround.store.etcd_space import EtcdSpace, create_full_error
 from fewround.store.interface import (
     LeadershipLostError,
@@ -30,8 +31,6 @@ from fewround.store.interface import (
 _LEADER_KEY = b"fewround/leader"
 _DATA_PREFIX = "fewround/data/"
 _LEASE_SECONDS = 2  # the least that etcd grants with its default election timeout
-_RENEWAL_INTERVAL_SECONDS = 0.2
-_RENEWAL_TIMEOUT_SECONDS = 8  # etcd extends all leases when its members elect a leader
 _POLL_INTERVAL_SECONDS = 0.1
 _REVOCATION_TIMEOUT_SECONDS = 1
 
@@ -205,18 +204,8 @@ class EtcdStore:
         return fence if await self._apply_transaction(is_absent, fence, []) else None
 
     async def _renew_lease(self, leadership: _Leadership) -> None:
-        request = {"ID": leadership.fence.lease}
         try:
-            while True:
-                response = await self._gateway.call(
-                    "lease/keepalive", request, _RENEWAL_TIMEOUT_SECONDS
-                )
-                if int(response["result"].get("TTL", 0)) <= 0:
-                    _logger.warning("store_lease_expired")
-                    return
-                await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
-        except StoreError as error:
-            _logger.warning("store_lease_not_renewed", error=str(error))
+            await keep_lease(self._gateway.clone(), leadership.fence.lease)
         finally:
             leadership.end()
 

@@ -38,6 +38,11 @@ class EtcdGateway:
         self._latencies: dict[str, float] = {}  # of the last successful attempt, by path
         self._session: aiohttp.ClientSession | None = None
 
+    def clone(self) -> "EtcdGateway":
+        """Return a gateway for another event loop, which starts at the current member."""
+        index = self._index
+        return EtcdGateway(self.endpoints[index:] + self.endpoints[:index], self._tls_context)
+
     async def call(
         self, method: str, request: object = None, timeout: float = CALL_TIMEOUT_SECONDS
     ) -> Any:
