@@ -1,0 +1,40 @@
+# The pilot on unlike blocks, and convergence from hard starts
+
+## Blocks that follow different models
+
+The claim rate of freMTPL2freq varies strongly along the file. Order 1, tolerance 0.01:
+
+| Layout | Extrapolated pairs only (commit 87ee204) | With the pairs at the anchor as a candidate |
+|---|---|---|
+| File order, 8, 80 and 800 blocks | pilot 48 to 50 standard errors off, 3 rounds | 4.6 off, 2 rounds |
+| Shuffled, 8, 80 and 800 blocks | 0.16, 0.28 and 1.0 off, 2 rounds | the same |
+
+Each pair linearises the score at its own block's optimum, so unlike blocks leave a second-order
+error that halves share with their parent and extrapolation cannot cancel. The pair at the anchor is
+the first evaluation of every local fit, so it is free. It replaced the order-0 pair as the fallback,
+at the same message size. The choice uses Σ (θ − θ_b)'H_b(θ − θ_b), which needs one more vector and
+one scalar. The same commit added the overall shift to the pilot's step; its own gain is unmeasured.
+The anchor's pairs also won on some shuffled synthetic data (200 blocks of 1,000 rows; 500
+parameters), where the factors are nearly independent and the anchor is already close.
+
+## Steps that are not certified
+
+Limiting every step by the bound over the ranges of all columns is safe, but an outlier or a
+polynomial makes that bound enormous, and the fit would crawl. Local fits keep it. Rounds limit the
+mean change per cell and the root mean square instead, and shorten a step only if the deviance rises.
+Each cell's Newton shift is replaced by its exact one-dimensional solution, because the error of a
+step is mostly in rare levels. Neither rule was timed against its alternative.
+
+On 29 hard cases (20,000 rows, six families, two seeds), most fits took 1 to 3 rounds. An offset
+unrelated to the response took up to 6, a log-normal column with σ = 3 up to 8, and one value of 10⁹
+in a standard normal column up to 15. Two faults appeared:
+
+- An outlier of −10⁹ moved its column's mean. Once the fit gave that row no weight, the column looked
+  constant and the fit was wrongly refused as separated. Rounds now recentre such a column.
+- The binomial row function overflowed above a predictor of 709, which is legitimate for an outlier
+  that agrees with the model. It is now finite everywhere.
+
+## Cost left
+
+At 500 parameters, five eigendecompositions take about 0.11 s of coordinator time per fit. A Cholesky
+factor with a lazily computed condition number should remove most of that; it was not tried.
