@@ -54,6 +54,9 @@ there is one source of error messages.
 - *pyarrow's Snappy codec checks the output size.* It returns a buffer of the requested size from a
   shorter stream, so the decoder compares the stream's own length prefix first.
 - *`Array.to_numpy` is harmless.* The general path imported pandas into every worker until it used DLPack.
+- *pyarrow's metadata objects raise on bad input.* `RowGroupMetaData.column` lets a C++ exception abort
+  the process: for an encrypted column, and for 17 of 1,264 single-bit changes to a footer. One such
+  file would have killed its worker on every fit. `blocks/footer.py` now locates the chunks itself.
 
 Not tried: a Huffman decoder of our own that interleaves the streams of several pages. It is the only
 large term left, and it would mean maintaining part of zstd.
@@ -95,7 +98,7 @@ Small files remain a miss: 1.3 ms per file, nearly all Python, about 60 µs per 
 page table in place of a structured dtype gave 704 → 621 and 798 → 685 in two alternate runs. Threads
 made them slower (1,012 → 4,233 with six), so one lock now serializes small segments (1,119 → 1,723).
 For the same reason files under 1 MiB are hashed without threads (500 → 174 with six). The next step
-would be to parse the footer and decode all columns of a file in one compiled call.
+would be to decode all columns of a file in one compiled call.
 
 ## Checks
 

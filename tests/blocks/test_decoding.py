@@ -1,5 +1,6 @@
 """Every file variant decodes to the values that were written."""
 
+import base64
 import datetime
 import subprocess
 import sys
@@ -11,6 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from pyarrow.parquet import encryption
 
 from fewround.blocks import chunks, decoder, records
 from fewround.blocks.bit_packing import PADDING_BYTES, decode_runs
@@ -203,6 +205,41 @@ def test_damaged_pages_agree_with_arrow_or_are_reported(data, compression, page_
                 assert actual == expected
                 compared_count += 1
     assert min(compared_count, reported_count) > 10
+
+
+def test_damaged_footer_gives_rows_or_a_problem(data):
+    columns = {"x": [1, 2, None, 4], "label": list("abca")}
+    file = data.write_file("a", columns, store_schema=False)
+    original, reported_count = file.read_bytes(), 0
+    for offset in range(len(original) - pq.read_metadata(file).serialized_size - 8, len(original)):
+        damaged = bytearray(original)
+        damaged[offset] ^= 1
+        file.write_bytes(damaged)
+        try:
+            for entry in data.scan_files().values():
+                assert sum(batch.row_count for batch in data.iterate_batches(entry, columns)) == 4
+        except BlockUnavailableError:
+            assert list(data.scan_problems()) == ["a"]
+            reported_count += 1
+    assert reported_count > 5
+
+
+def test_encrypted_column_is_reported_only_when_it_is_used(data):
+    class KeyService(encryption.KmsClient):
+        def wrap_key(self, key, master_key_name):
+            return base64.b64encode(key)
+
+    configuration = encryption.EncryptionConfiguration(
+        "footer", column_keys={"key": ["secret"]}, plaintext_footer=True
+    )
+    properties = encryption.CryptoFactory(lambda _: KeyService()).file_encryption_properties(
+        encryption.KmsConnectionConfig(), configuration
+    )
+    data.write_file("a", {"secret": [1, 2], "x": [3, 4]}, encryption_properties=properties)
+    entry = data.scan_files()["a"]
+    assert data.read_values(entry, "x") == [3, 4]
+    with pytest.raises(BlockUnavailableError, match="decrypt"):
+        data.read_values(entry, "secret")
 
 
 def test_page_checksum_detects_damage_that_preceded_hashing(data):

@@ -91,9 +91,10 @@ class VerifiedFile(io.RawIOBase):
             self._load_window(start - start % _EXTENT_BYTES, stop + -stop % _EXTENT_BYTES)
         return self._window[start - self._window_start : stop - self._window_start]
 
-    def read_footer_size(self) -> int:
-        """Return the size of the Parquet footer, which precedes the file's last 8 bytes."""
-        return int.from_bytes(self.read_range(self.size - 8, self.size - 4).data, "little")
+    def read_footer_bytes(self) -> NDArray[np.uint8]:
+        """Return the Parquet footer, followed by the 8 bytes of its size and the magic number."""
+        footer_size = int.from_bytes(self.read_range(self.size - 8, self.size - 4).data, "little")
+        return self.read_range(max(self.size - 8 - footer_size, 0), self.size)
 
     def _load_window(self, start: int, stop: int) -> None:
         window = allocate_array(min(stop, self.size) - start, np.uint8)

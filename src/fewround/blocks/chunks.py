@@ -20,6 +20,7 @@ from fewround.blocks.columns import (
     gather_values,
     select_index_dtype,
 )
+from fewround.blocks.footer import SNAPPY, UNCOMPRESSED, ZSTD, ChunkLocation
 from fewround.blocks.memory import allocate_array, copy_array
 from fewround.blocks.page_headers import (
     CHECKSUM,
@@ -40,7 +41,7 @@ from fewround.blocks.pages import decode_pages
 from fewround.protocol.rows import Column, ColumnKind
 
 _WINDOW_BYTES = 2**24  # read at once while the page headers are parsed
-_SNAPPY = pa.Codec("snappy")
+_SNAPPY_CODEC = pa.Codec("snappy")
 
 # By physical type and Arrow type: the kind and the dtype of the stored values.
 _FORMATS: dict[tuple[str, str], tuple[ColumnKind, type]] = {
@@ -66,21 +67,21 @@ class ChunkDecoder:
     def __init__(
         self,
         file: VerifiedFile,
-        metadata: pq.ColumnChunkMetaData,
+        location: ChunkLocation,
+        column: pq.ColumnSchema,
         arrow_type: pa.DataType,
-        is_optional: bool,
         row_count: int,
     ) -> None:
         if pa.types.is_dictionary(arrow_type):
             arrow_type = arrow_type.value_type
-        value_format = _FORMATS.get((metadata.physical_type, str(arrow_type)))
-        self._codec = metadata.compression
-        if value_format is None or self._codec not in ("ZSTD", "SNAPPY", "UNCOMPRESSED"):
+        value_format = _FORMATS.get((column.physical_type, str(arrow_type)))
+        self._codec = location.codec
+        if value_format is None or self._codec not in (UNCOMPRESSED, SNAPPY, ZSTD):
             raise UnsupportedChunkError
         self._kind, self._dtype = value_format[0], np.dtype(value_format[1])
         self._file = file
-        self._is_optional = is_optional
-        pages = _read_page_table(file, metadata, is_optional)
+        self._is_optional = column.max_definition_level > 0
+        pages = _read_page_table(file, location, self._is_optional)
         contents = pages[:, CONTENT].tolist()
         dictionary_count = contents.count(DICTIONARY)
         self._dictionary_page, self._pages = pages[:dictionary_count], pages[dictionary_count:]
@@ -137,7 +138,7 @@ class ChunkDecoder:
         entries = allocate_array(sum(dictionary_page[:, DECODED_SIZE].tolist()), "u1")
         scratch = allocate_array(max(pages[:, DECODED_SIZE].tolist()), "u1")
         outputs = (entries, index_bytes, index_dtype.itemsize, plain, value_size, levels)
-        is_zstd = self._codec == "ZSTD"
+        is_zstd = self._codec == ZSTD
         index_count, value_count = decode_pages(data, pages, is_zstd, scratch, *outputs)
         indices = index_bytes.view(index_dtype)[:index_count]
         if value_count < 0 or (index_count and int(indices.max()) >= entry_count):
@@ -167,7 +168,7 @@ class ChunkDecoder:
             offsets -= data_start - len(stored_dictionary)
             offsets[0] = 0
         _check_page_checksums(data, pages)
-        return _decompress_snappy(data, pages) if self._codec == "SNAPPY" else data, pages
+        return _decompress_snappy(data, pages) if self._codec == SNAPPY else data, pages
 
     def _parse_dictionary(self, entries: Bytes, entry_count: int) -> NDArray[Any]:
         if self._kind == "string":
@@ -177,16 +178,8 @@ class ChunkDecoder:
         return entries.view(self._dtype)
 
 
-def get_chunk_offset(metadata: pq.ColumnChunkMetaData) -> int:
-    offset: int = metadata.data_page_offset
-    return min(metadata.dictionary_page_offset or offset, offset)
-
-
-def _read_page_table(
-    file: VerifiedFile, metadata: pq.ColumnChunkMetaData, is_optional: bool
-) -> Pages:
-    position = get_chunk_offset(metadata)
-    stop = position + metadata.total_compressed_size
+def _read_page_table(file: VerifiedFile, location: ChunkLocation, is_optional: bool) -> Pages:
+    position, stop = location.start, location.stop
     if not 0 < position < stop <= file.size:
         raise UnsupportedChunkError
     tables, window = [], np.empty(0, np.uint8)
@@ -225,7 +218,7 @@ def _decompress_snappy(data: Bytes, pages: Pages) -> Bytes:
                 # The codec accepts a stream that is shorter than stated; its first bytes say so.
                 if read_varint(data, offset + raw_size)[0] != size - raw_size:
                     raise UnsupportedChunkError
-                decompressed = _SNAPPY.decompress(compressed, size - raw_size)
+                decompressed = _SNAPPY_CODEC.decompress(compressed, size - raw_size)
                 target[position + raw_size : position + size] = memoryview(decompressed).cast("B")
             position += size
     except (OSError, ValueError) as error:

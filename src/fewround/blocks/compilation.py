@@ -5,6 +5,7 @@ import pyarrow.compute  # noqa: F401 (Arrow would import it during the first cas
 
 from fewround.blocks.bit_packing import read_varint
 from fewround.blocks.columns import create_dictionary_column, gather_values
+from fewround.blocks.footer import locate_chunks
 from fewround.blocks.page_headers import parse_pages
 from fewround.blocks.pages import decode_pages
 
@@ -13,6 +14,7 @@ def compile_decoders() -> None:
     """Compile or load every specialization. It starts no thread, so the process may then fork."""
     data = np.zeros(1, np.uint8)
     read_varint(data, 0)
+    locate_chunks(data, 1, 1)
     pages, _ = parse_pages(data, True)
     decode_pages(data, pages, True, data, data, data, 1, data, 1, data)
     for index_dtype in (np.uint8, np.uint16, np.uint32):

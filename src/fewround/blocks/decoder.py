@@ -6,8 +6,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fewround.blocks.checksums import VerifiedFile
-from fewround.blocks.chunks import ChunkDecoder, UnsupportedChunkError, get_chunk_offset
+from fewround.blocks.chunks import ChunkDecoder, UnsupportedChunkError
 from fewround.blocks.columns import convert_column, create_unsupported_column
+from fewround.blocks.footer import ChunkLocation, locate_chunks
 from fewround.blocks.records import list_row_group_boundaries, read_footer
 from fewround.protocol.rows import Column
 
@@ -23,6 +24,8 @@ class FileDecoder:
         self._file = file
         self._metadata = read_footer(file)
         self._boundaries = list_row_group_boundaries(self._metadata)
+        shape = (self._metadata.num_row_groups, self._metadata.num_columns)
+        self._locations = locate_chunks(file.read_footer_bytes(), *shape)
         reader = open_arrow_reader(file, self._metadata)
         self._schema = reader.schema_arrow
         self._column_indices = {
@@ -49,21 +52,17 @@ class FileDecoder:
 
     def _prefetch_row_groups(self, first_index: int, last_index: int) -> None:
         """Read small row groups at once: each column would otherwise read most of their extents."""
-        first = self._metadata.row_group(first_index).column(0)
-        last = self._metadata.row_group(last_index).column(self._metadata.num_columns - 1)
-        start = get_chunk_offset(first)
-        stop = get_chunk_offset(last) + last.total_compressed_size
+        start = int(self._locations[first_index, 0, 0])
+        stop = int(self._locations[last_index, -1, 1])
         if 0 < start < stop <= start + _MAXIMUM_PREFETCH_BYTES:
             self._file.read_range(start, stop)
 
     def _get_chunk(self, name: str, group_index: int) -> ChunkDecoder | None:
         if name not in self._chunks or self._chunks[name][0] != group_index:
             index, group = self._column_indices[name], self._metadata.row_group(group_index)
-            is_optional = self._metadata.schema.column(index).max_definition_level > 0
-            arrow_type = self._schema.field(name).type
-            chunk = ChunkDecoder(
-                self._file, group.column(index), arrow_type, is_optional, group.num_rows
-            )
+            location = ChunkLocation(*self._locations[group_index, index].tolist())
+            column, arrow_type = self._metadata.schema.column(index), self._schema.field(name).type
+            chunk = ChunkDecoder(self._file, location, column, arrow_type, group.num_rows)
             self._chunks[name] = (group_index, chunk)
         return self._chunks[name][1]
 

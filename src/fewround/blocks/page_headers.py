@@ -1,9 +1,10 @@
-"""The table of a column chunk's pages, parsed from their Thrift compact-protocol headers."""
+"""The table of a column chunk's pages, parsed from their headers."""
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.blocks.bit_packing import ZERO, Bytes, compile_function, read_varint
+from fewround.blocks.bit_packing import ZERO, Bytes, compile_function
+from fewround.blocks.thrift import ABSENT, Fields, create_fields, parse_struct
 
 Pages = NDArray[np.int64]  # one row per page; a structured dtype would be slower to slice and pass
 
@@ -24,13 +25,8 @@ MAXIMUM_PAGE_VALUES = 2**21
 # Constants of parquet.thrift.
 _DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2 = 0, 2, 3
 _PLAIN, _PLAIN_DICTIONARY, _RLE, _RLE_DICTIONARY = 0, 2, 3, 8
-# Type codes of the compact protocol.
-_STOP, _TRUE, _FALSE, _INT16, _INT64, _BINARY, _STRUCT = 0, 1, 2, 4, 6, 8, 12
 
-_ABSENT = -(2**62)
 _PAGES_PER_CALL = 512
-_FIELD_COUNT = 10
-_MAXIMUM_DEPTH = 3  # the header, the header of its page type, and the statistics
 
 
 def parse_pages(data: Bytes, is_optional: bool) -> tuple[Pages, int]:
@@ -39,59 +35,21 @@ def parse_pages(data: Bytes, is_optional: bool) -> tuple[Pages, int]:
     Also returns the position of the next header, which may be after the end of `data`.
     """
     pages = np.empty((_PAGES_PER_CALL, CHECKSUM + 1), np.int64)
-    fields = np.empty((_MAXIMUM_DEPTH, _FIELD_COUNT), np.int64)
-    page_count, position = _fill_pages(data, is_optional, pages, fields)
+    page_count, position = _fill_pages(data, is_optional, pages, create_fields())
     return pages[:page_count], position
 
 
 @compile_function
-def _fill_pages(
-    data: Bytes, is_optional: bool, pages: Pages, fields: NDArray[np.int64]
-) -> tuple[int, int]:
+def _fill_pages(data: Bytes, is_optional: bool, pages: Pages, fields: Fields) -> tuple[int, int]:
     page_count, position = ZERO, ZERO
     while page_count < len(pages):
-        offset = _parse_fields(data, position, fields)
+        offset = parse_struct(data, position, fields)
         if offset < 0 or not _describe_page(fields[0], fields[1], is_optional, pages[page_count]):
             break
         pages[page_count, OFFSET] = offset
         position = offset + pages[page_count, STORED_SIZE]
         page_count += 1
     return page_count, position
-
-
-@compile_function
-def _parse_fields(data: Bytes, position: int, fields: NDArray[np.int64]) -> int:
-    """Store integers and booleans at `fields[depth, field id]`; return the end position or -1."""
-    fields.fill(_ABSENT)
-    depth = 0
-    fields[0, 0] = 0  # field ids begin at 1, so column 0 has the current id of each depth
-    while position < len(data):
-        id_increment, type_code = int(data[position]) >> 4, int(data[position]) & 15
-        position += 1
-        if type_code == _STOP:
-            if depth == 0:
-                return position
-            depth -= 1
-            continue
-        if id_increment == 0:
-            return -1
-        fields[depth, 0] += id_increment
-        if type_code == _STRUCT and depth + 1 < _MAXIMUM_DEPTH:
-            depth += 1
-            fields[depth, 0] = 0
-            continue
-        value = 1 if type_code == _TRUE else 0
-        if _INT16 <= type_code <= _INT64:
-            zigzag, position = read_varint(data, position)
-            value = (zigzag >> 1) ^ -(zigzag & 1)
-        elif type_code == _BINARY:
-            length, position = read_varint(data, position)
-            position += min(length, len(data))
-        elif type_code > _FALSE:
-            return -1
-        if fields[depth, 0] < _FIELD_COUNT:
-            fields[depth, fields[depth, 0]] = value
-    return -1
 
 
 @compile_function
@@ -122,7 +80,7 @@ def _describe_page(
     page[VALUE_COUNT] = value_count
     page[LEVEL_SIZE] = level_size
     page[IS_COMPRESSED] = is_compressed
-    page[CHECKSUM] = -1 if checksum == _ABSENT else checksum & 0xFFFFFFFF
+    page[CHECKSUM] = -1 if checksum == ABSENT else checksum & 0xFFFFFFFF
     return bool(
         encoding in (_PLAIN, _PLAIN_DICTIONARY, _RLE_DICTIONARY)
         and 0 <= stored_size <= MAXIMUM_PAGE_BYTES

@@ -56,9 +56,9 @@ def read_piece_label(file: VerifiedFile, metadata: pq.FileMetaData) -> PieceLabe
 
 def _compute_checksum(file: VerifiedFile, encoded_label: bytes) -> tuple[int, str]:
     """Return the file offset of the label's checksum, and the hash of all the other bytes."""
-    footer_start = file.size - 8 - file.read_footer_size()
-    label_start = file.read_range(footer_start, file.size).tobytes().rindex(encoded_label)
-    offset = footer_start + label_start + len(encoded_label) - len(b'"}') - _HASH_LENGTH
+    footer = file.read_footer_bytes().tobytes()
+    label_stop = file.size - len(footer) + footer.rindex(encoded_label) + len(encoded_label)
+    offset = label_stop - len(b'"}') - _HASH_LENGTH
     checksum = xxhash.xxh3_128()
     for start, stop in ((0, offset), (offset + _HASH_LENGTH, file.size)):
         for position in range(start, stop, READ_BYTES):

@@ -89,7 +89,7 @@ def inspect_file(directory: Path, path: str) -> BlockFile:
 
 
 def read_footer(file: VerifiedFile) -> pq.FileMetaData:
-    footer = file.read_range(max(file.size - 8 - file.read_footer_size(), 0), file.size)
+    footer = file.read_footer_bytes()
     try:
         reader = pq.ParquetReader()
         reader.open(pa.BufferReader(pa.py_buffer(footer)))
@@ -129,7 +129,7 @@ def _compute_segment_boundaries(metadata: pq.FileMetaData) -> list[int]:
         row_bytes = max(
             8 * metadata.num_columns, metadata.row_group(index).total_byte_size // row_count, 1
         )
-        row_limit = max(min(MAXIMUM_SEGMENT_ROWS, MAXIMUM_SEGMENT_BYTES // row_bytes), 1)
+        row_limit = max(min(MAXIMUM_SEGMENT_ROWS, MAXIMUM_SEGMENT_BYTES // row_bytes), 256)
         is_shared = row_count < MINIMUM_SEGMENT_ROWS and len(boundaries) > 1
         if is_shared and stop - boundaries[-2] <= min(row_limit, 4 * MINIMUM_SEGMENT_ROWS):
             boundaries[-1] = stop

@@ -1,0 +1,55 @@
+"""The location and codec of each column chunk, parsed from a file's footer.
+
+pyarrow's `RowGroupMetaData.column` has the same facts, but it aborts the process if the chunk is
+encrypted or its metadata is invalid.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fewround.blocks.bit_packing import ZERO, Bytes, compile_function
+from fewround.blocks.thrift import ABSENT, Fields, create_fields, parse_struct, read_list_header
+
+# Values of CompressionCodec in parquet.thrift.
+UNCOMPRESSED, SNAPPY, ZSTD = 0, 1, 6
+
+# Field ids of FileMetaData, RowGroup, ColumnChunk and ColumnMetaData.
+_ROW_GROUPS = 4
+_COLUMNS = 1
+_CRYPTO_METADATA = 8
+_CODEC, _STORED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 4, 7, 9, 11
+
+
+class ChunkLocation(NamedTuple):
+    """A range of file offsets. It is empty if the footer does not describe a plain chunk."""
+
+    start: int
+    stop: int
+    codec: int
+
+
+def locate_chunks(footer: Bytes, group_count: int, column_count: int) -> NDArray[np.int64]:
+    """Return the fields of a `ChunkLocation` for each row group and leaf column."""
+    locations = np.zeros((group_count, column_count, len(ChunkLocation._fields)), np.int64)
+    _fill_locations(footer, locations, create_fields())
+    return locations
+
+
+@compile_function
+def _fill_locations(footer: Bytes, locations: NDArray[np.int64], fields: Fields) -> None:
+    parse_struct(footer, ZERO, fields)
+    group_count, _, group_position = read_list_header(footer, fields[0, _ROW_GROUPS])
+    for group in range(min(group_count, len(locations))):
+        group_position = parse_struct(footer, group_position, fields)
+        column_count, _, position = read_list_header(footer, fields[0, _COLUMNS])
+        for column in range(min(column_count, locations.shape[1])):
+            position = parse_struct(footer, position, fields)
+            start, dictionary_start = fields[1, _DATA_OFFSET], fields[1, _DICTIONARY_OFFSET]
+            if 0 < dictionary_start < start:
+                start = dictionary_start
+            if position >= 0 and fields[0, _CRYPTO_METADATA] == ABSENT:
+                locations[group, column, 0] = start
+                locations[group, column, 1] = start + fields[1, _STORED_SIZE]
+                locations[group, column, 2] = fields[1, _CODEC]
