@@ -25,8 +25,8 @@ def ignore_epoch(ledger, token):
     return replace(token, epoch=ledger.token.epoch) == ledger.token
 
 
-def close_on_row_total(ledger):
-    return ledger.covered_row_count >= sum(stop - start for _, start, stop in ledger.uncovered)
+def ignore_last_range(ledger):
+    return len(list(ledger.get_uncovered_rows())) <= 1
 
 
 @pytest.mark.parametrize(
@@ -35,7 +35,7 @@ def close_on_row_total(ledger):
         (Ledger, "is_current", lambda ledger, token: True, "promise 2"),
         (Ledger, "is_current", ignore_epoch, "promise 2"),
         (Ledger, "is_disjoint", lambda ledger, ranges: True, "promise 1"),
-        (Ledger, "is_tiled", close_on_row_total, "promise 4"),
+        (Ledger, "is_tiled", ignore_last_range, "promise 4"),
         (Store, "is_current", lambda store, epoch: True, "promise 3"),
     ],
     ids=["token", "epoch fencing", "overlap", "tiling", "store fencing"],

@@ -52,7 +52,6 @@ def describe_exchanges(
 
     Rounds list their contributions, and so does the last exchange of a job without rounds.
     """
-    blocks = {block.id: (index, block.row_count) for index, block in enumerate(snapshot.blocks)}
     has_rounds = any(record.exchange.name == ROUND_NAME for record in records)
     exchanges: list[dict[str, Any]] = []
     rounds: list[dict[str, Any]] = []
@@ -69,7 +68,7 @@ def describe_exchanges(
         }
         if is_round or (not has_rounds and record is records[-1]):
             entry["contributions"] = [
-                _describe_coverage(accepted, blocks) for accepted in record.closure.contributions
+                _describe_coverage(accepted, snapshot) for accepted in record.closure.contributions
             ]
         (rounds if is_round else exchanges).append(entry)
     return exchanges, rounds
@@ -106,13 +105,11 @@ def insert_blocks(stored: bytes, snapshot: Snapshot) -> bytes:
     return _encode_json(document)
 
 
-def _describe_coverage(
-    accepted: AcceptedContribution, blocks: Mapping[str, tuple[int, int]]
-) -> _Coverage:
+def _describe_coverage(accepted: AcceptedContribution, snapshot: Snapshot) -> _Coverage:
     coverage = _Coverage(accepted.worker, str(accepted.token), [], [])
     for block_id, start, stop in accepted.ranges:
-        index, row_count = blocks[block_id]
-        if stop - start == row_count:
+        index = snapshot.block_indices[block_id]
+        if stop - start == snapshot.blocks[index].row_count:
             coverage.blocks.append(index)
         else:
             coverage.ranges.append((index, start, stop))

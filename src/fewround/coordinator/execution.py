@@ -35,13 +35,15 @@ class Execution:
         run = self._driver.core.jobs.get(self._job.job_id)
         if run is None:
             return status
-        covered = run.exchange.ledger.covered_row_count if run.exchange else 0
+        covered = run.exchange.covered_row_count if run.exchange else 0
         is_queued = not run.is_started and not run.survey.pending
         return replace(
             status,
             status="delayed" if run.delay_reason else "queued" if is_queued else "running",
             reason=run.delay_reason,
-            progress=Progress(self._phase, self._round_count, covered, run.row_count),
+            progress=Progress(
+                self._phase, self._round_count, covered, self._job.snapshot.row_count
+            ),
         )
 
     async def run(self) -> Document:
@@ -63,8 +65,7 @@ class Execution:
             "seconds": time.perf_counter() - start_time,
             "bytes": self._driver.byte_counts[job.job_id],
         }
-        row_count = sum([block.row_count for block in snapshot.blocks])
-        if not row_count:
+        if not snapshot.row_count:
             message = f"Snapshot {snapshot.id} has no rows. Deliver the data and commit it."
             raise RefusalError("invalid_value", message, [snapshot.dataset])
 
@@ -80,7 +81,7 @@ class Execution:
         manifest: dict[str, Any] = {
             "dataset": snapshot.dataset,
             "snapshot": snapshot.id,
-            "snapshot_row_count": row_count,
+            "snapshot_row_count": snapshot.row_count,
             "submitted_at": job.submitted_at,
             "started_at": started_at,
             "finished_at": time.time(),

@@ -202,7 +202,7 @@ class JobService:
             return committed_ids
         # A later commit must not hide files that were uncommitted at submission.
         latest = await self._repository.load_snapshot(snapshot.dataset, latest_id)
-        added_ids = {block.id for block in latest.blocks} - {block.id for block in snapshot.blocks}
+        added_ids = latest.block_indices.keys() - snapshot.block_indices.keys()
         return set(committed_ids) - added_ids
 
     async def _finish_job(self, status: JobStatus, fields: Document) -> None:

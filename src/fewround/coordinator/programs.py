@@ -55,14 +55,13 @@ def advance_program(
 
 
 def _describe_data_errors(errors: Sequence[DataError], snapshot: Snapshot) -> RefusalError:
-    paths = {block.id: block.path for block in snapshot.blocks}
     row_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)  # by problem and path
     columns: defaultdict[str, dict[str, None]] = defaultdict(dict)
     for error in errors:
         counts = row_counts[error.problem]
         columns[error.problem][error.column] = None
-        if error.block_id in paths:
-            counts[paths[error.block_id]] += error.row_count
+        if (index := snapshot.block_indices.get(error.block_id)) is not None:
+            counts[snapshot.blocks[index].path] += error.row_count
     lines = [
         _describe_problem(problem, list(columns[problem]), counts)
         for problem, counts in row_counts.items()

@@ -1,5 +1,6 @@
 """Files as workers report them, and the datasets and snapshots made from them."""
 
+from functools import cached_property
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -53,12 +54,25 @@ class Block(Struct, frozen=True, array_like=True, gc=False):
     row_count: int
 
 
-class Snapshot(Struct, frozen=True):
+class Snapshot(Struct, frozen=True, dict=True):
     """An immutable list of blocks. Blocks with rows have distinct identities."""
 
     dataset: str
     id: str
     blocks: tuple[Block, ...]
+
+    @cached_property
+    def row_count(self) -> int:
+        return sum([block.row_count for block in self.blocks])
+
+    @cached_property
+    def block_indices(self) -> dict[str, int]:
+        return {block.id: index for index, block in enumerate(self.blocks)}
+
+    @cached_property
+    def ranges_by_block(self) -> dict[str, tuple[tuple[str, int, int], ...]]:
+        """The row range of each block that has rows. It must not be modified."""
+        return {each.id: ((each.id, 0, each.row_count),) for each in self.blocks if each.row_count}
 
 
 class StoreMark(Struct, frozen=True):

@@ -88,6 +88,7 @@ class AcceptedContribution(Struct, frozen=True):
     worker: str
     token: Token  # as the worker sent it
     ranges: tuple[RowRange, ...]
+    row_count: int
     aggregate: Aggregate
 
 

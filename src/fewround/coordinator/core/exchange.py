@@ -14,7 +14,7 @@ from fewround.coordinator.core.events import (
     Send,
 )
 from fewround.coordinator.core.holdings import Holdings
-from fewround.coordinator.core.ledger import Discard, Ledger, RowSet
+from fewround.coordinator.core.ledger import Discard, Ledger
 from fewround.coordinator.core.roster import Liveness, Roster
 from fewround.coordinator.core.scheduler import Candidate, Owners, assign_ranges
 from fewround.coordinator.core.survey import RETRANSMISSION_SECONDS
@@ -24,7 +24,6 @@ from fewround.protocol.messages import (
     RowRange,
     Task,
     TaskFailure,
-    Token,
     count_rows,
 )
 
@@ -55,12 +54,12 @@ class ExchangeRun:
         self,
         job: JobOpened,
         request: ExchangeRequested,
-        token: Token,
-        rows: RowSet,
+        ledger: Ledger,
         roster: Roster,
         holdings: Holdings,
     ) -> None:
-        self.ledger = Ledger(token, rows)
+        self.ledger = ledger
+        self.covered_row_count = 0
         self.accepted: dict[int, AcceptedContribution] = {}
         self.outstanding: dict[int, _Assignment] = {}
         self.unreachable: list[RowRange] = []
@@ -82,11 +81,17 @@ class ExchangeRun:
     def start_tasks(self, plan: Iterable[AcceptedContribution], owners: Owners) -> list[Send]:
         """Repeat the previous exchange's assignment where possible, since it is cached."""
         instructions = [
-            self._create_task(entry.worker, entry.ranges)
+            self._create_task(entry.worker, entry.ranges, entry.row_count)
             for entry in plan
             if self._roster.get_liveness(entry.worker) is Liveness.READY
         ]
-        return instructions + self._schedule_rows(owners)
+        if (
+            sum(entry.row_count for entry in self.outstanding.values())
+            < self._job.snapshot.row_count
+        ):
+            return instructions + self._schedule_rows(owners)
+        self._scheduled_version = self._roster.version
+        return instructions
 
     def record_contribution(self, worker: str, message: Contribution) -> Discard | None:
         """Count a contribution, or return why it is discarded."""
@@ -107,8 +112,9 @@ class ExchangeRun:
             self._scheduled_version = None
             return Discard.OVERLAP
         self.accepted[message.index] = AcceptedContribution(
-            worker, message.token, assignment.task.ranges, message.aggregate
+            worker, message.token, assignment.task.ranges, assignment.row_count, message.aggregate
         )
+        self.covered_row_count += assignment.row_count
         elapsed = self._roster.now - assignment.assigned_at
         self._seconds_per_row.append(elapsed / assignment.row_count)
         if message.seconds > _MINIMUM_TIMED_SECONDS:
@@ -156,11 +162,11 @@ class ExchangeRun:
             instructions += self._cancel_overlapping_tasks() + self._schedule_rows({})
         return instructions
 
-    def has_quorum(self, snapshot_row_count: int) -> bool:
+    def has_quorum(self) -> bool:
         """Return whether the exchange may close without the rows of late and absent workers."""
         return (
             self._request.accepts_quorum
-            and self.ledger.covered_row_count >= _QUORUM_SHARE * snapshot_row_count
+            and self.covered_row_count >= _QUORUM_SHARE * self._job.snapshot.row_count
             and self._scheduled_version == self._roster.version
             and all(entry.is_slow or entry.is_hedged for entry in self.outstanding.values())
         )
@@ -185,7 +191,7 @@ class ExchangeRun:
     def _schedule_rows(self, owners: Owners) -> list[Send]:
         self._scheduled_version = self._roster.version
         ready = set(self._roster.list_workers(Liveness.READY))
-        pending = self.ledger.uncovered.copy()
+        pending = self.ledger.get_uncovered_rows().copy()
         running: set[tuple[str, str]] = set()  # workers and blocks of the hedged tasks
         for entry in self.outstanding.values():
             entry.is_hedged = entry.worker not in ready or (
@@ -196,29 +202,41 @@ class ExchangeRun:
             else:
                 pending.remove(entry.task.ranges)
 
-        candidates: list[Candidate] = []
-        self.unreachable = []
-        for pending_range in pending:
-            for row_range, holders in self._holdings.find_holders(pending_range):
-                if self._exclusions:
-                    holders = [name for name in holders if not self._is_excluded(name, row_range)]
-                idle = [name for name in holders if name in ready]
-                if running:
-                    idle = [name for name in idle if (name, row_range[0]) not in running]
-                if idle:
-                    candidates.append((row_range, idle))
-                elif not any(map(self._is_reachable, holders)):
-                    self.unreachable.append(row_range)
         self._has_hedges |= bool(running)
-        assigned = assign_ranges(candidates, self._roster.speeds, owners)
-        return [self._create_task(worker, sorted(ranges)) for worker, ranges in assigned.items()]
+        self.unreachable = []
+        is_unrestricted = not running and not self._exclusions
+        candidates = []
+        for candidate in self._holdings.find_holders(pending):
+            if not (is_unrestricted and candidate[1] and ready.issuperset(candidate[1])):
+                candidate = self._narrow_holders(*candidate, ready, running)
+            if candidate[1]:
+                candidates.append(candidate)
+        return [
+            self._create_task(worker, tuple(ranges), count_rows(ranges))
+            for worker, ranges in assign_ranges(candidates, self._roster.speeds, owners).items()
+        ]
+
+    def _narrow_holders(
+        self,
+        row_range: RowRange,
+        holders: Sequence[str],
+        ready: set[str],
+        running: set[tuple[str, str]],
+    ) -> Candidate:
+        """Keep the holders that can start on `row_range` now, and note it if none is reachable."""
+        holders = [name for name in holders if not self._is_excluded(name, row_range)]
+        if not any(map(self._is_reachable, holders)):
+            self.unreachable.append(row_range)
+        block_id = row_range[0]
+        return row_range, [
+            name for name in holders if name in ready and (name, block_id) not in running
+        ]
 
     def _has_other_holders(self, entry: _Assignment, ready: set[str]) -> bool:
         """A partial hedge would invalidate the slow task without replacing all of it."""
         return all(
             any(name != entry.worker and name in ready for name in holders)
-            for row_range in entry.task.ranges
-            for _, holders in self._holdings.find_holders(row_range)
+            for _, holders in self._holdings.find_holders(entry.task.ranges)
         )
 
     def _is_reachable(self, worker: str) -> bool:
@@ -227,17 +245,17 @@ class ExchangeRun:
     def _is_excluded(self, worker: str, row_range: RowRange) -> bool:
         return (worker, None) in self._exclusions or (worker, row_range[0]) in self._exclusions
 
-    def _create_task(self, worker: str, ranges: Sequence[RowRange]) -> Send:
+    def _create_task(self, worker: str, ranges: tuple[RowRange, ...], row_count: int) -> Send:
         task = Task(
             self.ledger.token,
             len(self._assignments),
             (-self._job.priority, self._job.submitted_at),
             self._job.snapshot.dataset,
-            tuple(ranges),
+            ranges,
             Raw(self._request.request),
         )
         now = self._roster.now
-        assignment = _Assignment(worker, task, count_rows(ranges), now, now)
+        assignment = _Assignment(worker, task, row_count, now, now)
         self._assignments.append(assignment)
         self.outstanding[task.index] = assignment
         return Send(worker, task)

@@ -1,6 +1,6 @@
 """Which workers have which rows of a dataset."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 
 from fewround.protocol.datasets import Inventory
@@ -14,8 +14,7 @@ class Holdings:
         self.inventories: dict[str, Inventory] = {}
         self.versions: dict[str, str] = {}
         self._scan_ids: dict[str, int] = {}
-        # Dictionaries serve as ordered sets, so that scheduling is deterministic.
-        self._whole: dict[str, dict[str, None]] = {}
+        self._whole: dict[str, tuple[str, ...]] = {}
         self._pieces: dict[str, list[tuple[str, int, int]]] = {}
 
     def record_scan(self, worker: str, reply: ScanReply) -> bool:
@@ -27,26 +26,28 @@ class Holdings:
             if file.piece:
                 self._pieces[file.block_id].remove((worker, file.piece.start, file.piece.stop))
             else:
-                self._whole[file.block_id].pop(worker, None)
+                holders = self._whole[file.block_id]
+                self._whole[file.block_id] = tuple(name for name in holders if name != worker)
         for file in reply.inventory.files:
             if file.piece:
                 piece = (worker, file.piece.start, file.piece.stop)
                 self._pieces.setdefault(file.block_id, []).append(piece)
-            else:
-                self._whole.setdefault(file.block_id, {})[worker] = None
+            elif worker not in (holders := self._whole.get(file.block_id, ())):
+                self._whole[file.block_id] = (*holders, worker)
         self.inventories[worker] = reply.inventory
         self.versions[worker] = reply.version
         return True
 
-    def find_holders(self, row_range: RowRange) -> Iterator[tuple[RowRange, list[str]]]:
-        """Cut `row_range` at the boundaries of pieces, and yield each part with its holders."""
-        block_id, start, stop = row_range
-        whole = list(self._whole.get(block_id, ()))
-        pieces = self._pieces.get(block_id)
-        if not pieces:
-            yield row_range, whole
-            return
-        inner = {row for _, *rows in pieces for row in rows if start < row < stop}
-        for low, high in pairwise([start, *sorted(inner), stop]):
-            partial = [worker for worker, first, last in pieces if first <= low and high <= last]
-            yield (block_id, low, high), list(dict.fromkeys(whole + partial))
+    def find_holders(self, ranges: Iterable[RowRange]) -> Iterator[tuple[RowRange, Sequence[str]]]:
+        """Cut `ranges` at the boundaries of pieces, and yield each part with its holders."""
+        for row_range in ranges:
+            block_id, start, stop = row_range
+            whole = self._whole.get(block_id, ())
+            pieces = self._pieces.get(block_id)
+            if not pieces:
+                yield row_range, whole
+                continue
+            inner = {row for _, *rows in pieces for row in rows if start < row < stop}
+            for low, high in pairwise([start, *sorted(inner), stop]):
+                partial = [name for name, first, last in pieces if first <= low and high <= last]
+                yield (block_id, low, high), tuple(dict.fromkeys((*whole, *partial)))

@@ -16,7 +16,7 @@ from fewround.coordinator.core.events import (
 )
 from fewround.coordinator.core.exchange import ExchangeRun
 from fewround.coordinator.core.holdings import Holdings
-from fewround.coordinator.core.ledger import Discard, RowSet
+from fewround.coordinator.core.ledger import Discard, Ledger, RowSet
 from fewround.coordinator.core.reasons import (
     describe_pending_scans,
     describe_uncommitted_paths,
@@ -42,30 +42,23 @@ class JobRun:
         self.exchange: ExchangeRun | None = None
         self.is_started = False
         self.delay_reason: Reason | None = None
-        self.row_count = sum([block.row_count for block in job.snapshot.blocks])
         self._roster = roster
         self._holdings = holdings
-        self._rows = RowSet(
-            {
-                block.id: ((block.id, 0, block.row_count),)
-                for block in job.snapshot.blocks
-                if block.row_count
-            }
-        )
         self._opened_at = self._rescanned_at = roster.now
         self._delayed_seconds = 0.0
         self._described_ranges: object = None
         self._exchange_count = 0
+        # The previous exchange's contributions, and the rows that they left uncovered.
         self._plan: list[AcceptedContribution] = []
+        self._unplanned_rows = RowSet(job.snapshot.ranges_by_block)
         self._discarded: Counter[Discard] = Counter()
         self._uncommitted_paths: dict[str, list[str]] = {}
 
     def start_exchange(self, request: ExchangeRequested, epoch: int, owners: Owners) -> list[Send]:
         token = Token(epoch, self.job.job_id, self._exchange_count, request.digest)
         self._exchange_count += 1
-        self.exchange = ExchangeRun(
-            self.job, request, token, self._rows, self._roster, self._holdings
-        )
+        ledger = Ledger(token, self._unplanned_rows, (entry.ranges for entry in self._plan))
+        self.exchange = ExchangeRun(self.job, request, ledger, self._roster, self._holdings)
         return self.exchange.start_tasks(self._plan, owners)
 
     def record_scan(self, worker: str, reply: ScanReply) -> None:
@@ -76,9 +69,7 @@ class JobRun:
         age = self.job.age + requested_at - self._opened_at - _SUBMISSION_MARGIN_SECONDS
         cutoff = reply.received_at - age if age > 0 else math.inf
         inventory = self._holdings.inventories[worker]
-        paths = find_uncommitted_paths(
-            inventory, self.job.snapshot, self._rows.block_ids, self.job.committed_ids, cutoff
-        )
+        paths = find_uncommitted_paths(inventory, self.job.snapshot, self.job.committed_ids, cutoff)
         if paths:
             self._uncommitted_paths[worker] = paths
 
@@ -130,7 +121,7 @@ class JobRun:
             return [StartProgram(job_id, sorted(self.survey.answered))]
         if not self.exchange:
             return []
-        if self.exchange.ledger.is_tiled() or self.exchange.has_quorum(self.row_count):
+        if self.exchange.ledger.is_tiled() or self.exchange.has_quorum():
             return self._close_exchange(self.exchange)
         for worker, count in self.exchange.failure_counts.items():
             if count >= _MAXIMUM_FAILURE_COUNT and self.exchange.unreachable:
@@ -169,10 +160,11 @@ class JobRun:
         self._roster.record_speeds(exchange.rows_per_second)
         discarded = {discard.value: self._discarded.pop(discard, 0) for discard in Discard}
         ledger = exchange.ledger
+        self._unplanned_rows = ledger.get_uncovered_rows()
         self.exchange, self.delay_reason, self._delayed_seconds = None, None, 0.0
         return [
             *cancellations,
             ResumeProgram(
-                self.job.job_id, ledger.token, self._plan, ledger.covered_row_count, discarded
+                self.job.job_id, ledger.token, self._plan, exchange.covered_row_count, discarded
             ),
         ]

@@ -1,9 +1,9 @@
 """The record of which rows an exchange has counted."""
 
-from collections.abc import Iterable, Iterator, Sequence, Set
+from collections.abc import Iterable, Iterator, Sequence
 from enum import StrEnum
 
-from fewround.protocol.messages import RowRange, Token, count_rows
+from fewround.protocol.messages import RowRange, Token
 
 
 class RowSet:
@@ -19,12 +19,13 @@ class RowSet:
         for ranges in self._ranges.values():
             yield from ranges
 
-    @property
-    def block_ids(self) -> Set[str]:
-        return self._ranges.keys()
-
     def copy(self) -> "RowSet":
         return RowSet(self._ranges.copy())
+
+    def add(self, ranges: Iterable[RowRange]) -> None:
+        """Add rows that are not in the set."""
+        for row_range in ranges:
+            self._ranges[row_range[0]] = (*self._ranges.get(row_range[0], ()), row_range)
 
     def contains(self, ranges: Iterable[RowRange]) -> bool:
         """Return whether every row of `ranges` is in the set."""
@@ -65,28 +66,39 @@ class Discard(StrEnum):
 
 
 class Ledger:
-    """Counts each row at most once, and only for the exchange's own token."""
+    """Counts each row at most once, and only for the exchange's own token.
 
-    def __init__(self, token: Token, rows: RowSet) -> None:
+    It starts from `rows` and `parts`, which together must tile the snapshot. A part that is
+    accepted as the same object costs constant time, so repeating an earlier exchange's tiling
+    does not depend on the number of blocks.
+    """
+
+    def __init__(self, token: Token, rows: RowSet, parts: Iterable[Sequence[RowRange]]) -> None:
         self.token = token
-        self.uncovered = rows.copy()
-        self.covered_row_count = 0
+        self._rows = rows.copy()
+        self._parts = {id(part): part for part in parts}
+
+    def get_uncovered_rows(self) -> RowSet:
+        for part in self._parts.values():
+            self._rows.add(part)
+        self._parts.clear()
+        return self._rows
 
     def is_current(self, token: Token) -> bool:
         return token == self.token
 
     def is_disjoint(self, ranges: Sequence[RowRange]) -> bool:
         """Return whether no row of `ranges` is counted yet."""
-        return self.uncovered.contains(ranges)
+        return id(ranges) in self._parts or self.get_uncovered_rows().contains(ranges)
 
     def is_tiled(self) -> bool:
         """Return whether the accepted ranges cover every row of the snapshot."""
-        return not self.uncovered
+        return not self._parts and not self._rows
 
     def accept(self, ranges: Sequence[RowRange]) -> bool:
         """Count `ranges`, unless one of their rows is counted already."""
         if not self.is_disjoint(ranges):
             return False
-        self.uncovered.remove(ranges)
-        self.covered_row_count += count_rows(ranges)
+        if self._parts.pop(id(ranges), None) is None:
+            self._rows.remove(ranges)
         return True

@@ -11,7 +11,6 @@ from fewround.protocol.messages import RowRange, count_rows
 def find_uncommitted_paths(
     inventory: Inventory,
     snapshot: Snapshot,
-    snapshot_ids: Set[str],
     committed_ids: Set[str],
     cutoff: float,
 ) -> list[str]:
@@ -22,7 +21,7 @@ def find_uncommitted_paths(
     paths = [
         file.path
         for file in inventory.files
-        if file.block_id not in snapshot_ids
+        if file.block_id not in snapshot.block_indices
         and file.block_id not in committed_ids
         and file.changed_at <= cutoff
     ]
@@ -56,9 +55,7 @@ def describe_unreachable_rows(
 ) -> Reason:
     block_ids = {block_id for block_id, _, _ in ranges}
     paths = sorted(block.path for block in snapshot.blocks if block.id in block_ids)
-    holders = sorted(
-        {name for rows in ranges for _, names in holdings.find_holders(rows) for name in names}
-    )
+    holders = sorted({name for _, names in holdings.find_holders(ranges) for name in names})
     path_set = set(paths)
     problems = [
         f"{problem.path} on {worker} ({problem.message})"

@@ -10,7 +10,7 @@ _MINIMUM_PART_ROWS = 100_000
 # A range leaves the worker that has it cached only for one with less than this share of its time.
 _REBALANCE_RATIO = 0.75
 
-Candidate = tuple[RowRange, list[str]]  # a range and the workers that may take it
+Candidate = tuple[RowRange, Sequence[str]]  # a range and the workers that may take it
 Owners = dict[tuple[str, int], str]  # by block id and start row, the worker that has it cached
 
 
@@ -22,7 +22,7 @@ def assign_ranges(
     workers = {worker for _, holders in candidates for worker in holders}
     row_costs = {worker: 1 / speeds.get(worker, 1.0) for worker in workers}
     loads = dict.fromkeys(workers, 0.0)
-    owned: list[tuple[RowRange, list[str], str]] = []
+    owned: list[tuple[RowRange, Sequence[str], str]] = []
     unowned: list[Candidate] = []
 
     for row_range, holders in _split_large_ranges(candidates, len(workers)):
@@ -44,9 +44,10 @@ def assign_ranges(
         owned.append((row_range, holders, owner))
         loads[owner] += row_count * row_costs[owner]
 
+    overload = min(loads.values(), default=0.0) / _REBALANCE_RATIO
     for row_range, holders, owner in owned:
         row_count = row_range[2] - row_range[1]
-        for name in holders:
+        for name in holders if loads[owner] > overload else ():
             if loads[name] < _REBALANCE_RATIO * loads[owner] and (
                 loads[name] + row_count * row_costs[name] < loads[owner]
             ):
