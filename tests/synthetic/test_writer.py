@@ -83,6 +83,13 @@ def test_single_shares_equal_the_whole_dataset(tmp_path):
     assert read_files(tmp_path / "shares") == read_files(tmp_path / "whole")
 
 
+def test_processes_write_the_same_files_as_threads(tmp_path, monkeypatch):
+    summary = write_dataset(tmp_path / "threads", SETTINGS)
+    monkeypatch.setattr("fewround.synthetic.writer.MINIMUM_PROCESS_FILE_COUNT", 1)
+    assert write_dataset(tmp_path / "processes", SETTINGS) == summary
+    assert read_files(tmp_path / "processes") == read_files(tmp_path / "threads")
+
+
 def test_files_do_not_depend_on_the_instruction_set(tmp_path):
     features = np.show_config("dicts")["SIMD Extensions"].get("found", [])
     scalar = {"NPY_DISABLE_CPU_FEATURES": " ".join(features), "ARROW_USER_SIMD_LEVEL": "NONE"}

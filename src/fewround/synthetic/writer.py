@@ -1,6 +1,8 @@
 """Writes a synthetic dataset below a data root, one subdirectory per worker."""
 
-from concurrent.futures import ThreadPoolExecutor
+import functools
+import multiprocessing
+from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -15,6 +17,8 @@ from fewround.synthetic.portfolio import MAIN_FORMULA, REGION, TERRITORY_FORMULA
 from fewround.synthetic.settings import Settings
 
 SORT_COLUMNS = ("area", "age_band", "vehicle_brand")
+MINIMUM_PROCESS_FILE_COUNT = 500
+PROCESS_BATCH_SIZE = 16  # files per message to a process
 
 
 class Truth(msgspec.Struct, frozen=True):
@@ -53,22 +57,35 @@ def write_dataset(
     population = Population(settings)
     claim_data_root(data_root, population, night)
     plans = plan_delivery(population, night) if night else plan_files(population)
+    plans = [plan for plan in plans if worker_index in (None, *plan.holders)]
+    write = functools.partial(write_copies, data_root, population, worker_index)
+    with create_executor(len(plans)) as executor:
+        counts = executor.map(write, plans, chunksize=PROCESS_BATCH_SIZE)
+        return WriteSummary(*map(sum, zip((0, 0, 0), *counts, strict=True)))
 
-    def write_plan(plan: FilePlan) -> tuple[int, int, int]:
-        paths = [
-            data_root / get_worker_name(holder) / settings.dataset / plan.path
-            for holder in plan.holders
-            if worker_index in (None, holder)
-        ]
-        paths = [path for path in paths if plan.claim_version or not path.exists()]
-        content = encode_file(population, plan) if paths else b""
-        for path in paths:
-            publish_file(path, content)
-        return len(paths), len(paths) * plan.row_count, len(paths) * len(content)
 
-    # One more thread than cores, because a thread that waits for fsync leaves its core idle.
-    with ThreadPoolExecutor(pa.cpu_count() + 1) as executor:
-        return WriteSummary(*map(sum, zip(*executor.map(write_plan, plans), strict=True)))
+def create_executor(file_count: int) -> Executor:
+    """Threads start at once, but many small files make them contend for the GIL."""
+    size = pa.cpu_count() + 1  # a task that waits for fsync leaves its core idle
+    if file_count < MINIMUM_PROCESS_FILE_COUNT:
+        return ThreadPoolExecutor(size)
+    return ProcessPoolExecutor(size, multiprocessing.get_context("spawn"))
+
+
+def write_copies(
+    data_root: Path, population: Population, worker_index: int | None, plan: FilePlan
+) -> tuple[int, int, int]:
+    """Write the copies of one file, and return their counts as in `WriteSummary`."""
+    paths = [
+        data_root / get_worker_name(holder) / population.settings.dataset / plan.path
+        for holder in plan.holders
+        if worker_index in (None, holder)
+    ]
+    paths = [path for path in paths if plan.claim_version or not path.exists()]
+    content = encode_file(population, plan) if paths else b""
+    for path in paths:
+        publish_file(path, content)
+    return len(paths), len(paths) * plan.row_count, len(paths) * len(content)
 
 
 def check_counts(settings: Settings, worker_index: int | None) -> None:
