@@ -1,0 +1,96 @@
+"""Times fits of a `fewround synth` dataset on a running deployment, and checks the answers.
+
+`time` runs fits through the CLI and saves their results. With --start-at and --period they start at
+fixed times, so that a script on the workers can restart or pause them at matching times.
+`check` takes the fits of the latest snapshot: it verifies their coverage, recomputes the first,
+and compares the other fits with that one and that one with the generating model.
+"""
+
+import argparse
+import json
+import random
+import time
+from collections import defaultdict
+from pathlib import Path
+
+from main_job import create_unseen_formula
+from support import DRIFT_LIMIT, Cluster, describe_exchanges, describe_seconds
+
+from fewround.report.comparison import compare_fits
+from fewround.report.verification import verify_result
+
+
+def time_fits(cluster, truth, arguments):
+    generator, all_seconds = random.Random(arguments.label), []
+    for index in range(arguments.repeats):
+        time.sleep(max(arguments.start_at + index * arguments.period - time.time(), 0))
+        formula = create_unseen_formula(truth, generator) if arguments.unseen else truth["formula"]
+        commit_seconds = 0.0
+        if arguments.commit:
+            _, commit_seconds = cluster.run_command("dataset", "commit", arguments.dataset)
+        document, seconds = cluster.run_command(
+            "fit", arguments.dataset, "--formula", formula, "--exposure", "exposure"
+        )
+        all_seconds.append(commit_seconds + seconds)
+        (arguments.results / f"{arguments.label}-{index}.json").write_text(json.dumps(document))
+        manifest = document["manifest"]
+        worker_count = len({entry["worker"] for entry in manifest["rounds"][-1]["contributions"]})
+        print(
+            f"commit {commit_seconds:.2f} s, fit {seconds:.2f} s ({describe_exchanges(document)}), "
+            f"{worker_count} workers, "
+            f"{manifest['diagnostics']['network_bytes'] / worker_count / 1000:.0f} KB each, "
+            f"bounds {manifest['diagnostics']['round_drift_bounds']}",
+            flush=True,
+        )
+    print(f"{arguments.label}: {describe_seconds(all_seconds)}")
+
+
+def check_fits(cluster, truth, arguments):
+    paths_by_snapshot = defaultdict(list)
+    for path in sorted(arguments.results.glob("*.json"), key=lambda path: path.stat().st_mtime):
+        manifest = json.loads(path.read_text())["manifest"]
+        if manifest["dataset"] == arguments.dataset:
+            paths_by_snapshot[manifest["snapshot"]].append(path)
+    *_, paths = paths_by_snapshot.values()  # only the latest snapshot's files are sure to exist
+    reference = json.loads(paths[0].read_text())
+    outcome, seconds = cluster.run_command("verify", paths[0], "--recompute")
+    print(f"{reference['row_count']:,} rows recomputed in {seconds:.0f} s: {outcome}")
+    shifts = []
+    for path in paths:
+        document = json.loads(path.read_text())
+        if problems := verify_result(document):
+            raise AssertionError(f"{path}: {problems}")
+        shifts += [abs(row["shift"]) for row in compare_fits(reference, document)["coefficients"]]
+    print(f"{len(paths)} fits differ from it by at most {max(shifts):.1e} SE")
+    scores = [
+        (row["estimate"] - truth["coefficients"][row["name"]]) / row["standard_error"]
+        for row in reference["coefficients"]
+    ]
+    root_mean_square = (sum(score**2 for score in scores) / len(scores)) ** 0.5
+    largest = max(map(abs, scores))
+    print(f"against the generating model: largest |z| {largest:.2f}, RMS {root_mean_square:.2f}")
+    if max(shifts) > DRIFT_LIMIT:
+        raise AssertionError("a fit differs from the recomputed one")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("action", choices=["time", "check"])
+    parser.add_argument("--config", type=Path, required=True)
+    parser.add_argument("--truth", type=Path, required=True, help="written by synth")
+    parser.add_argument("--results", type=Path, required=True, help="a directory")
+    parser.add_argument("--dataset", default="claims")
+    parser.add_argument("--label", default="fit")
+    parser.add_argument("--repeats", type=int, default=1)
+    parser.add_argument("--unseen", action="store_true", help="a new formula each time")
+    parser.add_argument("--commit", action="store_true", help="commit before each fit")
+    parser.add_argument("--start-at", type=float, default=0, help="Unix seconds")
+    parser.add_argument("--period", type=float, default=0, help="seconds between starts")
+    arguments = parser.parse_args()
+    arguments.results.mkdir(parents=True, exist_ok=True)
+    action = time_fits if arguments.action == "time" else check_fits
+    action(Cluster(arguments.config, 0.0), json.loads(arguments.truth.read_text()), arguments)
+
+
+if __name__ == "__main__":
+    main()
