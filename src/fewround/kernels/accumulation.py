@@ -9,6 +9,7 @@ from fewround.kernels.vector_ir import LANE_COUNT
 from fewround.kernels.vectors import (
     BLOCK_SIZE,
     add_inner_products,
+    add_leading_groups,
     add_products,
     add_scalars,
     add_vectors,
@@ -46,23 +47,31 @@ def accumulate_products(
         )
         output = get_column(addresses, index)
         locate_rows(output, count, table, get_codes(codes, index), group.table_stride)
-    # The inner loops run over tables. A run of equal codes makes each update wait for the last
-    # one to the same table, and the other tables fill that time.
+    # The inner loops run over tables: an update waits for the last one to the same cell, and the
+    # other tables fill that time.
     for first_lane in range(0, plan.lane_count if len(groups) else 0, LANE_COUNT):
         for row in range(0, count, LANE_COUNT):
-            _add_cells_by_lanes(plan, advance_pointer(tile, row), first_lane)
+            _add_cells_by_lanes(
+                plan, advance_pointer(tile, row), advance_pointer(codes, row), first_lane
+            )
             queue = prefetch_lines(queue)
-    for row in range(0, count if len(groups) > 1 else 0, LANE_COUNT):
+    for row in range(0, count if len(groups) > plan.leading_count else 0, LANE_COUNT):
         _add_cells_by_cells(plan, advance_pointer(tile, row), advance_pointer(codes, row))
     return queue
 
 
 @define_inline
-def _add_cells_by_lanes(plan: Plan, rows: Pointer, first_lane: int) -> None:
-    """Add one vector of weighted lanes to the cells of each of `LANE_COUNT` rows."""
+def _add_cells_by_lanes(plan: Plan, rows: Pointer, codes: Pointer, first_lane: int) -> None:
+    """Add one vector of weighted lanes to the cells of each of `LANE_COUNT` rows.
+
+    With the first vector, also add the pairs of cells of the leading groups.
+    """
     vectors = load_transposed(get_column(rows, plan.first_lane_column + first_lane))
-    for index in range(len(plan.groups)):
-        cells = load_addresses(get_column(rows, plan.first_code_column + len(plan.groups) + index))
+    leading_count = 0 if first_lane else plan.leading_count
+    addresses = get_column(rows, plan.first_code_column + len(plan.groups))
+    add_leading_groups(addresses, codes, vectors, leading_count)
+    for index in range(leading_count, len(plan.groups)):
+        cells = load_addresses(get_column(addresses, index))
         lane = plan.groups[index].lane
         if lane == 0:
             add_vectors(cells, first_lane, vectors)
@@ -73,8 +82,8 @@ def _add_cells_by_lanes(plan: Plan, rows: Pointer, first_lane: int) -> None:
 
 @define_inline
 def _add_cells_by_cells(plan: Plan, rows: Pointer, codes: Pointer) -> None:
-    """Add the weight of each of `LANE_COUNT` rows to every pair of its cells."""
-    for index in range(1, len(plan.groups)):
+    """Add the weight of each of `LANE_COUNT` rows to its remaining pairs of cells."""
+    for index in range(plan.leading_count, len(plan.groups)):
         cells = load_addresses(get_column(rows, plan.first_code_column + len(plan.groups) + index))
         weights = load_scalars(get_column(rows, plan.first_lane_column + plan.groups[index].lane))
         for other in range(index):

@@ -17,6 +17,7 @@ from fewround.kernels.intrinsics import Pointer, advance_pointer, cast_pointer, 
 from fewround.kernels.jit import compile_callback, define_inline
 from fewround.kernels.vector_ir import (
     broadcast_scalar,
+    emit_cases,
     emit_loop,
     gather_vector,
     load_scalar,
@@ -24,7 +25,6 @@ from fewround.kernels.vector_ir import (
     permute_vector,
     store_vector,
 )
-from fewround.model.columns import get_values as decode_column  # noqa: F401
 from fewround.protocol.rows import Column
 
 _STEP_ROW_COUNT = 32  # also the number of entries in a byte table
@@ -67,7 +67,7 @@ def describe_columns(
     """Return the descriptors, and arrays that the caller must keep alive while it uses them."""
     fields: list[int] = []
     arrays = []
-    for is_factor, columns, entry_dtype in ((True, factors, "u2"), (False, numbers, "f8")):
+    for is_factor, columns, entry_dtype in ((True, factors, np.uint16), (False, numbers, float)):
         for column in columns:
             if column is None:
                 fields += (_ABSENT, 0, 0, 0, 0)
@@ -153,15 +153,9 @@ def _read_column(
     _: Any, _descriptor: Any, _start: Any, _count: Any, _output: Any, _center: Any, _scale: Any
 ) -> Any:
     def generate(_context: Any, builder: Any, _: Any, arguments: Any) -> None:
-        end = builder.append_basic_block()
-        switch = builder.switch(load_scalar(builder, arguments[0], _FORMAT), end)
-        for code, form in enumerate(_FORMATS):
-            block = builder.append_basic_block()
-            switch.add_case(code, block)
-            builder.position_at_end(block)
-            _emit_reader(builder, form, *arguments)
-            builder.branch(end)
-        builder.position_at_end(end)
+        selector = load_scalar(builder, arguments[0], _FORMAT)
+        for code in emit_cases(builder, selector, range(len(_FORMATS))):
+            _emit_reader(builder, _FORMATS[code], *arguments)
 
     return _READER_SIGNATURE, generate
 

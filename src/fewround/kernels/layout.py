@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 from fewround.errors import RefusalError
 from fewround.kernels.tile import FIRST_VARIABLE
 from fewround.kernels.vector_ir import LANE_COUNT
-from fewround.kernels.vectors import BLOCK_SIZE
+from fewround.kernels.vectors import BLOCK_SIZE, LEADING_LIMIT
 from fewround.model.design import Design, Term
 
 MAXIMUM_FEATURE_COUNT = 2**16  # a cell's code is its feature index, as a uint16
@@ -60,6 +60,7 @@ class Plan(NamedTuple):
     lane_stride: int  # of the table of lanes by lanes
     first_lane_column: int  # in the tile
     first_code_column: int
+    leading_count: int  # the first groups, which have no variable and share an unrolled loop
 
 
 @dataclass(frozen=True, slots=True)
@@ -144,6 +145,7 @@ def _create_layout(
         lane_stride,
         FIRST_VARIABLE + lane_count,
         first_code_column,
+        min(sum(group.lane == 0 for group in groups), LEADING_LIMIT),
     )
     factor_indices = tuple(index for group in groups for index in group.level_counts)
     column_count = first_code_column + 2 * len(groups)  # the codes, then their rows' addresses

@@ -24,7 +24,13 @@ from fewround.kernels.tile import (
     get_codes,
     get_column,
 )
-from fewround.kernels.vectors import add_entries, add_multiple, check_codes, fill_codes
+from fewround.kernels.vectors import (
+    add_entries,
+    add_leading_entries,
+    check_codes,
+    combine_columns,
+    fill_codes,
+)
 from fewround.model.columns import get_values
 from fewround.model.design import Design, EncodedBatch
 from fewround.protocol.aggregate import FloatArray
@@ -122,9 +128,9 @@ def load_features(
 def evaluate_predictor(plan: Plan, effects: Pointer, tile: Pointer, count: int) -> None:
     """Fill the tile's predictor from its offset and features."""
     output, variables = get_column(tile, PREDICTOR), get_column(tile, FIRST_VARIABLE)
-    for lane in range(plan.score_lane):
-        addends = output if lane else get_column(tile, OFFSET)
-        add_multiple(output, count, addends, get_column(variables, lane), effects[lane])
-    for index in range(len(plan.groups)):
-        codes = get_codes(tile, plan.first_code_column + index)
+    combine_columns(output, count, get_column(tile, OFFSET), variables, effects, plan.score_lane)
+    first_codes = get_codes(tile, plan.first_code_column)
+    add_leading_entries(output, count, effects, first_codes, plan.leading_count)
+    for index in range(plan.leading_count, len(plan.groups)):
+        codes = get_codes(first_codes, index)
         add_entries(output, count, effects, codes, get_column(variables, plan.groups[index].lane))

@@ -39,7 +39,7 @@ from fewround.kernels.tile import (
     create_tile,
     get_column,
 )
-from fewround.kernels.vectors import add_multiple, fill_column
+from fewround.kernels.vectors import combine_columns, fill_column
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.families import Family
 from fewround.protocol.aggregate import FloatArray
@@ -72,8 +72,7 @@ class _Pass(NamedTuple):
     reader_address: int
     loss_address: int
     family_parameter: float
-    has_null_model: bool
-    null_intercept: float
+    null_estimate: FloatArray  # empty unless the null model is requested
     effects: FloatArray
     tile: FloatArray
     step_count: int
@@ -113,7 +112,7 @@ def compute_sums(
     gradient, hessian = expansions[0]
     expected = expansions[-1][1] if with_expected else None
     (_, _, deviance, pearson), null_totals = state.totals.tolist()
-    null = NullSums(*null_totals[:3]) if state.has_null_model else None
+    null = None if null_intercept is None else NullSums(*null_totals[:3])
     return Sums(row_count, gradient, hessian, expected, deviance, pearson, null)
 
 
@@ -129,8 +128,7 @@ def _start_pass(
         compile_reader().address,
         compile_loss(family.name).address,
         float(family.parameter),
-        null_intercept is not None,
-        float(null_intercept or 0.0),
+        np.array([] if null_intercept is None else [null_intercept], np.float64),
         compute_effects(layout, estimate),
         create_tile(layout.column_count),
         step_count,
@@ -158,9 +156,10 @@ def _accumulate_batch(
             descriptor = get_descriptor(descriptors, len(plan.inputs) + column)
             output = get_column(tile, column)
             call_address(state.reader_address, (descriptor, start, count, output, 0.0, 1.0))
-        if state.has_null_model:
+        if len(state.null_estimate):
             offset, ones = get_column(tile, OFFSET), get_column(tile, FIRST_VARIABLE)
-            add_multiple(get_column(tile, PREDICTOR), count, offset, ones, state.null_intercept)
+            intercept = get_pointer(state.null_estimate)
+            combine_columns(get_column(tile, PREDICTOR), count, offset, ones, intercept, 1)
             _evaluate_loss(state, tile, count, TOTAL_COUNT)
         evaluate_predictor(plan, get_pointer(state.effects), tile, count)
         _evaluate_loss(state, tile, count, 0)

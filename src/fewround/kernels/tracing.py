@@ -95,7 +95,8 @@ def _evaluate_polynomial(coefficients: Sequence[float], x: Traced) -> Any:
 def _trace_exp(argument: Traced) -> Any:
     """The relative error is below 1e-15. The result is infinite above 709.4, and never zero."""
     builder = argument.builder
-    value: Any = np.minimum(np.maximum(argument, -708.0), 710.0)
+    value: Any = argument
+    value = np.minimum(np.maximum(value, -708.0), 710.0)
     rounded = value * (1.0 / math.log(2.0)) + _ROUNDER
     exponent = rounded - _ROUNDER
     remainder = (value - exponent * _LOG2_HIGH) - exponent * _LOG2_LOW  # at most log(2) / 2

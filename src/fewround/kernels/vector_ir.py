@@ -28,6 +28,19 @@ def emit_loop(builder: Any, start: Any, stop: Any, step: int) -> Iterator[Any]:
     last_block.terminator.set_metadata("llvm.loop", loop)
 
 
+def emit_cases(builder: Any, selector: Any, values: range) -> Iterator[int]:
+    """Yield each value with `builder` in the block that runs if `selector` equals it."""
+    end = builder.append_basic_block()
+    switch = builder.switch(selector, end)
+    for value in values:
+        block = builder.append_basic_block()
+        switch.add_case(value, block)
+        builder.position_at_end(block)
+        yield value
+        builder.branch(end)
+    builder.position_at_end(end)
+
+
 def load_scalar(builder: Any, pointer: Any, index: int) -> Any:
     return builder.load(builder.gep(pointer, [cgutils.intp_t(index)], inbounds=True))
 

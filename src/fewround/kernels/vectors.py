@@ -20,8 +20,10 @@ from fewround.kernels.vector_ir import (
     add_lanes,
     broadcast_scalar,
     build_vector,
+    emit_cases,
     emit_loop,
     gather_vector,
+    get_lane,
     load_index,
     load_scalar,
     load_vector,
@@ -32,6 +34,8 @@ from fewround.kernels.vector_ir import (
 )
 
 BLOCK_SIZE = 3  # 3 x 3 sums and their operands need 13 vectors
+LEADING_LIMIT = 5  # the most groups of an unrolled loop, whose code grows with their square
+_CODE_STRIDE = 4 * COLUMN_STRIDE  # in uint16 values
 _WIDE = 4 * LANE_COUNT  # the rows of one iteration of a short loop
 _COLUMN = types.CPointer(types.float64)
 _QUEUE = types.Tuple((types.CPointer(types.int64), types.intp))
@@ -82,16 +86,19 @@ def fill_column(builder: Any, output: Any, count: Any, value: Any) -> None:
         store_vector(builder, builder.gep(output, [row]), broadcast_scalar(builder, value, _WIDE))
 
 
-@_define_operation(types.void(_COLUMN, types.intp, _COLUMN, _COLUMN, types.float64))
-def add_multiple(
-    builder: Any, output: Any, count: Any, addends: Any, values: Any, multiplier: Any
+@_define_operation(types.void(_COLUMN, types.intp, _COLUMN, _COLUMN, _COLUMN, types.intp))
+def combine_columns(
+    builder: Any, output: Any, count: Any, addends: Any, first: Any, slopes: Any, column_count: Any
 ) -> None:
-    """Write `addends + values * multiplier`."""
-    multipliers = broadcast_scalar(builder, multiplier, _WIDE)
+    """Write `addends` plus each of `column_count` consecutive columns times its slope."""
     with _iterate_rows(builder, count, _WIDE) as row:
-        vector, addend = (_load_rows(builder, column, row) for column in (values, addends))
-        result = multiply_add(builder, vector, multipliers, addend)
-        store_vector(builder, builder.gep(output, [row]), result)
+        total = cgutils.alloca_once_value(builder, _load_rows(builder, addends, row))
+        with _iterate_rows(builder, column_count, 1) as index:
+            offset = builder.add(row, builder.mul(index, index.type(COLUMN_STRIDE)))
+            slope = broadcast_scalar(builder, builder.load(builder.gep(slopes, [index])), _WIDE)
+            values = _load_rows(builder, first, offset)
+            builder.store(multiply_add(builder, values, slope, builder.load(total)), total)
+        store_vector(builder, builder.gep(output, [row]), builder.load(total))
 
 
 @_define_operation(types.void(_COLUMN, types.intp, _COLUMN, _COLUMN))
@@ -109,6 +116,23 @@ def add_entries(builder: Any, output: Any, count: Any, table: Any, codes: Any, v
         vector, addend = (_load_rows(builder, c, row, LANE_COUNT) for c in (values, output))
         result = multiply_add(builder, entries, vector, addend)
         store_vector(builder, builder.gep(output, [row]), result)
+
+
+@_define_operation(types.void(_COLUMN, types.intp, _COLUMN, _CODES, types.intp))
+def add_leading_entries(
+    builder: Any, output: Any, count: Any, table: Any, codes: Any, column_count: Any
+) -> None:
+    """Add `table[codes]` for each of `column_count` consecutive columns of codes."""
+    for group_count in emit_cases(builder, column_count, range(1, LEADING_LIMIT + 1)):
+        with _iterate_rows(builder, count, 4) as first:
+            for lane in range(4):
+                row = builder.add(first, first.type(lane))
+                target, row_codes = builder.gep(output, [row]), builder.gep(codes, [row])
+                indices = (
+                    load_index(builder, row_codes, g * _CODE_STRIDE) for g in range(group_count)
+                )
+                entries = [builder.load(builder.gep(table, [index])) for index in indices]
+                builder.store(functools.reduce(builder.fadd, entries, builder.load(target)), target)
 
 
 @_define_operation(types.void(_CODES, types.intp, types.uint16))
@@ -233,3 +257,22 @@ def prefetch_lines(builder: Any, queue: Any) -> list[Any]:
         prefetch_address(builder, address)
         builder.store(builder.add(address, increment), entry)
     return [builder.gep(entries, [length]), count]
+
+
+@_define_operation(types.void(_COLUMN, _CODES, _VECTORS, types.intp))
+def add_leading_groups(builder: Any, addresses: Any, codes: Any, vectors: Any, count: Any) -> None:
+    """Do `add_vectors` and `add_scalars` for the first `count` groups, one row at a time.
+
+    Consecutive updates then go to different tables, so none waits for the one before it.
+    """
+    addresses = builder.bitcast(addresses, addresses.type.as_pointer())
+    for group_count in emit_cases(builder, count, range(1, LEADING_LIMIT + 1)):
+        for row, vector in enumerate(cgutils.unpack_tuple(builder, vectors)):
+            groups, weight = range(group_count), get_lane(builder, vector, 0)
+            cells = [load_scalar(builder, addresses, g * COLUMN_STRIDE + row) for g in groups]
+            columns = [load_index(builder, codes, g * _CODE_STRIDE + row) for g in groups]
+            for group, cell in enumerate(cells):
+                store_vector(builder, cell, builder.fadd(load_vector(builder, cell), vector))
+                for column in columns[:group]:
+                    target = builder.gep(cell, [column])
+                    builder.store(builder.fadd(builder.load(target), weight), target)
