@@ -24,7 +24,7 @@ Moments = Callable[[FloatArray], tuple[FloatArray, FloatArray, FloatArray]]
 # The values of a column, and the code of the level for which it is an indicator, if any.
 Multiplier = tuple[NDArray[Any], int | None]
 
-CHUNK_ROW_COUNT = 8192
+CHUNK_ROW_COUNT = 2**16  # shorter NumPy calls make the threads contend for the GIL
 STEP_TOLERANCE = 1e-5  # standard errors
 MAXIMUM_ITERATION_COUNT = 30
 INDICATOR = re.compile(r"C\((?P<column>\w+).*\)\[(T\.)?(?P<label>.*)\]")
