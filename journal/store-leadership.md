@@ -58,3 +58,14 @@ With `max_page_count` as the limit, the first version passed. On a 40 MB tmpfs
 | The same, with the reserve present | Deletions fitted in the log, whose checkpoint stayed blocked | Any write that finds the disk full releases the reserve, vacuums, and retries once |
 
 After these, 80 seeded schedules with restarts and another program filling the disk pass.
+
+## Renewal on the event loop
+
+The figures above had the lease renewed by a task on the coordinator's event loop. The first
+five-year capacity run then lost its lease after 21 minutes, with no fault: it ran synchronous steps
+back to back on a loaded machine, and a renewal needs several turns of the loop. A first commit of
+40,000 files also occupies the loop for over a second, and would do so on each new leader.
+
+A thread now renews the lease, and stops if the loop has not run for 60 s. A test blocks the loop for
+4 s. Three runs each, median and worst: coordinator killed 2.29, 2.38; paused 2.21, 2.37; etcd leader
+killed 1.28, 2.13; paused 3.13, 3.13; both paused 4.54, 4.55.
