@@ -20,9 +20,10 @@ from fewround.kernels.vector_ir import (
     emit_cases,
     emit_loop,
     gather_vector,
+    has_cpu_feature,
     load_scalar,
     load_vector,
-    permute_vector,
+    permute_bytes,
     store_vector,
 )
 from fewround.protocol.rows import Column
@@ -180,12 +181,13 @@ def _emit_reader(
     output = builder.bitcast(output, entry.as_pointer())
     if form.is_factor:
         multiplier = builder.fptoui(multiplier, entry)
+    is_permuted = form.has_byte_table and has_cpu_feature("avx2")
 
     def emit_rows(row: Any, width: int) -> None:
         source, target = builder.gep(values, [builder.add(start, row)]), builder.gep(output, [row])
-        if form.has_byte_table and width > 1:
+        if is_permuted and width > 1:
             entries = (load_vector(builder, pointer, item, width) for pointer in (table, source))
-            vector = _convert_vector(builder, permute_vector(builder, *entries), "u", entry)
+            vector = _convert_vector(builder, permute_bytes(builder, *entries), "u", entry)
         elif form.has_dictionary:
             vector = gather_vector(builder, dictionary, source, width)
         else:
@@ -199,7 +201,7 @@ def _emit_reader(
             vector = builder.fsub(vector, broadcast_scalar(builder, center, width))
             store_vector(builder, target, builder.fmul(vector, multipliers))
 
-    width = 8 if form.has_dictionary and not form.has_byte_table else _STEP_ROW_COUNT
+    width = 8 if form.has_dictionary and not is_permuted else _STEP_ROW_COUNT
     whole_count = builder.and_(count, count.type(-width))
     for first, stop, step in ((count.type(0), whole_count, width), (whole_count, count, 1)):
         with emit_loop(builder, first, stop, step) as row:

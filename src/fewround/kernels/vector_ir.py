@@ -1,6 +1,6 @@
 """Emitting LLVM IR for short vectors.
 
-The IR names no instruction set: LLVM splits each vector into the registers of the machine at hand.
+LLVM splits each vector into the registers of the machine at hand.
 """
 
 from collections.abc import Iterator, Sequence
@@ -9,10 +9,17 @@ from typing import Any
 
 from llvmlite import ir
 from numba.core import cgutils
+from numba.core.registry import cpu_target
 
 LANE_COUNT = 8  # float64 values in a cache line
 FLOAT = ir.DoubleType()
 _INT32 = ir.IntType(32)
+
+
+def has_cpu_feature(name: str) -> bool:
+    """Return whether the target CPU has this LLVM feature. Numba's cache key includes them."""
+    _, _, features = cpu_target.target_context.codegen().magic_tuple()
+    return f"+{name}" in features.split(",")
 
 
 @contextmanager
@@ -86,10 +93,18 @@ def gather_vector(builder: Any, table: Any, indices: Any, width: int = LANE_COUN
     return build_vector(builder, [builder.load(builder.gep(table, [offset])) for offset in offsets])
 
 
-def permute_vector(builder: Any, table: Any, indices: Any) -> Any:
-    """Return `table[indices[i]]` for two vectors. LLVM emits pshufb, vpermb or tbl for bytes."""
-    lanes = (get_lane(builder, indices, lane) for lane in range(indices.type.count))
-    return build_vector(builder, [builder.extract_element(table, lane) for lane in lanes])
+def permute_bytes(builder: Any, table: Any, indices: Any) -> Any:
+    """Return `table[indices[i]]` for two vectors of 32 bytes. The CPU must have AVX2.
+
+    The instruction looks up 16 entries, so it runs once for each half of the table.
+    """
+    function_type = ir.FunctionType(table.type, [table.type] * 2)
+    function = cgutils.get_or_insert_function(
+        builder.module, function_type, "llvm.x86.avx2.pshuf.b"
+    )
+    halves = (shuffle_vectors(builder, table, table, [*range(i, i + 16)] * 2) for i in (0, 16))
+    low, high = (builder.call(function, [half, indices]) for half in halves)
+    return builder.select(builder.icmp_signed("<", indices, indices.type(16)), low, high)
 
 
 def multiply_add(builder: Any, left: Any, right: Any, addend: Any) -> Any:

@@ -24,6 +24,7 @@ from fewround.kernels.vector_ir import (
     emit_loop,
     gather_vector,
     get_lane,
+    has_cpu_feature,
     load_index,
     load_scalar,
     load_vector,
@@ -159,13 +160,14 @@ def add_inner_products(
     builder: Any, output: Any, count: Any, left: Any, right: Any, stride: Any
 ) -> None:
     """Add to `output[i * stride + j]` for `BLOCK_SIZE` consecutive columns i and j of each side."""
-    indices, zero = range(BLOCK_SIZE), ir.VectorType(FLOAT, LANE_COUNT)(0.0)
+    width = 8 if has_cpu_feature("avx512f") else 4  # the sums must stay in registers
+    indices, zero = range(BLOCK_SIZE), ir.VectorType(FLOAT, width)(0.0)
     sums = [[cgutils.alloca_once_value(builder, zero) for _ in indices] for _ in indices]
-    with _iterate_rows(builder, count, LANE_COUNT) as row:
+    with _iterate_rows(builder, count, width) as row:
         rows = [builder.add(row, row.type(index * COLUMN_STRIDE)) for index in indices]
-        ys = [_load_rows(builder, right, offset, LANE_COUNT) for offset in rows]
+        ys = [_load_rows(builder, right, offset, width) for offset in rows]
         for offset, totals in zip(rows, sums, strict=True):
-            x = _load_rows(builder, left, offset, LANE_COUNT)
+            x = _load_rows(builder, left, offset, width)
             for y, total in zip(ys, totals, strict=True):
                 builder.store(multiply_add(builder, x, y, builder.load(total)), total)
     for index, totals in enumerate(sums):
