@@ -204,3 +204,47 @@ def test_unusable_column(formula, options, expected):
 
 def test_no_rows():
     assert "no rows" in str(get_refusal("y ~ year", TABLE[:0]))
+
+
+@pytest.mark.parametrize(
+    "rates",
+    [np.array([0.1, 0.3, 0.7, 0.9]).astype(dtype) for dtype in ("f8", "f4")]
+    + [np.array([0.1, 0.3, 0.7, 0.9], "f4").astype("f8")],
+)
+def test_conditions_and_bands_do_not_depend_on_float_width(rates):
+    """The float32 of 0.1 and of 0.3 is larger than the float64; that of 0.7 and 0.9 is smaller."""
+    table = create_table(y=[0, 1, 2, 3], rate=rates)
+    for where, expected in {
+        "rate == 0.1 or 0.7 == rate": [0, 2],
+        "rate != 0.3": [0, 2, 3],
+        "0.1 < rate < 0.9": [1, 2],
+        "rate <= 0.3 or rate >= 0.9": [0, 1, 3],
+    }.items():
+        assert select_rows(where, table) == expected
+    for term, expected in {
+        "cut(rate, [0, 0.1, 0.7, 0.9])": [0, 1, 1, 2],
+        "cut(rate, [0.1, 0.7, 0.9, 1], right=False)": [0, 0, 1, 2],
+        "cut(rate, [0.1, 0.3, 0.9], include_lowest=True)": [0, 0, 1, 1],
+    }.items():
+        (batch,) = encode_tables(bind_tables(f"y ~ {term}", table).design, table)
+        assert get_values(batch.factors[0]).tolist() == expected
+
+
+def test_value_next_to_a_constant_is_not_equal_to_it():
+    table = create_table(y=[0, 1, 2], rate=[0.1, 0.1 + 1e-9, 1048576.25])
+    assert select_rows("rate <= 0.1 or rate == 1048576.2", table) == [0]
+
+
+@pytest.mark.parametrize(
+    ("formula", "where", "expected"),
+    [
+        ("y ~ 1", "year > 2019 AND flag", "write and, or, not, in"),
+        ("y ~ 1", "amount is not null", "write notnull(x)"),
+        ("y ~ 1", "region == b", "put it in quotes"),
+        ("y ~ factor(year)", None, "Write C(x)"),
+        ("y ~ bs(year, 4)", None, "use poly()"),
+        ("y ~ C(year, Treatment(reference='2020'))", None, "Write it without quotes"),
+    ],
+)
+def test_sql_and_r_spellings_get_a_hint(formula, where, expected):
+    assert expected in get_refusal(formula, TABLE, where=where).reason.message

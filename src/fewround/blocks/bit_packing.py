@@ -12,6 +12,8 @@ from llvmlite import ir
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
+from fewround.compilation import compile_with_cache
+
 Bytes = NDArray[np.uint8]
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
@@ -23,7 +25,7 @@ PADDING_BYTES = 8  # `decode_runs` may overwrite this many bytes after the last 
 
 def compile_function(function: _Function) -> _Function:
     """Compile without reference counting, which would cost two atomic operations per call."""
-    return cast(_Function, numba.njit(nogil=True, cache=True, _nrt=False)(function))
+    return cast(_Function, compile_with_cache(function, numba.njit, nogil=True, _nrt=False))
 
 
 def _get_word_pointer(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:

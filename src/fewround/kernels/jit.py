@@ -8,6 +8,7 @@ from typing import Any, TypeVar, cast
 import numba
 from numba.extending import register_jitable
 
+from fewround.compilation import compile_with_cache
 from fewround.model import families
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -32,13 +33,13 @@ def _set_cache_name(function: Callable[..., Any], name: str) -> None:
 def define_kernel(function: Function) -> Function:
     """Compile a function that Python calls, on first use, and cache it on disk."""
     _set_cache_name(function, function.__name__)
-    return cast(Function, numba.njit(nogil=True, cache=True, **_OPTIONS)(function))
+    return cast(Function, compile_with_cache(function, numba.njit, nogil=True, **_OPTIONS))
 
 
 def compile_callback(function: Callable[..., Any], name: str, signature: Any) -> Any:
     """Compile a function that kernels call through its `address`, and cache it on disk."""
     _set_cache_name(function, name)
-    return numba.cfunc(signature, cache=True, **_OPTIONS)(function)
+    return compile_with_cache(function, numba.cfunc, sig=signature, **_OPTIONS)
 
 
 def define_inline(function: Function) -> Function:

@@ -125,6 +125,12 @@ def convert_to_labels(kind: str, entries: NDArray[Any]) -> list[Label]:
     return list(entries.tolist())
 
 
+def find_float32_alias(constant: float) -> float | None:
+    """Return the other value whose label is `constant`, such as 0.10000000149 for 0.1."""
+    alias = float(np.float32(constant)) if abs(constant) < 2**63 else constant
+    return alias if alias != constant and _convert_float(alias) == constant else None
+
+
 def _convert_float(value: float) -> int | float:
     """Return an integer if possible, and 0.1 for the float32 that is nearest to 0.1."""
     if value.is_integer() and abs(value) < 2**63:

@@ -15,6 +15,7 @@ from fewround.model.columns import (
     MICROSECONDS_PER_DAY,
     NUMERIC_KINDS,
     TIME_KINDS,
+    find_float32_alias,
     get_entries,
     get_values,
     index_column,
@@ -202,10 +203,19 @@ def _compare(expression: Expression, operands: list[Column]) -> Column:
 
     def compare(*arrays: Array) -> Array:
         if any(array.dtype.kind == "f" for array in arrays):
-            return function(*(array.astype(np.float64, copy=False) for array in arrays))
+            return _compare_floats(function, *arrays)
         return function(*(array if array.ndim else array.item() for array in arrays))
 
     return apply_function("boolean", compare, [mark_nan_as_null(operand) for operand in operands])
+
+
+def _compare_floats(function: Callable[..., Array], left: Array, right: Array) -> Array:
+    """A row that stores a constant such as 0.1 as float32 equals that constant."""
+    result = function(left, right, signature=(np.float64, np.float64, np.bool_))
+    rows, constant = (left, right) if left.ndim else (right, left)
+    if rows.ndim and not constant.ndim and (alias := find_float32_alias(float(constant))):
+        result[rows == np.float64(alias)] = function(constant, constant)
+    return result
 
 
 def _negate(expression: Expression, operands: list[Column]) -> Column:

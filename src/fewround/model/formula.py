@@ -128,7 +128,8 @@ def _check_text(name: str, text: str | None) -> None:
         )
         raise RefusalError("limit_exceeded", message, [name])
     if not text.strip() or text.encode(errors="replace").decode() != text:
-        raise RefusalError("invalid_model", f"The {name} is empty or not valid Unicode.", [name])
+        message = f"`{name}` is empty or not valid Unicode. Correct it, or omit it."
+        raise RefusalError("invalid_model", message, [name])
 
 
 def _parse_terms(operand_terms: list[OperandTerm]) -> tuple[list[FormulaTerm], list[Input]]:

@@ -12,6 +12,7 @@ from fewround.model.columns import (
     TIME_KINDS,
     convert_to_labels,
     count_rows,
+    find_float32_alias,
     get_entries,
     index_column,
 )
@@ -24,7 +25,7 @@ from fewround.model.operands import (
     index_narrow_integers,
     require_kinds,
 )
-from fewround.model.row_loops import compute_hashes
+from fewround.model.row_loops import compute_hashes, find_band_indices
 from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import Column
 
@@ -72,18 +73,22 @@ def _assign_bands(expression: Expression, column: Column) -> Column:
     if len(bands) < 3:  # only in a damaged saved fit; the row loops do not check indices
         raise EvaluationError("cut() has no band", expression)
     edges = np.array(bands[::2], np.float64)
-    # After this adjustment, band k holds the values with edges[k] < value <= edges[k + 1].
+    # Band k holds the values with thresholds[k] < value <= thresholds[k + 1].
     lowered = slice(int(bool(includes_lowest)) if is_right_closed else None)
-    edges[lowered] = np.nextafter(edges[lowered], -np.inf)
+    thresholds = edges.copy()
+    thresholds[lowered] = np.nextafter(edges[lowered], -np.inf)
+    # A row that stores an edge such as 0.1 as float32 belongs to the band of that edge.
+    aliases = np.array([find_float32_alias(edge) or np.nan for edge in edges.tolist()])
+    aliases[(aliases > thresholds) == (edges > thresholds)] = np.nan
     column = index_narrow_integers(column)
-    entries = get_entries(column).astype(np.float64, copy=False)
-    if row_count := count_rows(column, (entries <= edges[0]) | (entries > edges[-1])):
-        problem = "a value is outside the edges of cut(); extend them, for example to -inf and inf"
-        raise EvaluationError(problem, expression, row_count)
-    indices = np.zeros(len(entries), np.min_scalar_type(len(edges)))
-    for edge in edges[1:-1]:  # faster than a binary search, which mispredicts its branches
-        indices += entries > edge
+    indices = find_band_indices(get_entries(column), thresholds, aliases)
     labels = np.array(bands[1::2], object)
+    if indices.max() >= len(labels):
+        is_outside = indices >= len(labels)
+        if row_count := count_rows(column, is_outside):
+            problem = "a value is outside the edges of cut(); extend them, such as to -inf and inf"
+            raise EvaluationError(problem, expression, row_count)
+        indices[is_outside] = 0
     if column.dictionary is None:
         return Column("string", indices, labels, column.nulls)
     return replace(column, kind="string", dictionary=labels[indices])

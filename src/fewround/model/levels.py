@@ -122,6 +122,8 @@ class _LevelChoice:
             return self._levels.index(label)
         name, levels = self._observed.name, [repr(level) for level in self._levels]
         hint = suggest_match(str(label), map(str, self._levels)) if isinstance(label, str) else ""
+        if str(label) in map(str, self._levels):
+            hint = f" Write it {'without' if isinstance(label, str) else 'in'} quotes."
         message = (
             f"The {role} {label!r} is not a level of {name}.{hint}"
             f" The levels are {abbreviate_names(levels)}."

@@ -2,11 +2,12 @@
 
 from typing import Any
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
 
-_ROWS_PER_EXIT_TEST = 2048
+from fewround.compilation import compile_loop
+
+_TILE_ROW_COUNT = 2048
 
 
 def _view_bits(array: NDArray[Any]) -> NDArray[Any]:
@@ -36,7 +37,23 @@ def compute_hashes(bits: NDArray[np.uint64], seed: int) -> NDArray[np.uint32]:
     return hashes
 
 
+def find_band_indices(
+    values: NDArray[Any], thresholds: NDArray[np.float64], exceptions: NDArray[np.float64]
+) -> NDArray[np.uint8]:
+    """Count the `thresholds` below each value, less one, so that 255 stands for none.
+
+    A value that equals `exceptions[k]` counts as being on the other side of `thresholds[k]`.
+    """
+    floats = (values if values.dtype == np.float32 else values.astype(float, copy=False)).view()
+    floats.flags.writeable = False
+    indices = np.full(len(values), 255, np.uint8)
+    _count_thresholds(floats, thresholds, exceptions, indices)
+    return indices
+
+
 def compile_row_loops() -> None:
+    for float_type in (np.float32, np.float64):
+        find_band_indices(np.zeros(1, float_type), np.zeros(1), np.zeros(1))
     for index_type in (np.uint8, np.uint16, np.uint32):
         indices = np.zeros(1, index_type)
         find_used_entries(indices, 1)
@@ -45,17 +62,17 @@ def compile_row_loops() -> None:
     compute_hashes(np.zeros(1, np.uint64), 0)
 
 
-@numba.njit(nogil=True, cache=True)  # type: ignore[untyped-decorator]
+@compile_loop
 def _gather(entries: NDArray[Any], indices: NDArray[Any], output: NDArray[Any]) -> None:
     for row in range(len(indices)):
         output[row] = entries[indices[row]]
 
 
-@numba.njit(nogil=True, cache=True)  # type: ignore[untyped-decorator]
+@compile_loop
 def _mark_entries(indices: NDArray[Any], is_used: NDArray[np.bool_]) -> None:
     used_count = 0  # of the leading entries
-    for start in range(0, len(indices), _ROWS_PER_EXIT_TEST):
-        for index in indices[start : start + _ROWS_PER_EXIT_TEST]:
+    for start in range(0, len(indices), _TILE_ROW_COUNT):
+        for index in indices[start : start + _TILE_ROW_COUNT]:
             is_used[index] = True
         while used_count < len(is_used) and is_used[used_count]:
             used_count += 1
@@ -63,10 +80,27 @@ def _mark_entries(indices: NDArray[Any], is_used: NDArray[np.bool_]) -> None:
             return
 
 
-@numba.njit(nogil=True, cache=True)  # type: ignore[untyped-decorator]
+@compile_loop
 def _mix_bits(bits: NDArray[np.uint64], increment: np.uint64, hashes: NDArray[np.uint32]) -> None:
     for row in range(len(bits)):
         state = bits[row] + increment
         state = (state ^ (state >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
         state = (state ^ (state >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
         hashes[row] = (state ^ (state >> np.uint64(31))) >> np.uint64(32)
+
+
+@compile_loop
+def _count_thresholds(
+    values: NDArray[Any],
+    thresholds: NDArray[np.float64],
+    exceptions: NDArray[np.float64],
+    counts: NDArray[np.uint8],
+) -> None:
+    """Vector comparisons are faster than a binary search, which mispredicts its branches."""
+    for start in range(0, len(values), _TILE_ROW_COUNT):
+        tile = values[start : start + _TILE_ROW_COUNT]
+        tile_counts = counts[start : start + _TILE_ROW_COUNT]
+        for index in range(len(thresholds)):
+            threshold, exception = thresholds[index], exceptions[index]
+            for row in range(len(tile)):
+                tile_counts[row] += (tile[row] > threshold) != (tile[row] == exception)

@@ -103,6 +103,8 @@ class Selection:
             self.add_error("invalid_value", name, problem, self.row_count)
         else:
             note = max((get_column_note(item, name) for item in plan.expressions), default="")
+            if name not in plan.value_names:
+                note = "Check its name, or put it in quotes if it is a value."
             remedy = suggest_match(name, batch.column_names) or f" {note or 'Check its name.'}"
             self.add_error(
                 "invalid_model", name, f"There is no column {name!r}.{remedy}", self.row_count

@@ -44,6 +44,23 @@ _ARGUMENT_COUNTS = {
     "where": 3,
 }
 _ALIASES = {"isna": "isnull", "isnan": "isnull", "notna": "notnull", "absolute": "abs"}
+_SYNTAX_HINTS = {
+    r"[^=!<>]=[^=]": "write == to compare",
+    r"<>": "write != for unequal",
+    r"\b(AND|OR|NOT|IN)\b|&&|\|\|": "write and, or, not, in",
+}
+_OPERATOR_HINTS: dict[type, str] = {
+    ast.BitXor: "; write ** for a power",
+    ast.Is: "; write isnull(x) to test for null",
+    ast.IsNot: "; write notnull(x) to test for null",
+}
+_FUNCTION_HINTS = {  # functions of R and patsy
+    **dict.fromkeys(["factor", "relevel"], " Write C(x) for a factor."),
+    **dict.fromkeys(["bs", "ns", "cr", "s"], " For a curve, use poly(), cut() or clip()."),
+    **dict.fromkeys(["scale", "center", "standardize"], " Numbers need no centring or scaling."),
+    **dict.fromkeys(["pmin", "pmax", "min", "max"], " Write minimum(x, y) or maximum(x, y)."),
+    "ifelse": " Write where(condition, x, y).",
+}
 STRING_OR_QUOTED_NAME = re.compile(r"""'(?:\\.|[^'\\])*'|"(?:\\.|[^"\\])*"|`([^`]*)`""")
 
 
@@ -67,8 +84,8 @@ def parse_syntax(text: str) -> ast.expr:
         with warnings.catch_warnings(action="ignore"):
             root = ast.parse(f"({source}\n)", mode="eval").body
     except (SyntaxError, ValueError) as error:
-        hint = "; write == to compare" if re.search(r"[^=!<>]=[^=]", text) else ""
-        raise UnsupportedSyntaxError(f"the syntax is not valid{hint}") from error
+        hints = [hint for pattern, hint in _SYNTAX_HINTS.items() if re.search(pattern, text)]
+        raise UnsupportedSyntaxError("; ".join(["the syntax is not valid", *hints])) from error
     except (RecursionError, MemoryError) as error:
         raise UnsupportedSyntaxError("it is nested too deeply") from error
     nodes: list[ast.AST] = [root]
@@ -190,7 +207,7 @@ def translate_node(node: ast.expr) -> Expression:
 
 def _translate_operation(operator: ast.AST, operands: Sequence[ast.expr]) -> Expression:
     if type(operator) not in _OPERATORS:
-        hint = "; write ** for a power" if isinstance(operator, ast.BitXor) else ""
+        hint = _OPERATOR_HINTS.get(type(operator), "")
         raise UnsupportedSyntaxError(
             f"the operator {type(operator).__name__} is not supported{hint}"
         )
@@ -226,7 +243,7 @@ def _translate_call(call: ast.Call) -> Expression:
     known = sorted([*_ARGUMENT_COUNTS, *_TRANSLATORS, "C", "poly", "offset"])
     raise UnsupportedSyntaxError(
         f"the function {name or ast.unparse(call.func)} is not supported."
-        f"{suggest_match(name, known)} The functions are {', '.join(known)}"
+        f"{_FUNCTION_HINTS.get(name) or suggest_match(name, known)} The functions are {', '.join(known)}"
     )
 
 
