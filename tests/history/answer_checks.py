@@ -1,0 +1,137 @@
+"""Checks of complete results. Each check yields one message per violation."""
+
+from collections import defaultdict
+
+from tests.history.history import covers_rows, create_blocks
+from tests.history.oracle import MODELS_BY_FORMULA, fit_pooled
+
+ORACLE_PRECISION = 1e-7  # standard errors
+MANIFEST_FIELDS = (
+    "blocks",
+    "pilot",
+    "exchanges",
+    "rounds",
+    "diagnostics",
+    "version",
+    "finished_at",
+)
+
+
+def list_pooled_fits(history):
+    for job, descriptions in history.list_fits():
+        if model := MODELS_BY_FORMULA.get(job.submission["model"]["formula"]):
+            yield job, fit_pooled(model, create_blocks(descriptions))
+
+
+def measure_drift(result, pooled):
+    return max(
+        abs(row["estimate"] - pooled.estimates[row["name"]]) / pooled.standard_errors[row["name"]]
+        for row in result["coefficients"]
+    )
+
+
+def measure_standard_error_deviation(result, pooled):
+    return max(
+        abs(row["standard_error"] / pooled.standard_errors[row["name"]] - 1)
+        for row in result["coefficients"]
+    )
+
+
+def has_expected_names(result, pooled):
+    return sorted(row["name"] for row in result["coefficients"]) == sorted(pooled.estimates)
+
+
+def check_pooled_fit(history):
+    """Estimates, standard errors, deviance and row count are those of the snapshot's rows."""
+    for job, pooled in list_pooled_fits(history):
+        result = job.result
+        if not has_expected_names(result, pooled):
+            yield f"Job {job.id}: the coefficients are not {list(pooled.estimates)}"
+            continue
+        drift, tolerance = measure_drift(result, pooled), job.submission["options"]["tolerance"]
+        drift_bound = result["manifest"]["diagnostics"]["drift_bound"]
+        if not drift <= drift_bound + ORACLE_PRECISION:
+            yield f"Job {job.id}: drift {drift} exceeds drift_bound {drift_bound}"
+        if not drift_bound <= tolerance:
+            yield f"Job {job.id}: drift_bound {drift_bound} exceeds tolerance {tolerance}"
+        if not (deviation := measure_standard_error_deviation(result, pooled)) <= 0.01:
+            yield f"Job {job.id}: a standard error differs by {deviation:.2%}"
+        if not abs(result["deviance"] - pooled.deviance) <= 1e-5 * pooled.deviance + 0.02:
+            yield f"Job {job.id}: deviance {result['deviance']}, expected {pooled.deviance}"
+        if result["row_count"] != pooled.row_count:
+            yield f"Job {job.id}: row_count {result['row_count']}, expected {pooled.row_count}"
+
+
+def check_manifest(history):
+    """The manifest is whole, and lists exactly the blocks that were delivered for the snapshot."""
+    for job, descriptions in history.list_fits():
+        manifest = job.result["manifest"]
+        if missing_fields := [name for name in MANIFEST_FIELDS if not manifest.get(name)]:
+            yield f"Job {job.id}: the manifest lacks {missing_fields}"
+        listed, expected = (
+            sorted((block["path"], block["id"], block["row_count"]) for block in blocks)
+            for blocks in (manifest["blocks"], descriptions)
+        )
+        if listed != expected:
+            yield f"Job {job.id}: blocks differ from the delivery in {set(listed) ^ set(expected)}"
+        if not manifest["diagnostics"]["round_count"] == len(manifest["rounds"]) <= 25:
+            yield f"Job {job.id}: round_count differs from the {len(manifest['rounds'])} rounds"
+
+
+def list_ranges(manifest, contribution):
+    whole_blocks = [(i, 0, manifest["blocks"][i]["row_count"]) for i in contribution["blocks"]]
+    return whole_blocks + [tuple(row_range) for row_range in contribution["ranges"]]
+
+
+def check_exactly_once(history):
+    """In each round, the contributions' ranges tile every block."""
+    for job, descriptions in history.list_fits():
+        manifest = job.result["manifest"]
+        for round_index, entry in enumerate(manifest["rounds"]):
+            ranges = defaultdict(list)
+            for contribution in entry["contributions"]:
+                for index, start, stop in list_ranges(manifest, contribution):
+                    ranges[index].append((start, stop))
+            for index, block in enumerate(manifest["blocks"]):
+                total = sum(stop - start for start, stop in ranges[index])
+                if total != block["row_count"] or not covers_rows(ranges[index], total):
+                    yield f"Job {job.id}, round {round_index}: {block['path']} has {ranges[index]}"
+            if entry["row_count"] != sum(block["row_count"] for block in descriptions):
+                yield f"Job {job.id}, round {round_index}: row_count is {entry['row_count']}"
+
+
+def check_current_contributions(history):
+    """Each contribution has its round's token, which no other round of any job has."""
+    tokens = set()
+    for job, _ in history.list_fits():
+        for entry in job.result["manifest"]["rounds"]:
+            if entry["token"] in tokens:
+                yield f"Job {job.id}: token {entry['token']} belongs to two rounds"
+            tokens.add(entry["token"])
+            for contribution in entry["contributions"]:
+                if contribution["token"] != entry["token"]:
+                    yield f"Job {job.id}: round {entry['token']} used {contribution['token']}"
+
+
+def check_holders(history):
+    """A worker contributes only rows that were on its disk at some time during the job."""
+    for job, _ in history.list_fits() if history.list_workers() else []:
+        manifest = job.result["manifest"]
+        for contribution in (c for entry in manifest["rounds"] for c in entry["contributions"]):
+            worker = contribution["worker"]
+            states = history.list_disk_states(worker, job.submitted_at, job.finished_at)
+            held_rows = {tuple(rows) for files in states for rows in files.values() if rows}
+            for index, start, stop in list_ranges(manifest, contribution):
+                block = manifest["blocks"][index]
+                ranges = [rows[1:] for rows in held_rows if rows[0] == block["id"]]
+                if not covers_rows([(0, start), *ranges], stop):
+                    yield f"Job {job.id}: {worker} did not hold {block['path']}[{start}:{stop}]"
+
+
+CHECKS = [
+    check_pooled_fit,
+    check_manifest,
+    check_exactly_once,
+    check_current_contributions,
+    check_holders,
+]

@@ -1,0 +1,117 @@
+"""Checks that each refusal, cancellation and error had a true cause, and each cause its refusal."""
+
+from tests.history.history import covers_rows
+from tests.history.oracle import REFUSAL_CODES
+from tests.history.workload import TRANSIENT_ERRORS
+
+RECONNECTION_SECONDS = 1.0
+BLOCK_CODES = ("unreachable_blocks", "unreadable_block")
+# A restarted coordinator has no connection to any worker at first.
+DISCONNECTING_ACTIONS = ("kill_leader", "kill_coordinators")
+
+
+def list_reachable_workers(history, job):
+    """Return the workers that no fault separated from the leader at any time during `job`."""
+    faults = history.list_faults(job.submitted_at - RECONNECTION_SECONDS, job.finished_at)
+    if any(fault["action"] in DISCONNECTING_ACTIONS for fault in faults):
+        return []
+    faulty_nodes = {name for fault in faults for name in fault["nodes"]}
+    return [worker for worker in history.list_workers() if worker not in faulty_nodes]
+
+
+def list_committed_ids(history, snapshot):
+    """Return the ids of the snapshot's blocks and of its tombstones."""
+    deliveries = history.deliveries[: history.snapshot_indices[snapshot] + 1]
+    return {block["id"] for delivery in deliveries for block in delivery["blocks"]}
+
+
+def explain_false_block_refusal(history, job, snapshot, paths):
+    if job.finished_at - job.submitted_at < job.submission["delay_timeout"]:
+        return "it came before delay_timeout"
+    blocks = {block["path"]: block for block in history.get_descriptions(snapshot)}
+    if not paths or not set(paths) <= blocks.keys():
+        return "its terms are not paths of the snapshot"
+    held_rows = [
+        rows
+        for worker in list_reachable_workers(history, job)
+        for rows in history.get_constant_files(worker, job.submitted_at, job.finished_at).values()
+        if rows
+    ]
+    for path in paths:
+        ranges = [rows[1:] for rows in held_rows if rows[0] == blocks[path]["id"]]
+        if covers_rows(ranges, blocks[path]["row_count"]):
+            return f"{path} had a reachable holder throughout"
+    return None
+
+
+def explain_false_uncommitted_refusal(history, job, snapshot, paths):
+    if job.submission["snapshot"]:
+        return "the job named its snapshot"
+    committed_ids = list_committed_ids(history, snapshot)
+    uncommitted_paths = {
+        path
+        for worker in history.list_workers()
+        for files in history.list_disk_states(worker, job.submitted_at, job.finished_at)
+        for path, rows in files.items()
+        if not rows or rows[0] not in committed_ids
+    }
+    if not paths or not set(paths) <= uncommitted_paths:
+        return f"the uncommitted paths were {sorted(uncommitted_paths)}"
+    return None
+
+
+def explain_false_refusal(history, job):
+    """Return why the refusal of `job` is false, or None if the history supports it."""
+    reason = job.final_body["reason"]
+    if not reason["message"] or "coefficients" in (job.result or {}):
+        return "it has coefficients or no message"
+    if reason["code"] not in (*BLOCK_CODES, "uncommitted_changes"):
+        expected_code = REFUSAL_CODES.get(job.submission["model"]["formula"])
+        return None if reason["code"] == expected_code else f"expected {expected_code or 'a fit'}"
+    if not reason["retryable"]:
+        return "it is not retryable"
+    for snapshot in job.snapshots & history.snapshot_indices.keys():
+        if reason["code"] in BLOCK_CODES:
+            return explain_false_block_refusal(history, job, snapshot, reason["terms"])
+        return explain_false_uncommitted_refusal(history, job, snapshot, reason["terms"])
+    return None
+
+
+def check_true_causes(history):
+    """A job that is not complete was refused for a true reason, or cancelled on request."""
+    for job in history.list_jobs("refused"):
+        if explanation := explain_false_refusal(history, job):
+            yield f"Job {job.id}: false refusal, as {explanation}: {job.final_body['reason']}"
+    for job in history.list_jobs("cancelled"):
+        if history.cancel_times.get(job.id, float("inf")) > job.finished_at:
+            yield f"Job {job.id} was cancelled without a request"
+    for job in history.list_jobs("failed"):
+        yield f"Job {job.id} failed: {job.final_body.get('error')}"
+
+
+def check_required_refusals(history):
+    """No fit is returned for a model without an estimate, or despite a forgotten commit."""
+    for job in history.list_jobs("complete"):
+        if code := REFUSAL_CODES.get(job.submission["model"]["formula"]):
+            yield f"Job {job.id} is complete, expected the refusal {code}"
+    for job, _ in history.list_fits():
+        manifest = job.result["manifest"]
+        if job.submission["snapshot"]:
+            continue
+        committed_ids = list_committed_ids(history, manifest["snapshot"])
+        for worker in set(history.list_workers()) - set(manifest["silent_workers"]):
+            files = history.get_constant_files(worker, job.submitted_at, job.finished_at)
+            for path, rows in files.items():
+                if not rows or rows[0] not in committed_ids:
+                    yield f"Job {job.id} is complete, but {worker} had the uncommitted {path}"
+
+
+def check_errors(history):
+    """Calls fail only with transient errors, or because a job does not exist."""
+    for call in history.events["call"]:
+        is_job_missing = call["error"] == "not_found" and "job_id" in call["request"]
+        if call["error"] and call["error"] not in TRANSIENT_ERRORS and not is_job_missing:
+            yield f"{call['operation']} at {call['end']:.3f}: {call['error']}: {call['message']}"
+
+
+CHECKS = [check_true_causes, check_required_refusals, check_errors]

@@ -1,0 +1,71 @@
+"""Run every check on a history, and summarize what the history exercised."""
+
+from collections import Counter
+
+from tests.history import answer_checks, cause_checks, consistency_checks
+
+CHECKS = answer_checks.CHECKS + consistency_checks.CHECKS + cause_checks.CHECKS
+
+
+def find_violations(history):
+    """Return the messages of each check that fails, by the check's name."""
+    messages = {check.__name__: list(check(history)) for check in CHECKS}
+    return {name: violations for name, violations in messages.items() if violations}
+
+
+def summarize_history(history):
+    fits = [job for job, _ in history.list_fits()]
+    manifests = [job.result["manifest"] for job in fits]
+    pairs = [
+        (job.result, pooled)
+        for job, pooled in answer_checks.list_pooled_fits(history)
+        if answer_checks.has_expected_names(job.result, pooled)
+    ]
+    discarded = Counter()
+    for entry in (e for manifest in manifests for e in manifest["exchanges"] + manifest["rounds"]):
+        discarded.update(entry.get("discarded", {}))
+    summary = {
+        "calls": len(history.events["call"]),
+        "call_errors": Counter(call["error"] for call in history.events["call"] if call["error"]),
+        "jobs": Counter(job.status for job in history.jobs.values()),
+        "refusals": Counter(
+            job.final_body["reason"]["code"] for job in history.list_jobs("refused")
+        ),
+        "snapshots": len(history.deliveries),
+        "leader_epochs": len(
+            {status["epoch"] for _, status in history.list_responses("get_status")}
+        ),
+        "checked_fits": len(pairs),
+        "fits_with_silent_workers": sum(bool(manifest["silent_workers"]) for manifest in manifests),
+        "fits_across_leaders": sum(has_changed_leader(history, job) for job in fits),
+        "discarded_contributions": discarded,
+        "largest_drift": max((answer_checks.measure_drift(*pair) for pair in pairs), default=None),
+        "largest_standard_error_deviation": max(
+            (answer_checks.measure_standard_error_deviation(*pair) for pair in pairs), default=None
+        ),
+    }
+    if faults := history.events["fault"]:
+        summary |= {
+            "faults": Counter(fault["action"] for fault in faults),
+            "fits_during_a_fault": sum(
+                bool(history.list_faults(job.acknowledged_at, job.finished_at)) for job in fits
+            ),
+            "fits_running_when_a_fault_began": sum(is_interrupted(job, faults) for job in fits),
+        }
+    return summary
+
+
+def has_changed_leader(history, job):
+    """Return whether the job existed under an epoch before the one that completed it."""
+    return any(
+        status["epoch"] < job.result["manifest"]["epoch"] and call["start"] > job.acknowledged_at
+        for call, status in history.list_responses("get_status")
+    )
+
+
+def is_interrupted(job, faults):
+    """Compare the coordinator's times with the faults'; on a local cluster they share a clock."""
+    manifest = job.result["manifest"]
+    return any(
+        manifest["submitted_at"] < fault["start"] < manifest["finished_at"] for fault in faults
+    )

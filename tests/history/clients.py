@@ -1,0 +1,160 @@
+"""Three clients with the same operations: raw HTTP, the Python client and the commands."""
+
+import contextlib
+import http.client
+import json
+import ssl
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from fewround import Client, ClientError
+from tests.history.data import DATASET
+from tests.history.recorder import CallError
+
+EXIT_CODES = {"complete": 0, "refused": 3, "cancelled": 1, "failed": 1}
+
+
+def run_command(*arguments):
+    command = [sys.executable, "-m", "fewround", *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=600, check=False)
+
+
+class HttpClient:
+    """Makes one attempt per call. After an error it rotates, unless `coordinator_index` is set."""
+
+    def __init__(self, name, configuration_path, coordinator_index=None, timeout=3.0):
+        self.name, self.timeout = name, timeout
+        configuration = json.loads(configuration_path.read_text())
+        self.urls = [urlsplit(url) for url in configuration["coordinators"]]
+        if coordinator_index is not None:
+            self.urls = [self.urls[coordinator_index]]
+        self.headers = {"Authorization": f"Bearer {configuration['token']}"}
+        self.context = None
+        if configuration["ca_file"]:
+            ca_path = configuration_path.parent / configuration["ca_file"]
+            self.context = ssl.create_default_context(cafile=ca_path)
+
+    def open_connection(self, timeout):
+        address = self.urls[0].netloc
+        if self.urls[0].scheme == "https":
+            return http.client.HTTPSConnection(address, timeout=timeout, context=self.context)
+        return http.client.HTTPConnection(address, timeout=timeout)
+
+    def send_request(self, method, path, body=None, timeout=None):
+        try:
+            with contextlib.closing(self.open_connection(timeout or self.timeout)) as connection:
+                content = None if body is None else json.dumps(body)
+                connection.request(method, f"/v1/{path}", content, self.headers)
+                response = connection.getresponse()
+                status, text = response.status, response.read().decode()
+        except (OSError, http.client.HTTPException) as error:
+            status, text = (
+                503,
+                json.dumps({"error": {"code": "unreachable", "message": f"{error}"}}),
+            )
+        if status == 503:
+            self.urls.append(self.urls.pop(0))
+            time.sleep(0.1)
+        if status >= 400:
+            error = json.loads(text)["error"]
+            raise CallError(error["code"], error["message"])
+        if status == 202:
+            raise CallError("unfinished", text)
+        return text
+
+    def submit_job(self, submission):
+        return json.loads(self.send_request("POST", "jobs", submission))
+
+    def get_job(self, job_id):
+        return json.loads(self.send_request("GET", f"jobs/{job_id}"))
+
+    def get_result(self, job_id):
+        return self.send_request("GET", f"jobs/{job_id}/result?wait=0.8")
+
+    def cancel_job(self, job_id):
+        return json.loads(self.send_request("POST", f"jobs/{job_id}/cancel"))
+
+    def delete_job(self, job_id):
+        return json.loads(self.send_request("DELETE", f"jobs/{job_id}"))
+
+    def list_jobs(self, limit):
+        return json.loads(self.send_request("GET", f"jobs?limit={limit}", timeout=30))
+
+    def get_status(self):
+        return json.loads(self.send_request("GET", "status"))
+
+    def create_dataset(self, **settings):
+        return json.loads(self.send_request("POST", "datasets", {"name": DATASET, **settings}))
+
+    def get_dataset(self):
+        return json.loads(self.send_request("GET", f"datasets/{DATASET}", timeout=30))
+
+    def commit_dataset(self, **options):
+        path = f"datasets/{DATASET}/commits"
+        return json.loads(self.send_request("POST", path, options, timeout=30))
+
+
+class PythonClient:
+    def __init__(self, name, configuration_path):
+        self.name = name
+        self.client = Client(configuration_path, on_notice=lambda notice: None)
+
+    def call_method(self, method_name, argument):
+        try:
+            return getattr(self.client, method_name)(argument)
+        except ClientError as error:
+            raise CallError(error.code, str(error)) from error
+
+    def submit_job(self, submission):
+        return self.call_method("submit", submission)
+
+    def get_result(self, job_id):
+        return self.call_method("wait", job_id).decode()
+
+    def cancel_job(self, job_id):
+        return self.call_method("cancel_job", job_id)
+
+    def delete_job(self, job_id):
+        return self.call_method("delete_job", job_id)
+
+
+class CommandClient:
+    def __init__(self, name, configuration_path):
+        self.name, self.configuration_path = name, configuration_path
+
+    def run_json_command(self, *arguments):
+        process = run_command(*arguments, "--json", "--config", self.configuration_path)
+        try:
+            output = json.loads(process.stdout)
+        except ValueError as error:
+            raise CallError("invalid_output", process.stdout + process.stderr) from error
+        if isinstance(output.get("error"), dict) and "job_id" not in output:
+            raise CallError(output["error"]["code"], output["error"]["message"])
+        return process.returncode, output
+
+    def submit_job(self, submission):
+        options = submission | submission["model"] | submission["options"]
+        arguments = [
+            f"--{name.replace('_', '-')}={value}"
+            for name, value in options.items()
+            if name not in ("dataset", "model", "options") and value is not None
+        ]
+        return self.run_json_command("fit", submission["dataset"], "--no-wait", *arguments)[1]
+
+    def get_result(self, job_id):
+        with tempfile.TemporaryDirectory() as directory:
+            path = Path(directory, "result.json")
+            exit_code, output = self.run_json_command("show", job_id, "--wait", "--output", path)
+            if exit_code != EXIT_CODES[output["status"]]:
+                raise CallError("invalid_output", f"Exit code {exit_code} for {output['status']}")
+            return path.read_text()
+
+    def cancel_job(self, job_id):
+        return self.run_json_command("cancel", job_id)[1]
+
+    def delete_job(self, job_id):
+        return self.run_json_command("delete", job_id)[1]

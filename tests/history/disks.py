@@ -1,0 +1,111 @@
+"""The workers' data directories: deliveries, damage and repair, each recorded in the history."""
+
+import dataclasses
+import json
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+from tests.history import data
+from tests.history.clients import run_command
+
+
+@dataclasses.dataclass(frozen=True)
+class File:
+    """`rows` is (block id, start, stop), or None for a damaged file."""
+
+    content: bytes
+    rows: tuple | None
+
+
+def create_file(block):
+    return File(data.encode_block(block), (block.id, 0, block.row_count))
+
+
+def split_block(block, piece_count):
+    """Return the files that `fewround block split` writes, by name."""
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory, block.path)
+        path.write_bytes(data.encode_block(block))
+        options = ["--pieces", piece_count, "--output-dir", Path(directory, "pieces"), "--json"]
+        pieces = json.loads(run_command("block", "split", path, *options).stdout)["pieces"]
+        return {
+            Path(piece["path"]).name: File(
+                Path(piece["path"]).read_bytes(), (block.id, piece["start"], piece["stop"])
+            )
+            for piece in pieces
+        }
+
+
+class Disks:
+    def __init__(self, recorder, data_root, worker_count, base_row_count):
+        self.recorder, self.data_root = recorder, data_root
+        self.lock = threading.RLock()
+        self.workers = [data.get_worker_name(index) for index in range(worker_count)]
+        self.files = {worker: {} for worker in self.workers}
+        # The intended blocks after each delivery; the last entry is current.
+        self.versions = [data.list_initial_blocks(worker_count, base_row_count)]
+        self.holders = {}
+        self.repair_disks()
+
+    def get_holders(self, block):
+        return self.holders.setdefault(block.path, data.get_holders(block, len(self.workers)))
+
+    def update_files(self, worker, changes, in_place=False):
+        """Apply `changes`, which maps a path to its File, or to None for a deletion."""
+        with self.lock, self.recorder.record_event("disk", worker=worker) as event:
+            files = self.files[worker]
+            for name, file in changes.items():
+                path = self.data_root / worker / data.DATASET / name
+                if file is None:
+                    path.unlink(missing_ok=True)
+                    files.pop(name, None)
+                elif files.get(name) != file:
+                    (Path.write_bytes if in_place else data.write_atomically)(path, file.content)
+                    files[name] = file
+            event["files"] = {name: file.rows for name, file in files.items()}
+
+    def replace_disk(self, worker, blocks):
+        """Leave on `worker` exactly its share of `blocks`."""
+        with self.lock:
+            share = [block for block in blocks if worker in self.get_holders(block)]
+            files = {block.path: create_file(block) for block in share}
+            self.update_files(worker, dict.fromkeys(self.files[worker]) | files)
+
+    def repair_disks(self):
+        with self.lock:
+            for worker in self.workers:
+                self.replace_disk(worker, self.versions[-1])
+
+    def truncate_file(self, worker, block, generator):
+        """Truncate the file, keeping its inode."""
+        content = data.encode_block(block)
+        file = File(content[: generator.randrange(len(content))], None)
+        self.update_files(worker, {block.path: file}, in_place=True)
+
+    def deliver_change(self, workload, client, generator):
+        """Append, restate or remove one file, replica by replica, and commit the result."""
+        blocks = list(self.versions[-1])
+        kind = generator.choice(["restate", "restate", "resize"])
+        options = {}
+        if kind == "restate":
+            index = generator.randrange(len(blocks))
+            block = dataclasses.replace(blocks[index], version=blocks[index].version + 1)
+            blocks[index], file = block, create_file(block)
+        elif len(blocks) <= len(self.versions[0]):
+            block = dataclasses.replace(blocks[-1], index=blocks[-1].index + 1, version=0)
+            blocks, file = [*blocks, block], create_file(block)
+        else:
+            block, file = blocks.pop(0), None
+            options["remove"] = [block.path]
+        if generator.random() < 0.5:
+            options["expect_rows"] = sum(block.row_count for block in blocks)
+        with workload.record_delivery(blocks) as event:
+            self.versions.append(blocks)
+            for worker in self.get_holders(block):
+                self.update_files(worker, {block.path: file})
+                time.sleep(generator.uniform(0, 0.4))
+            self.recorder.call(client, "commit_dataset", **options)
+            workload.commit_blocks(client, event, blocks)
+        workload.stopping.wait(generator.uniform(2, 8))

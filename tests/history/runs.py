@@ -1,0 +1,71 @@
+"""Record a history, on a local cluster with faults or on a deployment with external faults."""
+
+import contextlib
+import time
+
+from tests.history import data
+from tests.history.clients import HttpClient
+from tests.history.disks import Disks
+from tests.history.faults import FaultInjector, LocalCluster
+from tests.history.recorder import Recorder, read_events
+from tests.history.workload import Workload
+
+HISTORY_NAME = "history.jsonl"
+
+
+@contextlib.contextmanager
+def open_recorder(output_directory):
+    """Yield a Recorder. A TimeoutError ends the run and becomes part of its history."""
+    output_directory.mkdir(parents=True, exist_ok=True)
+    recorder = Recorder(output_directory / HISTORY_NAME)
+    try:
+        yield recorder
+    except TimeoutError as error:
+        recorder.record_timeout(str(error))
+
+
+def commit_initial_blocks(workload, blocks):
+    with workload.record_delivery(blocks) as event:
+        workload.commit_blocks(workload.client, event, blocks)
+
+
+def run_local(output_directory, seed, seconds, coordinator_count, worker_count, base_row_count):
+    """Inject faults for `seconds`, heal them, kill and restart all nodes, and read everything."""
+    data_root = output_directory / "data"
+    cluster = LocalCluster(data_root, output_directory / "state", coordinator_count)
+    with open_recorder(output_directory) as recorder, contextlib.ExitStack() as cleanup:
+        disks = Disks(recorder, data_root, worker_count, base_row_count)
+        cleanup.callback(cluster.stop_nodes)
+        cluster.start_nodes()
+        workload = Workload(recorder, cluster.configuration_path, seed, delay_timeout=3)
+        cleanup.callback(workload.abort_clients)
+        commit_initial_blocks(workload, disks.versions[0])
+        workload.start_clients()
+        workload.start_loop(
+            "deliverer",
+            lambda client, generator: disks.deliver_change(workload, client, generator),
+            HttpClient("deliverer", cluster.configuration_path),
+        )
+        injector = FaultInjector(recorder, cluster, disks, seed)
+        injector.run_episodes(seconds)
+        workload.stop_clients()
+        injector.run_episode([injector.inject_total_kill])
+        workload.read_final_state()
+    return read_events(recorder.path)
+
+
+def observe_deployment(
+    output_directory, configuration_path, seed, seconds, worker_count, base_row_count
+):
+    """Run the clients for `seconds` against workers that serve the files of `generate`."""
+    with open_recorder(output_directory) as recorder:
+        workload = Workload(recorder, configuration_path, seed, delay_timeout=20)
+        settings = {"worker_count": worker_count, "replica_count": data.REPLICA_COUNT}
+        workload.retry_call(workload.client, "create_dataset", **settings)
+        commit_initial_blocks(workload, data.list_initial_blocks(worker_count, base_row_count))
+        print(f"Clients start at {time.time():.0f} and run for {seconds} s", flush=True)
+        workload.start_clients()
+        time.sleep(seconds)
+        workload.stop_clients()
+        workload.read_final_state()
+    return read_events(recorder.path)

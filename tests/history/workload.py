@@ -1,0 +1,184 @@
+"""Concurrent clients that submit, repeat, cancel, delete, commit and read."""
+
+import random
+import threading
+import time
+import uuid
+from concurrent.futures import Future
+
+from tests.history.clients import CommandClient, HttpClient, PythonClient
+from tests.history.data import DATASET
+from tests.history.oracle import MODELS, REFUSAL_CODES
+
+TRANSIENT_ERRORS = {"unreachable", "not_leader", "starting", "store_unavailable", "unfinished"}
+FINAL_STATUSES = {"complete", "refused", "cancelled", "failed"}
+RECOVERY_TIMEOUT = 180
+LIST_LIMIT = 1_000_000
+
+
+class Workload:
+    def __init__(self, recorder, configuration_path, seed, delay_timeout):
+        self.recorder, self.configuration_path = recorder, configuration_path
+        self.seed, self.delay_timeout = seed, delay_timeout
+        self.client = HttpClient("main", configuration_path)
+        self.key_prefix = uuid.uuid4().hex[:8]
+        self.stopping = threading.Event()
+        self.deadline = time.monotonic() + RECOVERY_TIMEOUT
+        self.futures = {}
+        self.job_ids = []
+        self.snapshots = []
+
+    def retry_call(self, client, operation, **request):
+        """Return the first response, or None after an error that is not transient."""
+        while time.monotonic() < self.deadline:
+            event = self.recorder.call(client, operation, **request)
+            if event["error"] not in TRANSIENT_ERRORS:
+                return event["response"]
+        raise TimeoutError(f"{client.name}: {operation}({request}) did not succeed in time")
+
+    def commit_blocks(self, client, event, blocks):
+        """Commit exactly `blocks`, and add the snapshot's id to the delivery `event`."""
+        files = {block.path: block.id for block in blocks}
+        while True:
+            outcome = self.retry_call(client, "commit_dataset", files=files)
+            if outcome and outcome["status"] != "refused":
+                event["snapshot"] = outcome["snapshot"]
+                self.snapshots.append(outcome["snapshot"])
+                return
+            time.sleep(0.2)
+
+    def record_delivery(self, blocks):
+        descriptions = [block.describe() for block in blocks]
+        return self.recorder.record_event("delivery", blocks=descriptions, snapshot=None)
+
+    def create_submission(self, model, **fields):
+        return {
+            "dataset": DATASET,
+            "model": model,
+            "options": {"tolerance": 0.01},
+            "snapshot": None,
+            "idempotency_key": f"{self.key_prefix}-{uuid.uuid4().hex[:12]}",
+            "delay_timeout": self.delay_timeout,
+            **fields,
+        }
+
+    def draw_submission(self, generator):
+        model = generator.choice(MODELS).specification
+        if generator.random() < 0.06:
+            model = {"formula": generator.choice(list(REFUSAL_CODES))}
+        snapshots = [None, "latest", self.snapshots[-1], self.snapshots[-2:][0]]
+        return self.create_submission(
+            model,
+            options={
+                "tolerance": generator.choice([0.01, 0.01, 0.001, 0.00001]),
+                "order": generator.randrange(3),
+            },
+            snapshot=generator.choices(snapshots, weights=[30, 50, 18, 2])[0],
+            priority=generator.choice([0, 0, 0, 1]),
+        )
+
+    def run_job(self, client, generator):
+        submission = self.draw_submission(generator)
+        if generator.random() < 0.2:
+            self.recorder.call(client, "submit_job", submission=submission)
+        if not (status := self.retry_call(client, "submit_job", submission=submission)):
+            return
+        job_id = status["job_id"]
+        self.job_ids.append(job_id)
+        if generator.random() < 0.07:
+            time.sleep(generator.uniform(0, 0.4))
+            self.recorder.call(client, "cancel_job", job_id=job_id)
+        self.retry_call(client, "get_result", job_id=job_id)
+        draw = generator.random()
+        if draw < 0.1:
+            self.recorder.call(client, "submit_job", submission=submission)
+        elif draw < 0.15:
+            self.recorder.call(client, "delete_job", job_id=job_id)
+
+    def run_duplicates(self, clients, generator):
+        """Send one submission through all `clients` at once."""
+        submission = self.draw_submission(generator)
+        futures = [
+            start_thread(self.retry_call, client, "submit_job", submission=submission)
+            for client in clients
+        ]
+        for status in filter(None, [future.result() for future in futures]):
+            self.retry_call(clients[0], "get_result", job_id=status["job_id"])
+
+    def read_state(self, client, generator):
+        """Read from one coordinator, whether or not it leads, to expose stale answers."""
+        operation = generator.choice(["get_job", "get_job", "get_result", "get_status"])
+        if operation == "get_status":
+            self.recorder.call(client, operation)
+        elif self.job_ids:
+            job_ids = generator.choice([self.job_ids, self.job_ids[-8:], self.job_ids[-8:]])
+            self.recorder.call(client, operation, job_id=generator.choice(job_ids))
+        self.stopping.wait(0.05)
+
+    def commit_changes(self, client, generator):
+        """Commit without any confirmation, at arbitrary moments of deliveries and faults."""
+        self.recorder.call(client, generator.choice(["commit_dataset", "get_dataset"]))
+        self.stopping.wait(generator.uniform(0, 0.8))
+
+    def start_loop(self, name, run_step, client):
+        generator = random.Random(f"{self.seed}/{name}")
+
+        def run_loop():
+            while not self.stopping.is_set():
+                run_step(client, generator)
+
+        self.futures[name] = start_thread(run_loop)
+
+    def start_clients(self):
+        path = self.configuration_path
+        self.deadline = float("inf")
+        for index, client_type in enumerate([HttpClient, PythonClient] * 4 + [CommandClient]):
+            name = f"{client_type.__name__}-{index}"
+            self.start_loop(name, self.run_job, client_type(name, path))
+        clients = [HttpClient("duplicate-0", path), PythonClient("duplicate-1", path)]
+        self.start_loop("duplicates", self.run_duplicates, clients)
+        self.start_loop("committer", self.commit_changes, HttpClient("committer", path))
+        for index in range(len(self.client.urls)):
+            name = f"reader-{index}"
+            self.start_loop(name, self.read_state, HttpClient(name, path, index, timeout=1.0))
+
+    def stop_clients(self):
+        """Wait for the clients' last jobs. The faults must be healed, or heal in time."""
+        self.stopping.set()
+        self.deadline = time.monotonic() + RECOVERY_TIMEOUT
+        for name, future in self.futures.items():
+            try:
+                future.result(max(0, self.deadline - time.monotonic()))
+            except TimeoutError as error:
+                raise TimeoutError(f"Client {name} did not finish. {error}") from error
+
+    def abort_clients(self):
+        self.stopping.set()
+        self.deadline = 0
+
+    def read_final_state(self):
+        """Fit each model once more, then read every job and snapshot of this run."""
+        self.deadline = time.monotonic() + RECOVERY_TIMEOUT
+        for model in MODELS:
+            submission = self.create_submission(model.specification, delay_timeout=1800)
+            if status := self.retry_call(self.client, "submit_job", submission=submission):
+                self.retry_call(self.client, "get_result", job_id=status["job_id"])
+        self.retry_call(self.client, "get_dataset")
+        for status in self.retry_call(self.client, "list_jobs", limit=LIST_LIMIT)["jobs"]:
+            if (status["idempotency_key"] or "").startswith(self.key_prefix):
+                self.deadline = time.monotonic() + RECOVERY_TIMEOUT
+                self.retry_call(self.client, "get_result", job_id=status["job_id"])
+
+
+def start_thread(function, *arguments, **keywords):
+    """Run `function` in a daemon thread, so that a call that never returns cannot block exit."""
+    future = Future()
+
+    def run_function():
+        try:
+            future.set_result(function(*arguments, **keywords))
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_function, daemon=True).start()
+    return future
