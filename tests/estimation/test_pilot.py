@@ -27,7 +27,7 @@ from tests.support.portfolios import (
     get_values,
     split_rows,
 )
-from tests.support.rows import create_source
+from tests.support.rows import create_source, run_program
 
 SAMPLED = Settings(sampling_interval=40, minimum_sample_row_count=1)
 
@@ -176,3 +176,25 @@ def test_a_fit_of_60_parameters_moves_under_200_kilobytes_per_worker():
     drive_fit(specification, SAMPLED, compute_replies)
 
     assert sum(sizes) < 200_000
+
+
+def test_accurate_pairs_at_the_anchor_save_a_round_unless_an_order_is_requested():
+    blocks = split_rows(generate_table(40_000, claim_rate=0.1), [1] * 8)
+    specification = ModelSpecification(formula=MAIN_FORMULA, exposure="exposure")
+    default, requested = (
+        run_program(fit_model(specification, options), list(map(create_source, blocks)))
+        for options in (FitOptions(), FitOptions(order=1))
+    )
+
+    assert default["manifest"]["pilot"]["pairs"] == "anchor"
+    assert requested["manifest"]["pilot"]["pairs"] == "extrapolated"
+    assert (get_round_count(default), get_round_count(requested)) == (1, 2)
+
+
+def test_manifest_counts_the_passes_of_local_fits():
+    blocks = split_rows(create_frame("poisson", 6_000), [1, 2])
+    pilots = [
+        fit_blocks(blocks, settings=settings)["manifest"]["pilot"]
+        for settings in (Settings(pass_limit=1), Settings(order=0, pass_limit=2))
+    ]
+    assert [pilot["evaluated_row_count"] for pilot in pilots] == [6_000, 12_000]

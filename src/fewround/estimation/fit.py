@@ -41,7 +41,8 @@ def fit_model(
     specification = structs.replace(specification, link=link)
     settings = settings or Settings()
     if options.order is not None:
-        settings = structs.replace(settings, order=options.order)
+        # The pairs of a requested order are used unless they are biased.
+        settings = structs.replace(settings, order=options.order, negligible_anchor_bias=0.0)
     if start is not None:
         check_start(link, start)
     frozen = None if design_from is None else read_design(design_from)
@@ -49,7 +50,7 @@ def fit_model(
     sampling = choose_sampling(settings, bound.selected_row_count)
     problem = yield from define_problem(bound.design, sampling)
     if start is None:
-        estimate, pilot = yield from _find_pilot(problem, settings, options.tolerance)
+        estimate, pilot = yield from find_pilot(problem, settings, options.tolerance)
     else:
         estimate = convert_start(problem, start)
         pilot = {"method": "start", "order": None, "start": start.get("job_id")}
@@ -69,7 +70,7 @@ def fit_model(
     }
 
 
-def _find_pilot(
+def find_pilot(
     problem: Problem, settings: Settings, tolerance: float
 ) -> Generator[Exchange, Aggregate, tuple[FloatArray, dict[str, Any]]]:
     """Return the pilot estimate and its manifest entry."""
@@ -84,6 +85,7 @@ def _find_pilot(
         "pairs": pilot.pairs,
         "sampling_interval": sampling.interval,
         "sample_row_count": pilot.sample_row_count,
+        "evaluated_row_count": pilot.evaluated_row_count,
         "local_fit_count": pilot.local_fit_count,
         "unconverged_fit_count": pilot.unconverged_fit_count,
         "refinement_count": pilot.refinement_count,

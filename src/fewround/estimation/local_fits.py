@@ -136,7 +136,8 @@ class PilotRequest(DesignRequest, frozen=True):
             "gradient": (count, size),
             "moment": (count, size),
             "spread": (count,),
-            "counts": (3,),  # local fits, those that did not converge, and sampled rows
+            # Local fits, those that did not converge, sampled rows, and rows times their passes.
+            "counts": (4,),
         }
 
     def aggregate_rows(self, source: RowSource, batches: Iterator[EncodedBatch]) -> Aggregate:
@@ -156,7 +157,8 @@ class PilotRequest(DesignRequest, frozen=True):
         start = fitter.evaluate_leaves(sample.leaves, self.anchor)
         if start is None:
             return Aggregate(sums=sums)
-        sums["counts"][2] = sum(leaf.batch.row_count for leaf in sample.leaves if leaf)
+        row_counts = np.array([leaf.batch.row_count if leaf else 0 for leaf in sample.leaves])
+        sums["counts"][2:] = row_counts.sum()
         for name, value in sum_pairs([start], self.anchor).items():
             sums[name][0] = value
         if self.settings.pass_limit > 1:
@@ -165,4 +167,6 @@ class PilotRequest(DesignRequest, frozen=True):
                 for name, value in sum_pairs(fits, self.anchor).items():
                     sums[name][1] += weight * value
                 sums["counts"][:2] += len(fits), sum(not fit.is_converged for fit in fits)
+                fit_row_counts = row_counts.reshape(len(fits), -1).sum(axis=1)
+                sums["counts"][3] += fit_row_counts @ [fit.pass_count - 1 for fit in fits]
         return Aggregate(sums=sums)

@@ -3,7 +3,6 @@
 import math
 from collections.abc import Generator, Mapping
 from dataclasses import dataclass
-from operator import attrgetter
 from typing import Literal
 
 import numpy as np
@@ -25,6 +24,8 @@ _BIAS_LIMIT = 1.0
 # A refinement is worth an exchange when the sample is at most this share of the rows.
 _REFINEMENT_SAMPLE_SHARE = 0.125
 
+Pairs = Literal["extrapolated", "anchor"]
+
 
 @dataclass(frozen=True, slots=True)
 class PairSolution:
@@ -37,10 +38,11 @@ class PairSolution:
 @dataclass(frozen=True, slots=True)
 class Pilot:
     estimate: FloatArray
-    pairs: Literal["extrapolated", "anchor"]  # which pairs it solves
+    pairs: Pairs  # which pairs it solves
     local_fit_count: int
     unconverged_fit_count: int
     sample_row_count: int
+    evaluated_row_count: int  # sampled rows times the passes over them
     refinement_count: int
 
 
@@ -50,13 +52,8 @@ def run_pilot(
     """Run the local fits, then Newton steps on the pooled sample while they can save a round."""
     request = PilotRequest(problem.design, sampling, settings, anchor, problem.claim_information)
     sums = (yield Exchange("pilot", request, accepts_quorum=True)).sums
-    fit_count, unconverged_count, row_count = (round(count) for count in sums["counts"])
-    extrapolated = solution = solve_pairs(problem, anchor, sums, -1)
-    if math.isinf(solution.bias) or (settings.compares_anchor and solution.bias >= _BIAS_LIMIT):
-        solution = min(solution, solve_pairs(problem, anchor, sums, 0), key=attrgetter("bias"))
-    pairs: Literal["extrapolated", "anchor"] = (
-        "extrapolated" if solution is extrapolated else "anchor"
-    )
+    fit_count, unconverged_count, row_count, evaluated_count = map(round, sums["counts"])
+    pairs, solution = _select_pairs(problem, settings, anchor, sums)
 
     is_cheap = row_count <= _REFINEMENT_SAMPLE_SHARE * problem.summary.informative_row_count
     request = structs.replace(request, settings=structs.replace(settings, pass_limit=1))
@@ -65,7 +62,27 @@ def run_pilot(
         request = structs.replace(request, anchor=solution.estimate)
         sums = (yield Exchange("refinement", request, accepts_quorum=True)).sums
         solution, count = solve_pairs(problem, request.anchor, sums, 0), count + 1
-    return Pilot(solution.estimate, pairs, fit_count, unconverged_count, row_count, count)
+        evaluated_count += round(sums["counts"][3])
+    return Pilot(
+        solution.estimate, pairs, fit_count, unconverged_count, row_count, evaluated_count, count
+    )
+
+
+def _select_pairs(
+    problem: Problem, settings: Settings, anchor: FloatArray, sums: Mapping[str, FloatArray]
+) -> tuple[Pairs, PairSolution]:
+    """Solve the extrapolated pairs, unless those at the anchor give the better pilot.
+
+    Extrapolation leaves noise of about 0.4 standard errors even where it leaves no bias.
+    """
+    at_anchor = solve_pairs(problem, anchor, sums, 0)
+    if settings.compares_anchor and at_anchor.bias < settings.negligible_anchor_bias:
+        return "anchor", at_anchor
+    extrapolated = solve_pairs(problem, anchor, sums, -1)
+    is_biased = extrapolated.bias >= (_BIAS_LIMIT if settings.compares_anchor else math.inf)
+    if is_biased and at_anchor.bias < extrapolated.bias:
+        return "anchor", at_anchor
+    return "extrapolated", extrapolated
 
 
 def solve_pairs(

@@ -53,6 +53,11 @@ def get_stored_sample(source: RowSource, sampling: Sampling) -> Sample | None:
     return sample if sample is not None and sample.sampling == sampling else None
 
 
+def store_sample(source: RowSource, sample: Sample) -> Sample:
+    source.memo[_MEMO_KEY] = sample
+    return sample
+
+
 def discard_sample(source: RowSource) -> None:
     source.memo.pop(_MEMO_KEY, None)
 
@@ -64,18 +69,25 @@ def compute_minimum_interval(design: Design, sampling: Sampling, source: RowSour
     return max(math.ceil(row_count * row_bytes / MAXIMUM_SAMPLE_BYTES), 1)
 
 
-def draw_sample(
-    design: Design, sampling: Sampling, source: RowSource, batches: Iterable[EncodedBatch]
-) -> Sample:
-    """Sample `batches`, which are the rows of `source`, and store the result in its memo."""
-    discard_sample(source)
+def plan_task_sample(
+    design: Design, sampling: Sampling, source: RowSource
+) -> tuple[int, float, int]:
+    """Return the interval for `source`, and the share and count of claims that it keeps whole."""
     minimum_interval = compute_minimum_interval(design, sampling, source)
     interval = min(sampling.interval, source.row_count // sampling.minimum_row_count)
     interval = max(interval, minimum_interval)
     claim_share = min(
         _POOLED_CLAIM_COUNT / sampling.pooled_row_count, _CLAIM_SHARE, 1 / minimum_interval
     )
-    claim_allowance = _CLAIM_QUOTA * source.row_count // interval
+    return interval, claim_share, _CLAIM_QUOTA * source.row_count // interval
+
+
+def draw_sample(
+    design: Design, sampling: Sampling, source: RowSource, batches: Iterable[EncodedBatch]
+) -> Sample:
+    """Sample `batches`, which are the rows of `source`, and store the result in its memo."""
+    discard_sample(source)
+    interval, claim_share, claim_allowance = plan_task_sample(design, sampling, source)
     family, generator = get_family(design.specification), np.random.default_rng(source.row_count)
     parts = []
     for batch in batches:
@@ -87,9 +99,8 @@ def draw_sample(
             part, claim_count = _draw_strata(family, batch, interval, allowance, generator)
             parts.append(part)
             claim_allowance -= claim_count
-    sample = Sample(sampling, _divide_parts(parts, sampling.leaf_count, generator))
-    source.memo[_MEMO_KEY] = sample
-    return sample
+    leaves = _divide_parts(parts, sampling.leaf_count, generator)
+    return store_sample(source, Sample(sampling, leaves))
 
 
 def _draw_indices(count: int, interval: int, generator: np.random.Generator) -> IndexArray:

@@ -15,6 +15,7 @@ from fewround.estimation.passes import (
 )
 from fewround.estimation.sampling import (
     Leaf,
+    Sample,
     Sampling,
     compute_minimum_interval,
     draw_sample,
@@ -85,7 +86,11 @@ class SummaryRequest(DesignRequest, frozen=True):
 
         sample = draw_sample(self.design, self.sampling, source, observe_batches())
         interval = compute_minimum_interval(self.design, self.sampling, source)
-        parts = [Aggregate(sums=sums, maxima={"minimum_interval": float(interval)})]
+        exact = Aggregate(sums=sums, maxima={"minimum_interval": float(interval)})
+        return merge_aggregates([exact, self.summarize_sample(sample, source)])
+
+    def summarize_sample(self, sample: Sample, source: RowSource) -> Aggregate:
+        family, parts = get_family(self.design.specification), []
         for leaf in filter(None, sample.leaves):
             source.check_interrupt()
             parts += [self._sum_responses(family, leaf.batch), self._sum_sides(family, leaf)]
