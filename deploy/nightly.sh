@@ -4,7 +4,7 @@
 #   nightly.sh DATASET MODEL.toml OUTPUT_DIRECTORY NIGHT [OPTION OF `dataset commit`]...
 #
 # A scheduler can repeat the call after any failure. FEWROUND_CONFIG names the cluster, and
-# DESIGN_FROM, if set, the approved job whose levels are kept.
+# DESIGN_FROM, if set, the approved job or result file whose levels are kept.
 # Exit codes: 0 published, 3 refused, 2 usage, 1 anything else.
 set -euo pipefail
 
@@ -26,8 +26,11 @@ if [[ -e $result ]]; then
     exit 0
 fi
 
-snapshot=$(fewround dataset commit "$dataset" --json "$@" |
-    python3 -c 'import json, sys; print(json.load(sys.stdin).get("snapshot"))')
+exit_code=0
+changes=$(fewround dataset commit "$dataset" "$@") || exit_code=$?
+echo "$changes"
+((exit_code == 0)) || exit "$exit_code"
+snapshot=$(tail -n 1 <<<"$changes" | grep -oP '^(Committed|No change to) snapshot \K\w+')
 
 # The same inputs give the same key, so a retry waits for the job of the earlier attempt.
 key=$(echo "$dataset $night $snapshot ${DESIGN_FROM:-}" | cat - "$model" | sha256sum | cut -c -32)

@@ -1,10 +1,23 @@
 """Atomic, durable replacement of a file. Every command imports this, so it avoids pathlib."""
 
+from __future__ import annotations
+
 import os
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import BinaryIO
 
 
 def write_atomically(path: str | os.PathLike[str], content: bytes, mode: int = 0o666) -> None:
-    """Make `path` hold either its old bytes or `content`, even after a power loss.
+    stream_atomically(path, lambda file: file.write(content), mode)
+
+
+def stream_atomically(
+    path: str | os.PathLike[str], write_content: Callable[[BinaryIO], object], mode: int = 0o666
+) -> None:
+    """Make `path` hold either its old bytes or all that is written, even after a power loss.
 
     A symbolic link is followed. A replaced file gains no permission that it did not have.
     """
@@ -16,7 +29,7 @@ def write_atomically(path: str | os.PathLike[str], content: bytes, mode: int = 0
     descriptor = os.open(temporary, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
     try:
         with os.fdopen(descriptor, "wb") as file:
-            file.write(content)
+            write_content(file)
             file.flush()
             os.fsync(descriptor)
         os.replace(temporary, target)  # noqa: PTH105

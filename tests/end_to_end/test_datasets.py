@@ -214,7 +214,7 @@ def test_nightly_script_can_be_retried_at_any_step(cluster, tmp_path):
 
     def run_script():
         words = ["nightly", tmp_path / "model.toml", result.parent, result.stem]
-        command = [NIGHTLY_SCRIPT, *words, "--expect-rows", str(len(TABLE))]
+        command = [NIGHTLY_SCRIPT, *words, "--expect-rows", f"{len(TABLE):,}"]
         return subprocess.run(command, env=environment).returncode
 
     commit_table(cluster, "nightly", TABLE[:6000])

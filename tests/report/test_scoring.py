@@ -50,7 +50,11 @@ def multiply_tables(tables, frame, columns):
                 matches &= columns[row[key]].astype(str) == row[key.replace("factor", "level")]
         name, _, unit = row["variable"].partition(" / ")
         value = columns[name] / float(unit or 1) if name else 1
-        product *= np.where(matches, float(row["relativity"]) ** value, 1)
+        if name.startswith("poly"):
+            assert row["relativity"] == row["lower"] == ""
+            product *= np.where(matches, np.exp(float(row["estimate"]) * value), 1)
+        else:
+            product *= np.where(matches, float(row["relativity"]) ** value, 1)
     return product
 
 
@@ -135,6 +139,9 @@ def test_product_of_rating_tables_is_the_prediction(policies, tmp_path):
         columns[row.table] = x.assign(z=x.eval(z)).eval(polynomial)
     product = multiply_tables(tables, frame, columns) * frame.exposure
     np.testing.assert_allclose(product, fit.predict(frame), rtol=1e-10)
+    relativities = {entry["name"]: entry["relativity"] for entry in fit.document["coefficients"]}
+    assert relativities["poly(density, 2)[2]"] is None
+    assert relativities["age"] > 0
 
 
 def test_rating_tables_of_the_identity_link_have_no_relativity(policies):
@@ -161,6 +168,39 @@ def test_command_keeps_the_rows_and_columns_of_parquet(policies, frequency, run_
     expected = rows.assign(prediction=frequency.predict(rows))
     pd.testing.assert_frame_equal(pd.read_parquet("out.parquet"), expected)
     assert "--column" in run_predict("out.parquet", "--output", "again.parquet", exit_code=2)
+
+
+@pytest.mark.parametrize("output", ["out.csv", "out.parquet"])
+def test_command_streams_parquet(policies, frequency, run_predict, monkeypatch, tmp_path, output):
+    monkeypatch.setattr("fewround.cli.predict_command.BATCH_ROW_COUNT", 100)
+    rows = policies[:250].astype({"area": "category"})
+    rows.to_parquet("in.parquet")
+    run_predict("in.parquet", "--output", output)
+    scored = pd.read_csv(output) if output.endswith("csv") else pd.read_parquet(output)
+    np.testing.assert_allclose(scored.prediction, frequency.predict(rows))
+    content = (tmp_path / output).read_bytes()
+    rows.assign(fuel=["diesel"] * 249 + ["coal"]).to_parquet("in.parquet")
+    assert "rows 201 to 250" in run_predict("in.parquet", "--output", output, exit_code=3)
+    assert (tmp_path / output).read_bytes() == content
+    assert {path.name for path in tmp_path.iterdir()} == {"fit.json", "in.parquet", output}
+
+
+def test_command_reads_hive_directories(policies, frequency, run_predict, tmp_path):
+    rows = policies[:50].assign(code="10", power=5)
+    path = tmp_path / "code=10" / "power=5" / "part-0.parquet"
+    path.parent.mkdir(parents=True)
+    rows.drop(columns=["code", "power"]).to_parquet(path)
+    run_predict(str(path), "--output", "out.parquet")
+    np.testing.assert_allclose(pd.read_parquet("out.parquet").prediction, frequency.predict(rows))
+    assert "not a file" in run_predict(str(path.parent), "--output", "out.csv", exit_code=2)
+
+
+def test_padded_labels_in_csv_do_not_take_the_fallback(policies, run_predict):
+    padded = policies.assign(area=policies.area.replace({"C": "C  ", "D": "D  "}))
+    fit = Fit(fit_locally(padded, "claims ~ C(area, fallback='A')"))
+    padded[:50].to_csv("in.csv", index=False)
+    run_predict("in.csv", "--output", "out.parquet", fit=fit)
+    np.testing.assert_allclose(pd.read_parquet("out.parquet").prediction, fit.predict(padded[:50]))
 
 
 def test_command_names_a_column_that_csv_cannot_hold(policies, run_predict):
@@ -202,7 +242,7 @@ def test_load_returns_what_was_saved_and_rejects_other_files(frequency, tmp_path
         "[]": "not a fewround result",
         '{"format_version": 2}': "later release",
         header + '"refused"}': "'refused'",
-        header + '"complete"}': "lacks model",
+        header + '"complete"}': "damaged.*`model`",
     }
     for content, text in contents.items():
         path.write_text(content)

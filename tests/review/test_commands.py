@@ -113,7 +113,7 @@ def list_paths(value, path=()):
     return [path, *(found for key, item in children for found in list_paths(item, (*path, key)))]
 
 
-def test_every_edit_or_deletion_of_a_checked_value_fails_verification(deployment):
+def test_every_edit_or_deletion_of_a_checked_value_fails_verification(deployment, tmp_path):
     _, first, _ = deployment
     paths = [
         p for p in list_paths(first.document) if re.fullmatch(CHECKED_PATH, "/".join(map(str, p)))
@@ -128,7 +128,7 @@ def test_every_edit_or_deletion_of_a_checked_value_fails_verification(deployment
         else:
             container[key] = container[key] + 1 if type(container[key]) in (int, float) else "x"
         try:
-            problems = Fit(edited).verify()
+            problems = Fit.load(write_document(tmp_path / "fit.json", edited)).verify()
         except ClientError as error:
             problems = [error]
         assert problems, (parents, key, is_deletion)
@@ -222,3 +222,13 @@ def test_report_and_tables(deployment, tmp_path):
     for path, status_code in status_codes.items():
         with pytest.raises(urllib.error.HTTPError, match=f"Error {status_code}"):
             get_route(cluster, path)
+
+
+def test_result_file_stands_for_its_job(deployment, tmp_path):
+    cluster, first, second = deployment
+    path = write_document(tmp_path / "fit.json", first.document)
+    words = ["fit", "policies", "--snapshot", "latest", "--formula", f"claims ~ {TERMS}"]
+    result = cluster.run_json(*words, "--exposure=exposure", "--start", path, "--design-from", path)
+    assert result["manifest"]["pilot"]["method"] == "start"
+    assert ((Fit(result).params - second.params) / second.bse).abs().max() < 0.02
+    assert "cannot read" in run_command("tables", tmp_path / "absent.json", exit_code=2).stderr

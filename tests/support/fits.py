@@ -60,12 +60,26 @@ def split_frame(frame):
 
 
 def fit_locally(frame, formula, tolerance=1e-4, **settings):
-    """Return a result document whose manifest has no blocks and no rounds."""
+    """Return a result document whose manifest has no blocks, and one placeholder round."""
     program = fit_model(
         ModelSpecification(formula=formula, **settings), FitOptions(tolerance=tolerance)
     )
     document = run_program(program, split_frame(frame))
-    document["manifest"] |= {"dataset": "policies", "snapshot": "1", "blocks": []}
+    estimate = [entry["estimate"] for entry in document["coefficients"]]
+    entry = {"name": "round", "seconds": 0, "bytes": 0, "row_count": len(frame), "token": ""}
+    document["manifest"]["diagnostics"]["network_bytes"] = 0
+    document["manifest"] |= {
+        "dataset": "policies",
+        "snapshot": "1",
+        "snapshot_row_count": len(frame),
+        "submitted_at": 0,
+        "finished_at": 1,
+        "version": "0",
+        "silent_workers": [],
+        "blocks": [],
+        "exchanges": [],
+        "rounds": [entry | {"estimate": estimate, "contributions": []}],
+    }
     header = {"format_version": 1, "job_id": "local", "kind": "fit", "status": "complete"}
     return json.loads(json.dumps(header | document))
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import argparse
+import re
 
 from fewround.cli.output import print_notice
 from fewround.client.client import Client
@@ -62,6 +63,13 @@ def parse_count(text: str) -> int:
     if not text.isdecimal() or int(text) < 1:
         raise argparse.ArgumentTypeError(f"expected an integer of at least 1, got {text!r}")
     return int(text)
+
+
+def parse_row_count(text: str) -> int:
+    """An argument type for exact counts, such as 0, 24,000 or 4e10."""
+    if match := re.fullmatch(r"\s*(\d+|\d{1,3}(?:,\d{3})+)(?:[eE](\d\d?))?\s*", text):
+        return int(match[1].replace(",", "") + "0" * int(match[2] or 0))
+    raise argparse.ArgumentTypeError(f"expected a row count such as 24000, got {text!r}")
 
 
 def parse_finite_number(text: str) -> float:

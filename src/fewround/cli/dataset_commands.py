@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import Counter
 
-from fewround.cli.arguments import add_client_arguments, create_client, parse_count
+from fewround.cli.arguments import add_client_arguments, create_client, parse_count, parse_row_count
 from fewround.cli.output import EXIT_REFUSED, print_document, print_notice
 from fewround.client.errors import CommitRefusedError
 from fewround.client.text import escape_text, format_count, format_time
@@ -65,7 +65,9 @@ def run_dataset_create(arguments: Namespace) -> int:
 def add_dataset_commit_arguments(parser: ArgumentParser) -> None:
     add_dataset_show_arguments(parser)
     parser.add_argument("--dry-run", action="store_true", help="only print the changes")
-    parser.add_argument("--expect-rows", type=int, metavar="N", help="the snapshot's total rows")
+    parser.add_argument(
+        "--expect-rows", type=parse_row_count, metavar="N", help="the snapshot's total rows"
+    )
     parser.add_argument(
         "--files", metavar="LIST", help="a text file with every path of the snapshot, one per line"
     )

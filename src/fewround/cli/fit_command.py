@@ -22,6 +22,14 @@ if TYPE_CHECKING:
 
     Options = dict[str, tuple[Callable[[str], object], str, str]]
 
+
+def parse_job_reference(text: str) -> str:
+    """An argument type for a job id, or for the result file of a job."""
+    from fewround.cli.input_files import is_file_name, read_result_file
+
+    return str(read_result_file(text, "fit")["job_id"]) if is_file_name(text) else text
+
+
 # Each key has its type, its placeholder and its help. The model's keys are those of a model file.
 MODEL_OPTIONS: Options = {
     "formula": (str, "FORMULA", "such as 'claims ~ C(region) + log(age)'"),
@@ -30,7 +38,7 @@ MODEL_OPTIONS: Options = {
         "NAME",
         "poisson (default), binomial, gamma, tweedie, gaussian, negative_binomial",
     ),
-    "link": (str, "NAME", "the link function (default: that of the family)"),
+    "link": (str, "NAME", "the family's link: log, logit (binomial) or identity (gaussian)"),
     "power": (parse_finite_number, "NUMBER", "the Tweedie variance power, between 1 and 2"),
     "shape": (parse_finite_number, "NUMBER", "the negative binomial shape"),
     "exposure": (str, "COLUMN", "enters as the offset log(COLUMN)"),
@@ -43,8 +51,8 @@ JOB_OPTIONS: Options = {
     "snapshot": (str, "ID|latest", "fit this snapshot, and ignore uncommitted files"),
     "tolerance": (parse_finite_number, "NUMBER", "the drift in standard errors (default: 0.01)"),
     "order": (int, "0|1|2", "the pilot's extrapolation order (default: chosen from the data)"),
-    "start": (str, "JOB", "start from this job's estimate"),
-    "design_from": (str, "JOB", "keep this job's levels and references"),
+    "start": (parse_job_reference, "JOB|FILE", "start from this job's estimate"),
+    "design_from": (parse_job_reference, "JOB|FILE", "keep this job's levels and references"),
     "priority": (int, "NUMBER", "a higher value runs first (default: 0)"),
     "idempotency_key": (str, "KEY", "a repeated key returns the same job"),
     "delay_timeout": (parse_finite_number, "SECONDS", "the wait for lost rows (default: 1800)"),

@@ -1,10 +1,12 @@
-"""The text files that users pass to commands: TOML files and lists of paths."""
+"""The text files that users pass to commands: TOML files, results and lists of paths."""
 
 from __future__ import annotations
 
+import os
 import re
 
 from fewround.cli.arguments import UsageError
+from fewround.client.documents import load_document
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -60,6 +62,18 @@ def read_model_file(path: str, options: Options) -> dict[str, Any]:
         elif type(value) not in (int, float) or not abs(value) < 1e300:
             raise UsageError(f"{path}: {key} must be a finite number without quotes, got {value!r}")
     return model
+
+
+def is_file_name(reference: str) -> bool:
+    """A job id has neither a dot nor a slash."""
+    return "." in reference or os.sep in reference or os.path.isfile(reference)  # noqa: PTH113
+
+
+def read_result_file(path: str, kind: str) -> dict[str, Any]:
+    try:
+        return load_document(path, kind)
+    except OSError as error:
+        raise UsageError(f"cannot read {path}: {error.strerror}") from error
 
 
 def read_file_list(path: str) -> dict[str, str | None]:

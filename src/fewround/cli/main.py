@@ -116,7 +116,10 @@ def report_error(error: Exception, as_json: bool) -> int:
     match error:
         case RefusalError():
             code, exit_code = str(error.reason.code), EXIT_REFUSED
-        case UsageError() | ClientError(code="invalid_request" | "invalid_configuration"):
+        case (
+            UsageError()
+            | ClientError(code="invalid_request" | "invalid_configuration" | "invalid_result")
+        ):
             code, exit_code = "usage", EXIT_USAGE
         case ClientError():
             code, exit_code = error.code, EXIT_FAILURE

@@ -1,20 +1,28 @@
 """`fewround predict`: score a local file with a saved fit."""
 
+import itertools
 from argparse import ArgumentParser, Namespace
-from typing import Any
+from collections.abc import Iterator
+from pathlib import Path
+from typing import BinaryIO
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
+from fewround.blocks.partitions import parse_partitions
 from fewround.cli.arguments import UsageError
 from fewround.cli.csv_arguments import add_csv_arguments, create_csv_format
-from fewround.cli.output import check_output_path, print_document, write_output
+from fewround.cli.output import check_output_path, print_document
 from fewround.cli.review_commands import add_fit_arguments, load_result
-from fewround.client.fit import Fit
+from fewround.errors import RefusalError
+from fewround.files import stream_atomically
 from fewround.report.csv_output import format_csv
-from fewround.report.scoring import list_input_columns, list_text_columns, predict_table
-from fewround.synthetic.table_files import read_table
+from fewround.report.scoring import Scorer
+from fewround.synthetic.table_files import check_names, read_table
+
+BATCH_ROW_COUNT = 2**18
+READ_BUFFER_BYTES = 2**20  # without a buffer, Arrow reads a whole row group at once
 
 
 def add_predict_arguments(parser: ArgumentParser) -> None:
@@ -34,34 +42,77 @@ def add_predict_arguments(parser: ArgumentParser) -> None:
 
 def run_predict(arguments: Namespace) -> int:
     check_output_path(arguments.output)
-    fit = Fit(load_result(arguments.fit, arguments)).document
+    scorer = Scorer(load_result(arguments.fit, arguments))
+    path = Path(arguments.input)
+    if not path.is_file():
+        raise UsageError(f"{path} is not a file. Pass one Parquet or CSV file.")
     writes_csv = arguments.output.lower().endswith(".csv")
-    table = read_input(fit, arguments, keeps_text=writes_csv)
-    if arguments.column in table.column_names:
-        raise UsageError(
-            f"{arguments.input} already has a column {arguments.column!r}. Pass --column NAME."
-        )
-    scored = table.append_column(arguments.column, [predict_table(fit, table)])
-    write_output(arguments.output, format_csv(scored) if writes_csv else format_parquet(scored))
-    text = f"Wrote {len(scored):,} rows with the column {arguments.column!r} to {arguments.output}."
-    print_document({"path": arguments.output, "row_count": len(scored)}, text, arguments.json)
+    row_counts: list[int] = []
+
+    def score_tables() -> Iterator[pa.Table]:
+        is_parquet = has_parquet_footer(path)
+        partitions = parse_partitions(str(path.absolute())) if is_parquet else ()
+        for table in read_parquet(path) if is_parquet else read_csv(scorer, arguments, writes_csv):
+            if arguments.column in table.column_names:
+                message = f"{path} already has a column {arguments.column!r}. Pass --column NAME."
+                raise UsageError(message)
+            try:
+                predictions = scorer.predict_table(table, partitions)
+            except RefusalError as error:
+                first = sum(row_counts) + 1
+                error.add_note(f"In rows {first:,} to {first + len(table) - 1:,} of {path}.")
+                raise
+            row_counts.append(len(table))
+            yield table.append_column(arguments.column, [predictions])
+
+    write_tables = write_csv if writes_csv else write_parquet
+    try:
+        stream_atomically(arguments.output, lambda file: write_tables(file, score_tables()))
+    except ValueError as error:  # of the input's path, column names or encoding
+        raise RefusalError("invalid_value", f"Cannot read {path}: {error}", [str(path)]) from error
+    row_count = sum(row_counts)
+    text = f"Wrote {row_count:,} rows with the column {arguments.column!r} to {arguments.output}."
+    print_document({"path": arguments.output, "row_count": row_count}, text, arguments.json)
     return 0
 
 
-def read_input(fit: dict[str, Any], arguments: Namespace, keeps_text: bool) -> pa.Table:
-    """In CSV, a column that was text in the fit stays text, even if it has only digits.
+def has_parquet_footer(path: Path) -> bool:
+    with path.open("rb") as file:
+        first_bytes = file.read(4)
+        file.seek(max(path.stat().st_size - 4, 0))
+        return first_bytes == file.read() == b"PAR1"
+
+
+def read_parquet(path: Path) -> Iterator[pa.Table]:
+    """Yield at least one table, so that an empty file keeps its columns."""
+    with pq.ParquetFile(path, buffer_size=READ_BUFFER_BYTES, pre_buffer=False) as file:
+        check_names(file.schema_arrow.names)
+        if not file.metadata.num_rows:
+            yield file.schema_arrow.empty_table()
+        for batch in file.iter_batches(BATCH_ROW_COUNT):
+            yield pa.Table.from_batches([batch])
+
+
+def read_csv(scorer: Scorer, arguments: Namespace, keeps_text: bool) -> Iterator[pa.Table]:
+    """A column that was text in the fit stays text, even if it has only digits.
 
     With `keeps_text`, so does every column that the model does not read.
     """
     csv_format = replace(
         create_csv_format(arguments),
-        text_columns={*arguments.text, *list_text_columns(fit)},
-        typed_columns=list_input_columns(fit) if keeps_text else None,
+        text_columns={*arguments.text, *scorer.list_text_columns()},
+        typed_columns=scorer.column_names if keeps_text else None,
     )
-    return read_table(arguments.input, csv_format)
+    yield scorer.restore_padding(read_table(arguments.input, csv_format))
 
 
-def format_parquet(table: pa.Table) -> bytes:
-    stream = pa.BufferOutputStream()
-    pq.write_table(table, stream, compression="zstd")
-    return bytes(stream.getvalue())
+def write_csv(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
+    for index, table in enumerate(tables):
+        file.write(format_csv(table, has_header=index == 0))
+
+
+def write_parquet(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
+    first = next(tables)
+    with pq.ParquetWriter(file, first.schema, compression="zstd") as writer:
+        for table in itertools.chain([first], tables):
+            writer.write_table(table)

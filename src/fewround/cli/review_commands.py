@@ -6,6 +6,7 @@ import os
 import sys
 
 from fewround.cli.arguments import UsageError, add_client_arguments, create_client
+from fewround.cli.input_files import is_file_name, read_result_file
 from fewround.cli.output import (
     EXIT_FAILURE,
     check_output_path,
@@ -16,7 +17,8 @@ from fewround.cli.output import (
 from fewround.cli.progress import wait_with_progress
 from fewround.cli.results import print_result
 from fewround.client.client import parse_complete_result
-from fewround.client.documents import check_complete_result, load_document
+from fewround.client.documents import check_complete_result
+from fewround.client.errors import ClientError
 from fewround.client.fit import Fit
 from fewround.client.review_text import format_comparison, format_verification
 from fewround.client.submissions import create_evaluation, create_recomputation
@@ -39,7 +41,12 @@ def add_verify_arguments(parser: ArgumentParser) -> None:
 def run_verify(arguments: Namespace) -> int:
     from fewround.report.verification import measure_differences, verify_result
 
-    fit = Fit(load_result(arguments.fit, arguments)).document
+    try:
+        fit = Fit(load_result(arguments.fit, arguments)).document
+    except ClientError as error:
+        if error.code != "invalid_result":
+            raise
+        raise ClientError("unverified", error.message) from None  # exits as any failed check does
     problems = verify_result(fit)
     differences = None
     if arguments.recompute and not problems:
@@ -94,8 +101,7 @@ def run_report(arguments: Namespace) -> int:
     check_output_path(path)
     evaluation = None
     if arguments.evaluation:
-        evaluation = load_result(arguments.evaluation, arguments)
-        check_complete_result(evaluation, "evaluate")
+        evaluation = load_result(arguments.evaluation, arguments, "evaluate")
     elif has_selection or not is_file_name(arguments.fit):
         evaluation = parse_complete_result(evaluate_on_cluster(fit, arguments))
     write_output(path, fit.render_report(evaluation).encode())
@@ -150,16 +156,13 @@ def add_selection_arguments(parser: ArgumentParser) -> None:
     )
 
 
-def is_file_name(reference: str) -> bool:
-    """A job id has neither a dot nor a slash."""
-    return "." in reference or os.sep in reference or os.path.isfile(reference)  # noqa: PTH113
-
-
-def load_result(reference: str, arguments: Namespace) -> dict[str, Any]:
+def load_result(reference: str, arguments: Namespace, kind: str = "fit") -> dict[str, Any]:
     """Read a result file, or wait for the job with the id `reference`."""
     if is_file_name(reference):
-        return load_document(reference)
-    return parse_complete_result(wait_with_progress(create_client(arguments), reference))
+        return read_result_file(reference, kind)
+    document = parse_complete_result(wait_with_progress(create_client(arguments), reference))
+    check_complete_result(document, kind)
+    return document
 
 
 def evaluate_on_cluster(fit: Fit, arguments: Namespace) -> bytes:

@@ -12,32 +12,35 @@ if TYPE_CHECKING:
     from typing import Any
 
 SUPPORTED_FORMAT_VERSION = 1
-FIT_KEYS = (
-    *("job_id", "model", "design", "coefficients", "covariance", "term_tests", "merged_levels"),
-    *("row_count", "residual_degrees_of_freedom", "deviance", "null_deviance", "dispersion"),
-    *("pearson_chi2", "log_likelihood", "aic", "bic", "manifest"),
-)
+REMEDY = "Write it again with `fewround show JOB --output FILE`."
 
 
-def load_document(path: str | os.PathLike[str]) -> dict[str, Any]:
+def load_document(path: str | os.PathLike[str], kind: str) -> dict[str, Any]:
+    """Return the result of a complete job of `kind`. Any other content is a `ClientError`."""
+    import msgspec
+
+    from fewround.report.schema import RESULT_TYPES
+
     with open(path, "rb") as file:  # noqa: PTH123 (importing pathlib slows every command)
         content = file.read()
     try:
         document = json.loads(content)
     except (ValueError, RecursionError) as error:
-        raise ClientError(
-            "invalid_result",
-            f"{path} is truncated or is not JSON ({error})."
-            " Write it again with `fewround show JOB --output FILE`.",
-        ) from None
+        message = f"{path} is truncated or is not JSON ({error}). {REMEDY}"
+        raise ClientError("invalid_result", message) from None
     if not isinstance(document, dict) or "format_version" not in document:
         raise ClientError("invalid_result", f"{path} is not a fewround result.")
+    check_complete_result(document, kind, f"{path}: ")
+    try:
+        msgspec.convert(document, RESULT_TYPES[kind])
+    except msgspec.ValidationError as error:
+        raise ClientError("invalid_result", f"{path} is damaged ({error}). {REMEDY}") from None
     return document
 
 
-def check_complete_result(document: dict[str, Any], kind: str) -> None:
+def check_complete_result(document: dict[str, Any], kind: str, prefix: str = "") -> None:
     """Raise `ClientError` unless `document` is the result of a complete job of `kind`."""
-    job = f"job {document.get('job_id')}"
+    job = f"{prefix}job {document.get('job_id')}"
     if (version := document.get("format_version")) != SUPPORTED_FORMAT_VERSION:
         problem = f"{job} has format version {version}, which needs a later release of fewround"
     elif (status := document.get("status")) != "complete":
@@ -47,13 +50,3 @@ def check_complete_result(document: dict[str, Any], kind: str) -> None:
     else:
         return
     raise ClientError("invalid_result", problem + ".")
-
-
-def check_complete_fit(document: dict[str, Any]) -> None:
-    check_complete_result(document, "fit")
-    if missing := [key for key in FIT_KEYS if key not in document]:
-        raise ClientError(
-            "invalid_result",
-            f"the result lacks {', '.join(missing)}."
-            " Write it again with `fewround show JOB --output FILE`.",
-        )

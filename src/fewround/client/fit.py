@@ -5,7 +5,7 @@ from __future__ import annotations
 import json
 import os
 
-from fewround.client.documents import check_complete_fit, load_document
+from fewround.client.documents import check_complete_result, load_document
 from fewround.files import write_atomically
 
 TYPE_CHECKING = False
@@ -31,7 +31,7 @@ class Fit:
     """The result `document` of a complete fit. No method needs a cluster."""
 
     def __init__(self, document: Document) -> None:
-        check_complete_fit(document)
+        check_complete_result(document, "fit")
         self.document = document
         self.job_id: str = document["job_id"]
         self.nobs: int = document["row_count"]
@@ -50,7 +50,7 @@ class Fit:
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Fit:
         """Read a file of `save`, `fewround fit --output` or `fewround show --output`."""
-        return cls(load_document(path))
+        return cls(load_document(path, "fit"))
 
     def save(self, path: str | os.PathLike[str]) -> None:
         write_atomically(path, json.dumps(self.document, separators=(",", ":")).encode())
@@ -102,10 +102,10 @@ class Fit:
         """
         import pandas as pd
 
-        from fewround.report.scoring import predict_frame
+        from fewround.report.scoring import Scorer
 
         index = frame.index if isinstance(frame, pd.DataFrame) else None
-        return pd.Series(predict_frame(self.document, frame), index=index, dtype=float)
+        return pd.Series(Scorer(self.document).predict_frame(frame), index=index, dtype=float)
 
     def get_rating_tables(self) -> pd.DataFrame:
         """Return the rows that `fewround tables` writes."""

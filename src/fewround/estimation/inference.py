@@ -7,7 +7,7 @@ import numpy as np
 from scipy.special import chdtrc
 
 from fewround.estimation.matrices import decompose_matrix
-from fewround.model.design import Design
+from fewround.model.design import Design, has_orthogonal_polynomial
 from fewround.protocol.aggregate import FloatArray
 
 _NORMAL_QUANTILE = 1.959963984540054  # two-sided 95%
@@ -19,12 +19,19 @@ def describe_coefficients(
 ) -> list[dict[str, Any]]:
     has_relativity = design.specification.link != "identity"
     errors = np.sqrt(covariance.diagonal()).tolist()
-    rows = []
+    polynomial_indices = {
+        index
+        for term in design.terms
+        if has_orthogonal_polynomial(design, term)
+        for index in term.parameter_indices
+    }
+    rows: list[dict[str, Any]] = []
     for name, estimate, error in zip(
         design.parameter_names, coefficients.tolist(), errors, strict=True
     ):
         statistic = estimate / error if error else None
         is_representable = has_relativity and estimate < _MAXIMUM_EXPONENT
+        is_representable &= len(rows) not in polynomial_indices
         rows.append(
             {
                 "name": name,

@@ -111,6 +111,12 @@ class EncodedBatch:
     weights: Column | None
 
 
+def has_orthogonal_polynomial(design: Design, term: Term) -> bool:
+    """The unit of such a term depends on the row count, so a relativity per unit means nothing."""
+    powers = () if term.variable_index is None else design.variables[term.variable_index].powers
+    return any(power.expression.operator == "polynomial" for power in powers)
+
+
 Monomial = frozenset[tuple[Expression, int]]
 
 

@@ -33,6 +33,7 @@ from fewround.model.operands import (
     require_kinds,
     store_booleans,
 )
+from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import Column, ColumnKind
 
 
@@ -100,6 +101,45 @@ def evaluate_expression(
     with np.errstate(all="ignore"):
         result = _evaluate_node(expression, columns, row_count)
     return _broadcast(result, row_count)
+
+
+def is_well_formed(expression: Expression) -> bool:
+    """Return whether a decoded expression has known operators, with operands that suit them."""
+    operator, arguments, constants = expression.operator, expression.arguments, expression.constants
+    if operator in ("column", "constant"):
+        return bool(constants) and constants[0] is not None
+    if operator not in _OPERATORS | _NULL_AWARE_OPERATORS | LABEL_OPERATORS:
+        return False
+    match operator:
+        case "polynomial":
+            has_constants = len(constants) > 2 and all(map(_is_number, constants))
+        case "cut":
+            edges = [edge for edge in constants[2::2] if edge not in ("inf", "-inf")]
+            has_constants = len(constants) > 4 and len(constants) % 2 == 1
+            has_constants &= all(map(_is_number, edges))
+        case "group":
+            has_constants = len(constants) > 2 and len(constants) % 2 == 1
+        case "lookup":
+            numbers = [number for number in constants[::2] if number is not None]
+            has_constants = len(constants) > 2 and len(constants) % 2 == 1
+            has_constants &= all(map(_is_number, numbers))
+        case "hash":
+            has_constants = [type(seed) for seed in constants] == [int]
+        case _:
+            has_constants = bool(constants) == (operator == "in")
+    has_arguments = len(arguments) == _count_operands(operator) or (
+        operator in ("and", "or") and bool(arguments)
+    )
+    return has_constants and has_arguments and all(map(is_well_formed, arguments))
+
+
+def _is_number(constant: Label) -> bool:
+    return isinstance(constant, int | float)
+
+
+def _count_operands(operator: str) -> int:
+    function = (_INTEGER_ARITHMETIC | _FLOAT_ARITHMETIC | _COMPARISONS).get(operator)
+    return getattr(function, "nin", None) or {"where": 3, "fillna": 2, "power": 2}.get(operator, 1)
 
 
 def _evaluate_node(expression: Expression, columns: Mapping[str, Column], row_count: int) -> Column:

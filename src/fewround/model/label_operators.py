@@ -70,8 +70,6 @@ def _assign_bands(expression: Expression, column: Column) -> Column:
     """Evaluate `cut`. `constants` are `right`, `include_lowest`, then edges between labels."""
     require_kinds(expression, [column], NUMERIC_KINDS, "a number")
     is_right_closed, includes_lowest, *bands = expression.constants
-    if len(bands) < 3:  # only in a damaged saved fit; the row loops do not check indices
-        raise EvaluationError("cut() has no band", expression)
     edges = np.array(bands[::2], np.float64)
     # Band k holds the values with thresholds[k] < value <= thresholds[k + 1].
     lowered = slice(int(bool(includes_lowest)) if is_right_closed else None)

@@ -7,6 +7,9 @@ import numpy as np
 
 from fewround.errors import RefusalError
 from fewround.model.design import Design, get_coefficient_transform
+from fewround.model.evaluation import is_well_formed
+from fewround.model.expressions import Expression
+from fewround.model.selection import list_role_inputs
 from fewround.protocol.aggregate import FloatArray
 
 
@@ -31,12 +34,18 @@ def load_model(fit: dict[str, Any]) -> tuple[Design, FloatArray]:
         raise _refuse_document("its coefficients are not those of its design")
     if not _has_valid_indices(design):
         raise _refuse_document("the terms of its design are inconsistent")
+    if not _has_valid_expressions(design):
+        raise _refuse_document("an expression of its design is incomplete")
     return design, np.array([entry.estimate for entry in saved.coefficients])
 
 
 def convert_to_working(design: Design, coefficients: FloatArray) -> FloatArray:
     """Return the working parameters, which the kernels take, of the user's `coefficients`."""
-    return np.asarray(np.linalg.solve(get_coefficient_transform(design), coefficients), np.float64)
+    try:
+        transform = get_coefficient_transform(design)
+        return np.asarray(np.linalg.solve(transform, coefficients), np.float64)
+    except (np.linalg.LinAlgError, IndexError):
+        raise _refuse_document("the columns of its design are not independent") from None
 
 
 def _has_valid_indices(design: Design) -> bool:
@@ -54,6 +63,32 @@ def _has_valid_indices(design: Design) -> bool:
             return False
     used = sorted(i for term in design.terms for i in term.parameter_indices if i != -1)
     return used == list(range(len(design.parameter_names)))
+
+
+def _has_valid_expressions(design: Design) -> bool:
+    roles = design.roles
+    inputs = filter(None, (*list_role_inputs(roles), roles.where))
+    powers = [power for variable in design.variables for power in variable.powers]
+    expressions = [item.expression for item in inputs]
+    expressions += [factor.expression for factor in design.factors]
+    expressions += [variable.expression for variable in design.variables]
+    expressions += [power.expression for power in powers]
+    expressions += [column for columns in design.polynomials.values() for column in columns]
+    return (
+        roles.response is not None
+        and all(map(is_well_formed, expressions))
+        and all(variable.scale for variable in design.variables)
+        and all(power.exponent > 0 for power in powers)
+        and all(map(_is_polynomial_basis, design.polynomials.values()))
+    )
+
+
+def _is_polynomial_basis(columns: tuple[Expression, ...]) -> bool:
+    """The constants of a column are a center, a scale, and degree + 1 coefficients."""
+    return bool(columns) and all(
+        len(column.constants) == degree + 3 and all(column.constants[1:3])
+        for degree, column in enumerate(columns, 1)
+    )
 
 
 def _refuse_document(problem: str) -> RefusalError:

@@ -241,9 +241,10 @@ def _translate_call(call: ast.Call) -> Expression:
     if name in ("C", "poly", "offset"):
         raise UnsupportedSyntaxError(f"{name}() must be a whole term on the right of ~")
     known = sorted([*_ARGUMENT_COUNTS, *_TRANSLATORS, "C", "poly", "offset"])
+    hint = _FUNCTION_HINTS.get(name) or suggest_match(name, known)
     raise UnsupportedSyntaxError(
         f"the function {name or ast.unparse(call.func)} is not supported."
-        f"{_FUNCTION_HINTS.get(name) or suggest_match(name, known)} The functions are {', '.join(known)}"
+        f"{hint} The functions are {', '.join(known)}"
     )
 
 

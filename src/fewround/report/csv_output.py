@@ -14,7 +14,7 @@ _FORMULA_PATTERN = r"^'*[\s\p{Z}]*[=+\-@＝＋－＠]"
 _NUMBER_PATTERN = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
 
 
-def format_csv(table: pa.Table) -> bytes:
+def format_csv(table: pa.Table, has_header: bool = True) -> bytes:
     """Return `table` as UTF-8, with an apostrophe before text that would start a formula."""
     names = _escape_formulas(pa.array(table.column_names)).to_pylist()
     columns = []
@@ -25,7 +25,9 @@ def format_csv(table: pa.Table) -> bytes:
             message = f"CSV cannot hold the {column.type} column {name!r}. Write Parquet instead."
             raise RefusalError("invalid_value", message, [name]) from None
     stream = pa.BufferOutputStream()
-    pyarrow.csv.write_csv(pa.table(columns, names), stream)
+    pyarrow.csv.write_csv(
+        pa.table(columns, names), stream, pyarrow.csv.WriteOptions(include_header=has_header)
+    )
     return bytes(stream.getvalue())
 
 

@@ -27,7 +27,7 @@ def describe_relativities(fit: Document, evaluation: Document | None) -> Section
         for column, sizes in exposures.items()
     }
     exposure_name = _name_exposure(fit)
-    tables = list_rating_tables(fit)
+    tables = [table for table in list_rating_tables(fit) if not table.is_polynomial]
     cards = [
         _describe_rating_table(
             table, name, exposures.get(":".join(table.factor_names)), exposure_name

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from statistics import NormalDist
 from typing import Any
 
-from fewround.model.design import Design, Factor, Term, Variable
+from fewround.model.design import Design, Factor, Term, Variable, has_orthogonal_polynomial
 from fewround.model.expressions import Expression
 from fewround.model.saved import load_model
 from fewround.protocol.aggregate import Label
@@ -36,6 +36,7 @@ class RatingTable:
     factor_names: tuple[str, ...]
     variable_name: str | None
     cells: list[Cell]
+    is_polynomial: bool = False  # orthogonal, so the variable has no natural unit
 
 
 def list_rating_tables(fit: Document) -> list[RatingTable]:
@@ -45,8 +46,9 @@ def list_rating_tables(fit: Document) -> list[RatingTable]:
         factors = [design.factors[index] for index in term.factor_indices]
         variable = None if term.variable_index is None else design.variables[term.variable_index]
         definitions = list(_define_polynomials(variable))
+        is_polynomial = has_orthogonal_polynomial(design, term)
         cells = []
-        unit = _choose_unit(fit, term) if variable else 1.0
+        unit = _choose_unit(fit, term) if variable and not is_polynomial else 1.0
         indices = itertools.product(*(range(len(factor.levels)) for factor in factors))
         for level_indices, index in zip(indices, term.parameter_indices, strict=True):
             pairs = list(zip(factors, level_indices, strict=True))
@@ -61,9 +63,8 @@ def list_rating_tables(fit: Document) -> list[RatingTable]:
         names = tuple(factor.name for factor in factors)
         name = ":".join([*names, *([variable.name] if variable else [])]) or "Intercept"
         divisor = "" if unit == 1 else f" / {unit:g}"
-        tables.append(
-            RatingTable(name, names, variable.name + divisor if variable else None, cells)
-        )
+        variable_name = variable.name + divisor if variable else None
+        tables.append(RatingTable(name, names, variable_name, cells, is_polynomial))
     return tables + _list_offset_tables(design)
 
 
@@ -85,7 +86,9 @@ def list_rating_rows(fit: Document) -> list[Document]:
             row["estimate"] = cell.estimate
             row["standard_error"] = coefficient.get("standard_error")
             interval = {key: coefficient.get(key) for key in ("lower", "upper")}
-            if has_relativities:
+            if has_relativities and table.is_polynomial:
+                row["relativity"], interval = None, dict.fromkeys(interval)
+            elif has_relativities:
                 row["relativity"] = exponentiate(cell.estimate)
                 interval = {k: None if v is None else exponentiate(v) for k, v in interval.items()}
             rows.append(row | interval | {"note": cell.note or None})

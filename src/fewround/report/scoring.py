@@ -5,8 +5,10 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from fewround.blocks.columns import convert_column
+from fewround.blocks.partitions import Partitions, create_partition_column
 from fewround.errors import RefusalError
 from fewround.kernels.predictor import compute_predictor
 from fewround.model.encoding import Encoder, create_scoring_design
@@ -14,62 +16,87 @@ from fewround.model.expressions import Expression
 from fewround.model.families import get_family
 from fewround.model.saved import convert_to_working, load_model
 from fewround.protocol.aggregate import FloatArray
-from fewround.protocol.rows import Batch
+from fewround.protocol.rows import Batch, Column
 
 Document = dict[str, Any]
 
 
-def predict_table(fit: Document, table: pa.Table) -> FloatArray:
-    """Return the mean response of every row. The fit's filter, response and weights are unused."""
-    design, coefficients = load_model(fit)
-    design = create_scoring_design(design)
-    if not table.num_rows:
-        return np.zeros(0)
-    encoder = Encoder(design)
-    names = [name for name in encoder.column_names if name in table.column_names]
-    columns = {name: convert_column(table[name]) for name in names}
-    batch, errors = encoder.encode(Batch("input", 0, table.num_rows, columns, table.column_names))
-    if errors:
-        lines = [
-            f"{error.column} ({error.row_count:,} of {table.num_rows:,} rows): {error.problem}"
-            for error in errors
-        ]
-        raise RefusalError(errors[0].code, "\n".join(lines), [error.column for error in errors])
-    predictor = compute_predictor(design, convert_to_working(design, coefficients), batch)
-    return np.asarray(get_family(design.specification).compute_mean(predictor))
+class Scorer:
+    """Scores tables with one fit. The fit's filter, response and weights are unused."""
 
+    def __init__(self, fit: Document) -> None:
+        design, coefficients = load_model(fit)
+        self._design = create_scoring_design(design)
+        self._estimate = convert_to_working(design, coefficients)
+        self._encoder = Encoder(self._design)
+        self.column_names = self._encoder.column_names
 
-def predict_frame(fit: Document, frame: Any) -> FloatArray:
-    """Score an Arrow table, or whatever `pandas.DataFrame` accepts."""
-    if isinstance(frame, pa.Table):
-        return predict_table(fit, frame)
-    import pandas as pd
+    def predict_table(self, table: pa.Table, partitions: Partitions = ()) -> FloatArray:
+        """Return the mean response of every row. `partitions` supply columns that `table` lacks."""
+        row_count = table.num_rows
+        if not row_count:
+            return np.zeros(0)
+        columns = {name: self._read_partition(name, text, row_count) for name, text in partitions}
+        for name in set(self.column_names) & set(table.column_names):
+            columns[name] = convert_column(table[name])
+        batch, errors = self._encoder.encode(
+            Batch("input", 0, row_count, columns, table.column_names)
+        )
+        if errors:
+            lines = [
+                f"{error.column} ({error.row_count:,} of {row_count:,} rows): {error.problem}"
+                for error in errors
+            ]
+            raise RefusalError(errors[0].code, "\n".join(lines), [error.column for error in errors])
+        predictor = compute_predictor(self._design, self._estimate, batch)
+        return np.asarray(get_family(self._design.specification).compute_mean(predictor))
 
-    frame = pd.DataFrame(frame)
-    used = list_input_columns(fit)
-    # Unused columns may have any content; their names serve the hint for a missing column.
-    unused = pa.nulls(len(frame))
-    columns = {"": unused} | {
-        str(name): _convert_series(frame[name]) if name in used else unused
-        for name in frame.columns
-    }
-    return predict_table(fit, pa.table(columns))
+    def predict_frame(self, frame: Any) -> FloatArray:
+        """Score an Arrow table, or whatever `pandas.DataFrame` accepts."""
+        if isinstance(frame, pa.Table):
+            return self.predict_table(frame)
+        import pandas as pd
 
+        frame = pd.DataFrame(frame)
+        # Unused columns may have any content; their names serve the hint for a missing column.
+        unused = pa.nulls(len(frame))
+        columns = {"": unused} | {
+            str(name): _convert_series(frame[name]) if name in self.column_names else unused
+            for name in frame.columns
+        }
+        return self.predict_table(pa.table(columns))
 
-def list_input_columns(fit: Document) -> list[str]:
-    return Encoder(create_scoring_design(load_model(fit)[0])).column_names
+    def list_text_columns(self) -> set[str]:
+        """Return the input columns that must be text."""
+        design = self._design
+        names: set[str] = set()
+        for factor in design.factors:
+            is_text = any(isinstance(x, str) and x != factor.missing_label for x in factor.levels)
+            names.update(_find_text_columns(factor.expression, is_text))
+        for item in (*design.variables, design.roles.exposure, design.roles.offset):
+            names.update(_find_text_columns(item.expression, False) if item else ())
+        return names
 
+    def restore_padding(self, table: pa.Table) -> pa.Table:
+        """Give trimmed CSV cells the spaces that their levels have, as fixed-width codes do."""
+        for factor in self._design.factors:
+            name = factor.expression.operator == "column" and factor.expression.constants[0]
+            labels = [x for x in factor.levels if isinstance(x, str) and x.strip()]
+            if name not in table.column_names or all(x == x.strip() for x in labels):
+                continue
+            trimmed = [label.strip() for label in labels]
+            if len(set(trimmed)) < len(trimmed):
+                message = f"Levels of {factor.name} differ only in spaces. Score a Parquet file."
+                raise RefusalError("invalid_value", message, [factor.name])
+            padded = pa.array(labels).take(pc.index_in(table[name], pa.array(trimmed)))
+            index = table.column_names.index(name)
+            table = table.set_column(index, name, pc.coalesce(padded, table[name]))
+        return table
 
-def list_text_columns(fit: Document) -> set[str]:
-    """Return the input columns that must be text."""
-    design, _ = load_model(fit)
-    names: set[str] = set()
-    for factor in design.factors:
-        is_text = any(isinstance(x, str) and x != factor.missing_label for x in factor.levels)
-        names.update(_find_text_columns(factor.expression, is_text))
-    for item in (*design.variables, design.roles.exposure, design.roles.offset):
-        names.update(_find_text_columns(item.expression, False) if item else ())
-    return names
+    def _read_partition(self, name: str, text: str | None, row_count: int) -> Column:
+        if text is not None and name in self.list_text_columns():
+            return Column("string", np.zeros(row_count, np.uint8), np.array([text], object))
+        return create_partition_column(text, row_count)
 
 
 def _convert_series(series: Any) -> pa.Array:

@@ -3,17 +3,16 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from typing import Annotated, Any
+from typing import Any
 
 import msgspec
-from msgspec import Meta, Struct
 
 from fewround.errors import abbreviate_names
 from fewround.protocol.tokens import compute_estimate_digest
 from fewround.report.rating_tables import NORMAL_QUANTILE, exponentiate
+from fewround.report.schema import Coefficient, FitResult, Round
 
 Document = dict[str, Any]
-Count = Annotated[int, Meta(ge=0)]
 
 DRIFT_MEASUREMENT_ERROR = 0.02  # relative: the second-order term of the dense pass's last step
 EXACT_FIT_TOLERANCE = 1e-9  # relative to the largest coefficient
@@ -22,76 +21,15 @@ DEVIANCE_RELATIVE_TOLERANCE = 1e-5
 DEVIANCE_ABSOLUTE_TOLERANCE = 0.02
 
 
-class _Block(Struct):
-    id: str
-    path: str
-    row_count: Count
-    workers: list[str]
-
-
-class _Contribution(Struct):
-    worker: str
-    token: str
-    blocks: list[Count]
-    ranges: list[tuple[Count, Count, Count]]
-
-
-class _Round(Struct):
-    token: str
-    estimate: list[float]
-    row_count: Count
-    contributions: list[_Contribution]
-
-
-class _Diagnostics(Struct):
-    drift_bound: float
-    tolerance: float
-    round_count: Count
-
-
-class _Manifest(Struct):
-    dataset: str
-    snapshot: str
-    snapshot_row_count: Count
-    excluded_row_count: Count
-    blocks: list[_Block]
-    rounds: Annotated[list[_Round], Meta(min_length=1)]
-    diagnostics: _Diagnostics
-
-
-class _Coefficient(Struct):
-    name: str
-    estimate: float
-    standard_error: float
-    statistic: float | None
-    lower: float
-    upper: float
-    p_value: float | None
-    relativity: float | None
-
-
-class _Design(Struct):
-    specification: Document
-    parameter_names: list[str]
-
-
-class _Result(Struct):
-    job_id: str
-    model: Document
-    row_count: Count
-    design: _Design
-    coefficients: list[_Coefficient]
-    covariance: list[list[float]]
-    manifest: _Manifest
-
-
 def verify_result(fit: Document, recomputation: Document | None = None) -> list[str]:
     """Return a sentence for each problem of a complete fit, and of its `recomputation`."""
     try:
-        result = msgspec.convert(fit, _Result)
+        result = msgspec.convert(fit, FitResult)
     except msgspec.ValidationError as error:
         return [f"The document is incomplete: {error}."]
     problems = [*_check_totals(result), *_check_coefficients(result)]
+    if fit["model"] != fit["design"]["specification"]:
+        problems.append("The model is not that of the design.")
     for number, entry in enumerate(result.manifest.rounds, 1):
         problems += [f"Round {number}: {problem}" for problem in _check_round(result, entry)]
     if recomputation is not None:
@@ -109,7 +47,7 @@ def measure_differences(fit: Document, recomputation: Document) -> dict[str, flo
     }
 
 
-def _check_totals(result: _Result) -> Iterator[str]:
+def _check_totals(result: FitResult) -> Iterator[str]:
     manifest, diagnostics = result.manifest, result.manifest.diagnostics
     total = manifest.snapshot_row_count
     if (block_row_count := sum(block.row_count for block in manifest.blocks)) != total:
@@ -133,15 +71,7 @@ def _check_totals(result: _Result) -> Iterator[str]:
         )
 
 
-def _check_coefficients(result: _Result) -> Iterator[str]:
-    names = result.design.parameter_names
-    sizes = {len(result.covariance), *map(len, result.covariance)}
-    sizes |= {len(entry.estimate) for entry in result.manifest.rounds}
-    if [entry.name for entry in result.coefficients] != names or sizes != {len(names)}:
-        yield "The coefficients, covariance and round estimates do not all match the design."
-        return
-    if result.model != result.design.specification:
-        yield "The model is not that of the design."
+def _check_coefficients(result: FitResult) -> Iterator[str]:
     covariance = result.covariance
     errors = [entry.standard_error for entry in result.coefficients]
     if inconsistent := [
@@ -159,7 +89,7 @@ def _check_coefficients(result: _Result) -> Iterator[str]:
         )
 
 
-def _is_consistent(entry: _Coefficient, variance: float) -> bool:
+def _is_consistent(entry: Coefficient, variance: float) -> bool:
     estimate, error = entry.estimate, entry.standard_error
     margin = NORMAL_QUANTILE * error
     estimates = [entry.lower + margin, entry.upper - margin]
@@ -174,7 +104,7 @@ def _is_consistent(entry: _Coefficient, variance: float) -> bool:
     )
 
 
-def _check_round(result: _Result, entry: _Round) -> Iterator[str]:
+def _check_round(result: FitResult, entry: Round) -> Iterator[str]:
     manifest = result.manifest
     if entry.row_count != manifest.snapshot_row_count:
         yield f"it counts {entry.row_count:,} of the {manifest.snapshot_row_count:,} rows."
