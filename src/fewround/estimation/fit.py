@@ -19,9 +19,10 @@ from fewround.estimation.pilot import run_pilot
 from fewround.estimation.problem import Problem, define_problem
 from fewround.estimation.rounds import Convergence, run_rounds
 from fewround.estimation.settings import Settings
-from fewround.estimation.start import check_start, convert_start, read_design
+from fewround.estimation.start import check_start, convert_start
 from fewround.model.binding import bind_design
 from fewround.model.families import get_family
+from fewround.model.saved import load_model
 from fewround.protocol.aggregate import Aggregate, FloatArray
 from fewround.protocol.exchange import Exchange, Program
 from fewround.protocol.specification import FitOptions, ModelSpecification
@@ -45,7 +46,7 @@ def fit_model(
         settings = structs.replace(settings, order=options.order, negligible_anchor_bias=0.0)
     if start is not None:
         check_start(link, start)
-    frozen = None if design_from is None else read_design(design_from)
+    frozen = None if design_from is None else load_model(design_from)[0]
     bound = yield from bind_design(specification, frozen)
     sampling = choose_sampling(settings, bound.selected_row_count)
     problem = yield from define_problem(bound.design, sampling)

@@ -4,18 +4,14 @@ import itertools
 from collections.abc import Mapping
 from typing import Any
 
-import msgspec
 import numpy as np
 
 from fewround.errors import RefusalError
 from fewround.estimation.geometry import IndexArray
 from fewround.estimation.problem import Problem
 from fewround.model.design import Design, Factor
+from fewround.model.saved import load_model
 from fewround.protocol.aggregate import FloatArray
-
-
-def read_design(document: Mapping[str, Any]) -> Design:
-    return msgspec.convert(document["design"], Design)
 
 
 def check_start(link: str, document: Mapping[str, Any]) -> None:
@@ -35,7 +31,8 @@ def convert_start(problem: Problem, document: Mapping[str, Any]) -> FloatArray:
     reference, and its variable at 1, with other variables at 0. A new level starts at the earlier
     fit's fallback or reference level, and a new term at zero.
     """
-    design, earlier = problem.design, read_design(document)
+    design = problem.design
+    earlier, earlier_coefficients = load_model(document)
     size = len(design.parameter_names)
     levels = np.tile([factor.reference_index for factor in design.factors], (size, 1))
     variable_names: list[str | None] = [None] * size
@@ -48,7 +45,6 @@ def convert_start(problem: Problem, document: Mapping[str, Any]) -> FloatArray:
                     variable_names[parameter] = design.variables[term.variable_index].name
     columns = list(levels.T.astype(np.intp))
     earlier_columns = [_convert_levels(design, columns, factor) for factor in earlier.factors]
-    earlier_coefficients = [coefficient["estimate"] for coefficient in document["coefficients"]]
     predictors = _build_rows(earlier, earlier_columns, variable_names) @ earlier_coefficients
     coefficients = np.linalg.lstsq(_build_rows(design, columns, variable_names), predictors)[0]
     return np.asarray(np.linalg.solve(problem.transform, coefficients), dtype=np.float64)

@@ -1,5 +1,6 @@
 """The design and the coefficients of a saved result document."""
 
+from collections.abc import Mapping
 from typing import Any
 
 import msgspec
@@ -23,7 +24,7 @@ class _SavedFit(msgspec.Struct):
     coefficients: list[_Coefficient]
 
 
-def load_model(fit: dict[str, Any]) -> tuple[Design, FloatArray]:
+def load_model(fit: Mapping[str, Any]) -> tuple[Design, FloatArray]:
     """Return the design and the user's coefficients, or refuse a damaged document."""
     try:
         saved = msgspec.convert(fit, _SavedFit)
