@@ -19,10 +19,15 @@ def list_reachable_workers(history, job):
     return [worker for worker in history.list_workers() if worker not in faulty_nodes]
 
 
-def list_committed_ids(history, snapshot):
-    """Return the ids of the snapshot's blocks and of its tombstones."""
+def list_uncommitted_paths(history, snapshot, files):
+    """Return the paths in `files` that are neither in `snapshot` nor tombstones.
+
+    A damaged file has no identity. At a path of the snapshot it is a lost copy of that block.
+    """
     deliveries = history.deliveries[: history.snapshot_indices[snapshot] + 1]
-    return {block["id"] for delivery in deliveries for block in delivery["blocks"]}
+    ids = {block["id"] for delivery in deliveries for block in delivery["blocks"]}
+    paths = {block["path"] for block in history.get_descriptions(snapshot)}
+    return [path for path, rows in files.items() if not (rows[0] in ids if rows else path in paths)]
 
 
 def explain_false_block_refusal(history, job, snapshot, paths):
@@ -47,13 +52,11 @@ def explain_false_block_refusal(history, job, snapshot, paths):
 def explain_false_uncommitted_refusal(history, job, snapshot, paths):
     if job.submission["snapshot"]:
         return "the job named its snapshot"
-    committed_ids = list_committed_ids(history, snapshot)
     uncommitted_paths = {
         path
         for worker in history.list_workers()
         for files in history.list_disk_states(worker, job.submitted_at, job.finished_at)
-        for path, rows in files.items()
-        if not rows or rows[0] not in committed_ids
+        for path in list_uncommitted_paths(history, snapshot, files)
     }
     if not paths or not set(paths) <= uncommitted_paths:
         return f"the uncommitted paths were {sorted(uncommitted_paths)}"
@@ -98,12 +101,10 @@ def check_required_refusals(history):
         manifest = job.result["manifest"]
         if job.submission["snapshot"]:
             continue
-        committed_ids = list_committed_ids(history, manifest["snapshot"])
         for worker in set(history.list_workers()) - set(manifest["silent_workers"]):
             files = history.get_constant_files(worker, job.submitted_at, job.finished_at)
-            for path, rows in files.items():
-                if not rows or rows[0] not in committed_ids:
-                    yield f"Job {job.id} is complete, but {worker} had the uncommitted {path}"
+            for path in list_uncommitted_paths(history, manifest["snapshot"], files):
+                yield f"Job {job.id} is complete, but {worker} had the uncommitted {path}"
 
 
 def check_errors(history):

@@ -108,4 +108,4 @@ class Disks:
                 time.sleep(generator.uniform(0, 0.4))
             self.recorder.call(client, "commit_dataset", **options)
             workload.commit_blocks(client, event, blocks)
-        workload.stopping.wait(generator.uniform(2, 8))
+        workload.stopping.wait(generator.choice([2, 4, 8, 24]))

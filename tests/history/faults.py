@@ -10,7 +10,7 @@ import psutil
 
 from tests.history.clients import HttpClient, run_command
 from tests.history.data import REPLICA_COUNT
-from tests.history.disks import split_block
+from tests.history.disks import File, split_block
 
 
 class LocalCluster:
@@ -50,7 +50,7 @@ class LocalCluster:
 
 
 class FaultInjector:
-    """Each public `inject_` method starts one fault, which lasts until the episode ends."""
+    """Each `inject_` method starts one fault, which lasts until the episode ends."""
 
     def __init__(self, recorder, cluster, disks, seed):
         self.recorder, self.cluster, self.disks = recorder, cluster, disks
@@ -158,6 +158,11 @@ class FaultInjector:
         for worker in self.disks.get_holders(block)[: self.generator.randint(1, 2)]:
             self.disks.truncate_file(worker, block, self.generator)
 
+    def inject_partial_file(self):
+        self.record_fault("write_partial_file")
+        worker = self.generator.choice(self.disks.workers)
+        self.disks.update_files(worker, {"partial.parquet": File(b"PAR1", None)})
+
     def inject_rehoming(self):
         self.record_fault("rehome_block")
         block = self.draw_block()
@@ -182,14 +187,14 @@ class FaultInjector:
             ):
                 self.disks.update_files(worker, {block.path: None})
 
-    def draw_fault(self):
-        """Draw without replacement, so that every kind of fault occurs before any repeats."""
+    def draw_faults(self):
+        """Draw one episode without replacement, so that it empties at most one etcd disk."""
         if not self.pending_faults:
             self.pending_faults = [
                 *[self.inject_worker_kill, self.inject_worker_pause, self.inject_worker_stalls],
                 *[self.inject_leader_kill, self.inject_leader_pause] * 2,
                 *[self.inject_total_kill, self.inject_machine_loss, self.inject_empty_disk],
-                *[self.inject_old_disk, self.inject_truncation],
+                *[self.inject_old_disk, self.inject_truncation, self.inject_partial_file],
                 *[self.inject_rehoming, self.inject_split],
             ]
             if self.cluster.coordinator_count > 1:
@@ -198,7 +203,8 @@ class FaultInjector:
                     *[self.inject_etcd_pause, self.inject_etcd_disk_loss],
                 ]
             self.generator.shuffle(self.pending_faults)
-        return self.pending_faults.pop()
+        count = min(self.generator.randint(1, 3), len(self.pending_faults))
+        return [self.pending_faults.pop() for _ in range(count)]
 
     def restart_nodes(self):
         self.resume_nodes()
@@ -218,4 +224,4 @@ class FaultInjector:
     def run_episodes(self, seconds):
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline:
-            self.run_episode([self.draw_fault() for _ in range(self.generator.randint(1, 3))])
+            self.run_episode(self.draw_faults())

@@ -115,6 +115,10 @@ class Workload:
             self.recorder.call(client, operation, job_id=generator.choice(job_ids))
         self.stopping.wait(0.05)
 
+    def poll_status(self, client, generator):
+        self.recorder.call(client, "get_status")
+        self.stopping.wait(generator.uniform(0.05, 0.15))
+
     def commit_changes(self, client, generator):
         """Commit without any confirmation, at arbitrary moments of deliveries and faults."""
         self.recorder.call(client, generator.choice(["commit_dataset", "get_dataset"]))
@@ -138,6 +142,7 @@ class Workload:
         clients = [HttpClient("duplicate-0", path), PythonClient("duplicate-1", path)]
         self.start_loop("duplicates", self.run_duplicates, clients)
         self.start_loop("committer", self.commit_changes, HttpClient("committer", path))
+        self.start_loop("monitor", self.poll_status, HttpClient("monitor", path, timeout=1.0))
         for index in range(len(self.client.urls)):
             name = f"reader-{index}"
             self.start_loop(name, self.read_state, HttpClient(name, path, index, timeout=1.0))
