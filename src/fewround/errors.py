@@ -43,6 +43,10 @@ class RefusalError(Exception):
         super().__init__(message)
         self.reason = create_reason(code, message, terms)
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """A user's process pool returns an exception by pickling it."""
+        return type(self), (self.reason.code, self.reason.message), self.__dict__
+
 
 def suggest_match(name: str, candidates: Iterable[str]) -> str:
     """Return " Did you mean 'x'?" for the candidate nearest to `name`, or an empty string."""

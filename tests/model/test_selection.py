@@ -230,6 +230,11 @@ def test_conditions_and_bands_do_not_depend_on_float_width(rates):
         assert get_values(batch.factors[0]).tolist() == expected
 
 
+def test_dates_written_as_text_can_be_subtracted():
+    table = create_table(y=[0, 1], day=["2020-01-05", "2020-03-01"])
+    assert select_rows("day - date('2020-01-01') == 60", table) == [1]
+
+
 def test_value_next_to_a_constant_is_not_equal_to_it():
     table = create_table(y=[0, 1, 2], rate=[0.1, 0.1 + 1e-9, 1048576.25])
     assert select_rows("rate <= 0.1 or rate == 1048576.2", table) == [0]

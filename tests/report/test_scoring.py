@@ -113,6 +113,16 @@ def test_predict_names_the_problem(policies, frequency, change, text):
         frequency.predict(change(policies[:3]))
 
 
+def test_predict_accepts_one_row(policies, frequency):
+    expected = frequency.predict(policies[:1]).tolist()
+    assert frequency.predict(policies.iloc[0]).tolist() == expected
+    assert frequency.predict(policies.iloc[0].to_dict()).tolist() == expected
+    with pytest.raises(RefusalError, match="'age' occurs more than once"):
+        frequency.predict(pd.concat([policies, policies.age], axis=1))
+    with pytest.raises(RefusalError, match="add 'exposure' with the value 1"):
+        frequency.predict(policies.drop(columns="exposure"))
+
+
 def test_predict_honours_the_fallback_and_the_missing_level(policies):
     terms = "C(area, fallback='B') + C(channel, missing='none')"
     fit = Fit(fit_locally(policies, f"claims ~ {terms}", where="age > 30"))

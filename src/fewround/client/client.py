@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import json
-import operator
 import os
 
 from fewround.client.errors import ClientError, CommitRefusedError
@@ -145,8 +144,11 @@ class Client:
         """
         from collections.abc import Mapping
 
-        if files is not None and not isinstance(files, Mapping):
-            files = dict.fromkeys(files)
+        if isinstance(files, str | os.PathLike):
+            raise TypeError("files must be a list of paths, or a mapping from paths to hashes")
+        if files is not None:
+            hashes = files if isinstance(files, Mapping) else dict.fromkeys(files)
+            files = {os.fspath(path): digest for path, digest in hashes.items()}
         request = {
             "dry_run": dry_run,
             "expect_rows": expect_rows,
@@ -170,7 +172,7 @@ class Client:
         return self._send("DELETE", path)
 
     def _send(self, method: str, path: str, body: object = None) -> Document:
-        content = b"" if body is None else json.dumps(body, default=operator.index).encode()
+        content = b"" if body is None else encode_request(body)
         document: Document = json.loads(self._transport.send_request(method, path, content)[1])
         return document
 
@@ -182,8 +184,8 @@ def create_fit_submission(
     snapshot: str | None = None,
     tolerance: float | None = None,
     order: int | None = None,
-    start: str | None = None,
-    design_from: str | None = None,
+    start: Fit | str | None = None,
+    design_from: Fit | str | None = None,
     priority: int | None = None,
     idempotency_key: str | None = None,
     delay_timeout: float | None = None,
@@ -200,8 +202,8 @@ def create_fit_submission(
             "model": omit_null_values({"formula": formula, **model}),
             "options": omit_null_values({"tolerance": tolerance, "order": order}),
             "snapshot": snapshot,
-            "start": start,
-            "design_from": design_from,
+            "start": getattr(start, "job_id", start),
+            "design_from": getattr(design_from, "job_id", design_from),
             "priority": priority,
             "idempotency_key": idempotency_key,
             "delay_timeout": delay_timeout,
@@ -217,6 +219,18 @@ def check_setting_names(names: Iterable[str]) -> None:
     for name in names:
         if name not in known:
             raise TypeError(f"fit() has no setting {name!r}.{suggest_match(name, known)}")
+
+
+def encode_request(body: object) -> bytes:
+    def convert_scalar(value: Any) -> object:
+        if hasattr(value, "tolist"):  # NumPy
+            return value.tolist()
+        raise TypeError(f"a request holds text, numbers and lists, not {value!r}")
+
+    try:
+        return json.dumps(body, default=convert_scalar, allow_nan=False).encode()
+    except ValueError:
+        raise ClientError("invalid_request", "every number of a request must be finite") from None
 
 
 def omit_null_values(values: Document) -> Document:

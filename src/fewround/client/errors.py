@@ -15,6 +15,10 @@ class ClientError(Exception):
         self.code = code
         self.message = message
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A process pool returns an exception by pickling it."""
+        return type(self), (self.code, self.message), self.__dict__
+
 
 class CommitRefusedError(ClientError):
     """A commit changed nothing. `outcome` names the paths or workers at fault."""
@@ -23,3 +27,6 @@ class CommitRefusedError(ClientError):
         messages = [obstacle["message"] for obstacle in outcome["obstacles"]]
         super().__init__("commit_refused", " ".join(messages))
         self.outcome = outcome
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.outcome,), self.__dict__

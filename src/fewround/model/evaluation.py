@@ -183,7 +183,8 @@ def _create_nulls(row_count: int) -> Column:
 
 def _compute_arithmetic(expression: Expression, operands: list[Column]) -> Column:
     operator = expression.operator
-    if operator == "subtract" and all(operand.kind in TIME_KINDS for operand in operands):
+    if operator == "subtract" and not any(operand.kind in NUMERIC_KINDS for operand in operands):
+        # Text counts as a date, since that is how a Hive directory gives one.
         kind: ColumnKind = "integer" if operands[0].kind == operands[1].kind == "date" else "float"
         times = [convert_to_microseconds(expression, operand) for operand in operands]
         return apply_function(

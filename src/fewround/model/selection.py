@@ -117,7 +117,10 @@ class Selection:
             and condition.kind != "boolean"
             and not is_entirely_null(condition)
         ):
-            problem = f"`where` must be a condition such as `year >= 2020`, not {where.name!r}."
+            problem = (
+                f"`where` must be a condition such as `year >= 2020`, but {where.name!r} has the"
+                f" type {condition.kind}. Compare it with a value."
+            )
             self.add_error("invalid_model", "where", problem, 0)
             condition = None
         if condition is None:

@@ -47,6 +47,13 @@ class Scorer:
                 f"{error.column} ({error.row_count:,} of {row_count:,} rows): {error.problem}"
                 for error in errors
             ]
+            exposure = self._design.roles.exposure
+            if exposure and any(
+                e.column == exposure.name and e.code == "invalid_model" for e in errors
+            ):
+                lines.append(
+                    f"For a rate per unit of exposure, add {exposure.name!r} with the value 1."
+                )
             raise RefusalError(errors[0].code, "\n".join(lines), [error.column for error in errors])
         predictor = compute_predictor(self._design, self._estimate, batch)
         return np.asarray(get_family(self._design.specification).compute_mean(predictor))
@@ -57,7 +64,12 @@ class Scorer:
             return self.predict_table(frame)
         import pandas as pd
 
-        frame = pd.DataFrame(frame)
+        frame = pd.DataFrame([dict(frame)] if _is_single_row(frame) else frame)
+        if repeated := sorted(
+            set(frame.columns[frame.columns.duplicated()]) & {*self.column_names}
+        ):
+            message = f"The column {repeated[0]!r} occurs more than once. Rename or drop one."
+            raise RefusalError("invalid_value", message, repeated)
         # Unused columns may have any content; their names serve the hint for a missing column.
         unused = pa.nulls(len(frame))
         columns = {"": unused} | {
@@ -97,6 +109,13 @@ class Scorer:
         if text is not None and name in self.list_text_columns():
             return Column("string", np.zeros(row_count, np.uint8), np.array([text], object))
         return create_partition_column(text, row_count)
+
+
+def _is_single_row(frame: Any) -> bool:
+    import pandas as pd
+
+    is_mapping = isinstance(frame, pd.Series | dict)
+    return is_mapping and all(pd.api.types.is_scalar(value) for _, value in frame.items())
 
 
 def _convert_series(series: Any) -> pa.Array:

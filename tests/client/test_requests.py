@@ -1,0 +1,62 @@
+"""The values that Python users pass to the client, and the errors that they get back."""
+
+import json
+import pickle
+from pathlib import Path
+from types import SimpleNamespace
+
+import msgspec
+import numpy as np
+import pytest
+
+from fewround import Client, ClientError, RefusalError
+from fewround.client.client import create_fit_submission, encode_request
+from fewround.client.errors import CommitRefusedError
+from fewround.protocol.api import FitSubmission
+from fewround.protocol.validation import describe_validation_error
+from tests.support.coordinator_stub import run_stub, write_configuration
+
+
+def test_numpy_scalars_and_fits_are_encoded():
+    settings = {"tolerance": np.float32(0.5), "priority": np.int64(3)}
+    submission = create_fit_submission("a", "y ~ 1", start=SimpleNamespace(job_id="7"), **settings)
+    body = json.loads(encode_request(submission))
+    assert (body["options"]["tolerance"], body["priority"], body["start"]) == (0.5, 3, "7")
+    with pytest.raises(ClientError, match="finite"):
+        encode_request({"tolerance": np.nan})
+
+
+def test_commit_takes_path_objects_but_not_a_single_path(tmp_path):
+    with run_stub(lambda *_: (200, {"status": "committed"})) as stub:
+        client = Client(write_configuration(tmp_path, stub.url))
+        assert client.commit_dataset("a", files=[Path("x/0.parquet")])["status"] == "committed"
+        with pytest.raises(TypeError, match="list of paths"):
+            client.commit_dataset("a", files="files.txt")
+
+
+@pytest.mark.parametrize(
+    "error",
+    [
+        RefusalError("aliasing", "Remove one.", ["age"]),
+        ClientError("not_found", "No such job."),
+        CommitRefusedError({"obstacles": [{"message": "Finish the delivery."}]}),
+    ],
+)
+def test_errors_can_leave_a_process_pool(error):
+    copy = pickle.loads(pickle.dumps(error))
+    assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"options": {"tolerance": 5}}, "options.tolerance must be a number of at most 1.0."),
+        ({"priority": "1"}, "priority must be an integer, not text."),
+        ({"dataset": "a b"}, "dataset must be at most 128 letters, digits"),
+        ({"formula": "y ~ 1"}, "unknown field `formula`"),
+    ],
+)
+def test_validation_errors_name_the_field_in_plain_terms(fields, expected):
+    with pytest.raises(msgspec.ValidationError) as caught:
+        msgspec.convert({"dataset": "a", "model": {"formula": "y ~ 1"}} | fields, FitSubmission)
+    assert expected in describe_validation_error(caught.value)
