@@ -8,9 +8,10 @@ import pytest
 
 from fewround.model.binding import bind_design
 from fewround.model.columns import get_values
+from fewround.model.encoding import iterate_encoded_batches
 from fewround.protocol.specification import ModelSpecification
 from tests.support.designs import bind_tables, create_table, encode_tables, get_refusal
-from tests.support.rows import create_source
+from tests.support.rows import create_source, run_program
 
 TABLE = create_table(
     y=[0, 1, 2, 3],
@@ -253,3 +254,20 @@ def test_value_next_to_a_constant_is_not_equal_to_it():
 )
 def test_sql_and_r_spellings_get_a_hint(formula, where, expected):
     assert expected in get_refusal(formula, TABLE, where=where).reason.message
+
+
+def test_condition_is_evaluated_once_per_source(monkeypatch):
+    monkeypatch.setattr("fewround.model.encoding._MEMO_BYTES", 0)
+    source = create_source(create_table(y=range(1, 22), x=range(21)), batch_row_count=9)
+
+    def list_responses(design):
+        batches = iterate_encoded_batches(design, source)
+        return [value for batch in batches for value in get_values(batch.response).tolist()]
+
+    even, odd = (
+        run_program(bind_design(ModelSpecification(formula="y ~ 1", where=where), None), [source])
+        for where in ("x % 2 == 1", "x % 2 == 0")
+    )
+    monkeypatch.delattr("fewround.model.selection.Selection._evaluate_condition")
+    assert list_responses(even.design) == list(range(2, 22, 2))
+    assert list_responses(odd.design) == list(range(1, 22, 2))

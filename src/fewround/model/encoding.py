@@ -1,6 +1,7 @@
 """Conversion of batches to the columns that kernels read. Plain columns are not copied."""
 
 from collections.abc import Iterator, Sequence
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -41,9 +42,11 @@ class Encoder:
         self._plan = ColumnPlan(design.roles, expressions)
         self.column_names = self._plan.names
 
-    def encode(self, batch: Batch) -> tuple[EncodedBatch, list[DataError]]:
+    def encode(
+        self, batch: Batch, memo: dict[Any, Any] | None = None
+    ) -> tuple[EncodedBatch, list[DataError]]:
         """Return the selected rows, or no rows and every error."""
-        selection = Selection(batch, self._plan, self._checks_values)
+        selection = Selection(batch, self._plan, self._checks_values, memo)
         if selection.row_count:
             factors = [factor.encode(selection) for factor in self._factors]
             variables = [selection.evaluate_number(item) for item in self._variables]
@@ -163,7 +166,7 @@ def iterate_encoded_batches(design: Design, source: RowSource) -> Iterator[Encod
     retained: list[EncodedBatch] | None = []
     byte_count = 0
     for batch in source.iterate_batches(encoder.column_names):
-        encoded, errors = encoder.encode(batch)
+        encoded, errors = encoder.encode(batch, source.memo)
         if errors:
             raise RefusalError(errors[0].code, errors[0].problem, [errors[0].column])
         if not encoded.row_count:

@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections.abc import Container, Mapping, Sequence
-from typing import Literal
+from typing import Any, Literal
 
 import numpy as np
 from msgspec import Struct
@@ -70,7 +70,7 @@ class LevelsRequest(Request, frozen=True):
     def compute(self, source: RowSource) -> Aggregate:
         summary = _Summary(self)
         for batch in source.iterate_batches(summary.column_names):
-            summary.add_batch(batch)
+            summary.add_batch(batch, source.memo)
         return summary.finish()
 
 
@@ -99,9 +99,9 @@ class _Summary:
             self._plans[key] = ColumnPlan(roles, [item.expression for item in inputs]), inputs
         return self._plans[key]
 
-    def add_batch(self, batch: Batch) -> None:
+    def add_batch(self, batch: Batch, memo: dict[Any, Any]) -> None:
         plan, inputs = self._get_plan(batch)
-        selection = Selection(batch, plan)
+        selection = Selection(batch, plan, memo=memo)
         self._sums["rows"] += (selection.row_count, batch.row_count - selection.row_count)
         if selection.row_count:
             selection.evaluate_roles(plan.roles, self._family)

@@ -60,7 +60,14 @@ class ColumnPlan:
 class Selection:
     """Evaluates inputs on the selected rows. A method that returns None has recorded an error."""
 
-    def __init__(self, batch: Batch, plan: ColumnPlan, checks_values: bool = True) -> None:
+    def __init__(
+        self,
+        batch: Batch,
+        plan: ColumnPlan,
+        checks_values: bool = True,
+        memo: dict[Any, Any] | None = None,
+    ) -> None:
+        """`memo` is that of the batch's source. It keeps the outcome of `where`, a bit per row."""
         self.errors: list[DataError] = []
         self.mistyped_columns: set[str] = set()
         self.row_count = batch.row_count
@@ -70,8 +77,8 @@ class Selection:
         self._unusable_names: set[str] = set()
         row_indices = None
         if plan.roles.where is not None:
-            self._columns = self._read_columns(batch, plan, plan.condition_names)
-            row_indices = self._find_selected_rows(plan.roles.where)
+            is_selected = self._select_rows(batch, plan, {} if memo is None else memo)
+            row_indices = np.flatnonzero(is_selected).astype(np.uint32)
             self.row_count = len(row_indices)
         if self.row_count:  # excluded rows may even lack a column
             self._columns = self._read_columns(batch, plan, plan.value_names)
@@ -110,7 +117,21 @@ class Selection:
                 "invalid_model", name, f"There is no column {name!r}.{remedy}", self.row_count
             )
 
-    def _find_selected_rows(self, where: Input) -> NDArray[np.uint32]:
+    def _select_rows(
+        self, batch: Batch, plan: ColumnPlan, memo: dict[Any, Any]
+    ) -> NDArray[np.bool_]:
+        where = plan.roles.where
+        assert where is not None
+        key = (where, plan.roles.text_columns, batch.block_id, batch.start, batch.row_count)
+        if key in memo:
+            return np.unpackbits(memo[key], count=batch.row_count).view(np.bool_)
+        self._columns = self._read_columns(batch, plan, plan.condition_names)
+        is_selected = self._evaluate_condition(where)
+        if not self.errors:
+            memo[key] = np.packbits(is_selected)
+        return is_selected
+
+    def _evaluate_condition(self, where: Input) -> NDArray[np.bool_]:
         condition = self._evaluate(where)
         if (
             condition is not None
@@ -124,12 +145,12 @@ class Selection:
             self.add_error("invalid_model", "where", problem, 0)
             condition = None
         if condition is None:
-            return np.zeros(0, np.uint32)
-        is_selected = get_values(condition) != 0
+            return np.zeros(0, np.bool_)
+        is_selected: NDArray[np.bool_] = get_values(condition) != 0
         if condition.nulls is not None:
             self._report_nulls(where, condition.nulls, _NULL_CONDITION_REMEDY)
             is_selected &= ~condition.nulls
-        return np.flatnonzero(is_selected).astype(np.uint32)
+        return is_selected
 
     def add_error(self, code: ReasonCode, column: str, problem: str, row_count: int) -> None:
         """Record an error once. One without rows is a property of the model, not of the block."""
