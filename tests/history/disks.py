@@ -104,7 +104,7 @@ class Disks:
         with workload.record_delivery(blocks) as event:
             self.versions.append(blocks)
             for worker in self.get_holders(block):
-                self.update_files(worker, {block.path: file})
+                self.update_files(worker, {block.path: file}, in_place=generator.random() < 0.5)
                 time.sleep(generator.uniform(0, 0.4))
             self.recorder.call(client, "commit_dataset", **options)
             workload.commit_blocks(client, event, blocks)

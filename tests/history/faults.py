@@ -220,8 +220,3 @@ class FaultInjector:
             time.sleep(self.generator.uniform(0.2, 2))
             self.restart_nodes()
             self.disks.repair_disks()
-
-    def run_episodes(self, seconds):
-        deadline = time.monotonic() + seconds
-        while time.monotonic() < deadline:
-            self.run_episode(self.draw_faults())

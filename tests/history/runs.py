@@ -8,9 +8,10 @@ from tests.history.clients import HttpClient
 from tests.history.disks import Disks
 from tests.history.faults import FaultInjector, LocalCluster
 from tests.history.recorder import Recorder, read_events
-from tests.history.workload import Workload
+from tests.history.workload import RECOVERY_TIMEOUT, Workload
 
 HISTORY_NAME = "history.jsonl"
+MINIMUM_FIT_COUNT = 20
 
 
 @contextlib.contextmanager
@@ -27,6 +28,15 @@ def open_recorder(output_directory):
 def commit_initial_blocks(workload, blocks):
     with workload.record_delivery(blocks) as event:
         workload.commit_blocks(workload.client, event, blocks)
+
+
+def inject_faults(injector, workload, seconds):
+    """Run episodes for `seconds`, or on a slow machine until MINIMUM_FIT_COUNT fits complete."""
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline or len(workload.complete_job_ids) < MINIMUM_FIT_COUNT:
+        if time.monotonic() > deadline + RECOVERY_TIMEOUT:
+            raise TimeoutError(f"Fewer than {MINIMUM_FIT_COUNT} fits were completed")
+        injector.run_episode(injector.draw_faults())
 
 
 def run_local(output_directory, seed, seconds, coordinator_count, worker_count, base_row_count):
@@ -47,7 +57,7 @@ def run_local(output_directory, seed, seconds, coordinator_count, worker_count, 
             HttpClient("deliverer", cluster.configuration_path),
         )
         injector = FaultInjector(recorder, cluster, disks, seed)
-        injector.run_episodes(seconds)
+        inject_faults(injector, workload, seconds)
         workload.stop_clients()
         injector.run_episode([injector.inject_total_kill])
         workload.read_final_state()

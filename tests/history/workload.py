@@ -1,5 +1,6 @@
 """Concurrent clients that submit, repeat, cancel, delete, commit and read."""
 
+import json
 import random
 import threading
 import time
@@ -26,6 +27,7 @@ class Workload:
         self.deadline = time.monotonic() + RECOVERY_TIMEOUT
         self.futures = {}
         self.job_ids = []
+        self.complete_job_ids = []
         self.snapshots = []
 
     def retry_call(self, client, operation, **request):
@@ -88,7 +90,9 @@ class Workload:
         if generator.random() < 0.07:
             time.sleep(generator.uniform(0, 0.4))
             self.recorder.call(client, "cancel_job", job_id=job_id)
-        self.retry_call(client, "get_result", job_id=job_id)
+        result_text = self.retry_call(client, "get_result", job_id=job_id)
+        if result_text and json.loads(result_text)["status"] == "complete":
+            self.complete_job_ids.append(job_id)
         draw = generator.random()
         if draw < 0.1:
             self.recorder.call(client, "submit_job", submission=submission)

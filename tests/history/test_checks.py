@@ -1,0 +1,240 @@
+"""Each check fails on a real history that was edited to violate its promise."""
+
+import copy
+import dataclasses
+import json
+import random
+
+import pytest
+
+from tests.history import data
+from tests.history.checker import CHECKS, find_violations
+from tests.history.history import History, create_blocks
+from tests.history.oracle import MODELS, fit_pooled
+from tests.history.recorder import read_events
+
+
+@pytest.fixture(scope="module")
+def recorded_events(system):
+    """Every model is fitted before and after one restatement."""
+    workload = system.workload
+    workload.stopping.set()
+    workload.read_final_state()
+    system.disks.deliver_change(workload, workload.client, random.Random(1))
+    workload.read_final_state()
+    workload.retry_call(workload.client, "get_status")
+    return read_events(system.recorder.path)
+
+
+class Editor:
+    """Edits the first job of a history, which fitted the first of two snapshots."""
+
+    def __init__(self, events):
+        self.events = copy.deepcopy(events)
+        self.history = History(self.events)
+        self.job, *_, self.last_job = self.history.jobs.values()
+        self.result = copy.deepcopy(self.job.result)
+        self.manifest = self.result["manifest"]
+        self.contribution = self.manifest["rounds"][-1]["contributions"][0]
+        self.blocks = create_blocks(self.history.deliveries[0]["blocks"])
+        self.snapshots = list(self.history.snapshot_indices)
+
+    def append_call(self, operation, response, error=None, **request):
+        start = self.events[-1]["end"] + 1
+        call = {"type": "call", "client": "editor", "start": start, "end": start + 0.1}
+        call |= {"operation": operation, "request": request, "response": response}
+        self.events.append(call | {"error": error, "message": ""})
+
+    def get_last_response(self, operation):
+        return self.history.list_responses(operation)[-1][1]
+
+    def use_estimates(self, blocks):
+        estimates = fit_pooled(MODELS[0], blocks).estimates
+        for row in self.result["coefficients"]:
+            row["estimate"] = estimates[row["name"]]
+
+    def end_job(self, status, **fields):
+        self.result = {"job_id": self.job.id, "status": status, **fields}
+        for call, body in self.job.observations:
+            if call["operation"] == "list_jobs" or body["status"] == "complete":
+                body.update(status=status, **fields)
+
+    def refuse_job(self, code, terms=(), **submission_fields):
+        self.job.submission.update(submission_fields)
+        reason = {"code": code, "message": "Retry.", "retryable": True, "terms": list(terms)}
+        self.end_job("refused", reason=reason)
+
+    def create_history(self):
+        for call, _ in self.job.observations:
+            if call["operation"] == "get_result" and not call["error"]:
+                call["response"] = json.dumps(self.result)
+        return History(self.events)
+
+
+def add_to(mapping, key, amount):
+    mapping[key] += amount
+
+
+def scale_by(mapping, key, factor):
+    mapping[key] *= factor
+
+
+def shift_estimate(editor):
+    """The drift stays within the tolerance, but not within the stated bound."""
+    row = editor.result["coefficients"][1]
+    editor.use_estimates(editor.blocks)
+    row["estimate"] += 0.002 * row["standard_error"]
+    editor.manifest["diagnostics"]["drift_bound"] = 0.001
+
+
+def overlap_ranges(editor):
+    """The row total stays right: one row is counted twice and one is dropped."""
+    index = editor.contribution["blocks"].pop()
+    row_count = editor.manifest["blocks"][index]["row_count"]
+    editor.contribution["ranges"] += [[index, 0, 10], [index, 9, row_count - 1]]
+
+
+def reuse_token(editor):
+    entry = editor.manifest["rounds"][-1]
+    for holder in (entry, *entry["contributions"]):
+        holder["token"] = editor.last_job.result["manifest"]["rounds"][-1]["token"]
+
+
+def empty_disks(editor):
+    for event in editor.history.events["disk"]:
+        event["files"].clear()
+
+
+def change_result_bytes(editor):
+    response = json.dumps(editor.last_job.result, indent=1)
+    editor.append_call("get_result", response, job_id=editor.last_job.id)
+
+
+def duplicate_job(editor):
+    status = editor.job.observations[0][1] | {"job_id": "other", "status": "complete"}
+    editor.append_call("submit_job", status, submission=editor.job.submission)
+
+
+def read_running_status(editor):
+    editor.append_call("get_job", {"job_id": editor.job.id, "status": "running"}, job_id="")
+
+
+def read_deleted_job(editor):
+    editor.append_call("delete_job", {}, job_id=editor.job.id)
+    editor.append_call("get_job", editor.job.observations[-1][1], job_id=editor.job.id)
+
+
+def read_earlier_snapshot(editor):
+    editor.append_call("get_dataset", editor.history.list_responses("get_dataset")[0][1])
+
+
+def leave_job_unfinished(editor):
+    status = {"job_id": "other", "status": "running"}
+    editor.append_call("submit_job", status, submission={**editor.job.submission})
+
+
+def add_file(editor, rows):
+    editor.history.events["disk"][0]["files"]["new.parquet"] = rows
+
+
+EDITS = {
+    "check_pooled_fit": {
+        "dropped_block": lambda e: e.use_estimates(e.blocks[1:]),
+        "doubled_block": lambda e: e.use_estimates(e.blocks + e.blocks[:1]),
+        "stale_block": lambda e: e.use_estimates(create_blocks(e.history.deliveries[1]["blocks"])),
+        "understated_bound": shift_estimate,
+        "bound_above_tolerance": lambda e: e.manifest["diagnostics"].update(drift_bound=0.011),
+        "standard_error": lambda e: scale_by(e.result["coefficients"][2], "standard_error", 1.021),
+        "deviance": lambda e: scale_by(e.result, "deviance", 1.00003),
+        "row_count": lambda e: add_to(e.result, "row_count", 1),
+        "missing_coefficient": lambda e: e.result["coefficients"].pop(),
+    },
+    "check_manifest": {
+        "other_block": lambda e: e.manifest["blocks"][0].update(id="0" * 32),
+        "no_pilot": lambda e: e.manifest.pop("pilot"),
+        "missing_round": lambda e: e.manifest["rounds"].pop(),
+    },
+    "check_exactly_once": {
+        "dropped_contribution": lambda e: e.manifest["rounds"][0]["contributions"].pop(),
+        "doubled_row": lambda e: e.contribution["ranges"].append([0, 0, 1]),
+        "overlap_and_gap": overlap_ranges,
+        "round_row_count": lambda e: add_to(e.manifest["rounds"][0], "row_count", -1),
+    },
+    "check_current_contributions": {
+        "stale_token": lambda e: e.contribution.update(token="earlier"),
+        "reused_token": reuse_token,
+    },
+    "check_holders": {"served_from_cache": empty_disks},
+    "check_immutable_results": {"other_bytes": change_result_bytes},
+    "check_durable_jobs": {
+        "not_found": lambda e: e.append_call("get_job", None, "not_found", job_id=e.job.id),
+        "not_listed": lambda e: e.get_last_response("list_jobs")["jobs"].pop(),
+    },
+    "check_durable_snapshots": {
+        "not_listed": lambda e: e.get_last_response("get_dataset")["snapshots"].pop(0),
+    },
+    "check_idempotency": {"second_job": duplicate_job},
+    "check_fresh_reads": {
+        "running_after_complete": read_running_status,
+        "found_after_deletion": read_deleted_job,
+        "earlier_epoch": lambda e: e.append_call("get_status", {"epoch": 0, "jobs": []}),
+        "earlier_snapshot": read_earlier_snapshot,
+    },
+    "check_snapshots": {
+        "partial_delivery": lambda e: e.get_last_response("commit_dataset").update(snapshot="new"),
+        "fewer_rows": lambda e: add_to(e.get_last_response("commit_dataset"), "row_count", -1),
+        "other_than_requested": lambda e: e.job.submission.update(snapshot=e.snapshots[1]),
+    },
+    "check_termination": {
+        "unfinished_job": leave_job_unfinished,
+        "timeout": lambda e: e.events.append({"type": "timeout", "end": 0, "message": "No leader"}),
+    },
+    "check_true_causes": {
+        "valid_model": lambda e: e.refuse_job("separation"),
+        "before_timeout": lambda e: e.refuse_job("unreachable_blocks", [e.blocks[0].path]),
+        "reachable_block": lambda e: e.refuse_job(
+            "unreachable_blocks", [e.blocks[0].path], delay_timeout=0
+        ),
+        "committed_file": lambda e: e.refuse_job("uncommitted_changes", [e.blocks[0].path]),
+        "unrequested_cancellation": lambda e: e.end_job("cancelled"),
+        "failure": lambda e: e.end_job("failed", error="No memory"),
+    },
+    "check_required_refusals": {
+        "aliased_model": lambda e: e.job.submission["model"].update(
+            formula="claims ~ age + power + I(age + power)"
+        ),
+        "forgotten_commit": lambda e: add_file(e, ["0" * 32, 0, 1]),
+        "partial_file": lambda e: add_file(e, None),
+    },
+    "check_errors": {
+        "internal_error": lambda e: e.append_call("get_status", None, "internal_error")
+    },
+}
+
+
+def test_unedited_history_passes(recorded_events):
+    history = Editor(recorded_events).create_history()
+    assert len(history.list_fits()) == 2 * len(MODELS)
+    assert find_violations(history) == {}
+
+
+@pytest.mark.parametrize("check", CHECKS, ids=lambda check: check.__name__)
+def test_check_detects_each_edit(recorded_events, check):
+    for name, apply_edit in EDITS[check.__name__].items():
+        editor = Editor(recorded_events)
+        apply_edit(editor)
+        assert list(check(editor.create_history())), name
+
+
+@pytest.mark.parametrize("model", MODELS, ids=lambda model: model.specification["formula"])
+def test_one_wrong_block_moves_the_estimate_by_ten_times_the_tolerance(model):
+    blocks = tuple(data.list_initial_blocks(worker_count=3, base_row_count=100_000))
+    pooled = fit_pooled(model, blocks)
+    for block in blocks:
+        others = tuple(other for other in blocks if other != block)
+        for wrong in (others, (*blocks, block), (*others, dataclasses.replace(block, version=1))):
+            drifts = [
+                abs(estimate - pooled.estimates[name]) / pooled.standard_errors[name]
+                for name, estimate in fit_pooled(model, wrong).estimates.items()
+            ]
+            assert max(drifts) > 0.1

@@ -1,0 +1,19 @@
+"""A short run of the history checker on each kind of store."""
+
+import pytest
+
+from tests.history.checker import find_violations, summarize_history
+from tests.history.history import History
+from tests.history.runs import MINIMUM_FIT_COUNT, run_local
+
+
+@pytest.mark.parametrize(("coordinator_count", "seed"), [(1, 1), (3, 3)])
+def test_promises_hold_under_faults(tmp_path, coordinator_count, seed):
+    events = run_local(
+        tmp_path, seed, 15, coordinator_count, worker_count=3, base_row_count=100_000
+    )
+    history = History(events)
+    assert find_violations(history) == {}, f"The history and the logs are in {tmp_path}"
+    summary = summarize_history(history)
+    assert summary["checked_fits"] >= MINIMUM_FIT_COUNT
+    assert summary["fits_during_a_fault"] > 0
