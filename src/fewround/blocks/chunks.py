@@ -37,7 +37,7 @@ from fewround.blocks.page_headers import (
     Pages,
     parse_pages,
 )
-from fewround.blocks.pages import decode_pages
+from fewround.blocks.pages import ZSTD_CONTEXT, decode_pages
 from fewround.protocol.rows import Column, ColumnKind
 
 _WINDOW_BYTES = 2**24  # read at once while the page headers are parsed
@@ -138,8 +138,8 @@ class ChunkDecoder:
         entries = allocate_array(sum(dictionary_page[:, DECODED_SIZE].tolist()), "u1")
         scratch = allocate_array(max(pages[:, DECODED_SIZE].tolist()), "u1")
         outputs = (entries, index_bytes, index_dtype.itemsize, plain, value_size, levels)
-        is_zstd = self._codec == ZSTD
-        index_count, value_count = decode_pages(data, pages, is_zstd, scratch, *outputs)
+        context = ZSTD_CONTEXT.address if self._codec == ZSTD else 0
+        index_count, value_count = decode_pages(data, pages, context, scratch, *outputs)
         indices = index_bytes.view(index_dtype)[:index_count]
         if value_count < 0 or (index_count and int(indices.max()) >= entry_count):
             raise UnsupportedChunkError

@@ -16,7 +16,7 @@ def compile_decoders() -> None:
     read_varint(data, 0)
     locate_chunks(data, 1, 1)
     pages, _ = parse_pages(data, True)
-    decode_pages(data, pages, True, data, data, data, 1, data, 1, data)
+    decode_pages(data, pages, 0, data, data, data, 1, data, 1, data)
     for index_dtype in (np.uint8, np.uint16, np.uint32):
         indices = np.zeros(1, index_dtype)
         create_dictionary_column("integer", indices, data, None)

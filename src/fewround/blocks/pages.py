@@ -4,6 +4,7 @@ A page is decompressed into a buffer that stays in the processor's cache. Its di
 are then unpacked straight into the dtype that the column cache keeps.
 """
 
+import threading
 from typing import Any
 
 import llvmlite.binding
@@ -41,17 +42,28 @@ def _import_zstd_function(name: str, argument_count: int) -> Any:
     return types.ExternalFunction(symbol, types.intp(*[types.intp] * argument_count))
 
 
-_create_context = _import_zstd_function("ZSTD_createDCtx", 0)
-_free_context = _import_zstd_function("ZSTD_freeDCtx", 1)
 _decompress_frames = _import_zstd_function("ZSTD_decompressDCtx", 5)
 _copy_memory = types.ExternalFunction("memmove", types.intp(types.intp, types.intp, types.intp))
+
+
+class _ZstdContext(threading.local):
+    """One per thread. Creating one executes CPUID, which costs 25 µs in a virtual machine."""
+
+    def __init__(self) -> None:
+        self._context = ffi.gc(lib.ZSTD_createDCtx(), lib.ZSTD_freeDCtx)
+        self.address = int(ffi.cast("intptr_t", self._context))
+        if not self.address:
+            raise MemoryError("Cannot create a Zstandard context.")
+
+
+ZSTD_CONTEXT = _ZstdContext()
 
 
 @compile_function
 def decode_pages(
     data: Bytes,
     pages: Pages,
-    is_zstd: bool,
+    zstd_context: int,
     scratch: Bytes,
     dictionary: Bytes,
     indices: Bytes,
@@ -62,14 +74,14 @@ def decode_pages(
 ) -> tuple[int, int]:
     """Decode `pages`, whose offsets refer to `data`. Null rows are left out of the outputs.
 
+    `zstd_context` is `ZSTD_CONTEXT.address`, or 0 if the pages are not compressed.
     Dictionary-encoded rows precede PLAIN ones, and row `n` is item `n` of `indices` or `values`.
     `levels` is empty for a required column; otherwise, if some row is null, it receives 0 for
     each null row and 1 for the others. Returns the number of indices and of all rows that are
     not null, or (-1, -1) for invalid input.
     """
-    context = _create_context()
     row_count, index_count, value_count = ZERO, ZERO, ZERO
-    is_valid = context != 0
+    is_valid = True
     for page in pages:
         if not is_valid:
             break
@@ -77,8 +89,8 @@ def decode_pages(
         level_size = max(page[LEVEL_SIZE], 0)
         buffer = dictionary if page[CONTENT] == DICTIONARY else scratch
         level_data, body = stored[:level_size], buffer[: page[DECODED_SIZE] - level_size]
-        is_compressed = is_zstd and page[IS_COMPRESSED] != 0
-        is_valid = _decompress_body(context, is_compressed, stored[level_size:], body)
+        is_compressed = zstd_context != 0 and page[IS_COMPRESSED] != 0
+        is_valid = _decompress_body(zstd_context, is_compressed, stored[level_size:], body)
         if page[CONTENT] == DICTIONARY or not is_valid:
             continue
         count = page[VALUE_COUNT]
@@ -98,7 +110,6 @@ def decode_pages(
             is_valid = _copy_bytes(body, values[value_count * value_size :], count * value_size)
         row_count += page[VALUE_COUNT]
         value_count += count
-    _free_context(context)
     return (index_count, value_count) if is_valid else (-1, -1)
 
 
