@@ -1,0 +1,154 @@
+"""Workers' rows in this process, and a driver that runs the estimator's programs on them."""
+
+import math
+from collections import Counter
+from dataclasses import dataclass, field, replace
+
+import numpy as np
+
+from fewround.estimation.evaluation import RoundRequest
+from fewround.estimation.local_fits import PilotRequest
+from fewround.estimation.sampling import (
+    Leaf,
+    Sample,
+    compute_minimum_interval,
+    draw_sample,
+    get_stored_sample,
+    plan_task_sample,
+    store_sample,
+)
+from fewround.estimation.summary import SummaryRequest
+from fewround.kernels.selection import select_rows
+from fewround.model.columns import get_values
+from fewround.protocol.aggregate import Aggregate, merge_aggregates
+from fewround.protocol.codec import encode_value
+from fewround.protocol.rows import Column
+
+BATCH_ROW_COUNT = 2**20
+
+
+class RowBlock:
+    """Encoded rows. Every request runs as it does on a worker."""
+
+    def __init__(self, rows, indices):
+        self.row_count = len(indices)
+        self.memo = {}
+        self.read_row_count = 0
+        self.batches = [
+            select_rows(rows, indices[start : start + BATCH_ROW_COUNT])
+            for start in range(0, len(indices), BATCH_ROW_COUNT)
+        ]
+
+    def check_interrupt(self):
+        pass
+
+    def read_batches(self):
+        self.read_row_count += self.row_count
+        yield from self.batches
+
+    def draw_sample(self, design, sampling):
+        return draw_sample(design, sampling, self, self.batches)
+
+    def compute(self, request):
+        with np.errstate(all="ignore"):
+            return request.aggregate_rows(self, self.read_batches())
+
+
+class CellBlock(RowBlock):
+    """Poisson rows as the frequency of each distinct row, which gives the same sums.
+
+    The product samples row by row, so this class draws the frequencies of such a sample instead.
+    """
+
+    def __init__(self, distinct_rows, frequencies, seed):
+        indices = np.flatnonzero(frequencies)
+        super().__init__(distinct_rows, indices)
+        self.frequencies, self.seed = frequencies[indices], seed
+        self.row_count = int(self.frequencies.sum())
+        self.batches = [replace(self.batches[0], weights=Column("float", 1.0 * self.frequencies))]
+        self.sampled_row_count = 0
+
+    def draw_sample(self, design, sampling):
+        generator, rows = np.random.default_rng(self.seed), self.batches[0]
+        interval, claim_share, claim_quota = plan_task_sample(design, sampling, self)
+        is_claim = get_values(rows.response) > 0
+        claim_count, claim_interval = self.frequencies @ is_claim, 1
+        if claim_count > max(claim_quota, claim_share * self.row_count):
+            claim_interval = math.ceil(claim_count * interval / self.row_count)
+        intervals = np.where(is_claim, float(claim_interval), float(interval))
+        remaining = generator.binomial(self.frequencies, 1 / intervals)
+        self.sampled_row_count = int(remaining.sum())
+        leaves = []
+        for leaf_count in range(sampling.leaf_count, 0, -1):
+            counts = generator.binomial(remaining, 1 / leaf_count)
+            remaining = remaining - counts
+            indices = np.flatnonzero(counts)
+            weights = (counts * intervals)[indices]
+            batch = replace(select_rows(rows, indices), weights=Column("float", weights))
+            leaves.append(Leaf(batch, weights) if len(indices) else None)
+        return store_sample(self, Sample(sampling, leaves))
+
+    def compute(self, request):
+        if not isinstance(request, SummaryRequest | PilotRequest):
+            return super().compute(request)
+        sample = get_stored_sample(self, request.sampling)
+        if sample is None:
+            self.read_row_count += self.row_count
+            sample = self.draw_sample(request.design, request.sampling)
+        if isinstance(request, PilotRequest):
+            reply = super().compute(request)
+            counts = reply.sums["counts"]
+            counts[2:] *= self.sampled_row_count / max(counts[2], 1)
+            return reply
+        interval = compute_minimum_interval(request.design, request.sampling, self)
+        exact = Aggregate(
+            sums={"exact": np.array([self.row_count, 0.0])}, maxima={"minimum_interval": interval}
+        )
+        return merge_aggregates([exact, request.summarize_sample(sample, self)])
+
+
+@dataclass
+class Cost:
+    exchange_counts: Counter = field(default_factory=Counter)
+    byte_count: int = 0  # to and from one worker
+    read_count: float = 0.0  # passes that read all rows
+
+
+class Driver:
+    """Runs programs. Exact sums do not depend on the blocks, so they use the pooled rows."""
+
+    def __init__(self, pooled, blocks=()):
+        self.pooled, self.blocks = pooled, blocks
+        self._round_replies = {}
+
+    def run_program(self, program, cost=None):
+        cost, aggregate = cost or Cost(), None
+        while True:
+            try:
+                exchange = program.send(aggregate)
+            except StopIteration as stop:
+                return stop.value
+            replies = self._compute_replies(exchange.request, cost)
+            cost.exchange_counts[exchange.name] += 1
+            cost.byte_count += len(encode_value(exchange.request)) + len(encode_value(replies[0]))
+            aggregate = merge_aggregates(replies)
+
+    def discard_samples(self):
+        for block in self.blocks:
+            block.memo.clear()
+
+    def _compute_replies(self, request, cost):
+        if isinstance(request, SummaryRequest | PilotRequest):
+            for block in self.blocks:
+                block.read_row_count = 0
+            replies = [block.compute(request) for block in self.blocks]
+            read_row_count = sum(block.read_row_count for block in self.blocks)
+            cost.read_count += read_row_count / self.pooled.row_count
+            return replies
+        cost.read_count += 1
+        if not isinstance(request, RoundRequest):
+            return [self.pooled.compute(request)]
+        key = encode_value(request)
+        if key not in self._round_replies:
+            self._round_replies[key] = self.pooled.compute(request)
+        return [self._round_replies[key]]

@@ -1,0 +1,158 @@
+"""One replicate: each pilot on the same data, followed by the product's Newton rounds."""
+
+import copy
+import dataclasses
+from functools import cached_property
+
+import numpy as np
+from msgspec import structs
+
+from benchmarks.study.blocks import Cost
+from benchmarks.study.classical import compute_averages
+from benchmarks.study.datasets import create_dataset
+from benchmarks.study.reference import fit_reference, has_finite_estimate
+from fewround.errors import RefusalError
+from fewround.estimation.anchor import compute_anchor, compute_null_intercept
+from fewround.estimation.fit import find_pilot
+from fewround.estimation.intervals import choose_sampling
+from fewround.estimation.problem import define_problem
+from fewround.estimation.rounds import run_rounds
+from fewround.estimation.settings import Settings
+
+DEFAULTS = Settings()
+TOLERANCES = (0.1, 0.01)
+TIGHTEST_TOLERANCE = 1e-5
+_PLAIN = structs.replace(DEFAULTS, compares_anchor=False, refinement_limit=0)
+# The pilots that the product's own code computes, by name.
+PRODUCT_PILOTS = {
+    "default": DEFAULTS,
+    **{f"pairs {order}": structs.replace(_PLAIN, order=order) for order in range(3)},
+    "sample step": structs.replace(_PLAIN, order=0, pass_limit=1),
+    **{f"order {order}": structs.replace(DEFAULTS, order=order) for order in (0, 2)},
+    **{f"ridge {ridge}": structs.replace(_PLAIN, ridge=ridge) for ridge in (0, 2, 32, 128)},
+    **{
+        f"interval {interval}": structs.replace(DEFAULTS, sampling_interval=interval)
+        for interval in (1, 4, 16, 64, 256)
+    },
+    "no anchor preference": structs.replace(DEFAULTS, negligible_anchor_bias=0.0),
+    "no refinement": structs.replace(DEFAULTS, refinement_limit=0),
+}
+AVERAGES = ("average", "coefficients 1", "coefficients 2")
+COMPARED_PILOTS = (
+    *AVERAGES,
+    *(f"pairs {order}" for order in range(3)),
+    *("sample step", "anchor", "intercept", "last night"),
+)
+TUNING_PILOTS = tuple(name for name in PRODUCT_PILOTS if name not in ("default", *COMPARED_PILOTS))
+
+
+class Replicate:
+    def __init__(self, dataset):
+        self.dataset, self.driver = dataset, dataset.driver
+        self.summary_cost = Cost()
+        self.problem = self.define_problem(DEFAULTS, self.summary_cost)
+        self.anchor = compute_anchor(self.problem)
+        self.default_pilot = self.run_pilot(self.problem, DEFAULTS, self.get_summary_cost())
+        program = run_rounds(self.problem, self.default_pilot[1], TIGHTEST_TOLERANCE)
+        start = self.driver.run_program(program).rounds[-1].coefficients
+        self.pooled, self.errors = fit_reference(
+            dataset, start, self.problem.has_estimated_dispersion
+        )
+
+    def get_summary_cost(self):
+        return copy.deepcopy(self.summary_cost)
+
+    def define_problem(self, settings, cost):
+        self.driver.discard_samples()
+        sampling = choose_sampling(settings, self.driver.pooled.row_count)
+        return self.driver.run_program(define_problem(self.dataset.design, sampling), cost)
+
+    def run_pilot(self, problem, settings, cost):
+        program = find_pilot(problem, settings, min(TOLERANCES))
+        estimate, manifest = self.driver.run_program(program, cost)
+        local_pass_count = manifest["evaluated_row_count"] / self.driver.pooled.row_count
+        names = ("pairs", "sampling_interval", "local_fit_count", "unconverged_fit_count")
+        details = {"local_pass_count": local_pass_count} | {name: manifest[name] for name in names}
+        return problem, estimate, cost, details
+
+    @cached_property
+    def averages(self):
+        return compute_averages(self.problem, self.anchor, self.driver.blocks)
+
+    def create_pilot(self, name):
+        """Return the problem, the pilot estimate, its cost and the details to record."""
+        problem, cost = self.problem, self.get_summary_cost()
+        if name == "default":
+            return self.default_pilot
+        if name in PRODUCT_PILOTS:
+            cost, settings = Cost(), PRODUCT_PILOTS[name]
+            return self.run_pilot(self.define_problem(settings, cost), settings, cost)
+        if name in AVERAGES:
+            order = AVERAGES.index(name)
+            cost.exchange_counts["pilot"] += 1
+            cost.byte_count += 2 * self.anchor.nbytes
+            details = {
+                "local_pass_count": self.averages.pass_counts[order],
+                "failure_rate": self.averages.failure_rates[order],
+            }
+            return problem, self.averages.estimates[order], cost, details
+        if name == "anchor":
+            return problem, self.anchor, cost, {}
+        if name == "intercept":
+            return problem, problem.geometry.constant * compute_null_intercept(problem), cost, {}
+        assert name == "last night"
+        program = run_rounds(problem, self.default_pilot[1], min(TOLERANCES))
+        earlier = self.dataset.last_night.run_program(program).rounds[-1].coefficients
+        return problem, np.linalg.solve(problem.transform, earlier), cost, {}
+
+    def measure_drift(self, coefficients):
+        return float(np.abs((coefficients - self.pooled) / self.errors).max())
+
+    def measure_errors(self, coefficients):
+        """Return the differences from the true parameters, in standard errors."""
+        if self.dataset.truth is None:
+            return None
+        truth = [self.dataset.truth[name] for name in self.dataset.design.parameter_names]
+        return np.round((coefficients - truth) / self.errors, 2).tolist()
+
+    def measure_pilot(self, name):
+        try:
+            problem, estimate, cost, details = self.create_pilot(name)
+        except RefusalError as error:  # last night's rows may have no finite estimate
+            return {"pilot_refusal": error.reason.code}
+        coefficients = problem.transform @ estimate
+        record = details | {"drifts": [self.measure_drift(coefficients)]}
+        record["errors"] = self.measure_errors(coefficients)
+        try:
+            coarse, fine, tight = (
+                self.driver.run_program(run_rounds(problem, estimate, tolerance), round_cost)
+                for tolerance, round_cost in zip(
+                    (*TOLERANCES, TIGHTEST_TOLERANCE), (None, cost, None), strict=True
+                )
+            )
+        except RefusalError as error:
+            return record | {"refusal": error.reason.code}
+        record["drifts"] += [self.measure_drift(step.coefficients) for step in tight.rounds]
+        errors = np.sqrt(fine.solution.covariance.diagonal())
+        return record | {
+            "bounds": [step.drift_bound for step in tight.rounds],
+            "round_counts": [len(coarse.rounds), len(fine.rounds)],
+            "standard_error_error": float(np.abs(errors / self.errors - 1).max()),
+            "exchange_counts": dict(cost.exchange_counts),
+            "read_count": cost.read_count,
+            "byte_count": cost.byte_count,
+        }
+
+
+def run_replicate(setting, replicate_index, pilot_names):
+    """Return a JSON record. It has "refusal" if the default fit is refused, and else "pilots"."""
+    record = {"setting": dataclasses.asdict(setting), "replicate": replicate_index}
+    dataset = create_dataset(setting, replicate_index)
+    try:
+        replicate = Replicate(dataset)
+    except RefusalError as error:
+        return record | {"refusal": error.reason.code, "is_finite": has_finite_estimate(dataset)}
+    return record | {
+        "pooled_errors": replicate.measure_errors(replicate.pooled),
+        "pilots": {name: replicate.measure_pilot(name) for name in pilot_names},
+    }

@@ -1,0 +1,92 @@
+"""The quick mode of the study, and the parts of it that its conclusions rest on."""
+
+import copy
+import json
+
+import numpy as np
+import pytest
+
+from benchmarks.study.__main__ import main
+from benchmarks.study.blocks import CellBlock, Driver, RowBlock
+from benchmarks.study.datasets import create_dataset, encode_table
+from benchmarks.study.grid import create_setting
+from benchmarks.study.reference import has_finite_estimate
+from benchmarks.study.replicates import Replicate, run_replicate
+from benchmarks.study.runner import read_records
+from benchmarks.study.tables import create_frame, list_violations
+from fewround.estimation.evaluation import RoundRequest
+from fewround.estimation.fit import fit_model
+from fewround.estimation.intervals import choose_sampling
+from fewround.estimation.problem import define_problem
+from fewround.estimation.settings import Settings
+from fewround.protocol.specification import FitOptions
+from tests.support.rows import create_source, run_program
+
+SMALL_SETTING = create_setting(("rows", 1, 8_000), 0.1)
+
+
+def test_quick_mode_keeps_every_promise_and_writes_its_output(tmp_path):
+    assert main([str(tmp_path), "--quick", "--processes=1"]) == 0
+
+    frame = create_frame(read_records(tmp_path / "grid.jsonl"))
+    assert frame.family.nunique() == 6
+    cells = frame[(frame.form == "cells") & (frame.variant == "base")].groupby("pilot").rounds.max()
+    assert cells["default"] < cells["intercept"]
+    assert len(list(tmp_path.glob("*.png"))) == 4
+    assert "| coefficients 2 |" in (tmp_path / "tables.md").read_text()
+    timings = json.loads((tmp_path / "timing.json").read_text())
+    delayed = [timing for timing in timings if timing["condition"] == "50 ms round trip"]
+    assert min(min(timing["round_seconds"]) for timing in delayed) >= 0.045
+
+
+def test_default_pilot_of_the_study_is_that_of_a_fit():
+    dataset = create_dataset(SMALL_SETTING, 0)
+    problem, estimate, _, _ = Replicate(dataset).default_pilot
+    source = create_source(dataset.table)
+    result = run_program(fit_model(dataset.design.specification, FitOptions()), [source])
+    assert problem.transform @ estimate == pytest.approx(result["manifest"]["pilot"]["estimate"])
+
+
+def test_compressed_form_has_the_sums_and_the_sample_of_its_rows():
+    dataset = create_dataset(SMALL_SETTING, 0)
+    design, rows = encode_table(dataset.design.specification, dataset.table)
+    frequencies = np.random.default_rng(0).integers(40, size=rows.row_count)
+    indices = np.random.default_rng(0).permutation(np.repeat(range(rows.row_count), frequencies))
+    blocks = RowBlock(rows, indices), CellBlock(rows, frequencies, seed=0)
+
+    request = RoundRequest(design, np.linspace(-0.2, 0.2, len(design.parameter_names)), 0.0)
+    expected, actual = (block.compute(request).sums for block in blocks)
+    for name, sums in expected.items():
+        assert actual[name] == pytest.approx(sums, rel=1e-9, abs=1e-6)
+
+    sampling = choose_sampling(Settings(sampling_interval=8), len(indices))
+    expected, actual = (
+        Driver(block, [block]).run_program(define_problem(design, sampling)).summary
+        for block in blocks
+    )
+    assert actual.informative_row_count == expected.informative_row_count
+    assert actual.side_grams[0] == pytest.approx(expected.side_grams[0], abs=1e-6)
+    assert actual.weight_total == pytest.approx(expected.weight_total, rel=0.03)
+    sampled_row_count = sum(
+        leaf.batch.row_count for leaf in blocks[0].draw_sample(design, sampling).leaves
+    )
+    assert blocks[1].sampled_row_count == pytest.approx(sampled_row_count, rel=0.03)
+
+
+def test_existence_check_tells_separated_data_from_fittable_data():
+    assert has_finite_estimate(create_dataset(SMALL_SETTING, 0))
+    assert not has_finite_estimate(create_dataset(create_setting(("rows", 1, 2_000), 0.005), 0))
+
+
+def test_broken_promises_are_reported():
+    record = run_replicate(SMALL_SETTING, 0, ["default"])
+    assert list_violations([record], create_frame([record])) == []
+
+    drifted = copy.deepcopy(record)
+    drifted["pilots"]["default"]["drifts"][1:] = [0.5] * len(record["pilots"]["default"]["bounds"])
+    records = [drifted, {"refusal": "separation", "is_finite": True}]
+    messages = " ".join(list_violations(records, create_frame(records)))
+
+    assert "above their certificate" in messages
+    assert "1 complete fits above their tolerance" in messages
+    assert "1 refusals of data with a finite estimate" in messages
