@@ -45,7 +45,7 @@ class NullEvaluation:
 
 class RoundRequest(DesignRequest, frozen=True):
     estimate: FloatArray
-    null_intercept: float
+    null_intercept: float | None  # None omits the null model, which is a sixth of a pass
 
     def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
         size = len(self.estimate)
@@ -70,7 +70,6 @@ class RoundRequest(DesignRequest, frozen=True):
             with_expected=not family.is_canonical,
             null_intercept=self.null_intercept,
         )
-        assert result.null is not None
         matrices = [m for m in (result.hessian, result.expected_hessian) if m is not None]
         sums = {
             "gradient": result.gradient,
@@ -81,18 +80,20 @@ class RoundRequest(DesignRequest, frozen=True):
         if not are_finite(sums.values()):
             sums = {name: np.zeros_like(array) for name, array in sums.items()}
             sums["overflow_count"] += 1
-        sums["null"] = np.array([result.null.gradient, result.null.hessian, result.null.deviance])
+        sums["null"] = np.array(result.null or (0.0, 0.0, 0.0))
         return Aggregate(sums=sums)
 
 
 def evaluate_estimate(
-    problem: Problem, estimate: FloatArray, null_intercept: float
-) -> Generator[Exchange, Aggregate, tuple[Evaluation | None, NullEvaluation]]:
+    problem: Problem, estimate: FloatArray, null_intercept: float | None
+) -> Generator[Exchange, Aggregate, tuple[Evaluation | None, NullEvaluation | None]]:
     """Run one round. The evaluation is None if a sum overflows at `estimate`."""
     request = RoundRequest(problem.design, estimate, null_intercept)
     details = {"estimate": (problem.transform @ estimate).tolist()}
     sums = (yield Exchange("round", request, details=details)).sums
-    null = NullEvaluation(null_intercept, *sums["null"].tolist())
+    null = None
+    if null_intercept is not None:
+        null = NullEvaluation(null_intercept, *sums["null"].tolist())
     if sums["overflow_count"][0]:
         return None, null
     matrices = [unpack_triangle(triangle) for triangle in sums["hessians"]]

@@ -72,8 +72,10 @@ def run_rounds(
     newton: _NewtonStep | None = None
     rounds: list[RoundOutcome] = []
     while len(rounds) < MAXIMUM_ROUND_COUNT:
-        sums, null_sums = yield from evaluate_estimate(problem, estimate, null_fit.intercept)
-        null_fit = update_null_fit(problem, null_fit, null_sums)
+        null_intercept = None if null_fit.is_accurate else null_fit.intercept
+        sums, null_sums = yield from evaluate_estimate(problem, estimate, null_intercept)
+        if null_sums is not None:
+            null_fit = update_null_fit(problem, null_fit, null_sums)
         sums = sums and correct_intercept(problem, sums)
         origin, deviance_limit = _get_retreat_origin(problem, newton, null_fit)
         if sums is None or _is_overshoot(problem, sums, origin, deviance_limit):
