@@ -14,6 +14,7 @@ from fewround.protocol.messages import (
     Scan,
     ScanReply,
     Task,
+    TaskFailure,
     count_rows,
 )
 
@@ -32,7 +33,9 @@ class Scenario:
         self.core = Core(epoch=1)
         self.inventories = {worker: create_inventory(ids) for worker, ids in block_ids.items()}
         self.paused = set()
+        self.hashing = set()  # they send heartbeats and answer no scan
         self.tasks = {worker: [] for worker in block_ids}
+        self.scans = {worker: [] for worker in block_ids}
         self.cancellations = []
         self.outputs = []
         for worker in block_ids:
@@ -42,7 +45,8 @@ class Scenario:
         for instruction in self.core.handle_event(event):
             match instruction:
                 case events.Send(worker, Scan() as scan):
-                    if worker not in self.paused:
+                    self.scans[worker].append(scan)
+                    if worker not in self.paused | self.hashing:
                         inventory = self.inventories[worker]
                         reply = ScanReply(scan.scan_id, "claims", None, 100.0, "v", inventory)
                         self.handle_event(events.MessageReceived(worker, reply))
@@ -59,13 +63,13 @@ class Scenario:
             events.JobOpened(job_id=job_id, snapshot=SNAPSHOT, submitted_at=0, **defaults | fields)
         )
 
-    def start_exchange(self, accepts_quorum=False):
-        if "job" not in self.core.jobs:
-            self.open_job()
+    def start_exchange(self, accepts_quorum=False, job_id="job"):
+        if job_id not in self.core.jobs:
+            self.open_job(job_id)
         self.outputs.clear()
         self.handle_event(
             events.ExchangeRequested(
-                job_id="job",
+                job_id=job_id,
                 request=b"",
                 digest="digest",
                 sum_shapes={"total": ()},
@@ -219,3 +223,62 @@ def test_high_priority_job_starts_before_queued_jobs():
     scenario.open_job("nightly", priority=1)
     expected = [*map(str, range(MAXIMUM_RUNNING_JOB_COUNT)), "nightly"]
     assert [output.job_id for output in scenario.outputs] == expected
+
+
+def test_slow_scan_still_finds_a_file_delivered_just_before_the_submission():
+    scenario = Scenario(only="abcd")
+    scenario.hashing.add("only")
+    scenario.open_job()
+    scenario.advance_time(35)
+    first_scan, *retransmissions = scenario.scans["only"]
+    assert retransmissions
+    files = (*scenario.inventories["only"].files, FileEntry("new.pq", "n", 1, changed_at=98))
+    reply = ScanReply(first_scan.scan_id, "claims", None, 100.0, "v", Inventory(files))
+    scenario.handle_event(events.MessageReceived("only", reply))
+    [refusal] = scenario.outputs
+    assert refusal.reason.code == "uncommitted_changes"
+
+
+def test_task_that_fails_slowly_on_every_holder_fails_the_job():
+    scenario = Scenario(first="abcd", second="abcd")
+    scenario.start_exchange()
+    for _ in range(20):
+        scenario.advance_time(2)
+        if scenario.outputs:
+            break
+        assignment, *_ = scenario.core.jobs["job"].exchange.outstanding.values()
+        failure = TaskFailure(assignment.task.token, assignment.task.index, None, "MemoryError")
+        scenario.handle_event(events.MessageReceived(assignment.worker, failure))
+    [output] = scenario.outputs
+    assert "MemoryError" in output.error
+
+
+def test_delayed_jobs_do_not_all_run_at_once_when_their_worker_returns():
+    scenario = Scenario(only="abcd")
+    scenario.handle_event(events.WorkerDisconnected("only"))
+    scenario.paused.add("only")
+    for index in range(10):
+        scenario.start_exchange(job_id=str(index))
+        scenario.advance_time(0.1)
+    scenario.outputs.clear()
+    scenario.paused.clear()
+    scenario.handle_event(events.WorkerConnected("only"))
+    assert len(scenario.scans["only"]) == 1
+    scenario.advance_time(0.1)
+    for task in scenario.tasks["only"]:
+        scenario.complete_task("only", task)
+    assert [output.job_id for output in scenario.outputs] == ["0", "1", "2"]
+    scenario.handle_event(events.JobClosed("0"))
+    assert scenario.outputs[-1].job_id == "3"
+
+
+def test_state_of_replaced_blocks_is_freed():
+    core = Core(epoch=1)
+    core.handle_event(events.InventoriesRequested("request", "claims"))
+    for night in range(100):
+        block_ids = tuple(f"{night}-{index}" for index in range(10))
+        reply = ScanReply(night, "claims", None, 0.0, "v", create_inventory(block_ids))
+        core.handle_event(events.WorkerConnected("only", block_ids))
+        core.handle_event(events.MessageReceived("only", reply))
+    assert core._holdings["claims"]._whole.keys() == set(block_ids)
+    assert core._owners.keys() == {(block_id, 0) for block_id in block_ids}

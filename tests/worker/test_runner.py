@@ -1,12 +1,17 @@
+import asyncio
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fewround.protocol.messages import count_rows
+from fewround.protocol.aggregate import Aggregate
+from fewround.protocol.messages import Task, Token, count_rows
+from fewround.worker import runner
 from fewround.worker.priority import CoreQueue, TaskCancelledError
-from fewround.worker.runner import divide_ranges
+from fewround.worker.runner import TaskRunner, divide_ranges
+from tests.support.stores import run_in_event_loop
 
 
 def list_rows(ranges):
@@ -37,3 +42,57 @@ def test_higher_priority_pauses_a_running_task_until_it_ends():
     queue.release_ticket(ordinary)
     with pytest.raises(TaskCancelledError):
         queue.wait_for_core(ordinary)
+
+
+class BlockingReader:
+    """A read of the block "blocked" returns only after `is_released` is set."""
+
+    def __init__(self):
+        self.is_released = threading.Event()
+
+    def iterate_batches(self, dataset, block_id, start, stop, column_names):
+        if block_id == "blocked":
+            self.is_released.wait(60)
+        yield None
+
+
+class ReadingRequest:
+    def compute(self, source):
+        list(source.iterate_batches([]))
+        return Aggregate()
+
+
+@pytest.fixture
+def reader(monkeypatch):
+    monkeypatch.setattr(runner, "decode_request", lambda _: ReadingRequest())
+    reader = BlockingReader()
+    yield reader
+    reader.is_released.set()
+
+
+def create_task(block_id, priority=0):
+    return Task(Token(1, "job", 0, ""), 0, (-priority, 0.0), "claims", ((block_id, 0, 1),), b"")
+
+
+@run_in_event_loop
+async def test_task_of_high_priority_runs_however_many_tasks_are_paused(reader):
+    task_runner = TaskRunner(reader, core_count=1)
+    paused = [
+        asyncio.create_task(task_runner.run_task(create_task("blocked"))) for _ in range(1030)
+    ]
+    await asyncio.sleep(0)
+    reply = await asyncio.wait_for(task_runner.run_task(create_task("a", priority=1)), 30)
+    assert reply.row_count == 1
+    assert not any(task.done() for task in paused)
+    for task in paused:
+        task.cancel()
+
+
+@run_in_event_loop
+async def test_read_that_hangs_fails_its_task_and_frees_the_core(reader, monkeypatch):
+    task_runner = TaskRunner(reader, core_count=1)
+    with monkeypatch.context() as patch:
+        patch.setattr(runner, "_READ_TIMEOUT_SECONDS", 0.1)
+        failure = await task_runner.run_task(create_task("blocked"))
+    assert "check its disk" in failure.message
+    assert (await task_runner.run_task(create_task("a"))).row_count == 1

@@ -9,10 +9,12 @@ import msgspec
 import structlog
 from aiohttp import WSMsgType, web
 
+from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import CoordinatorMessage, WorkerMessage, decode_worker_message
 
-_MAXIMUM_QUEUED_MESSAGE_COUNT = 1000
+# A worker that reconnects may get a task and a scan for every job at once.
+_MAXIMUM_QUEUED_MESSAGE_COUNT = 4 * MAXIMUM_UNFINISHED_JOB_COUNT
 
 logger = structlog.get_logger()
 

@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 from msgspec import Raw, Struct
+from msgspec.structs import replace
 
 from fewround.coordinator.core.events import AcceptedContribution, ResumeProgram
 from fewround.protocol.api import FORMAT_VERSION, JobStatus
@@ -13,6 +14,10 @@ from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange
 
 ROUND_NAME = "round"
+# A status is one record of the store, and every status stays in memory.
+_MAXIMUM_STATUS_TERM_COUNT = 100
+_MAXIMUM_STATUS_TERM_LENGTH = 1_000
+_MAXIMUM_STATUS_TEXT_LENGTH = 10_000
 
 _encode_json = msgspec.json.Encoder(enc_hook=lambda array: array.tolist()).encode
 
@@ -72,6 +77,19 @@ def describe_exchanges(
             ]
         (rounds if is_round else exchanges).append(entry)
     return exchanges, rounds
+
+
+def abbreviate_status(status: JobStatus) -> JobStatus:
+    """Bound the size of the reason and the error. The job's document has them in full."""
+    if reason := status.reason:
+        terms = reason.terms[:_MAXIMUM_STATUS_TERM_COUNT]
+        reason = replace(
+            reason,
+            message=reason.message[:_MAXIMUM_STATUS_TEXT_LENGTH],
+            terms=tuple(term[:_MAXIMUM_STATUS_TERM_LENGTH] for term in terms),
+        )
+    error = status.error and status.error[:_MAXIMUM_STATUS_TEXT_LENGTH]
+    return replace(status, reason=reason, error=error)
 
 
 def encode_document(status: JobStatus, fields: Mapping[str, Any]) -> bytes:

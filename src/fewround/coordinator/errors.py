@@ -6,6 +6,7 @@ _STATUS_CODES = {
     "not_found": 404,
     "conflict": 409,
     "incompatible_protocol": 426,
+    "too_many_jobs": 429,
     "internal_error": 500,
     "not_leader": 503,
     "starting": 503,

@@ -15,10 +15,13 @@ from fewround.coordinator.documents import ROUND_NAME, ExchangeRecord, describe_
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.programs import Document, advance_program
 from fewround.errors import RefusalError
+from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.protocol.api import JobStatus, Progress
 from fewround.protocol.codec import encode_value
 from fewround.protocol.exchange import Exchange, Program
 from fewround.protocol.tokens import compute_estimate_digest
+
+_MAXIMUM_REQUEST_BYTES = MAXIMUM_MESSAGE_BYTES * 7 // 8  # the rest of a task is its row ranges
 
 
 class Execution:
@@ -102,6 +105,12 @@ class Execution:
         self._round_count += exchange.name == ROUND_NAME
         start_time, start_bytes = time.perf_counter(), self._driver.byte_counts[job_id]
         request = encode_value(exchange.request)
+        if len(request) > _MAXIMUM_REQUEST_BYTES:
+            message = (
+                f"The request of the exchange {exchange.name!r} has {len(request):,} bytes, and "
+                f"the limit is {_MAXIMUM_REQUEST_BYTES:,}. Use fewer levels or shorter labels."
+            )
+            raise RefusalError("limit_exceeded", message)
         estimate = exchange.details.get("estimate", ())
         estimate_digest = compute_estimate_digest(snapshot.dataset, snapshot.id, estimate)
         closure = await self._driver.run_exchange(

@@ -88,6 +88,7 @@ async def _commit_dataset(request: web.Request, leader: Leader) -> web.Response:
     async with leader.commit_locks[name]:
         await leader.repository.confirm_leadership()  # the wait for the lock may have been long
         inventories = await leader.driver.scan_dataset(name)
+        leader.check_serving()  # a worker that connected during the scan may know a later store
         outcome = await commit_dataset(leader.repository, name, commit, inventories)
     leader.broadcast_bulletin()
     return create_json_response(outcome)

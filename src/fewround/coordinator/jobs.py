@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Callable, Coroutine, Set
+from collections.abc import Callable, Container, Coroutine, Set
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
@@ -15,12 +15,13 @@ from msgspec.structs import replace
 
 from fewround.coordinator import catalog, metrics
 from fewround.coordinator.core.events import JobOpened
-from fewround.coordinator.documents import encode_document
+from fewround.coordinator.documents import abbreviate_status, encode_document
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError, JobFailedError
 from fewround.coordinator.execution import Execution
-from fewround.coordinator.programs import Document, create_program, list_referenced_jobs
+from fewround.coordinator.programs import create_program, list_referenced_jobs
 from fewround.errors import Reason, RefusalError
+from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
 from fewround.protocol.api import FINAL_STATES, AnySubmission, FitSubmission, JobStatus
 from fewround.protocol.datasets import Snapshot
 from fewround.store.interface import (
@@ -32,6 +33,7 @@ from fewround.store.interface import (
 from fewround.store.repository import Repository
 
 _FULL_STORE_RETRY_SECONDS = 1.0
+_UNSUCCESSFUL_STATES = FINAL_STATES - {"complete"}
 
 logger = structlog.get_logger()
 
@@ -44,6 +46,17 @@ class _ActiveJob:
     finished: asyncio.Event = field(default_factory=asyncio.Event)
     execution: Execution | None = None
     store_problem: Reason | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class _SetDifference:
+    """A view, because `included` can have millions of identities."""
+
+    included: Set[str]
+    excluded: Set[str]
+
+    def __contains__(self, identity: object) -> bool:
+        return identity in self.included and identity not in self.excluded
 
 
 class JobService:
@@ -59,7 +72,11 @@ class JobService:
         self._create_task = create_task
         self._submission_lock = asyncio.Lock()
         self._latest_result = ("", b"")  # its client is about to ask for it
-        self._job_ids_by_key = {job.idempotency_key: job.job_id for job in repository.jobs.values()}
+        # The order of the jobs depends on the clocks of earlier leaders, so it only breaks ties.
+        jobs = sorted(
+            repository.jobs.values(), key=lambda job: job.status not in _UNSUCCESSFUL_STATES
+        )
+        self._job_ids_by_key = {job.idempotency_key: job.job_id for job in jobs}
 
     def resume_jobs(self) -> None:
         for status in self._repository.jobs.values():
@@ -77,6 +94,12 @@ class JobService:
                 return self.get_status(earlier.job_id)
             for job_id in list_referenced_jobs(submission):
                 catalog.check_complete_fit(self._repository, job_id)
+            if len(self.active) >= MAXIMUM_UNFINISHED_JOB_COUNT:
+                raise ApiError(
+                    "too_many_jobs",
+                    f"{len(self.active)} jobs are unfinished, which is the limit. Wait for some "
+                    "of them, or cancel some.",
+                )
             await self._repository.save_job(status, submission)
             self._job_ids_by_key[status.idempotency_key] = status.job_id
             logger.info("job_accepted", job_id=status.job_id, dataset=status.dataset)
@@ -90,7 +113,9 @@ class JobService:
             return status
         if job.store_problem:
             return replace(status, status="delayed", reason=job.store_problem)
-        return job.execution.describe_progress(status) if job.execution else status
+        if job.execution:
+            return abbreviate_status(job.execution.describe_progress(status))
+        return status
 
     async def wait_for_job(self, job_id: str, timeout: float) -> JobStatus:
         """Return the job's status when it is final, or after `timeout` seconds."""
@@ -109,16 +134,22 @@ class JobService:
     async def cancel_job(self, job_id: str) -> JobStatus:
         """Cancel the job unless it is final, and return its status."""
         status = catalog.get_job(self._repository, job_id)
-        await self._finish_job(replace(status, status="cancelled"), {})
+        if status.status in FINAL_STATES:  # a write could follow a deletion, and undo it
+            return status
+        status = replace(status, status="cancelled")
+        await self._finish_job(status, encode_document(status, {}))
         if job := self.active.get(job_id):
             job.task.cancel()
         return self.get_status(job_id)
 
     async def delete_job(self, job_id: str) -> None:
-        if catalog.get_job(self._repository, job_id).status not in FINAL_STATES:
+        status = catalog.get_job(self._repository, job_id)
+        if status.status not in FINAL_STATES:
             raise ApiError("conflict", f"Job {job_id} has not finished. Cancel it first.")
         with suppress(KeyError):  # a concurrent request deleted it
             await self._repository.delete_job(job_id)
+        if self._job_ids_by_key.get(status.idempotency_key) == job_id:
+            del self._job_ids_by_key[status.idempotency_key]
 
     def _find_equivalent_job(self, status: JobStatus) -> JobStatus | None:
         """Return the job that a repeated idempotency key stands for, unless it must start again."""
@@ -145,10 +176,11 @@ class JobService:
 
     async def _run_job(self, status: JobStatus, submission: AnySubmission | None) -> None:
         job = self.active[status.job_id]
-        fields: Document = {}
+        content = None
         try:
             job.execution = await self._prepare_execution(status, submission)
             fields = await job.execution.run()
+            content = encode_document(replace(status, status="complete"), fields)
             status = replace(status, status="complete")
         except RefusalError as error:
             status = replace(status, status="refused", reason=error.reason)
@@ -159,9 +191,10 @@ class JobService:
         except Exception as error:
             logger.exception("job_failed", job_id=status.job_id)
             status = replace(status, status="failed", error=f"Internal error: {error!r}")
+        content = content or encode_document(status, {})
         while True:
             try:
-                return await self._finish_job(status, fields)
+                return await self._finish_job(status, content)
             except StoreFullError as error:
                 message = f"The result cannot be saved yet. {error}"
                 job.store_problem = Reason("limit_exceeded", message, True, ())
@@ -194,7 +227,7 @@ class JobService:
         members = set(repository.datasets[status.dataset].members)
         return Execution(self._driver, job, create_program(submission, fits), members)
 
-    async def _load_known_ids(self, snapshot: Snapshot) -> Set[str]:
+    async def _load_known_ids(self, snapshot: Snapshot) -> Container[str]:
         """Return the blocks of `snapshot` and the tombstones."""
         committed_ids = await self._repository.load_committed_ids(snapshot.dataset)
         latest_id = self._repository.datasets[snapshot.dataset].latest_snapshot
@@ -203,11 +236,10 @@ class JobService:
         # A later commit must not hide files that were uncommitted at submission.
         latest = await self._repository.load_snapshot(snapshot.dataset, latest_id)
         added_ids = latest.block_indices.keys() - snapshot.block_indices.keys()
-        return set(committed_ids) - added_ids
+        return _SetDifference(committed_ids, added_ids)
 
-    async def _finish_job(self, status: JobStatus, fields: Document) -> None:
-        status = replace(status, finished_at=time.time())
-        content = encode_document(status, fields)
+    async def _finish_job(self, status: JobStatus, content: bytes) -> None:
+        status = replace(abbreviate_status(status), finished_at=time.time())
         with suppress(ConflictError):  # the first final status stands
             await self._repository.finish_job(status, content)
             self._latest_result = (status.job_id, content)

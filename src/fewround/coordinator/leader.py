@@ -61,7 +61,9 @@ class Leader:
         self._grace_deadline = listening_since + _RECONNECT_GRACE_SECONDS
         self._admitted: dict[str, WorkerConnection] = {}
         self._witness: str | None = None  # a worker that has seen a later state of the store
+        self._has_later_mark = False  # either the store is old or this term has ended
         self._is_confirmed = False
+        self._is_ended = False
         self._bulletin: Bulletin | None = None
         self._bulletin_time = 0.0
 
@@ -70,35 +72,33 @@ class Leader:
         async with self._tasks:
             for connection in self._connections.values():
                 connection.send_message(Welcome())
-            tick_time = time.monotonic()
-            while True:
-                await asyncio.sleep(_TICK_SECONDS)
-                elapsed, tick_time = time.monotonic() - tick_time, time.monotonic()
-                self.driver.handle_event(TimeElapsed(min(elapsed, _MAXIMUM_TICK_SECONDS)))
-                if not self._is_confirmed and self._has_heard_enough_workers():
-                    self._is_confirmed = True
-                    logger.info("serving", worker_count=len(self._admitted))
-                    self.jobs.resume_jobs()
-                    self.broadcast_bulletin()
-                is_due = tick_time - self._bulletin_time > _BUSY_BULLETIN_SECONDS
-                if is_due or not self.jobs.active:
-                    self.broadcast_bulletin()
+            try:
+                await self._run_clock()
+            finally:
+                self._is_ended = True
 
     def check_serving(self, *, needs_confirmation: bool = True) -> None:
         """Raise `ApiError` unless the store's state may be shown as current."""
+        if self._is_ended:
+            raise ApiError("not_leader", "the term has ended")
         if self._witness:
             raise ApiError(
                 "store_behind",
                 f"The store is older than the state that worker {self._witness} has seen, so it "
                 "may lack jobs and commits. Start the coordinator on the current store, or stop "
-                "it and run `fewround store restore`.",
+                "it and run `fewround store restore`. If the worker came from another cluster, "
+                "empty its state directory and restart both.",
             )
+        if self._has_later_mark:
+            raise ApiError("not_leader", "a worker has seen a later state of the store")
         if needs_confirmation and not self._is_confirmed:
             raise ApiError("starting", "waiting for workers to confirm that the store is current")
 
     def handle_message(
         self, connection: WorkerConnection, message: WorkerMessage, byte_count: int
     ) -> None:
+        if self._is_ended:
+            return
         is_admitted = self._admitted.get(connection.name) is connection
         if isinstance(message, Hello):
             if not is_admitted:
@@ -115,7 +115,7 @@ class Leader:
         """Tell the workers of a change in the store's position or in the active jobs."""
         self._bulletin_time = time.monotonic()
         bulletin = self._create_bulletin()
-        if bulletin != self._bulletin and self._is_confirmed and not self._witness:
+        if bulletin != self._bulletin and self._is_confirmed and not self._has_later_mark:
             self._bulletin = bulletin
             for connection in self._admitted.values():
                 connection.send_message(bulletin)
@@ -141,10 +141,25 @@ class Leader:
             datasets=sorted(self.repository.datasets),
         )
 
+    async def _run_clock(self) -> None:
+        tick_time = time.monotonic()
+        while True:
+            await asyncio.sleep(_TICK_SECONDS)
+            elapsed, tick_time = time.monotonic() - tick_time, time.monotonic()
+            self.driver.handle_event(TimeElapsed(min(elapsed, _MAXIMUM_TICK_SECONDS)))
+            if not self._is_confirmed and self._has_heard_enough_workers():
+                self._is_confirmed = True
+                logger.info("serving", worker_count=len(self._admitted))
+                self.jobs.resume_jobs()
+                self.broadcast_bulletin()
+            if tick_time - self._bulletin_time > _BUSY_BULLETIN_SECONDS or not self.jobs.active:
+                self.broadcast_bulletin()
+
     def _admit_worker(self, connection: WorkerConnection, hello: Hello) -> None:
         if hello.mark and self.repository.is_behind(hello.mark):
+            self._has_later_mark = True
             self._tasks.create_task(self._record_later_mark(connection.name))
-        elif not self._witness:
+        elif not self._has_later_mark:
             self._admitted[connection.name] = connection
             if self._is_confirmed:
                 connection.send_message(self._create_bulletin())
@@ -162,7 +177,7 @@ class Leader:
     def _has_heard_enough_workers(self) -> bool:
         """Only workers can reveal an old store, so wait for those that are running."""
         members = self._list_members()
-        if self._witness:
+        if self._has_later_mark:
             return False
         if members and members <= self._admitted.keys():
             return True

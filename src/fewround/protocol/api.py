@@ -11,6 +11,8 @@ from fewround.protocol.specification import FitOptions, ModelSpecification
 FORMAT_VERSION = 1
 
 IdempotencyKey = Annotated[str, Meta(min_length=1, max_length=200)]
+Identifier = Annotated[str, Meta(max_length=200)]  # of a job or a snapshot
+WorkerCount = Annotated[int, Meta(ge=1, le=10**6)]
 JobState = Literal["queued", "running", "delayed", "complete", "refused", "cancelled", "failed"]
 FINAL_STATES = frozenset({"complete", "refused", "cancelled", "failed"})
 
@@ -19,7 +21,7 @@ class Submission(Struct, frozen=True, kw_only=True, tag_field="kind", forbid_unk
     """The fields that every kind of job has."""
 
     dataset: DatasetName
-    snapshot: str | None = None  # an id or "latest"; None also requires that all is committed
+    snapshot: Identifier | None = None  # or "latest"; None also requires that all is committed
     priority: Annotated[int, Meta(ge=-1000, le=1000)] = 0  # a higher value runs first
     idempotency_key: IdempotencyKey | None = None
     delay_timeout: Annotated[float, Meta(ge=0)] = 1800.0
@@ -28,12 +30,12 @@ class Submission(Struct, frozen=True, kw_only=True, tag_field="kind", forbid_unk
 class FitSubmission(Submission, frozen=True, kw_only=True, tag="fit"):
     model: ModelSpecification
     options: FitOptions = FitOptions()
-    start: str | None = None  # the job whose estimate is the starting point
-    design_from: str | None = None  # the job whose levels and references are kept
+    start: Identifier | None = None  # the job whose estimate is the starting point
+    design_from: Identifier | None = None  # the job whose levels and references are kept
 
 
 class EvaluationSubmission(Submission, frozen=True, kw_only=True, tag="evaluate"):
-    job_id: str
+    job_id: Identifier
     where: str | None = None  # replaces the fit's filter
     by: tuple[str, ...] = ()  # columns or factor expressions, besides the model's own
 
@@ -67,14 +69,14 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     idempotency_key: str | None = None
     submission_digest: str = ""  # detects a key that is reused for another request
     progress: Progress | None = None
-    reason: Reason | None = None  # of a delayed or refused job
+    reason: Reason | None = None  # of a delayed or refused job; the result has it in full
     error: str | None = None  # of a failed job
 
 
 class DatasetCreation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     name: DatasetName
-    worker_count: Annotated[int, Meta(ge=1)]
-    replica_count: Annotated[int, Meta(ge=1)] = 1
+    worker_count: WorkerCount
+    replica_count: WorkerCount = 1
     worker_local_paths: bool = False
 
 

@@ -9,7 +9,6 @@ from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import create_decoder
 from fewround.protocol.datasets import DatasetName, Inventory, StoreMark
 
-PROTOCOL_VERSION = "1"
 CONNECT_PATH = "/v1/workers/connect"
 # A ping is sent after this many idle seconds; a connection without a reply is closed.
 PING_SECONDS = 10.0

@@ -20,7 +20,7 @@ class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_field
     dispersion: Literal["pearson"] | None = None  # "pearson" gives quasi-likelihood errors
 
 
-class FitOptions(Struct, frozen=True, kw_only=True):
+class FitOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Settings of the estimator. They do not change the pooled answer."""
 
     tolerance: Annotated[float, Meta(ge=1e-5, le=1)] = 0.01

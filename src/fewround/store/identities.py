@@ -1,7 +1,9 @@
 """A compact set of block identities: five years of nightly commits add 1.5 million."""
 
+import copy
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Set
+from typing import Self
 
 import numpy as np
 
@@ -11,25 +13,26 @@ def pack_identities(identities: Iterable[str]) -> bytes:
 
 
 class IdentitySet(Set[str]):
-    """Identities of 32 hexadecimal digits. Those that were loaded take 16 bytes each."""
+    """Immutable identities of 32 hexadecimal digits, which take 16 bytes each."""
 
     def __init__(self, packed: bytes) -> None:
         halves = np.frombuffer(packed, dtype=">u8").astype(np.uint64).reshape(-1, 2)
         order = np.argsort(halves[:, 0])
         self._high, self._low = halves[order, 0].data, halves[order, 1].data
-        self._added: set[str] = set()
 
     @classmethod
     def _from_iterable(cls, identities: Iterable[str]) -> set[str]:  # type: ignore[override]
         return set(identities)
 
-    def add_new(self, identities: Iterable[str]) -> None:
-        """Add `identities`, none of which is in the set."""
-        self._added.update(identities)
+    def merge_new(self, identities: Iterable[str]) -> Self:
+        """Return the union with `identities`, none of which is in this set."""
+        added, merged = IdentitySet(pack_identities(identities)), copy.copy(self)
+        indices = np.searchsorted(self._high, added._high)
+        merged._high = np.insert(self._high, indices, added._high).data
+        merged._low = np.insert(self._low, indices, added._low).data
+        return merged
 
     def __contains__(self, identity: object) -> bool:
-        if identity in self._added:
-            return True
         if not isinstance(identity, str):
             return False
         high, low = divmod(int(identity, 16), 2**64)
@@ -38,7 +41,6 @@ class IdentitySet(Set[str]):
     def __iter__(self) -> Iterator[str]:
         for high, low in zip(self._high, self._low, strict=True):
             yield f"{high:016x}{low:016x}"
-        yield from self._added
 
     def __len__(self) -> int:
-        return len(self._high) + len(self._added)
+        return len(self._high)

@@ -166,7 +166,7 @@ class Repository:
             return snapshot
 
     async def load_committed_ids(self, name: str) -> Set[str]:
-        """Return every identity ever committed. Later commits add to the same object."""
+        """Return every identity committed so far. Later commits do not change the object."""
         return await self._load_identity_set(name)
 
     @_serialize_write
@@ -201,7 +201,7 @@ class Repository:
         await self._term.write(records, blobs)
         self._datasets[name] = entry.dataset
         self._blocks[name] = (sequence, blocks)
-        committed_ids.add_new(entry.new_identities)
+        self._committed_ids[name] = committed_ids.merge_new(entry.new_identities)
         return entry.dataset
 
     @_serialize_write

@@ -15,9 +15,12 @@ logger = structlog.get_logger()
 
 class MarkFile:
     def __init__(self, path: Path) -> None:
-        self.mark = (
-            msgspec.json.decode(path.read_bytes(), type=StoreMark) if path.exists() else None
-        )
+        self.mark: StoreMark | None = None
+        try:
+            if path.exists():
+                self.mark = msgspec.json.decode(path.read_bytes(), type=StoreMark)
+        except (OSError, msgspec.DecodeError, UnicodeError) as error:  # like an empty disk
+            logger.warning("mark_not_loaded", path=str(path), error=str(error))
         self._saved_mark = self.mark
         self._path = path
         self._executor = ThreadPoolExecutor(1)  # finishes its queue before the process exits

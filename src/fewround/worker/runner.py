@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import sys
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence, Set
@@ -19,12 +20,12 @@ from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
 from fewround.protocol.rows import Batch
+from fewround.request_types import decode_request
 from fewround.worker.priority import CoreQueue, Ticket
-from fewround.worker.requests import decode_request
 
 # Below this many rows, a thread's fixed cost per pass outweighs its share of the work.
 _MINIMUM_PART_ROWS = 250_000
-_MAXIMUM_THREAD_COUNT = 1024  # paused tasks keep their threads
+_READ_TIMEOUT_SECONDS = 120.0  # for one batch; heartbeats continue while a disk hangs
 _OVERFLOW = DataError(
     "invalid_value",
     "",
@@ -44,15 +45,20 @@ class _TaskRows:
     ranges: Sequence[RowRange]
     row_count: int
     memo: dict[Any, Any]
+    ticket: Ticket
     check_interrupt: Callable[[], None]
 
     def iterate_batches(self, column_names: Sequence[str]) -> Iterator[Batch]:
+        self.ticket.reading_since = time.monotonic()
         for block_id, start, stop in self.ranges:
             for batch in self.reader.iterate_batches(
                 self.dataset, block_id, start, stop, column_names
             ):
+                self.ticket.reading_since = math.inf
                 yield batch
                 self.check_interrupt()
+                self.ticket.reading_since = time.monotonic()
+        self.ticket.reading_since = math.inf
 
 
 class TaskRunner:
@@ -60,7 +66,8 @@ class TaskRunner:
         self._reader = reader
         self._core_count = core_count
         self._queue = CoreQueue(core_count)
-        self._executor = ThreadPoolExecutor(_MAXIMUM_THREAD_COUNT)
+        # Paused tasks keep their threads, so with a limit the first ticket could have none.
+        self._executor = ThreadPoolExecutor(sys.maxsize)
         # By job id and row ranges.
         self._memos: defaultdict[str, dict[tuple[RowRange, ...], dict[Any, Any]]] = defaultdict(
             dict
@@ -79,9 +86,12 @@ class TaskRunner:
         start_time = time.perf_counter()
         try:
             request = decode_request(task.request)
-            aggregates = await asyncio.gather(
-                *map(partial(self._run_part, task, request), parts, tickets)
-            )
+            futures = map(partial(self._run_part, task, request), parts, tickets)
+            aggregates = await _wait_for_parts(asyncio.gather(*futures), tickets)
+            if aggregates is None:
+                logger.error("read_timed_out", job_id=task.token.job_id)
+                message = f"a read took more than {_READ_TIMEOUT_SECONDS:.0f} s; check its disk"
+                return TaskFailure(task.token, task.index, None, message)
             aggregate = aggregates[0] if len(aggregates) == 1 else merge_aggregates(aggregates)
         except BlockUnavailableError as error:
             logger.warning("block_unavailable", block_id=error.block_id, error=error.message)
@@ -109,6 +119,7 @@ class TaskRunner:
             ranges,
             count_rows(ranges),
             self._memos[task.token.job_id].setdefault(ranges, {}),
+            ticket,
             partial(self._queue.wait_for_core, ticket),
         )
         return asyncio.wrap_future(self._executor.submit(self._compute, request, rows, ticket))
@@ -123,6 +134,21 @@ class TaskRunner:
             return Aggregate(errors=errors)
         finally:
             self._queue.release_ticket(ticket)
+
+
+async def _wait_for_parts(
+    parts: asyncio.Future[list[Aggregate]], tickets: Sequence[Ticket]
+) -> list[Aggregate] | None:
+    """Return None if the thread of one of `tickets` exceeds the timeout of a read."""
+    try:
+        while not (await asyncio.wait([parts], timeout=_READ_TIMEOUT_SECONDS / 10))[0]:
+            oldest_read = min(ticket.reading_since for ticket in tickets)
+            if time.monotonic() - oldest_read > _READ_TIMEOUT_SECONDS:
+                return None
+        return parts.result()
+    finally:
+        parts.cancel()
+        parts.add_done_callback(asyncio.Future.exception)  # retrieves the cancellation
 
 
 def divide_ranges(ranges: Sequence[RowRange], part_count: int) -> list[tuple[RowRange, ...]]:

@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 import aiohttp
-import msgspec
 import structlog
 
 from fewround.blocks.inventory import Scanner
@@ -16,13 +15,10 @@ from fewround.blocks.reader import BlockReader
 from fewround.configuration import WorkerConfiguration
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.node import run_node, sleep_before_retry
-from fewround.protocol.messages import (
-    CONNECT_PATH,
-    MAXIMUM_RECONNECT_SECONDS,
-    PING_SECONDS,
-    PROTOCOL_VERSION,
-)
+from fewround.protocol.messages import CONNECT_PATH, MAXIMUM_RECONNECT_SECONDS, PING_SECONDS
+from fewround.request_types import PROTOCOL_VERSION
 from fewround.tls import create_client_context
+from fewround.worker.inventories import InventoryService
 from fewround.worker.marks import MarkFile
 from fewround.worker.requests import compile_kernels
 from fewround.worker.runner import TaskRunner
@@ -45,12 +41,13 @@ def run_worker(configuration: WorkerConfiguration) -> None:
         scanner.scan(dataset)
     reader = BlockReader(scanner, configuration.cache_bytes)
     reader.reserve_memory()
+    run_node(configuration.name, _serve(configuration, scanner, reader))
+
+
+async def _serve(configuration: WorkerConfiguration, scanner: Scanner, reader: BlockReader) -> None:
     runner = TaskRunner(reader, configuration.thread_count or len(os.sched_getaffinity(0)))
-    worker = Worker(scanner, reader, runner, MarkFile(state_directory / "store-mark.json"))
-    run_node(configuration.name, _serve(configuration, worker))
-
-
-async def _serve(configuration: WorkerConfiguration, worker: Worker) -> None:
+    marks = MarkFile(Path(configuration.state_directory, "store-mark.json"))
+    worker = Worker(InventoryService(scanner, reader), reader, runner, marks)
     uses_tls = any(url.startswith("https:") for url in configuration.coordinators)
     context = create_client_context(configuration.ca_file) if uses_tls else True
     query = {
@@ -81,11 +78,12 @@ async def _maintain_connection(
                 logger.info("connected", coordinator=url)
                 backoff, logged_problem = _MINIMUM_RECONNECT_SECONDS, ""
                 await Session(worker, socket).run()
-        except* (aiohttp.ClientError, OSError, msgspec.DecodeError, ValueError) as errors:
+        except* Exception as errors:  # no state of a session outlives it
             problem = str(errors.exceptions[0]) or repr(errors.exceptions[0])
             if problem != logged_problem:
                 logged_problem = problem
-                logger.warning("not_connected", coordinator=url, error=problem)
+                _, unexpected = errors.split((aiohttp.ClientError, OSError))
+                logger.warning("not_connected", coordinator=url, error=problem, exc_info=unexpected)
         await sleep_before_retry(random.uniform(backoff / 2, backoff))
         backoff = min(2 * backoff, MAXIMUM_RECONNECT_SECONDS)
 

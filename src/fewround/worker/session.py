@@ -1,25 +1,26 @@
 """A worker's side of one connection to a coordinator."""
 
 import asyncio
-import secrets
 import time
-from collections import defaultdict
 from collections.abc import Coroutine
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 
 import aiohttp
+from msgspec.structs import replace
 
-from fewround.blocks.inventory import Scanner
 from fewround.blocks.reader import BlockReader
+from fewround.limits import MAXIMUM_MESSAGE_BYTES
+from fewround.protocol.aggregate import Aggregate, DataError
 from fewround.protocol.codec import encode_value
-from fewround.protocol.datasets import Inventory
+from fewround.protocol.datasets import FileProblem, Inventory
 from fewround.protocol.messages import (
     BUSY_HEARTBEAT_SECONDS,
     IDLE_HEARTBEAT_SECONDS,
     Bulletin,
     Cancellation,
+    Contribution,
     CoordinatorMessage,
     Heartbeat,
     Hello,
@@ -30,6 +31,7 @@ from fewround.protocol.messages import (
     WorkerMessage,
     decode_coordinator_message,
 )
+from fewround.worker.inventories import InventoryService
 from fewround.worker.marks import MarkFile
 from fewround.worker.runner import TaskRunner
 
@@ -38,15 +40,11 @@ from fewround.worker.runner import TaskRunner
 class Worker:
     """The state that outlives connections."""
 
-    scanner: Scanner
+    inventories: InventoryService
     reader: BlockReader
     runner: TaskRunner
     marks: MarkFile
     leader_session: "Session | None" = None
-    versions: dict[str, tuple[Inventory, str]] = field(default_factory=dict)  # by dataset
-    scan_locks: defaultdict[str, asyncio.Lock] = field(
-        default_factory=lambda: defaultdict(asyncio.Lock)
-    )
 
 
 class Session:
@@ -77,7 +75,7 @@ class Session:
             case Task():
                 self._start_request((message.token, message.index), self._run_task(message))
             case Scan():
-                self._start_request(message.scan_id, self._run_scan(message, time.time()))
+                self._start_request(message.scan_id, self._run_scan(message))
             case Cancellation(token, index) if (token, index) in self._requests:
                 self._requests[token, index].cancel()
             case Bulletin(mark, active_job_ids):
@@ -103,19 +101,8 @@ class Session:
     async def _run_task(self, task: Task) -> None:
         await self._send_message(await self._worker.runner.run_task(task))
 
-    async def _run_scan(self, scan: Scan, received_at: float) -> None:
-        worker = self._worker
-        async with worker.scan_locks[scan.dataset]:  # replies keep the order of the scans
-            inventory = await asyncio.to_thread(worker.scanner.scan, scan.dataset)
-            previous, version = worker.versions.get(scan.dataset, (None, ""))
-            if inventory is not previous:
-                version = secrets.token_hex(8)
-                worker.versions[scan.dataset] = (inventory, version)
-                asyncio.get_running_loop().run_in_executor(None, worker.reader.reserve_memory)
-        changed = None if version == scan.known_version else inventory
-        await self._send_message(
-            ScanReply(scan.scan_id, scan.dataset, scan.job_id, received_at, version, changed)
-        )
+    async def _run_scan(self, scan: Scan) -> None:
+        await self._send_message(await self._worker.inventories.answer_scan(scan))
 
     async def _send_heartbeats(self) -> None:
         while True:
@@ -131,4 +118,22 @@ class Session:
 
     async def _send_message(self, message: WorkerMessage) -> None:
         self._sent_at = time.monotonic()
-        await self._socket.send_bytes(encode_value(message))
+        await self._socket.send_bytes(encode_message(message))
+
+
+def encode_message(message: WorkerMessage) -> bytes:
+    """Encode `message`, or the reason why not if the coordinator would reject it on every try."""
+    content = encode_value(message)
+    if len(content) < MAXIMUM_MESSAGE_BYTES:
+        return content
+    problem = f"A worker's reply exceeds the limit of {MAXIMUM_MESSAGE_BYTES:,} bytes."
+    match message:
+        case Contribution():
+            error = DataError("limit_exceeded", "", f"{problem} Use fewer terms or levels.")
+            message = replace(message, aggregate=Aggregate(errors=[error]))
+        case ScanReply():
+            problems = (FileProblem(".", f"{problem} Compact the dataset into fewer files."),)
+            message = replace(message, inventory=Inventory(problems=problems))
+        case Hello():
+            message = replace(message, cached_block_ids=())
+    return encode_value(message)

@@ -1,6 +1,6 @@
 """The inputs and outputs of the coordinator core."""
 
-from collections.abc import Mapping, Set
+from collections.abc import Container, Mapping
 
 from msgspec import Struct
 
@@ -41,7 +41,7 @@ class TimeElapsed(Struct, frozen=True):
 class JobOpened(Struct, frozen=True, kw_only=True):
     job_id: str
     snapshot: Snapshot
-    committed_ids: Set[str] | None  # any other file refuses the job; None ignores other files
+    committed_ids: Container[str] | None  # any other file refuses the job; None ignores them
     priority: int
     submitted_at: float
     age: float  # seconds since submission; positive for a job resumed by a new leader

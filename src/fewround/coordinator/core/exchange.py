@@ -1,5 +1,6 @@
 """One exchange in progress: its tasks, their hedges and its ledger."""
 
+import math
 import statistics
 from collections import Counter
 from collections.abc import Iterable, Sequence
@@ -33,6 +34,7 @@ _QUORUM_SHARE = 0.75
 _SLOW_FACTOR = 2.0
 _SLOW_SLACK_SECONDS = 0.5
 _RETRY_SECONDS = 1.0
+_MAXIMUM_FAILURE_COUNT = 3  # of one worker in one exchange, without unreadable blocks
 _MINIMUM_TIMED_SECONDS = 0.05  # shorter tasks measure overhead, not speed
 
 
@@ -63,7 +65,7 @@ class ExchangeRun:
         self.accepted: dict[int, AcceptedContribution] = {}
         self.outstanding: dict[int, _Assignment] = {}
         self.unreachable: list[RowRange] = []
-        self.failure_counts: Counter[str] = Counter()  # by worker, without unreadable blocks
+        self.error: str | None = None  # set once a failing worker has rows that no other can take
         self.failure_messages: dict[str, str] = {}  # by worker
         self.rows_per_second: dict[str, float] = {}
         self._job = job
@@ -74,6 +76,7 @@ class ExchangeRun:
         self._seconds_per_row: list[float] = []
         # By worker and block id (None for every block), when it may be tried again.
         self._exclusions: dict[tuple[str, str | None], float] = {}
+        self._failure_counts: Counter[str] = Counter()
         self._has_hedges = False
         # The roster version that the tasks reflect; None once they need another review.
         self._scheduled_version: int | None = None
@@ -127,9 +130,12 @@ class ExchangeRun:
         if not self.ledger.is_current(message.token) or not self._is_assigned(worker, message):
             return
         if self.outstanding.pop(message.index, None):
-            self._exclusions[worker, message.block_id] = self._roster.now + _RETRY_SECONDS
             self.failure_messages[worker] = message.message
-            self.failure_counts[worker] += message.block_id is None
+            self._failure_counts[worker] += message.block_id is None
+            if self._failure_counts[worker] < _MAXIMUM_FAILURE_COUNT:
+                self._exclusions[worker, message.block_id] = self._roster.now + _RETRY_SECONDS
+            else:
+                self._exclusions[worker, None] = math.inf
             self._scheduled_version = None
 
     def drop_worker(self, worker: str) -> None:
@@ -203,7 +209,7 @@ class ExchangeRun:
                 pending.remove(entry.task.ranges)
 
         self._has_hedges |= bool(running)
-        self.unreachable = []
+        self.unreachable, self.error = [], None
         is_unrestricted = not running and not self._exclusions
         candidates = []
         for candidate in self._holdings.find_holders(pending):
@@ -224,12 +230,16 @@ class ExchangeRun:
         running: set[tuple[str, str]],
     ) -> Candidate:
         """Keep the holders that can start on `row_range` now, and note it if none is reachable."""
-        holders = [name for name in holders if not self._is_excluded(name, row_range)]
-        if not any(map(self._is_reachable, holders)):
+        eligible = [name for name in holders if not self._is_excluded(name, row_range)]
+        if not any(map(self._is_reachable, eligible)):
             self.unreachable.append(row_range)
+            for name in holders:
+                if (count := self._failure_counts[name]) >= _MAXIMUM_FAILURE_COUNT:
+                    cause = self.failure_messages[name]
+                    self.error = f"A task failed {count} times on {name}: {cause}"
         block_id = row_range[0]
         return row_range, [
-            name for name in holders if name in ready and (name, block_id) not in running
+            name for name in eligible if name in ready and (name, block_id) not in running
         ]
 
     def _has_other_holders(self, entry: _Assignment, ready: set[str]) -> bool:

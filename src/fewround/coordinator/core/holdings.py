@@ -13,6 +13,7 @@ class Holdings:
     def __init__(self) -> None:
         self.inventories: dict[str, Inventory] = {}
         self.versions: dict[str, str] = {}
+        self.dropped_ids: set[str] = set()  # blocks whose last copy has left an inventory
         self._scan_ids: dict[str, int] = {}
         self._whole: dict[str, tuple[str, ...]] = {}
         self._pieces: dict[str, list[tuple[str, int, int]]] = {}
@@ -22,7 +23,8 @@ class Holdings:
         if reply.scan_id < self._scan_ids.get(worker, 0) or reply.inventory is None:
             return False
         self._scan_ids[worker] = reply.scan_id
-        for file in self.inventories.get(worker, Inventory()).files:
+        previous_files = self.inventories.get(worker, Inventory()).files
+        for file in previous_files:
             if file.piece:
                 self._pieces[file.block_id].remove((worker, file.piece.start, file.piece.stop))
             else:
@@ -34,6 +36,11 @@ class Holdings:
                 self._pieces.setdefault(file.block_id, []).append(piece)
             elif worker not in (holders := self._whole.get(file.block_id, ())):
                 self._whole[file.block_id] = (*holders, worker)
+        for file in previous_files:
+            if not (self._whole.get(file.block_id) or self._pieces.get(file.block_id)):
+                self._whole.pop(file.block_id, None)
+                self._pieces.pop(file.block_id, None)
+                self.dropped_ids.add(file.block_id)
         self.inventories[worker] = reply.inventory
         self.versions[worker] = reply.version
         return True

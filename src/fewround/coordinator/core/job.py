@@ -30,7 +30,6 @@ from fewround.errors import Reason
 from fewround.protocol.messages import Contribution, ScanReply, TaskFailure, Token
 
 _RESCAN_SECONDS = 1.0
-_MAXIMUM_FAILURE_COUNT = 3
 # Files changed this soon after submission count as present at submission.
 _SUBMISSION_MARGIN_SECONDS = 1.0
 
@@ -116,18 +115,16 @@ class JobRun:
         if self._uncommitted_paths:
             reason = describe_uncommitted_paths(self.job.snapshot, self._uncommitted_paths)
             return [RefuseJob(job_id, reason)]
-        if not self.is_started and is_admitted:
+        if not is_admitted:  # delayed jobs that all resume at once take their turns again
+            return []
+        if not self.is_started:
             self.is_started = True
             return [StartProgram(job_id, sorted(self.survey.answered))]
         if not self.exchange:
             return []
         if self.exchange.ledger.is_tiled() or self.exchange.has_quorum():
             return self._close_exchange(self.exchange)
-        for worker, count in self.exchange.failure_counts.items():
-            if count >= _MAXIMUM_FAILURE_COUNT and self.exchange.unreachable:
-                cause = self.exchange.failure_messages[worker]
-                return [FailJob(job_id, f"A task failed {count} times on {worker}: {cause}")]
-        return []
+        return [FailJob(job_id, self.exchange.error)] if self.exchange.error else []
 
     def cancel_tasks(self) -> list[Send]:
         return self.exchange.cancel_tasks(self.exchange.outstanding) if self.exchange else []

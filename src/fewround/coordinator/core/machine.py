@@ -23,7 +23,7 @@ from fewround.coordinator.core.job import JobRun
 from fewround.coordinator.core.roster import Liveness, Roster
 from fewround.coordinator.core.scheduler import Owners
 from fewround.coordinator.core.survey import Survey
-from fewround.protocol.messages import Contribution, ScanReply, TaskFailure
+from fewround.protocol.messages import Contribution, Heartbeat, ScanReply, TaskFailure
 
 # A job waits while this many jobs of at least its priority run. Several jobs keep the workers busy
 # during each other's fan-in; the limit bounds the memory of the workers' samples.
@@ -45,6 +45,9 @@ class Core:
     def handle_event(self, event: Event) -> list[Instruction]:
         instructions: list[Instruction] = []
         match event:
+            case MessageReceived(worker, Heartbeat()):  # it lets no job or survey advance
+                self.roster.record_message(worker)
+                return instructions
             case MessageReceived():
                 instructions += self._handle_message(event)
             case TimeElapsed(seconds):
@@ -57,7 +60,10 @@ class Core:
                 self.roster.add_worker(worker)
                 for block_id in cached_block_ids:
                     self._owners.setdefault((block_id, 0), worker)
-                instructions += [survey.request_scan(worker) for survey in self._list_surveys()]
+                for survey in self._list_surveys():
+                    survey.expect_reply(worker)
+                by_dataset = {survey.dataset: survey for survey in self._list_surveys()}
+                instructions += [survey.request_scan(worker) for survey in by_dataset.values()]
             case WorkerDisconnected(worker):
                 self.roster.remove_worker(worker)
                 for survey in self._surveys.values():
@@ -100,12 +106,21 @@ class Core:
             case ScanReply() if message.dataset in self._holdings:
                 holdings = self._holdings[message.dataset]
                 self.roster.version += holdings.record_scan(worker, message)
+                self._prune_owners(holdings.dropped_ids)
                 if worker in holdings.inventories:
                     for survey in self._surveys.values():
                         survey.record_reply(worker, message)
                     for run in self.jobs.values():
                         run.record_scan(worker, message)
         return []
+
+    def _prune_owners(self, dropped_ids: set[str]) -> None:
+        """Empty `dropped_ids` once it is large enough to pay for a pass over the owners."""
+        if 4 * len(dropped_ids) > len(self._owners):
+            self._owners = {
+                key: owner for key, owner in self._owners.items() if key[0] not in dropped_ids
+            }
+            dropped_ids.clear()
 
     def _advance_jobs(self) -> list[Instruction]:
         instructions: list[Instruction] = []

@@ -1,6 +1,6 @@
 """The reasons for which the cluster's state delays or refuses a job."""
 
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Container, Mapping, Sequence
 
 from fewround.coordinator.core.holdings import Holdings
 from fewround.errors import Reason, abbreviate_names, create_reason
@@ -11,7 +11,7 @@ from fewround.protocol.messages import RowRange, count_rows
 def find_uncommitted_paths(
     inventory: Inventory,
     snapshot: Snapshot,
-    committed_ids: Set[str],
+    committed_ids: Container[str],
     cutoff: float,
 ) -> list[str]:
     """List the files that no commit has seen and that were last changed before `cutoff`.

@@ -22,17 +22,22 @@ class Survey:
         scan_ids: Iterator[int],
     ) -> None:
         self.dataset = dataset
-        self.pending: dict[str, float] = {}  # by worker, when its scan was requested
+        self.pending: dict[str, float] = {}  # by worker, when its scan was first requested
         self.answered: set[str] = set()
         self._job_id = job_id
         self._roster = roster
         self._holdings = holdings
         self._scan_ids = scan_ids
         self._first_scan_id = next(scan_ids)
+        self._retransmitted_at = roster.now
+
+    def expect_reply(self, worker: str) -> None:
+        """Wait for the worker's next scan of the dataset, whichever survey requests it."""
+        if worker not in self.answered:
+            self.pending.setdefault(worker, self._roster.now)
 
     def request_scan(self, worker: str) -> Send:
-        if worker not in self.answered:
-            self.pending[worker] = self._roster.now
+        self.expect_reply(worker)
         version = self._holdings.versions.get(worker)
         return Send(worker, Scan(next(self._scan_ids), self.dataset, version, self._job_id))
 
@@ -48,12 +53,12 @@ class Survey:
         return self.pending.pop(worker)
 
     def check_timeouts(self) -> list[Send]:
-        instructions = []
         for worker, requested_at in self.pending.items():
             self._roster.check_reply(worker, requested_at)
-            if self._roster.now - requested_at > RETRANSMISSION_SECONDS:
-                instructions.append(self.request_scan(worker))
-        return instructions
+        if self._roster.now - self._retransmitted_at <= RETRANSMISSION_SECONDS:
+            return []
+        self._retransmitted_at = self._roster.now
+        return [self.request_scan(worker) for worker in self.pending]
 
     def is_waiting_for(self, *states: Liveness) -> bool:
         return any(self._roster.get_liveness(worker) in states for worker in self.pending)

@@ -1,0 +1,175 @@
+"""Races between jobs, commits and terms, with a real store and no network."""
+
+import asyncio
+from contextlib import asynccontextmanager, suppress
+from unittest.mock import Mock
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from fewround.coordinator import execution, jobs
+from fewround.coordinator.datasets import commit_dataset
+from fewround.coordinator.errors import ApiError
+from fewround.coordinator.leader import Leader
+from fewround.errors import RefusalError
+from fewround.protocol.api import CommitRequest, DatasetCreation
+from fewround.protocol.datasets import Inventory
+from fewround.protocol.messages import Hello, Scan, ScanReply
+from fewround.store.etcd import EtcdStore
+from fewround.store.sqlite import SqliteStore
+from tests.support.etcd import run_etcd
+from tests.support.stores import (
+    SUBMISSION,
+    create_file,
+    create_status,
+    open_repository,
+    run_in_event_loop,
+)
+
+
+class Connection:
+    name = "worker"
+
+    def __init__(self):
+        self.scans = asyncio.Queue()
+
+    def send_message(self, message):
+        if isinstance(message, Scan):
+            self.scans.put_nowait(message)
+        return 0
+
+
+async def commit_files(repository, *paths):
+    inventories = {"worker": Inventory(tuple(map(create_file, paths)))}
+    outcome = await commit_dataset(repository, "claims", CommitRequest(), inventories)
+    assert outcome.status != "refused"
+
+
+@asynccontextmanager
+async def run_leader(store):
+    """Yield a leader with one worker and one committed file, and the worker's connection."""
+    async with open_repository(store) as repository:
+        await repository.create_dataset(DatasetCreation(name="claims", worker_count=1))
+        await commit_files(repository, "a")
+        connection = Connection()
+        leader = Leader("leader", repository, {"worker": connection}, 0.0)
+        task = asyncio.create_task(leader.run())
+        leader.handle_message(connection, Hello(None, ()), 0)
+        while not leader._is_confirmed:
+            await asyncio.sleep(0.01)
+        leader.driver.core.roster.advance_clock = lambda seconds: None  # the worker is never late
+        try:
+            yield leader, connection
+        finally:
+            task.cancel()
+            with suppress(asyncio.CancelledError):
+                await task
+
+
+def answer_scan(leader, connection, scan, *paths):
+    inventory = Inventory(tuple(map(create_file, paths)))
+    leader.handle_message(connection, ScanReply(scan.scan_id, "claims", None, 9, "v", inventory), 0)
+
+
+@pytest.mark.parametrize("is_committed_first", [True, False])
+@run_in_event_loop
+async def test_concurrent_commit_never_yields_the_earlier_snapshots_answer(
+    tmp_path, is_committed_first
+):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, connection):
+        async with leader.repository._write_lock if is_committed_first else asyncio.Lock():
+            if is_committed_first:  # its write precedes the job's, whose snapshot is chosen
+                commit = asyncio.create_task(commit_files(leader.repository, "a", "b"))
+                await asyncio.sleep(0.05)
+            submission = asyncio.create_task(leader.jobs.submit_job(SUBMISSION))
+            await asyncio.sleep(0.05)
+        scan = await connection.scans.get()
+        await (commit if is_committed_first else commit_files(leader.repository, "a", "b"))
+        answer_scan(leader, connection, scan, "a", "b")
+        status = await leader.jobs.wait_for_job((await submission).job_id, 10)
+        assert (status.status, status.reason.terms) == ("refused", ("b",))
+
+
+@run_in_event_loop
+async def test_refusal_that_names_40000_paths_fits_in_etcd(tmp_path):
+    paths = [f"year=2026/part-{index:05d}-{'0' * 36}.parquet" for index in range(40_000)]
+    with run_etcd(tmp_path) as etcd:
+        async with run_leader(EtcdStore(etcd.endpoints)) as (leader, connection):
+            job_id = (await leader.jobs.submit_job(SUBMISSION)).job_id
+            answer_scan(leader, connection, await connection.scans.get(), "a", *paths)
+            status = await leader.jobs.wait_for_job(job_id, 60)
+            assert status.reason.terms == tuple(paths[:100])
+            document = msgspec.json.decode(await leader.jobs.load_result(job_id))
+            assert document["reason"]["terms"] == paths
+
+
+@run_in_event_loop
+async def test_request_above_the_message_limit_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(execution, "_MAXIMUM_REQUEST_BYTES", 10)
+    async with run_leader(SqliteStore(tmp_path)) as (leader, connection):
+        job_id = (await leader.jobs.submit_job(SUBMISSION)).job_id
+        answer_scan(leader, connection, await connection.scans.get(), "a")
+        assert (await leader.jobs.wait_for_job(job_id, 60)).reason.code == "limit_exceeded"
+
+
+@run_in_event_loop
+async def test_result_that_cannot_be_encoded_fails_only_its_job(tmp_path, monkeypatch):
+    async def return_document(self):
+        return {"value": object()}
+
+    monkeypatch.setattr(execution.Execution, "run", return_document)
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        job_id = (await leader.jobs.submit_job(SUBMISSION)).job_id
+        assert (await leader.jobs.wait_for_job(job_id, 60)).status == "failed"
+        leader.check_serving()
+
+
+@run_in_event_loop
+async def test_cancellation_does_not_undo_a_concurrent_deletion(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        await leader.repository.finish_job(create_status("job"), b"{}")
+        await asyncio.gather(leader.jobs.delete_job("job"), leader.jobs.cancel_job("job"))
+        assert not leader.repository.jobs
+
+
+@run_in_event_loop
+async def test_key_finds_its_job_although_the_leaders_clocks_disagree(tmp_path):
+    submission = replace(SUBMISSION, idempotency_key="night")
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        earlier = replace(
+            create_status("earlier", "refused"),
+            idempotency_key="night",
+            submitted_at=2.0**40,
+            reason=RefusalError("unreachable_blocks", "").reason,
+        )
+        await leader.repository.finish_job(earlier, b"{}")
+        job_id = (await leader.jobs.submit_job(submission)).job_id
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        assert (await leader.jobs.submit_job(submission)).job_id == job_id
+
+
+@run_in_event_loop
+async def test_unfinished_jobs_are_limited(tmp_path, monkeypatch):
+    monkeypatch.setattr(jobs, "MAXIMUM_UNFINISHED_JOB_COUNT", 1)
+    submission = replace(SUBMISSION, idempotency_key="night")
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        job_id = (await leader.jobs.submit_job(submission)).job_id
+        with pytest.raises(ApiError, match="limit"):
+            await leader.jobs.submit_job(SUBMISSION)
+        assert (await leader.jobs.submit_job(submission)).job_id == job_id
+        await leader.jobs.cancel_job(job_id)
+        await leader.jobs.wait_for_job(job_id, 60)
+        await leader.jobs.submit_job(SUBMISSION)
+
+
+@run_in_event_loop
+async def test_nothing_is_served_after_a_later_mark_or_the_end_of_the_term(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        pass
+    with pytest.raises(ApiError, match="ended"):
+        leader.check_serving()
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        leader.handle_message(Mock(), Hello(replace(leader.repository.mark, revision=999), ()), 0)
+        with pytest.raises(ApiError, match="later state"):  # before the store has been asked
+            leader.check_serving(needs_confirmation=False)

@@ -1,0 +1,76 @@
+import asyncio
+import subprocess
+import sys
+from unittest.mock import Mock
+
+import msgspec
+import numpy as np
+import pytest
+
+from fewround.protocol.aggregate import Aggregate
+from fewround.protocol.datasets import FileEntry, Inventory, StoreMark
+from fewround.protocol.messages import Contribution, Scan, ScanReply, Token, decode_worker_message
+from fewround.request_types import PROTOCOL_VERSION, compute_protocol_version
+from fewround.worker import session
+from fewround.worker.inventories import InventoryService
+from fewround.worker.marks import MarkFile
+from tests.support.stores import run_in_event_loop
+
+
+@run_in_event_loop
+async def test_requests_that_wait_for_a_scan_share_the_next_one():
+    scanner = Mock()
+    scanner.scan.side_effect = lambda _: Inventory()
+    service = InventoryService(scanner, Mock())
+    scans = [Scan(scan_id, "claims", None, None) for scan_id in range(50)]
+    first, *others = await asyncio.gather(*map(service.answer_scan, scans))
+    assert scanner.scan.call_count == 2
+    assert first.version not in {reply.version for reply in others}
+    await service.answer_scan(scans[0])
+    assert scanner.scan.call_count == 3
+
+
+@run_in_event_loop
+async def test_scan_that_raises_is_reported_as_a_problem():
+    service = InventoryService(Mock(**{"scan.side_effect": MemoryError}), Mock())
+    reply = await service.answer_scan(Scan(1, "claims", None, None))
+    assert "MemoryError" in reply.inventory.problems[0].message
+
+
+def test_oversized_reply_is_replaced_by_its_reason(monkeypatch):
+    monkeypatch.setattr(session, "MAXIMUM_MESSAGE_BYTES", 1000)
+    aggregate = Aggregate(sums={"hessian": np.zeros(200)})
+    content = session.encode_message(Contribution(Token(1, "job", 0, ""), 0, 1, 0.0, aggregate))
+    assert decode_worker_message(content).aggregate.errors[0].code == "limit_exceeded"
+    inventory = Inventory((FileEntry("a", "0" * 32, 1),) * 100)
+    content = session.encode_message(ScanReply(1, "claims", None, 0.0, "v", inventory))
+    assert "fewer files" in decode_worker_message(content).inventory.problems[0].message
+
+
+@pytest.mark.parametrize("content", [b"", b'{"store_id": "\xff'])
+@run_in_event_loop
+async def test_corrupt_mark_file_counts_as_an_empty_disk(tmp_path, content):
+    (tmp_path / "mark").write_bytes(content)
+    marks = MarkFile(tmp_path / "mark")
+    assert marks.mark is None
+    assert marks.record_mark(StoreMark("store", 0.0, "term", 1))
+
+
+def test_protocol_version_depends_on_every_nested_field():
+    def compute_version(*fields):
+        nested = msgspec.defstruct("Design", fields)
+        return compute_protocol_version(msgspec.defstruct("Request", [("design", list[nested])]))
+
+    variants = [[("a", int)], [("a", float)], [("b", int)], [("a", int), ("b", int, 0)]]
+    assert len({compute_version(*fields) for fields in variants * 2}) == len(variants)
+
+
+def test_protocol_version_covers_every_request_whatever_the_order_of_imports():
+    script = """
+import fewround.review.requests, fewround.coordinator.server, fewround.request_types as types
+from fewround.protocol.exchange import Request
+assert set(types._list_subclasses(Request)) == set(types.AnyRequest.__args__)
+print(types.PROTOCOL_VERSION)
+"""
+    process = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert process.stdout.strip() == PROTOCOL_VERSION, process.stderr
