@@ -7,7 +7,7 @@ from fewround.estimation.accuracy import assess_step
 from fewround.estimation.certificate import certify_step
 from fewround.estimation.evaluation import correct_intercept, evaluate_estimate
 from fewround.estimation.intervals import choose_sampling
-from fewround.estimation.matrices import decompose_matrix
+from fewround.estimation.matrices import Decomposition
 from fewround.estimation.problem import define_problem
 from fewround.estimation.settings import Settings
 from fewround.kernels.predictor import compute_predictor
@@ -46,7 +46,7 @@ def test_bounds_cover_true_errors_from_perturbed_points(family, formula):
         start = np.linalg.solve(problem.transform, expected.estimates + size * move)
         sums = evaluate_sums(problem, sources, start)
         sums = correct_intercept(problem, sums) if index % 3 else sums
-        decomposition = decompose_matrix(sums.hessian)
+        decomposition = Decomposition(sums.hessian)
         solution = assess_step(problem, sums, decomposition, decomposition.solve(sums.gradient))
         if solution is None:
             continue
@@ -66,12 +66,12 @@ def test_level_wise_score_bound_is_valid_and_tighter(formula):
     problem, sources = create_problem(frame, formula, "poisson")
     optimum = np.linalg.solve(problem.transform, fit_dense(frame, formula).estimates)
     generator, ratios = np.random.default_rng(0), []
-    root = decompose_matrix(evaluate_sums(problem, sources, optimum).hessian).compute_inverse_root()
+    root = Decomposition(evaluate_sums(problem, sources, optimum).hessian).inverse_root
     for _ in range(20):
         start = optimum + root @ generator.normal(0, 0.1, len(root))
         sums = evaluate_sums(problem, sources, start)
-        decomposition = decompose_matrix(sums.hessian)
-        step, local_root = decomposition.solve(sums.gradient), decomposition.compute_inverse_root()
+        decomposition = Decomposition(sums.hessian)
+        step, local_root = decomposition.solve(sums.gradient), decomposition.inverse_root
         level_wise, plain = (
             certify_step(problem.geometry, sums.hessian, local_root, step, is_level_wise=flag)
             for flag in (True, False)

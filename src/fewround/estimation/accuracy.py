@@ -7,7 +7,7 @@ import numpy as np
 
 from fewround.estimation.certificate import Certificate, certify_step
 from fewround.estimation.evaluation import Evaluation
-from fewround.estimation.matrices import Decomposition, decompose_matrix
+from fewround.estimation.matrices import Decomposition
 from fewround.estimation.problem import Problem
 from fewround.protocol.aggregate import FloatArray
 
@@ -31,7 +31,7 @@ class Solution:
     deviance: float
     pearson: float
     dispersion: float
-    condition_number: float
+    decomposition: Decomposition  # of the information before the step
     drift_bound: float  # in standard errors
     log_standard_error_bound: float
     deviance_error_bound: float
@@ -54,7 +54,7 @@ def assess_step(
     problem: Problem, sums: Evaluation, decomposition: Decomposition, step: FloatArray
 ) -> Solution | None:
     """Return the result of taking `step`, or None if its errors have no bound."""
-    root = decomposition.compute_inverse_root()
+    root = decomposition.inverse_root
     is_quadratic = problem.family.curvature_rate == 0
     certificate: Certificate | None = Certificate(0.0, 0.0, 0.0)
     if not is_quadratic:
@@ -64,7 +64,7 @@ def assess_step(
     decrease = max(float(sums.gradient @ step), 0.0)
     change = certificate.log_weight_change
     resolution = _compute_resolution(problem, sums)
-    rounding = resolution + _EPSILON * decomposition.condition_number * math.sqrt(decrease)
+    rounding = resolution + _EPSILON * decomposition.condition_bound * math.sqrt(decrease)
     deviance = max(sums.deviance - decrease, 0.0)
     deviance_error = (
         decrease * change * math.exp(change) / 3
@@ -85,7 +85,7 @@ def assess_step(
 
     observed_root = expected_root = problem.transform @ root
     if not problem.family.is_canonical:
-        expected_root = decompose_matrix(sums.expected_hessian).compute_inverse_root()
+        expected_root = Decomposition(sums.expected_hessian).inverse_root
         expected_root = problem.transform @ expected_root
     # The certificate is in units of the observed information at unit dispersion.
     ratio = (np.linalg.norm(observed_root, axis=1) / np.linalg.norm(expected_root, axis=1)).max()
@@ -103,7 +103,7 @@ def assess_step(
         deviance=deviance,
         pearson=pearson,
         dispersion=dispersion,
-        condition_number=decomposition.condition_number,
+        decomposition=decomposition,
         drift_bound=0.0 if is_exact_fit else drift_bound,
         log_standard_error_bound=0.0 if is_exact_fit else log_error,
         deviance_error_bound=deviance_error,

@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.estimation.matrices import decompose_matrix
+from fewround.estimation.matrices import Decomposition
 from fewround.estimation.problem import Problem
 from fewround.protocol.aggregate import FloatArray
 
@@ -22,7 +22,7 @@ def compute_anchor(problem: Problem) -> FloatArray:
     """Regress each cell's marginal effect, and the linearised response, on the main effects."""
     summary, geometry = problem.summary, problem.geometry
     if problem.family.link == "identity":
-        return decompose_matrix(summary.gram).solve(summary.response_sums - summary.offset_sums)
+        return Decomposition(summary.gram).solve(summary.response_sums - summary.offset_sums)
     if not geometry.has_constant:
         return np.zeros(len(geometry.constant))
     mean, column_weights = _compute_mean(problem), summary.gram @ geometry.constant
@@ -36,9 +36,7 @@ def compute_anchor(problem: Problem) -> FloatArray:
 
     is_main = _find_main_effects(problem)
     anchor = np.zeros(len(targets))
-    anchor[is_main] = decompose_matrix(summary.gram[np.ix_(is_main, is_main)]).solve(
-        targets[is_main]
-    )
+    anchor[is_main] = Decomposition(summary.gram[np.ix_(is_main, is_main)]).solve(targets[is_main])
     anchor = _limit_variables(problem, anchor)
     anchor -= geometry.constant * (anchor @ column_weights / summary.weight_total)
     if problem.family.link == "log":

@@ -15,7 +15,6 @@ from fewround.estimation.matrices import (
     ALIASING_CONDITION,
     MAXIMUM_CONDITION,
     Decomposition,
-    decompose_matrix,
     get_triangle_shape,
     pack_triangle,
     unpack_triangle,
@@ -86,8 +85,8 @@ def diagnose_design(design: Design) -> Generator[Exchange, Aggregate, None]:
             " the term.",
             names,
         )
-    decomposition = decompose_matrix(unpack_triangle(sums["gram"]))
-    if decomposition.condition_number >= ALIASING_CONDITION:
+    decomposition = Decomposition(unpack_triangle(sums["gram"]))
+    if decomposition.condition_bound >= ALIASING_CONDITION:
         names = _name_parameters(design, decomposition.find_dependent_columns(ALIASING_CONDITION))
         raise RefusalError(
             "aliasing",
@@ -124,7 +123,7 @@ def _check_sides(design: Design, cell_counts: list[FloatArray], totals: FloatArr
 
 def create_conditioning_refusal(design: Design, decomposition: Decomposition) -> RefusalError:
     names = _name_parameters(design, decomposition.find_dependent_columns(MAXIMUM_CONDITION))
-    condition = min(decomposition.condition_number, 1e16)
+    condition = min(decomposition.condition_bound, 1e16)
     return RefusalError(
         "ill_conditioned",
         f"These columns are nearly linear combinations of each other: {abbreviate_names(names)}."

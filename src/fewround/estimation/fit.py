@@ -117,7 +117,7 @@ def _describe_diagnostics(convergence: Convergence, tolerance: float) -> dict[st
         "drift_bound": solution.drift_bound,
         "standard_error_bound": math.expm1(solution.log_standard_error_bound),
         "deviance_error_bound": solution.deviance_error_bound,
-        "condition_number": solution.condition_number,
+        "condition_number": solution.decomposition.compute_condition_number(),
         "round_count": len(convergence.rounds),
         "round_drift_bounds": [outcome.drift_bound for outcome in convergence.rounds],
         "is_exact_fit": solution.is_exact_fit,

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from scipy.special import chdtrc
 
-from fewround.estimation.matrices import decompose_matrix
+from fewround.estimation.matrices import Decomposition
 from fewround.model.design import Design, has_orthogonal_polynomial
 from fewround.protocol.aggregate import FloatArray
 
@@ -60,7 +60,7 @@ def compute_term_tests(
         if not indices:
             continue
         values, block = coefficients[indices], covariance[np.ix_(indices, indices)]
-        statistic = float(values @ decompose_matrix(block).solve(values)) if block.any() else None
+        statistic = float(values @ Decomposition(block).solve(values)) if block.any() else None
         tests.append(
             {
                 "term": name,

@@ -66,7 +66,7 @@ def _predict_one_round(problem: Problem, interval: int, tolerance: float) -> boo
     claim_share = claim_count / summary.informative_row_count
     variance = _PILOT_VARIANCE + (interval - 1) * min(1.3 * claim_share, 1.0)
     hessian = summary.side_grams[summary.side_counts.index(claim_count)]
-    root = problem.claim_decomposition.compute_inverse_root()
+    root = problem.claim_decomposition.inverse_root
     generator = np.random.default_rng(0)
     for _ in range(_DRAW_COUNT):
         step = root @ generator.normal(0.0, math.sqrt(variance), len(root))

@@ -2,10 +2,11 @@
 
 import functools
 import math
-from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.linalg.lapack import dtrtri
 
 from fewround.protocol.aggregate import FloatArray
 
@@ -36,43 +37,58 @@ def unpack_triangle(triangle: FloatArray) -> FloatArray:
     return matrix
 
 
-@dataclass(frozen=True, slots=True)
 class Decomposition:
-    """The eigendecomposition of a symmetric matrix after scaling it to a unit diagonal."""
+    """A symmetric matrix scaled to a unit diagonal.
 
-    scales: FloatArray
-    eigenvalues: FloatArray  # ascending
-    eigenvectors: FloatArray
+    Cholesky's factor serves if it proves the matrix well conditioned. The eigendecomposition,
+    which takes eight times as long, is computed only otherwise.
+    """
 
-    @property
-    def condition_number(self) -> float:
-        """Infinite unless the matrix is positive definite."""
-        smallest, largest = float(self.eigenvalues[0]), float(self.eigenvalues[-1])
-        return largest / smallest if smallest > 0 else math.inf
+    def __init__(self, matrix: FloatArray) -> None:
+        diagonal = matrix.diagonal()
+        self._scales = np.sqrt(np.where(diagonal > 0, diagonal, 1.0))
+        self._matrix = matrix / self._scales / self._scales[:, None]
+        root = _invert_cholesky_factor(self._matrix)
+        # The Frobenius norm and the trace of the inverse bound the extreme eigenvalues.
+        bound = math.inf if root is None else np.linalg.norm(self._matrix) * np.vdot(root, root)
+        if root is None or not bound <= MAXIMUM_CONDITION:
+            eigenvalues, eigenvectors = np.linalg.eigh(self._matrix)
+            floor = max(float(eigenvalues[-1]), 1.0) / ALIASING_CONDITION
+            root = eigenvectors / np.sqrt(np.maximum(eigenvalues, floor))
+            bound = _divide_extremes(eigenvalues)
+        # At least the condition number; equal to it above MAXIMUM_CONDITION, and infinite unless
+        # the matrix is positive definite.
+        self.condition_bound = float(bound)
+        # R such that R Rᵀ is the inverse; eigenvalues at rounding level are raised.
+        self.inverse_root: FloatArray = root / self._scales[:, None]
 
     @property
     def is_well_conditioned(self) -> bool:
-        return self.condition_number <= MAXIMUM_CONDITION
+        return self.condition_bound <= MAXIMUM_CONDITION
 
-    def compute_inverse_root(self) -> FloatArray:
-        """Return R such that R Rᵀ is the inverse; eigenvalues at rounding level are raised."""
-        floor = max(float(self.eigenvalues[-1]), 1.0) / ALIASING_CONDITION
-        root = self.eigenvectors / np.sqrt(np.maximum(self.eigenvalues, floor))
-        return np.asarray(root / self.scales[:, None])
+    def compute_condition_number(self) -> float:
+        return _divide_extremes(np.linalg.eigvalsh(self._matrix))
 
     def solve(self, vector: FloatArray) -> FloatArray:
-        root = self.compute_inverse_root()
-        return root @ (vector @ root)
+        return self.inverse_root @ (vector @ self.inverse_root)
 
     def find_dependent_columns(self, condition_limit: float) -> list[int]:
         """Return the columns of the combinations whose eigenvalue exceeds `condition_limit`."""
-        is_small = self.eigenvalues * condition_limit <= self.eigenvalues[-1]
-        loadings = np.linalg.norm(self.eigenvectors[:, is_small], axis=1)
+        eigenvalues, eigenvectors = np.linalg.eigh(self._matrix)
+        is_small = eigenvalues * condition_limit <= eigenvalues[-1]
+        loadings = np.linalg.norm(eigenvectors[:, is_small], axis=1)
         return [int(index) for index in np.flatnonzero(loadings > 1e-3)]
 
 
-def decompose_matrix(matrix: FloatArray) -> Decomposition:
-    diagonal = matrix.diagonal()
-    scales = np.sqrt(np.where(diagonal > 0, diagonal, 1.0))
-    eigenvalues, eigenvectors = np.linalg.eigh(matrix / scales / scales[:, None])
-    return Decomposition(scales, eigenvalues, eigenvectors)
+def _invert_cholesky_factor(matrix: FloatArray) -> FloatArray | None:
+    """Return R such that R Rᵀ is the inverse of `matrix`, or None if it has no Cholesky factor."""
+    try:
+        inverse, error_code = dtrtri(np.linalg.cholesky(matrix).T, overwrite_c=True)
+    except np.linalg.LinAlgError:
+        return None
+    return None if error_code else np.asarray(inverse)
+
+
+def _divide_extremes(eigenvalues: NDArray[Any]) -> float:
+    smallest, largest = float(eigenvalues[0]), float(eigenvalues[-1])
+    return largest / smallest if smallest > 0 else math.inf

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec import structs
 
 from fewround.estimation.local_fits import PilotRequest
-from fewround.estimation.matrices import decompose_matrix, unpack_triangle
+from fewround.estimation.matrices import Decomposition, unpack_triangle
 from fewround.estimation.problem import Problem
 from fewround.estimation.sampling import Sampling
 from fewround.estimation.settings import Settings
@@ -94,8 +94,8 @@ def solve_pairs(
     """
     hessian = unpack_triangle(sums["hessian"][index])
     ridge = _POOLED_RIDGE * problem.claim_information
-    decomposition = decompose_matrix(hessian + ridge * np.eye(len(anchor)))
-    if math.isinf(decomposition.condition_number):
+    decomposition = Decomposition(hessian + ridge * np.eye(len(anchor)))
+    if math.isinf(decomposition.condition_bound):
         return PairSolution(anchor, math.inf)
     moment = sums["moment"][index]
     # The information-weighted mean of the local estimates, then a Newton step from there.

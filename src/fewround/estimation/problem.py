@@ -8,7 +8,7 @@ from msgspec import structs
 from fewround.errors import RefusalError
 from fewround.estimation.diagnosis import diagnose_design
 from fewround.estimation.geometry import Geometry, create_geometry
-from fewround.estimation.matrices import Decomposition, decompose_matrix
+from fewround.estimation.matrices import Decomposition
 from fewround.estimation.sampling import Sampling
 from fewround.estimation.summary import Summary, summarize_rows
 from fewround.model.design import Design, get_coefficient_transform
@@ -71,7 +71,7 @@ def define_problem(design: Design, sampling: Sampling) -> Generator[Exchange, Ag
     if min(summary.side_counts) == 0 and sampling.interval > 1:
         sampling = structs.replace(sampling, interval=1)
         summary = yield from summarize_rows(design, sampling)
-    decompositions = [decompose_matrix(gram) for gram in summary.side_grams]
+    decompositions = [Decomposition(gram) for gram in summary.side_grams]
     family = get_family(design.specification)
     is_suspect = not all(decomposition.is_well_conditioned for decomposition in decompositions)
     # A uniform sample often lacks a rare level. Without a boundary there is no separation, and

@@ -14,7 +14,7 @@ from fewround.estimation.diagnosis import (
     diagnose_design,
 )
 from fewround.estimation.evaluation import Evaluation, correct_intercept, evaluate_estimate
-from fewround.estimation.matrices import Decomposition, decompose_matrix
+from fewround.estimation.matrices import Decomposition
 from fewround.estimation.null_model import NullFit, complete_null_fit, update_null_fit
 from fewround.estimation.problem import Problem
 from fewround.estimation.steps import adjust_step, shorten_step
@@ -100,7 +100,7 @@ def run_rounds(
 
 
 def _compute_newton_step(problem: Problem, sums: Evaluation) -> _NewtonStep:
-    decomposition = decompose_matrix(sums.hessian)
+    decomposition = Decomposition(sums.hessian)
     step = decomposition.solve(sums.gradient)
     solution = assess_step(problem, sums, decomposition, step)
     return _NewtonStep(problem, sums, decomposition, step, solution)

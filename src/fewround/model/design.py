@@ -161,7 +161,9 @@ def get_coefficient_transform(design: Design) -> FloatArray:
                 user[rows[0], parameter_index] = sign
                 for row, (_, coefficient) in zip(rows, monomials, strict=True):
                     working[row, parameter_index] += sign * coefficient
-    return np.asarray(np.linalg.solve(user, working) / multipliers[:, None], dtype=np.float64)
+    transform, differs = np.eye(size), (user != working).any(axis=0)
+    transform[:, differs] = np.linalg.solve(user, working[:, differs])
+    return transform / multipliers[:, None]
 
 
 def _expand_variable(variable: Variable | None) -> list[tuple[Monomial, float]]:
