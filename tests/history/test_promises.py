@@ -55,7 +55,7 @@ def connect_path(system):
     with open_response(*arguments) as (response, _):
         error = json.load(response)["error"]
     assert error["code"] == "incompatible_protocol"
-    return CONNECT_PATH.format(re.search(r"coordinator version (\d+)", error["message"])[1])
+    return CONNECT_PATH.format(re.search(r"coordinator version (\S+)\. ", error["message"])[1])
 
 
 def test_each_token_opens_only_its_own_routes(system, connect_path):
