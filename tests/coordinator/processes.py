@@ -1,0 +1,79 @@
+"""Single HTTP requests and fault injection for the tests with real processes."""
+
+import json
+import subprocess
+import sys
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+from fewround.cluster.processes import LAUNCHER_ENVIRONMENT
+from fewround.files import write_atomically
+from tests.end_to_end.portfolio import FORMULA, assert_matches_pooled_fit, create_table
+from tests.support.cluster import create_environment, wait_until
+
+TABLE = create_table()
+
+
+def create_submission(dataset="claims", **fields):
+    return {"dataset": dataset, "model": {"formula": FORMULA, "exposure": "exposure"}} | fields
+
+
+def submit_fit(cluster, dataset="claims", **fields):
+    return cluster.client.submit(create_submission(dataset, **fields))["job_id"]
+
+
+def check_result(cluster, job_id):
+    document = json.loads(cluster.client.wait(job_id))
+    assert_matches_pooled_fit(document, TABLE)
+    return document
+
+
+def wait_for_state(cluster, job_id, state):
+    wait_until(lambda: cluster.client.get_job(job_id)["status"] == state)
+
+
+def get_worker_states(cluster):
+    return {worker["name"]: worker["state"] for worker in cluster.client.get_status()["workers"]}
+
+
+def send_request(cluster, path, body=None, *, method=None, token=None, node="coordinator-1"):
+    """Return the status code and the content, without a retry."""
+    layout = cluster.local.layout
+    request = urllib.request.Request(
+        f"http://127.0.0.1:{layout.coordinator_ports[node]}{path}",
+        json.dumps(body).encode() if isinstance(body, dict) else body,
+        {"Authorization": f"Bearer {layout.client_token if token is None else token}"},
+        method=method,
+    )
+    try:
+        with urllib.request.urlopen(request, timeout=60) as response:
+            return response.status, response.read()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read()
+
+
+def read_error_code(cluster, path, body=None, **options):
+    try:
+        status_code, content = send_request(cluster, path, body, **options)
+    except OSError:
+        return "unreachable"
+    return json.loads(content)["error"]["code"] if status_code >= 400 else None
+
+
+def read_log(cluster, name):
+    return [json.loads(line) for line in cluster.get_node(name).log_path.read_text().splitlines()]
+
+
+def set_faults(cluster, **faults):
+    write_atomically(cluster.state_directory / "faults.json", json.dumps(faults).encode())
+
+
+def restart_with_faults(cluster, name):
+    """Replace a node by one that obeys `set_faults`."""
+    set_faults(cluster)
+    cluster.kill(name)
+    script, role = Path(__file__).with_name("faulty_node.py"), cluster.get_node(name).role
+    command = [sys.executable, "-P", script, cluster.state_directory, role, name]
+    subprocess.run(command, env=create_environment() | LAUNCHER_ENVIRONMENT, check=True)
+    cluster.recover()

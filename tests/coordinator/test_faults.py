@@ -1,0 +1,161 @@
+"""Paused and busy workers, changing files and a full store, on real processes."""
+
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from fewround.cluster.processes import is_paused
+from tests.coordinator.processes import (
+    TABLE,
+    check_result,
+    create_submission,
+    get_worker_states,
+    read_error_code,
+    read_log,
+    restart_with_faults,
+    send_request,
+    set_faults,
+    submit_fit,
+    wait_for_state,
+)
+from tests.end_to_end.portfolio import create_table, write_blocks, write_table
+from tests.support.cluster import run_cluster, wait_until
+
+
+@pytest.fixture(scope="module")
+def faulty_cluster(tmp_path_factory):
+    root = tmp_path_factory.mktemp("faults")
+    write_blocks(TABLE, root / "data")
+    write_blocks(TABLE, root / "data", "replicated", replicas=2)
+    with run_cluster(root / "data", root / "state") as running:
+        restart_with_faults(running, "w0")
+        restart_with_faults(running, "coordinator-1")
+        yield running
+
+
+@pytest.fixture
+def cluster(faulty_cluster):
+    yield faulty_cluster
+    set_faults(faulty_cluster)
+    faulty_cluster.recover()
+
+
+def count_exchanges(cluster):
+    """Return the number of exchanges before the first round, without the survey of holders."""
+    return len(check_result(cluster, submit_fit(cluster))["manifest"]["exchanges"]) - 1
+
+
+def test_paused_worker_is_routed_around_in_every_phase(cluster):
+    cluster.pause("w0")
+    manifest = check_result(cluster, submit_fit(cluster, "replicated"))["manifest"]
+    assert manifest["silent_workers"] == ["w0"]
+    for index in range(len(manifest["exchanges"])):  # the last index is that of the first round
+        set_faults(cluster, pause_at_exchange=index)
+        for _ in range(20):  # on a busy machine, w0 may be late before it reaches the exchange
+            cluster.recover()
+            manifest = check_result(cluster, submit_fit(cluster, "replicated"))["manifest"]
+            if is_paused(cluster.get_node("w0")):
+                break
+        assert is_paused(cluster.get_node("w0"))
+        assert all("w0" not in block["workers"] for block in manifest["blocks"])
+        set_faults(cluster)
+        cluster.recover()
+
+
+def test_file_rewritten_before_a_round_never_gives_a_mixed_answer(cluster):
+    path = cluster.data_root / "w0/claims/0.parquet"
+    content = path.read_bytes()
+    set_faults(cluster, pause_at_exchange=count_exchanges(cluster))
+    job_id = submit_fit(cluster)
+    wait_until(lambda: is_paused(cluster.get_node("w0")))
+    write_table(create_table(2000, seed=1), path)
+    set_faults(cluster)
+    cluster.restart("w0")  # it has no decoded rows of the committed version
+    wait_until(lambda: get_worker_states(cluster)["w0"] == "ready")
+    wait_until(lambda: "['0.parquet']" in str(cluster.client.get_job(job_id)["reason"]))
+    path.write_bytes(content)
+    check_result(cluster, job_id)
+
+    restart_with_faults(cluster, "w0")
+    set_faults(cluster, pause_at_exchange=count_exchanges(cluster))
+    job_id = submit_fit(cluster)
+    wait_until(lambda: is_paused(cluster.get_node("w0")))
+    write_table(create_table(2000, seed=1), path)
+    set_faults(cluster)
+    cluster.recover()  # it may finish on the rows that it has decoded
+    wait_until(lambda: cluster.client.get_job(job_id)["status"] != "running")
+    refusal = json.loads(cluster.client.wait(submit_fit(cluster)))
+    assert refusal["reason"]["code"] == "uncommitted_changes"
+    path.write_bytes(content)
+    check_result(cluster, job_id)
+
+
+def test_busy_worker_sends_heartbeats_and_yields_to_a_higher_priority(cluster):
+    set_faults(cluster, spin_at_priority=0)
+    job_id = submit_fit(cluster)
+    wait_until(lambda: cluster.client.get_status()["workers"][0]["task_count"])
+    time.sleep(4.5)  # longer than a worker may be silent
+    assert cluster.client.get_job(job_id)["status"] == "running"
+    check_result(cluster, submit_fit(cluster, priority=1))
+    assert cluster.client.get_job(job_id)["status"] == "running"
+    set_faults(cluster)
+    check_result(cluster, job_id)
+
+
+def test_cancelled_job_frees_its_worker_and_can_be_deleted(cluster):
+    set_faults(cluster, spin_at_priority=1)
+    job_id = submit_fit(cluster, priority=1, idempotency_key="cancelled")
+    wait_until(lambda: cluster.client.get_status()["workers"][0]["task_count"])
+    assert read_error_code(cluster, f"/v1/jobs/{job_id}", method="DELETE") == "conflict"
+    assert cluster.client.cancel_job(job_id)["status"] == "cancelled"
+    complete_id = submit_fit(cluster, idempotency_key="cancelled")
+    check_result(cluster, complete_id)
+    assert cluster.client.cancel_job(complete_id)["status"] == "complete"
+    cluster.client.delete_job(job_id)
+    assert read_error_code(cluster, f"/v1/jobs/{job_id}/result") == "not_found"
+
+
+def test_concurrent_retries_of_a_submission_create_one_job(cluster):
+    submission = create_submission(idempotency_key="retried")
+    with ThreadPoolExecutor(8) as executor:
+        responses = executor.map(lambda _: send_request(cluster, "/v1/jobs", submission), range(8))
+        [job_id] = {json.loads(content)["job_id"] for _, content in responses}
+    check_result(cluster, job_id)
+    assert submit_fit(cluster, idempotency_key="retried", priority=5, delay_timeout=1) == job_id
+    assert read_error_code(cluster, "/v1/jobs", submission | {"snapshot": "latest"}) == "conflict"
+
+
+def test_full_store_rejects_new_jobs_and_loses_nothing(cluster):
+    saved_id, deleted_id = submit_fit(cluster), submit_fit(cluster)
+    expected, _ = cluster.client.wait(saved_id), cluster.client.wait(deleted_id)
+    set_faults(cluster, spin_at_priority=0)
+    job_id = submit_fit(cluster)
+    set_faults(cluster, is_disk_full=True)
+    wait_until(lambda: "is full" in str(cluster.client.get_job(job_id)["reason"]))
+    assert send_request(cluster, f"/v1/jobs/{job_id}/result")[0] == 202
+    assert read_error_code(cluster, "/v1/jobs", create_submission()) == "store_full"
+    assert cluster.client.wait(saved_id) == expected
+    cluster.client.delete_job(deleted_id)
+    set_faults(cluster)
+    check_result(cluster, job_id)
+
+
+def test_status_metrics_and_logs_name_a_late_worker_and_its_job(cluster):
+    cluster.pause("w1")
+    job_id = submit_fit(cluster)
+    wait_for_state(cluster, job_id, "delayed")
+    wait_until(lambda: get_worker_states(cluster) == {"w0": "ready", "w1": "late", "w2": "ready"})
+    text = cluster.run_command("status").stdout
+    assert all(part in text for part in ("late: w1", job_id, "1.parquet"))
+    metrics = send_request(cluster, "/metrics")[1].decode().splitlines()
+    assert {"fewround_leader 1.0", 'fewround_active_jobs{status="delayed"} 1.0'} <= set(metrics)
+    assert 'fewround_workers{state="late"} 0.0' not in metrics
+    cluster.resume("w1")
+    check_result(cluster, job_id)
+    assert b'finished_jobs_total{status="complete"}' in send_request(cluster, "/metrics")[1]
+    entries = [each for each in read_log(cluster, "coordinator-1") if each.get("job_id") == job_id]
+    assert [entry["event"] for entry in entries] == ["job_accepted", "job_finished"]
+    assert entries[0].keys() >= {"node", "level", "timestamp"}
+    assert read_log(cluster, "w1")[0]["node"] == "w1"
