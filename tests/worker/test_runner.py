@@ -6,11 +6,15 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fewround.model.binding import bind_design
 from fewround.protocol.aggregate import Aggregate
+from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import Task, Token, count_rows
+from fewround.protocol.specification import ModelSpecification
 from fewround.worker import runner
 from fewround.worker.priority import CoreQueue, TaskCancelledError
 from fewround.worker.runner import TaskRunner, divide_ranges
+from tests.support.blocks import DATASET, DataDirectory
 from tests.support.stores import run_in_event_loop
 
 
@@ -96,3 +100,17 @@ async def test_read_that_hangs_fails_its_task_and_frees_the_core(reader, monkeyp
         failure = await task_runner.run_task(create_task("blocked"))
     assert "check its disk" in failure.message
     assert (await task_runner.run_task(create_task("a"))).row_count == 1
+
+
+@run_in_event_loop
+async def test_error_in_merged_small_files_names_its_block(tmp_path):
+    data = DataDirectory(tmp_path)
+    for name, values in {"a": [1, 2], "b": [3, None, None], "c": [4, 5]}.items():
+        data.write_file(name, {"y": values})
+    entries = data.scan_files()
+    ranges = tuple((entry.block_id, 0, entry.row_count) for entry in entries.values())
+    request = encode_value(next(bind_design(ModelSpecification(formula="y ~ 1"), None)).request)
+    task = Task(Token(1, "job", 0, ""), 0, (0, 0.0), DATASET, ranges, request)
+    contribution = await TaskRunner(data.reader, core_count=1).run_task(task)
+    errors = [(e.code, e.block_id, e.row_count) for e in contribution.aggregate.errors]
+    assert errors == [("null_value", entries["b"].block_id, 2)]

@@ -11,7 +11,8 @@ import psutil
 from fewround.blocks.columns import count_column_bytes
 from fewround.protocol.rows import Column
 
-CacheKey = tuple[str, int, int, str]  # block identity, start row, stop row, column name
+# A block's identity, a start and a stop row or the id of a merged batch, and a column's name.
+CacheKey = tuple[str, int, int, str] | tuple[str, str, str]
 
 _ENTRY_OVERHEAD_BYTES = 1024  # the Python objects of an entry
 _MAXIMUM_REJECTED_KEYS = 200_000

@@ -1,6 +1,7 @@
 """Compact, lossless columns, made from Arrow arrays or from decoded Parquet pages."""
 
 import sys
+from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -116,6 +117,42 @@ def slice_column(column: Column, start: int, stop: int) -> Column:
         is_dictionary_exact=False,
         bounds=None,
     )
+
+
+def concatenate_columns(parts: Sequence[Column]) -> Column | None:
+    """Join columns that are not slices. Return None unless all have values of one type."""
+    storage_types = set(map(_get_storage_type, parts))
+    if len(storage_types) > 1 or None in storage_types:
+        return None
+    nulls = None
+    if any(part.nulls is not None for part in parts):
+        nulls = np.concatenate(
+            [np.zeros(len(p.values), np.bool_) if p.nulls is None else p.nulls for p in parts]
+        )
+    labels: dict[str, int] = {}
+    arrays = []
+    for part in parts:
+        entries = part.dictionary
+        if entries is not None and part.kind == "string":
+            indices = [labels.setdefault(label, len(labels)) for label in entries.tolist()]
+            entries = np.array(indices, np.uint32)
+        arrays.append(part.values if entries is None else entries.take(part.values))
+    dtype = np.result_type(*{array.dtype for array in arrays})
+    values = np.concatenate(arrays, out=allocate_array(sum(map(len, arrays)), dtype))
+    if labels:
+        column = create_dictionary_column("string", values, np.array(list(labels), object), nulls)
+    else:
+        column = create_numeric_column(parts[0].kind, values, nulls)
+    return replace(column, is_partition=parts[0].is_partition)
+
+
+def _get_storage_type(column: Column) -> tuple[object, ...] | None:
+    """Return what must be equal for a lossless concatenation, or None for a column of no values."""
+    if column.kind == "unsupported" or (column.nulls is not None and column.nulls.all()):
+        return None
+    dtype = (column.values if column.dictionary is None else column.dictionary).dtype
+    can_widen = dtype.kind in "iu" and dtype != np.uint64
+    return column.kind, column.is_partition, None if can_widen else dtype.str
 
 
 def count_column_bytes(column: Column) -> int:

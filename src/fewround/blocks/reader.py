@@ -1,9 +1,10 @@
 """Batches of any row range of a block, from the column cache or from its files."""
 
+import os
 import threading
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack, nullcontext, suppress
 from pathlib import Path
 
 import psutil
@@ -86,6 +87,19 @@ class BlockReader:
             except (FileChangedError, OSError, ValueError, pa.ArrowException) as error:
                 failures[file] = self._report_failure(dataset, file, error)
 
+    def find_unchanged_file(
+        self, dataset: str, block_id: str, start: int, stop: int
+    ) -> BlockFile | None:
+        """Return a file that has exactly these rows of a block, and is as it was scanned."""
+        for file in self._scanner.find_files(dataset, block_id):
+            if (file.start, file.stop) == (start, stop):
+                with suppress(OSError):
+                    # A Path would cost three times as much as the system call.
+                    path = f"{self._scanner.data_directory}/{dataset}/{file.path}"
+                    if get_signature(os.stat(path)) == file.signature:  # noqa: PTH116
+                        return file
+        return None
+
     def _find_file(
         self, dataset: str, block_id: str, row: int, failures: dict[BlockFile, str]
     ) -> BlockFile:
@@ -128,7 +142,7 @@ class _FilePass(ExitStack):
         self._file = file
         self._partitions = dict(file.partitions)
         self._stored_names = set(file.column_names)
-        self._all_names = tuple(dict.fromkeys((*file.column_names, *self._partitions)))
+        self._all_names = tuple(dict.fromkeys(file.all_names))
         requested_names = set(column_names)
         self._names = [name for name in self._all_names if name in requested_names]
         self._decoder: FileDecoder | None = None

@@ -43,6 +43,13 @@ class BlockFile(Struct, frozen=True, array_like=True, gc=False):
     piece: Piece | None
 
     @property
+    def all_names(self) -> tuple[str, ...]:
+        """The stored columns, and then the partition columns that are not stored."""
+        if not self.partitions:
+            return self.column_names
+        return tuple(dict.fromkeys((*self.column_names, *dict(self.partitions))))
+
+    @property
     def start(self) -> int:
         return self.segment_boundaries[0]
 

@@ -36,7 +36,11 @@ class Column:
 
 @dataclass(frozen=True, slots=True)
 class Batch:
-    """Rows `start` to `start + row_count` of a block. `row_count` is positive."""
+    """Rows `start` to `start + row_count` of a block. `row_count` is positive.
+
+    A worker may merge small blocks into one batch, which has a `block_id` of its own. If a data
+    error has that id, the worker repeats the computation with separate blocks.
+    """
 
     block_id: str
     start: int

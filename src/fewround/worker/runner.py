@@ -7,13 +7,14 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
 import numpy as np
 import structlog
 
+from fewround.blocks.merging import MERGED_ID_PREFIX, iterate_block_batches, iterate_merged_batches
 from fewround.blocks.reader import BlockReader, BlockUnavailableError
 from fewround.errors import RefusalError
 from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates
@@ -47,17 +48,16 @@ class _TaskRows:
     memo: dict[Any, Any]
     ticket: Ticket
     check_interrupt: Callable[[], None]
+    merges_blocks: bool = True
 
     def iterate_batches(self, column_names: Sequence[str]) -> Iterator[Batch]:
         self.ticket.reading_since = time.monotonic()
-        for block_id, start, stop in self.ranges:
-            for batch in self.reader.iterate_batches(
-                self.dataset, block_id, start, stop, column_names
-            ):
-                self.ticket.reading_since = math.inf
-                yield batch
-                self.check_interrupt()
-                self.ticket.reading_since = time.monotonic()
+        iterate = iterate_merged_batches if self.merges_blocks else iterate_block_batches
+        for batch in iterate(self.reader, self.dataset, self.ranges, column_names):
+            self.ticket.reading_since = math.inf
+            yield batch
+            self.check_interrupt()
+            self.ticket.reading_since = time.monotonic()
         self.ticket.reading_since = math.inf
 
 
@@ -127,7 +127,10 @@ class TaskRunner:
     def _compute(self, request: Request, rows: _TaskRows, ticket: Ticket) -> Aggregate:
         try:
             rows.check_interrupt()
-            return request.compute(rows)
+            aggregate = request.compute(rows)
+            if any(error.block_id.startswith(MERGED_ID_PREFIX) for error in aggregate.errors):
+                return request.compute(replace(rows, merges_blocks=False))  # names the blocks
+            return aggregate
         except RefusalError as error:
             reason = error.reason
             errors = [DataError(reason.code, term, reason.message) for term in reason.terms or [""]]
