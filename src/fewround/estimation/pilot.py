@@ -1,5 +1,6 @@
 """The pilot: the solution of the workers' pooled linear models of the score."""
 
+import functools
 import math
 from collections.abc import Generator, Mapping
 from dataclasses import dataclass
@@ -21,8 +22,8 @@ from fewround.protocol.exchange import Exchange
 _POOLED_RIDGE = 1e-6
 # A pilot whose bias is below this many standard errors is not replaced or refined.
 _BIAS_LIMIT = 1.0
-# A refinement is worth an exchange when the sample is at most this share of the rows.
-_REFINEMENT_SAMPLE_SHARE = 0.125
+# A sample of at most this share of the rows is sparse: a refinement on it is worth an exchange.
+_SPARSE_SAMPLE_SHARE = 0.125
 
 Pairs = Literal["extrapolated", "anchor"]
 
@@ -53,12 +54,12 @@ def run_pilot(
     request = PilotRequest(problem.design, sampling, settings, anchor, problem.claim_information)
     sums = (yield Exchange("pilot", request, accepts_quorum=True)).sums
     fit_count, unconverged_count, row_count, evaluated_count = map(round, sums["counts"])
-    pairs, solution = _select_pairs(problem, settings, anchor, sums)
+    is_sparse = row_count <= _SPARSE_SAMPLE_SHARE * problem.summary.informative_row_count
+    pairs, solution = _select_pairs(problem, settings, anchor, sums, is_sparse)
 
-    is_cheap = row_count <= _REFINEMENT_SAMPLE_SHARE * problem.summary.informative_row_count
     request = structs.replace(request, settings=structs.replace(settings, pass_limit=1))
     count = 0
-    while is_cheap and count < settings.refinement_limit and solution.bias >= _BIAS_LIMIT:
+    while is_sparse and count < settings.refinement_limit and solution.bias >= _BIAS_LIMIT:
         request = structs.replace(request, anchor=solution.estimate)
         sums = (yield Exchange("refinement", request, accepts_quorum=True)).sums
         solution, count = solve_pairs(problem, request.anchor, sums, 0), count + 1
@@ -69,19 +70,25 @@ def run_pilot(
 
 
 def _select_pairs(
-    problem: Problem, settings: Settings, anchor: FloatArray, sums: Mapping[str, FloatArray]
+    problem: Problem,
+    settings: Settings,
+    anchor: FloatArray,
+    sums: Mapping[str, FloatArray],
+    is_sparse: bool,
 ) -> tuple[Pairs, PairSolution]:
     """Solve the extrapolated pairs, unless those at the anchor give the better pilot.
 
-    Extrapolation leaves noise of about 0.4 standard errors even where it leaves no bias.
+    Extrapolation leaves noise of about 0.4 standard errors even where it leaves no bias. That
+    matters only on a dense sample, since a sparse one adds more noise to either pilot.
     """
-    at_anchor = solve_pairs(problem, anchor, sums, 0)
-    if settings.compares_anchor and at_anchor.bias < settings.negligible_anchor_bias:
-        return "anchor", at_anchor
+    solve_at_anchor = functools.cache(lambda: solve_pairs(problem, anchor, sums, 0))
+    prefers_anchor = settings.compares_anchor and not is_sparse
+    if prefers_anchor and solve_at_anchor().bias < settings.negligible_anchor_bias:
+        return "anchor", solve_at_anchor()
     extrapolated = solve_pairs(problem, anchor, sums, -1)
     is_biased = extrapolated.bias >= (_BIAS_LIMIT if settings.compares_anchor else math.inf)
-    if is_biased and at_anchor.bias < extrapolated.bias:
-        return "anchor", at_anchor
+    if is_biased and solve_at_anchor().bias < extrapolated.bias:
+        return "anchor", solve_at_anchor()
     return "extrapolated", extrapolated
 
 

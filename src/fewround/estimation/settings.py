@@ -21,7 +21,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     minimum_sample_row_count: int = 16_384
     # Whether the pairs at the anchor replace extrapolated pairs that have a larger bias.
     compares_anchor: bool = True
-    # They also replace them if their own bias is below this many standard errors.
+    # On a dense sample they also do if their own bias is below this many standard errors.
     negligible_anchor_bias: float = 0.1
     # The most Newton steps on the pooled sample that may follow a biased pilot.
     refinement_limit: int = 2
