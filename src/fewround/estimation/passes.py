@@ -94,4 +94,4 @@ def compute_cross_products(
 
 def are_finite(arrays: Iterable[FloatArray]) -> bool:
     """Return whether `arrays` are small enough that a sum over all workers is finite."""
-    return all(np.abs(array).max() < 1e300 for array in arrays)
+    return all(array.min() > -1e300 and array.max() < 1e300 for array in arrays)
