@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import json
 import sys
 
 from fewround.cli.output import (
@@ -13,6 +12,7 @@ from fewround.cli.output import (
     print_text,
     write_output,
 )
+from fewround.client.documents import parse_result
 from fewround.client.review_text import format_evaluation
 from fewround.client.summary import format_fit
 
@@ -24,7 +24,7 @@ if TYPE_CHECKING:
 
 def print_result(content: bytes, arguments: Namespace) -> int:
     """Write the stored bytes to `arguments.output`, print the result, and return the exit code."""
-    document = json.loads(content)
+    document = parse_result(content)
     if arguments.output is not None:
         try:
             write_output(arguments.output, content)

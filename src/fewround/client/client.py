@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import os
 
+from fewround.client.documents import parse_result
 from fewround.client.errors import ClientError, CommitRefusedError
 from fewround.client.settings import create_transport
 from fewround.client.submissions import create_evaluation, create_recomputation
@@ -239,7 +240,7 @@ def omit_null_values(values: Document) -> Document:
 
 def parse_complete_result(content: bytes) -> Document:
     """Return the document of a complete job, and raise for any other final state."""
-    document: Document = json.loads(content)
+    document = parse_result(content)
     if document["status"] == "complete":
         return document
     if document["status"] == "refused":

@@ -12,7 +12,17 @@ if TYPE_CHECKING:
     from typing import Any
 
 SUPPORTED_FORMAT_VERSION = 1
+_LARGE_RESULT_BYTES = 2**20  # from this size, msgspec repays its import
 REMEDY = "Write it again with `fewround show JOB --output FILE`."
+
+
+def parse_result(content: bytes) -> dict[str, Any]:
+    """Parse a result as the coordinator sent it."""
+    if len(content) < _LARGE_RESULT_BYTES:
+        return dict(json.loads(content))
+    import msgspec
+
+    return msgspec.json.decode(content, type=dict)
 
 
 def load_document(path: str | os.PathLike[str], kind: str) -> dict[str, Any]:
