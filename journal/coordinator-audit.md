@@ -24,6 +24,11 @@ means that the regression test fails on the code before the fix.
 With 1,030 paused threads, waking all of them on every release took 26 s in the regression test. One
 event for each ticket takes 1.0 s.
 
+A trial at the new limit of 1,000 unfinished jobs (3 workers, one of them down) found one more fault.
+Every delayed job requested its own rescans, and every reply visited every job, so submitting the jobs
+had not finished after 150 s. With one rescan per dataset it takes 24 s, and all 1,000 fits complete
+within 45 s of the worker's restart, in 251 MiB. A message still costs time linear in the jobs.
+
 ## Protocol version
 
 A constant has to be remembered whenever a field of any request changes, however deeply nested. The

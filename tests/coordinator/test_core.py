@@ -272,6 +272,15 @@ def test_delayed_jobs_do_not_all_run_at_once_when_their_worker_returns():
     assert scenario.outputs[-1].job_id == "3"
 
 
+def test_delayed_jobs_share_their_rescans():
+    scenario = Scenario(only="abc")
+    for index in range(20):
+        scenario.start_exchange(job_id=str(index))
+    scenario.scans["only"].clear()
+    scenario.advance_time(3.5)
+    assert len(scenario.scans["only"]) == 3
+
+
 def test_state_of_replaced_blocks_is_freed():
     core = Core(epoch=1)
     core.handle_event(events.InventoriesRequested("request", "claims"))

@@ -14,6 +14,7 @@ class Holdings:
         self.inventories: dict[str, Inventory] = {}
         self.versions: dict[str, str] = {}
         self.dropped_ids: set[str] = set()  # blocks whose last copy has left an inventory
+        self.rescanned_at = 0.0  # one rescan serves all the delayed jobs of the dataset
         self._scan_ids: dict[str, int] = {}
         self._whole: dict[str, tuple[str, ...]] = {}
         self._pieces: dict[str, list[tuple[str, int, int]]] = {}

@@ -43,7 +43,7 @@ class JobRun:
         self.delay_reason: Reason | None = None
         self._roster = roster
         self._holdings = holdings
-        self._opened_at = self._rescanned_at = roster.now
+        self._opened_at = roster.now
         self._delayed_seconds = 0.0
         self._described_ranges: object = None
         self._exchange_count = 0
@@ -96,8 +96,9 @@ class JobRun:
         self._update_delay_reason()
         if self.delay_reason:
             self._delayed_seconds += elapsed_seconds
-            if self.is_started and self._roster.now - self._rescanned_at > _RESCAN_SECONDS:
-                self._rescanned_at = self._roster.now
+            scanned_at = max(self._opened_at, self._holdings.rescanned_at)
+            if self.is_started and self._roster.now - scanned_at > _RESCAN_SECONDS:
+                self._holdings.rescanned_at = self._roster.now
                 instructions += [
                     self.survey.request_scan(worker)
                     for worker in self._roster.list_workers(Liveness.READY)
