@@ -67,6 +67,7 @@ def test_any_range_of_any_layout_has_the_written_values(tmp_path_factory, seed):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(records, "MAXIMUM_SEGMENT_ROWS", choose_option(450, 2**20))
         patch.setattr(chunks, "_WINDOW_BYTES", choose_option(2**12, 2**24))
+        patch.setattr(decoder, "_MINIMUM_CHUNK_ROWS", choose_option(1, 2**20))
         entry, expected = data.scan_files()["a"], array.to_pylist()
         for _ in range(2):
             start, stop = sorted(random.integers(0, row_count + 1, 2).tolist())

@@ -1,13 +1,14 @@
 """Decoding of row ranges of one Parquet file."""
 
 from bisect import bisect_right
+from itertools import pairwise
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fewround.blocks.checksums import VerifiedFile
 from fewround.blocks.chunks import ChunkDecoder, UnsupportedChunkError
-from fewround.blocks.columns import convert_column, create_unsupported_column
+from fewround.blocks.columns import concatenate_columns, convert_column, create_unsupported_column
 from fewround.blocks.footer import ChunkLocation, locate_chunks
 from fewround.blocks.records import list_row_group_boundaries, read_footer
 from fewround.protocol.rows import Column
@@ -15,6 +16,7 @@ from fewround.protocol.rows import Column
 _ARROW_BATCH_ROWS = 2**16
 _ARROW_BUFFER_BYTES = 2**20
 _MAXIMUM_PREFETCH_BYTES = 2**23
+_MINIMUM_CHUNK_ROWS = 4096  # Arrow is faster over smaller row groups
 
 
 class FileDecoder:
@@ -39,16 +41,35 @@ class FileDecoder:
         """Raises `ValueError`, `OSError` or `pyarrow.ArrowException` if the content is invalid."""
         if name not in self._column_indices or self._schema.get_field_index(name) < 0:
             return create_unsupported_column(stop - start)  # nested, or one of two with this name
+        first, last = (bisect_right(self._boundaries, row) - 1 for row in (start, stop - 1))
+        column = None
+        if first == last:
+            column = self._decode_chunk(name, start, stop)
+        else:
+            self._prefetch_row_groups(first, last)
+            if stop - start >= _MINIMUM_CHUNK_ROWS * (last - first + 1):
+                cuts = [start, *self._boundaries[first + 1 : last + 1], stop]
+                column = self._decode_chunks(name, cuts)
+        return column or self._decode_with_arrow(name, first, start, stop)
+
+    def _decode_chunks(self, name: str, cuts: list[int]) -> Column | None:
+        parts = []
+        for start, stop in pairwise(dict.fromkeys(cuts)):  # a row group may be empty
+            if (part := self._decode_chunk(name, start, stop)) is None:
+                return None
+            parts.append(part)
+        return concatenate_columns(parts)
+
+    def _decode_chunk(self, name: str, start: int, stop: int) -> Column | None:
+        """Return rows of one row group, or None if they need Arrow."""
         group_index = bisect_right(self._boundaries, start) - 1
-        group_start, group_stop = self._boundaries[group_index : group_index + 2]
-        if stop > group_stop:
-            self._prefetch_row_groups(group_index, bisect_right(self._boundaries, stop - 1) - 1)
+        group_start = self._boundaries[group_index]
         try:
-            if stop <= group_stop and (chunk := self._get_chunk(name, group_index)):
-                return chunk.decode_rows(start - group_start, stop - group_start)
+            chunk = self._get_chunk(name, group_index)
+            return chunk.decode_rows(start - group_start, stop - group_start) if chunk else None
         except UnsupportedChunkError:
             self._chunks[name] = (group_index, None)
-        return self._decode_with_arrow(name, group_index, start, stop)
+            return None
 
     def _prefetch_row_groups(self, first_index: int, last_index: int) -> None:
         """Read small row groups at once: each column would otherwise read most of their extents."""
