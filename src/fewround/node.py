@@ -17,7 +17,8 @@ from threadpoolctl import threadpool_limits
 # Decoded messages create many short-lived containers and few cycles.
 _ALLOCATIONS_PER_COLLECTION = 100_000
 # glibc would return temporary arrays to the kernel, and fault their pages in again on each use.
-_MALLOC_OPTIONS = {-1: 2**26, -3: 2**25}  # M_TRIM_THRESHOLD and M_MMAP_THRESHOLD, in bytes
+# With one arena, threads reuse each other's freed memory.
+_MALLOC_OPTIONS = {-1: 2**26, -3: 2**25, -8: 1}  # M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX
 
 
 def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
@@ -33,8 +34,8 @@ def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
         logger_factory=structlog.WriteLoggerFactory(sys.stderr),
     )
     limit_library_threads()
-    for option, byte_count in _MALLOC_OPTIONS.items():
-        ctypes.CDLL(None).mallopt(option, byte_count)
+    for option, value in _MALLOC_OPTIONS.items():
+        ctypes.CDLL(None).mallopt(option, value)
     gc.freeze()
     gc.set_threshold(_ALLOCATIONS_PER_COLLECTION)
     uvloop.run(_run_until_signal(main))

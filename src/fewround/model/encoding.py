@@ -1,6 +1,9 @@
 """Conversion of batches to the columns that kernels read. Plain columns are not copied."""
 
+import threading
+import weakref
 from collections.abc import Iterator, Sequence
+from typing import ClassVar
 from typing import Any
 
 import numpy as np
@@ -22,7 +25,7 @@ from fewround.model.selection import ColumnPlan, Selection
 from fewround.protocol.aggregate import DataError
 from fewround.protocol.rows import Batch, Column, RowSource
 
-_MEMO_BYTES = 128 * 2**20  # for each source
+_MEMO_BYTES = 256 * 2**20  # for the process
 _SMALL_BATCH_ROW_COUNT = 2**14  # fixed costs exceed the kernel's time for fewer rows
 _COLUMN_OVERHEAD_BYTES = 400
 _NO_ROWS = Column("integer", np.zeros(0, np.uint8))
@@ -155,40 +158,45 @@ def iterate_encoded_batches(design: Design, source: RowSource) -> Iterator[Encod
 
     Blocks are immutable and binding has validated them, so their values are not checked again.
     """
-    memo = source.memo.setdefault(_BatchMemo, _BatchMemo())
-    key = (design.factors, design.variables, design.roles)
-    if key in memo.batches:
-        for encoded in memo.batches[key]:
+    key = (_BatchMemo, design.factors, design.variables, design.roles)
+    if key in source.memo:
+        for encoded in source.memo[key].batches:
             source.check_interrupt()
             yield encoded
         return
     encoder = Encoder(design, checks_values=False)
-    retained: list[EncodedBatch] | None = []
-    byte_count = 0
+    memo: _BatchMemo | None = _BatchMemo()
     for batch in source.iterate_batches(encoder.column_names):
         encoded, errors = encoder.encode(batch, source.memo)
         if errors:
             raise RefusalError(errors[0].code, errors[0].problem, [errors[0].column])
         if not encoded.row_count:
             continue
-        if retained is not None:
-            retained.append(encoded)
-            byte_count += _count_bytes(encoded)
-            is_costly = design.roles.where or batch.row_count < _SMALL_BATCH_ROW_COUNT
-            if not is_costly or memo.byte_count + byte_count > _MEMO_BYTES:
-                retained = None
+        is_costly = design.roles.where or batch.row_count < _SMALL_BATCH_ROW_COUNT
+        if not (memo and is_costly and memo.add_batch(encoded)):
+            memo = None
         yield encoded
-    if retained is not None:
-        memo.batches[key] = retained
-        memo.byte_count += byte_count
+    if memo:
+        source.memo[key] = memo
 
 
 class _BatchMemo:
-    """The encoded rows of sources that are costly to encode: filtered, or in small batches."""
+    """The encoded rows of a source that is costly to encode: filtered, or in small batches."""
+
+    _instances: ClassVar["weakref.WeakSet[_BatchMemo]"] = weakref.WeakSet()
+    _lock = threading.Lock()
 
     def __init__(self) -> None:
-        self.batches: dict[object, list[EncodedBatch]] = {}
-        self.byte_count = 0
+        self.batches: list[EncodedBatch] = []
+        self._byte_count = 0
+
+    def add_batch(self, batch: EncodedBatch) -> bool:
+        """Return whether the memos of all threads and jobs are still within their limit."""
+        self.batches.append(batch)
+        self._byte_count += _count_bytes(batch)
+        with self._lock:
+            self._instances.add(self)
+            return sum(memo._byte_count for memo in self._instances) <= _MEMO_BYTES
 
 
 def _count_bytes(batch: EncodedBatch) -> int:
