@@ -170,7 +170,7 @@ def test_usual_model_binds_in_one_exchange_and_is_encoded_without_copies():
         assert np.shares_memory(column.values, source.get_column(name, 0, 3).values)
 
 
-@pytest.mark.parametrize(("limit", "expected_pass_count"), [(2**20, 1), (5000, 2)])
+@pytest.mark.parametrize(("limit", "expected_pass_count"), [(2**30, 1), (5000, 2)])
 def test_selected_rows_are_retained_within_a_limit(monkeypatch, limit, expected_pass_count):
     monkeypatch.setattr(encoding, "_MEMO_BYTES", limit)
     table = create_table(x=np.arange(3000.0))

@@ -3,8 +3,7 @@
 import threading
 import weakref
 from collections.abc import Iterator, Sequence
-from typing import ClassVar
-from typing import Any
+from typing import Any, ClassVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,7 +24,7 @@ from fewround.model.selection import ColumnPlan, Selection
 from fewround.protocol.aggregate import DataError
 from fewround.protocol.rows import Batch, Column, RowSource
 
-_MEMO_BYTES = 256 * 2**20  # for the process
+_MEMO_BYTES = 128 * 2**20  # for the process
 _SMALL_BATCH_ROW_COUNT = 2**14  # fixed costs exceed the kernel's time for fewer rows
 _COLUMN_OVERHEAD_BYTES = 400
 _NO_ROWS = Column("integer", np.zeros(0, np.uint8))
