@@ -56,6 +56,31 @@ reuse them. A larger source is filtered again in each pass. Giving excluded rows
 avoid the copy, but those rows may hold NaN or labels that are not levels, which the kernels would
 then have to tolerate.
 
+A second attempt, on 16 million cached rows and two cores, with `hash(policy_id) % 5 > 0`:
+
+| Option | Result |
+|---|---|
+| Keep the condition's outcome in the memo, a bit per row (chosen) | 0.74–0.92 s to 0.71–0.86 s in six alternating pairs; faster in each, by 3–12% |
+| Raise glibc's mmap and trim thresholds | Encoding alone fell from 33 to 8 ns per row in a small process, so page faults looked like the cause. In a worker it gained nothing (0.73–1.09 s against 0.82–1.25 s) |
+| Filter in slices of 2¹⁶ to 2¹⁸ rows, to stay in the CPU's cache | Filter and kernel took 17.6–19.1 ns per row against 16.9; without a filter, 11.2 |
+| Copy a prefix and fill its gaps from the tail | 6.1 against 7.0 ns, and nothing at 50% selected; it reorders rows |
+| `llvm.masked.compressstore` | 4.1 against 7.0 ns with AVX-512, and 34–61 ns with AVX2 only |
+
+What remains is mostly the memory traffic of the copy, which only a mask in the kernels would avoid.
+
+`cut` now counts thresholds in a compiled loop over tiles: 1.9 to 1.1 ns per row for 8 bands of a
+`float32` column.
+
+## Constants and `float32`
+
+`where = "rate == 0.1"` silently dropped the rows of files that stored `rate` as `float32`, and
+`cut` put them in the next band, while `C(rate)` had the level 0.1. A comparison with statsmodels on
+files of mixed widths found it: 999 rows were missing and the drift was 0.6 standard errors.
+Comparing in the column's own width, as NumPy does, would still fail for a `float32` that a writer
+has widened. So the rule is that of labels, and depends on the value alone: the `float32` nearest to
+a number of up to six digits counts as that number. Seven digits would make 1048576.25 equal
+1048576.2.
+
 ## Nulls in `where`
 
 SQL drops a row whose condition is null, so `x > 1` and `x <= 1` together would lose rows. Such a

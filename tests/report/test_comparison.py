@@ -5,7 +5,7 @@ import pytest
 
 from fewround import RefusalError
 from fewround.client.review_text import format_comparison
-from fewround.report.comparison import compare_blocks, compare_fits
+from fewround.report.comparison import compare_blocks, compare_directories, compare_fits
 from tests.support.fits import create_policies, fit_family, fit_statsmodels
 
 
@@ -108,3 +108,20 @@ def test_block_changes():
         "renamed": [{"first_path": "c", "path": "e"}],
         "unchanged_count": 3,
     }
+
+
+def test_directories_and_merged_levels_are_listed(policies):
+    def create_blocks(*rows):
+        return [dict(zip(("id", "path", "row_count"), row, strict=True)) for row in rows]
+
+    first = create_blocks(("a", "m=1/x", 5), ("b", "m=2/k=1/x", 3), ("c", "m=3/x", 4))
+    second = create_blocks(("d", "m=2/k=1/y", 1), ("e", "m=2/k=2/y", 2), ("c", "m=3/y", 4))
+    changes = [list(entry.values()) for entry in compare_directories(first, second)]
+    assert changes == [["m=1", 5, 0], ["m=2", 3, 3]]
+    claim_free = policies.assign(claims=policies.claims * (policies.area != "D"))
+    terms = "C(area, fallback='B')"
+    fits = [fit_family(frame, "poisson", terms) for frame in (policies, claim_free)]
+    fits[0]["manifest"]["blocks"], fits[1]["manifest"]["blocks"] = first, second
+    text = format_comparison(compare_fits(*fits))
+    assert f"In the second fit, {terms}: the claim-free level 'D' counts as 'B'" in text
+    assert ["m=1", "5", "0"] in [line.split() for line in text.splitlines()]

@@ -191,3 +191,11 @@ def test_edges_are_sorted_and_within_the_range():
         edges = choose_edges(float(minimum), float(maximum), is_integer=False)
         assert list(edges) == sorted(edges)
         assert minimum <= edges[0] <= edges[-1] <= maximum
+
+
+def test_boolean_column_of_the_model_is_tabulated(policies):
+    frame = policies.assign(**{"is young": policies.age < 30})
+    evaluation = evaluate(fit_family(frame, "poisson", "`is young`"), frame)
+    (table,) = evaluation["tables"]
+    assert table["is_in_model"]
+    assert [group["ratio"] for group in table["groups"]] == pytest.approx([1, 1], rel=1e-4)

@@ -12,11 +12,12 @@ from fewround.cli.output import (
     check_output_path,
     print_document,
     print_json,
+    print_notice,
     write_output,
 )
 from fewround.cli.progress import wait_with_progress
 from fewround.cli.results import print_result
-from fewround.client.client import parse_complete_result
+from fewround.client.client import Client, parse_complete_result
 from fewround.client.documents import check_complete_result
 from fewround.client.errors import ClientError
 from fewround.client.fit import Fit
@@ -28,6 +29,10 @@ if TYPE_CHECKING:
     from argparse import ArgumentParser, Namespace
     from typing import Any
 
+OLD_SNAPSHOT_REMEDY = (
+    "\nThese are the rows of the fit. If later commits have replaced them, cancel this job and pass"
+    " `--snapshot latest`."
+)
 RESULT_HELP = "a job id, or a result file of `fewround fit --output`"
 
 
@@ -167,9 +172,14 @@ def load_result(reference: str, arguments: Namespace, kind: str = "fit") -> dict
 
 def evaluate_on_cluster(fit: Fit, arguments: Namespace) -> bytes:
     selection = {key: getattr(arguments, key) for key in ("where", "by", "dataset", "snapshot")}
-    return run_job(create_evaluation(fit.document, **selection), arguments)
+    has_own_rows = arguments.snapshot is None and arguments.dataset is None
+    remedy = OLD_SNAPSHOT_REMEDY if has_own_rows else ""
+    return run_job(create_evaluation(fit.document, **selection), arguments, remedy)
 
 
-def run_job(submission: dict[str, Any], arguments: Namespace) -> bytes:
-    client = create_client(arguments)
+def run_job(submission: dict[str, Any], arguments: Namespace, delay_remedy: str = "") -> bytes:
+    def print_delay(notice: str) -> None:
+        print_notice(notice + delay_remedy * ("unreachable_blocks" in notice))
+
+    client = Client(arguments.config, on_notice=print_delay)
     return wait_with_progress(client, client.submit(submission)["job_id"])

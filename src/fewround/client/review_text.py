@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from fewround.client.summary import format_merged_level
 from fewround.client.text import escape_text, format_count, format_table
 
 TYPE_CHECKING = False
@@ -11,6 +12,7 @@ if TYPE_CHECKING:
     Document = dict[str, Any]
 
 LISTED_BLOCK_COUNT = 10
+LISTED_DIRECTORY_COUNT = 40
 GROUP_COLUMNS = {
     "row_count": ("Rows", ",d"),
     "exposure": ("Exposure", ",.1f"),
@@ -56,10 +58,16 @@ def format_comparison(comparison: Document) -> str:
         f" both fits are shown relative to {entry['common']!r}."
         for entry in comparison["references"]
     ]
+    changes += [
+        f"In the {side} fit, {format_merged_level(merge)}."
+        for side in ("first", "second")
+        for merge in comparison[side]["merged_levels"]
+    ]
     sections = [
         format_table(["Fit", "Job", "Dataset", "Snapshot", "Rows", "Deviance"], fits, 4),
         "\n".join(map(escape_text, changes)),
         format_shifts(comparison["coefficients"]),
+        format_directory_changes(comparison["directories"]),
         format_block_changes(comparison["blocks"]),
     ]
     return "\n\n".join(filter(None, sections))
@@ -82,6 +90,16 @@ def format_shifts(coefficients: list[Document]) -> str:
             ]
         )
     return format_table(["Coefficient", "First", "Second", "Std. error", "Shift in s.e."], rows)
+
+
+def format_directory_changes(directories: list[Document]) -> str:
+    rows = [
+        [entry["path"], f"{entry['first_row_count']:,}", f"{entry['second_row_count']:,}"]
+        for entry in directories[:LISTED_DIRECTORY_COUNT]
+    ]
+    if (hidden_count := len(directories) - len(rows)) > 0:
+        rows.append([f"{hidden_count:,} more, which --json lists", "", ""])
+    return format_table(["Changed directory", "First rows", "Second rows"], rows) if rows else ""
 
 
 def format_block_changes(blocks: Document) -> str:

@@ -154,6 +154,9 @@ def compare_fits(first: Document, second: Document) -> Document:
         "references": references,
         "coefficients": coefficients,
         "blocks": compare_blocks(first["manifest"]["blocks"], second["manifest"]["blocks"]),
+        "directories": compare_directories(
+            first["manifest"]["blocks"], second["manifest"]["blocks"]
+        ),
     }
 
 
@@ -183,8 +186,23 @@ def compare_blocks(first: list[Document], second: list[Document]) -> Document:
     }
 
 
+def compare_directories(first: list[Document], second: list[Document]) -> list[Document]:
+    """List the top-level directories whose blocks differ, since Spark's file names are random."""
+    sides: dict[str, tuple[dict[str, int], dict[str, int]]] = defaultdict(lambda: ({}, {}))
+    for index, blocks in enumerate((first, second)):
+        for block in blocks:
+            directory, separator, _ = block["path"].partition("/")
+            if separator and block["row_count"]:
+                sides[directory][index][block["id"]] = block["row_count"]
+    return [
+        {"path": path, "first_row_count": sum(old.values()), "second_row_count": sum(new.values())}
+        for path, (old, new) in sorted(sides.items())
+        if old != new
+    ]
+
+
 def _summarize_fit(fit: Document) -> Document:
-    summary = {key: fit[key] for key in ("job_id", "row_count", "deviance", "aic")}
+    summary = {key: fit[key] for key in ("job_id", "row_count", "deviance", "aic", "merged_levels")}
     return summary | {key: fit["manifest"][key] for key in ("dataset", "snapshot")}
 
 

@@ -42,7 +42,7 @@ def describe_relativities(fit: Document, evaluation: Document | None) -> Section
     ]
     if rows:
         header = ["Term", name, "Lower", "Upper"]
-        note = "per unit of the term"
+        note = "per unit of the term; the intercept has every number at zero"
         cards.append(Card("Base and numeric terms", Table(header, rows), note=note))
     title = {"Relativity": "Relativities"}.get(name, f"{name}s")
     note = (

@@ -98,8 +98,8 @@ def _choose_groupings(
     for index, item in enumerate(inputs.values()):
         kinds = aggregate.labels.get(str(index), set())
         if not kinds or not kinds <= {"integer", "float"}:
-            is_requested = item.name in by and item.expression not in known
-            categorical += [item.name] if is_requested else []
+            is_listed = item.name in by or kinds == {"boolean"}
+            categorical += [item.name] if is_listed and item.expression not in known else []
             continue
         minimum, maximum = aggregate.minima[str(index)], aggregate.maxima[str(index)]
         if kinds == {"integer"} and maximum - minimum < MAXIMUM_UNBANDED_RANGE:
