@@ -98,7 +98,7 @@ Small files remain a miss: 1.3 ms per file, nearly all Python, about 60 µs per 
 page table in place of a structured dtype gave 704 → 621 and 798 → 685 in two alternate runs. Threads
 made them slower (1,012 → 4,233 with six), so one lock now serializes small segments (1,119 → 1,723).
 For the same reason files under 1 MiB are hashed without threads (500 → 174 with six). The next step
-would be to decode all columns of a file in one compiled call.
+would be to decode all columns of a file in one compiled call. `small-files.md` has later work.
 
 ## Checks
 
