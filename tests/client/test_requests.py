@@ -5,15 +5,12 @@ import pickle
 from pathlib import Path
 from types import SimpleNamespace
 
-import msgspec
 import numpy as np
 import pytest
 
 from fewround import Client, ClientError, RefusalError
 from fewround.client.client import create_fit_submission, encode_request
 from fewround.client.errors import CommitRefusedError
-from fewround.protocol.api import FitSubmission
-from fewround.protocol.validation import describe_validation_error
 from tests.support.coordinator_stub import run_stub, write_configuration
 
 
@@ -45,18 +42,3 @@ def test_commit_takes_path_objects_but_not_a_single_path(tmp_path):
 def test_errors_can_leave_a_process_pool(error):
     copy = pickle.loads(pickle.dumps(error))
     assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))
-
-
-@pytest.mark.parametrize(
-    ("fields", "expected"),
-    [
-        ({"options": {"tolerance": 5}}, "options.tolerance must be a number of at most 1.0."),
-        ({"priority": "1"}, "priority must be an integer, not text."),
-        ({"dataset": "a b"}, "dataset must be at most 128 letters, digits"),
-        ({"formula": "y ~ 1"}, "unknown field `formula`"),
-    ],
-)
-def test_validation_errors_name_the_field_in_plain_terms(fields, expected):
-    with pytest.raises(msgspec.ValidationError) as caught:
-        msgspec.convert({"dataset": "a", "model": {"formula": "y ~ 1"}} | fields, FitSubmission)
-    assert expected in describe_validation_error(caught.value)

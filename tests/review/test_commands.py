@@ -232,3 +232,17 @@ def test_result_file_stands_for_its_job(deployment, tmp_path):
     assert result["manifest"]["pilot"]["method"] == "start"
     assert ((Fit(result).params - second.params) / second.bse).abs().max() < 0.02
     assert "cannot read" in run_command("tables", tmp_path / "absent.json", exit_code=2).stderr
+
+
+@pytest.mark.parametrize(
+    ("words", "expected"),
+    [
+        (["policies", "--tolerance=5"], "tolerance must be a number of at most 1.0."),
+        (["policies", "--priority=5000"], "priority must be an integer of at most 1000."),
+        (["policies", "--idempotency-key="], "idempotency_key must be text that is not empty."),
+        (["my policies"], "dataset must be at most 128 letters, digits"),
+    ],
+)
+def test_invalid_option_is_named_with_its_limit(deployment, words, expected):
+    process = deployment[0].run_command("fit", *words, "--formula=claims ~ 1", exit_code=2)
+    assert process.stderr.startswith(f"Error: {expected}")

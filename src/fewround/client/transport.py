@@ -7,6 +7,7 @@ import time
 
 from fewround.client.endpoint import Endpoint
 from fewround.client.errors import ClientError
+from fewround.client.validation import reword_validation_error
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -158,6 +159,6 @@ def describe_connection_error(error: OSError) -> str:
 def parse_error(status_code: int, content: bytes) -> ClientError:
     try:
         error = json.loads(content)["error"]
-        return ClientError(error["code"], error["message"])
+        return ClientError(error["code"], reword_validation_error(error["message"]))
     except (ValueError, KeyError, TypeError):
         return ClientError("http_error", f"HTTP status {status_code}")

@@ -1,7 +1,8 @@
-"""msgspec's validation errors, reworded for users who know neither Python types nor JSONPath."""
+"""The API's validation errors, reworded for users who wrote options instead of a JSON body."""
 
 import re
 
+_PREFIX = "Invalid request body: "
 _REPLACEMENTS = (
     (
         r"`str` matching regex .*\{0,127\}.*",  # DatasetName
@@ -22,12 +23,12 @@ _REPLACEMENTS = (
 )
 
 
-def describe_validation_error(error: Exception) -> str:
-    """Return a sentence such as "options.tolerance must be a number of at most 1.0."."""
-    problem, _, path = str(error).partition(" - at `$")
-    field = path.removesuffix("`").removeprefix(".")
-    if not (field and problem.startswith("Expected ")):
-        return f"Invalid {field or 'request'}: {problem}."
+def reword_validation_error(message: str) -> str:
+    """Return a sentence such as "tolerance must be a number of at most 1.0.", or `message`."""
+    problem, _, path = message.removeprefix(_PREFIX).partition(" - at `$")
+    field = path.removesuffix("`").rpartition(".")[2]
+    if not (message.startswith(_PREFIX) and field and problem.startswith("Expected ")):
+        return message
     expectation = problem.removeprefix("Expected ")
     for pattern, replacement in _REPLACEMENTS:
         expectation = re.sub(pattern, replacement, expectation)
