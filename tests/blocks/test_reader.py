@@ -202,3 +202,11 @@ def test_reservation_is_bounded_by_the_data_and_the_cache(
         data.reader.reserve_memory()
         assert reader.POOL.mapped_bytes == expected_mib * 2**20
     assert data.reader.list_cached_blocks() == set()
+
+
+def test_scan_maps_no_region_that_a_reservation_would_count(data, monkeypatch):
+    pool = memory.MemoryPool()
+    monkeypatch.setattr(checksums, "allocate_array", pool.allocate_array)
+    data.write_file("a", {"x": VALUES}, **LAYOUT)
+    assert data.scan_files()["a"].row_count == len(VALUES)
+    assert pool.mapped_bytes == 0

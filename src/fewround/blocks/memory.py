@@ -39,7 +39,9 @@ class MemoryPool:
     def allocate_array(self, length: int, dtype: DTypeLike) -> NDArray[Any]:
         """Return an uninitialized array."""
         size = length * np.dtype(dtype).itemsize
-        if size < _MINIMUM_POOLED_BYTES:
+        # A scan's small reads must not map the first region: a reservation would count it, though
+        # its pages are not faulted in.
+        if size < (_MINIMUM_POOLED_BYTES if self._regions else HUGE_PAGE_BYTES):
             return np.empty(length, dtype)
         size += -size % _ALIGNMENT
         with self._lock:
