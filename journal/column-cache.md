@@ -69,3 +69,19 @@ most 1.5 s on the first fit after a worker restarts, and would help data that ex
 disk. It cannot help a cold fit, a loaded fit or a night's new files, and it would add 8–46 ns to the
 first of those. It also needs 1.5 times the data's disk space, and puts a second copy of the rows in
 the state directory. Reconsider it if data that exceeds memory becomes the main job.
+
+## A reservation that missed its first region
+
+Cold fits on a new cluster took 0.63 s, but 0.35 s after a restart with saved hashes. `perf` showed
+44% of the workers' time in the kernel's zeroing of pages. A scan's read of a footer had mapped the
+pool's first region, and the reservation counted those 64 MiB although none was faulted in. Small
+allocations no longer map the first region. Main job, 20 million rows, seconds through the CLI:
+
+| Start of the fit | Before | After |
+|---|---|---|
+| 1.5 s after the commit | 0.69, 0.67, 0.75 | 0.47, 0.35 |
+| At once | 0.68, 0.66, 0.79 | 0.77, 0.91, 0.41, 0.82 |
+
+A fit that starts at once still shares its core with the reservation, whose cost probably depends on
+whether the host must supply the pages. Making allocations wait for the reservation gave 0.53, 0.47
+and 0.44 s, but 0.61 and 0.72 against 0.41 and 0.82 when run alternately, so it was not adopted.
