@@ -102,7 +102,8 @@ class CellBlock(RowBlock):
             return reply
         interval = compute_minimum_interval(request.design, request.sampling, self)
         exact = Aggregate(
-            sums={"exact": np.array([self.row_count, 0.0])}, maxima={"minimum_interval": interval}
+            sums={"exact": np.array([self.row_count, self.row_count, 0.0])},
+            maxima={"minimum_interval": interval},
         )
         return merge_aggregates([exact, request.summarize_sample(sample, self)])
 

@@ -99,10 +99,26 @@ def test_quasi_poisson_scales_standard_errors_only():
     assert result["log_likelihood"] == pytest.approx(fit_blocks([frame])["log_likelihood"])
 
 
-@pytest.mark.parametrize("column", ["e", "w"])
-def test_rows_without_exposure_or_weight_change_only_the_row_count(column):
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")  # statsmodels divides by the weights
+@pytest.mark.parametrize("family", ["poisson", "gamma", "tweedie", "gaussian"])
+def test_rows_with_zero_weight_are_observations_as_in_statsmodels(family):
+    frame = create_frame(family)
+    frame.loc[::4, "w"] = 0.0
+    expected, _ = fit_statsmodels(frame, FORMULA, family, weights="w", scale="X2")
+
+    result = fit_blocks(split_rows(frame), family=family, weights="w", dispersion="pearson")
+
+    assert result["residual_degrees_of_freedom"] == expected.df_resid
+    assert result["dispersion"] == pytest.approx(expected.scale, rel=1e-3)
+    assert get_values(result, "standard_error") == pytest.approx(expected.bse.to_numpy(), rel=0.01)
+    penalty = result["bic"] + 2 * result["log_likelihood"]
+    assert penalty == pytest.approx(np.log(len(frame)) * len(expected.params))
+
+
+@pytest.mark.parametrize("weight", [0.0, 1.0])
+def test_rows_without_exposure_change_only_the_row_count(weight):
     frame = create_frame("tweedie")
-    empty_rows = frame[:500].assign(y=0.0, **{column: 0.0})
+    empty_rows = frame[:500].assign(y=0.0, e=0.0, w=weight)
     fields = {"exposure": "e", "weights": "w", "options": FitOptions(tolerance=1e-5)}
 
     expected = fit_blocks([frame], family="tweedie", **fields)

@@ -85,7 +85,7 @@ def test_sample_without_a_positive_weight_is_redrawn():
     frame["w"] *= frame.index % 1000 == 7
     settings = Settings(sampling_interval=1000, minimum_sample_row_count=1)
     result = fit_blocks([frame], "y ~ x", "gamma", weights="w", settings=settings)
-    check_against_oracle(result, fit_dense(frame[frame.w > 0], "y ~ x", "gamma", weights="w"))
+    check_against_oracle(result, fit_dense(frame, "y ~ x", "gamma", weights="w"))
 
 
 def test_sample_keeps_rare_claims_and_does_not_follow_a_period():

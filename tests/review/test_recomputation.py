@@ -43,7 +43,7 @@ def test_drift_and_figures_match_statsmodels(policies, family, shift):
     np.testing.assert_allclose(errors, reference.bse, rtol=1e-3)
 
 
-def test_rows_without_weight_or_exposure_add_nothing(policies):
+def test_rows_without_weight_or_exposure_count_as_in_the_fit(policies):
     frame = policies.copy()
     frame.loc[:999, ["exposure", "claims"]] = 0
     frame.loc[1000:2999, "weight"] = 0

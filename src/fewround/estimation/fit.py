@@ -95,7 +95,7 @@ def find_pilot(
 
 def _describe_solution(convergence: Convergence, log_likelihood: float | None) -> dict[str, Any]:
     problem, solution = convergence.problem, convergence.solution
-    row_count = problem.summary.informative_row_count
+    row_count = problem.summary.observation_count
     coefficients = problem.transform @ solution.estimate
     return {
         "deviance": solution.deviance,

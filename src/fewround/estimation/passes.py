@@ -52,12 +52,23 @@ def find_informative_rows(batch: EncodedBatch) -> NDArray[np.bool_]:
 
 
 def count_informative_rows(batch: EncodedBatch) -> int:
-    for column in (batch.exposure, batch.weights):
-        if column is not None:
-            values = column.values if column.dictionary is None else column.dictionary
-            if (column.bounds[0] if column.bounds else values.min()) <= 0:
-                return int(np.count_nonzero(find_informative_rows(batch)))
+    if _can_be_zero(batch.weights):
+        return int(np.count_nonzero(find_informative_rows(batch)))
+    return count_observations(batch)
+
+
+def count_observations(batch: EncodedBatch) -> int:
+    """Return the number of rows without a zero exposure. As in statsmodels, zero weights count."""
+    if batch.exposure is not None and _can_be_zero(batch.exposure):
+        return int(np.count_nonzero(get_values(batch.exposure)))
     return batch.row_count
+
+
+def _can_be_zero(column: Column | None) -> bool:
+    if column is None:
+        return False
+    values = column.values if column.dictionary is None else column.dictionary
+    return bool((column.bounds[0] if column.bounds else values.min()) <= 0)
 
 
 def count_sides(family: Family) -> int:

@@ -31,7 +31,7 @@ class Problem:
 
     @property
     def residual_degrees_of_freedom(self) -> int:
-        return self.summary.informative_row_count - len(self.design.parameter_names)
+        return self.summary.observation_count - len(self.design.parameter_names)
 
     @property
     def has_estimated_dispersion(self) -> bool:
@@ -95,7 +95,8 @@ def define_problem(design: Design, sampling: Sampling) -> Generator[Exchange, Ag
         decompositions[summary.side_counts.index(min(summary.side_counts))],
         is_deferred,
     )
-    if problem.has_estimated_dispersion and problem.residual_degrees_of_freedom <= 0:
+    has_residuals = summary.informative_row_count > len(design.parameter_names)
+    if problem.has_estimated_dispersion and not has_residuals:
         raise RefusalError(
             "invalid_model",
             f"The dispersion needs more rows than parameters, but the model has"

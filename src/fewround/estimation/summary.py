@@ -10,6 +10,7 @@ from fewround.estimation.passes import (
     DesignRequest,
     compute_cross_products,
     count_informative_rows,
+    count_observations,
     count_sides,
     find_sides,
 )
@@ -35,13 +36,14 @@ _OFFSET_LIMIT = 200.0
 
 @dataclass(frozen=True, slots=True)
 class Summary:
-    """Pooled statistics. The first two are exact; the others are estimates from the sample.
+    """Pooled statistics. The first three are exact; the others are estimates from the sample.
 
     With a log link, a row's base is exposure * exp(offset - offset_center), its response is
     divided by the base and its weight is multiplied by it. With another link the base is 1.
     """
 
     informative_row_count: int
+    observation_count: int  # the informative rows, and those that only a zero weight excludes
     saturated_log_likelihood: float  # at unit dispersion
     offset_center: float
     gram: FloatArray  # X'WX
@@ -65,7 +67,7 @@ class SummaryRequest(DesignRequest, frozen=True):
         size = len(self.design.parameter_names)
         side_count = count_sides(get_family(self.design.specification))
         return {
-            "exact": (2,),
+            "exact": (3,),
             "gram": get_triangle_shape(size),
             "vectors": (2, size),
             "totals": (4,),
@@ -80,8 +82,9 @@ class SummaryRequest(DesignRequest, frozen=True):
         def observe_batches() -> Iterator[EncodedBatch]:
             for batch in batches:
                 sums["exact"][0] += count_informative_rows(batch)
+                sums["exact"][1] += count_observations(batch)
                 if not family.has_dispersion_parameter:
-                    sums["exact"][1] += compute_saturated_log_likelihood(family, 1.0, [batch])
+                    sums["exact"][2] += compute_saturated_log_likelihood(family, 1.0, [batch])
                 yield batch
 
         sample = draw_sample(self.design, self.sampling, source, observe_batches())
@@ -157,7 +160,8 @@ def summarize_rows(design: Design, sampling: Sampling) -> Generator[Exchange, Ag
     weight_total, response_total, offset_total, prior_weight_total = sums["totals"].tolist()
     return Summary(
         informative_row_count=round(sums["exact"][0]),
-        saturated_log_likelihood=float(sums["exact"][1]),
+        observation_count=round(sums["exact"][1]),
+        saturated_log_likelihood=float(sums["exact"][2]),
         offset_center=offset_center,
         gram=unpack_triangle(sums["gram"]),
         response_sums=sums["vectors"][0],

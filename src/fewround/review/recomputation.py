@@ -96,7 +96,7 @@ class DenseSumsRequest(Request, frozen=True):
         score, observed, expected, deviance, pearson = _evaluate_rows(
             self.design.specification, response, predictor
         )
-        counts = (len(weights), int(np.count_nonzero(weights)))
+        counts = (len(weights), int(np.count_nonzero(exposure)))
         sums["totals"] += (*counts, weights @ deviance, weights @ pearson)
         if "expected" in sums:
             product = matrix.multiply(entries, np.sqrt(weights * expected))
@@ -132,11 +132,11 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
     for _ in range(MAXIMUM_PASS_COUNT):
         request = DenseSumsRequest(design, convert_to_working(design, estimate))
         sums = (yield Exchange("recompute", request)).sums
-        row_count, weighted_row_count, deviance, pearson = sums["totals"].tolist()
+        row_count, observation_count, deviance, pearson = sums["totals"].tolist()
         dispersion = 1.0
         specification = design.specification
         if specification.dispersion or specification.family not in ("poisson", "binomial"):
-            dispersion = pearson / max(weighted_row_count - len(claimed), 1)
+            dispersion = pearson / max(observation_count - len(claimed), 1)
         working_step = _invert_information(sums["observed"]) @ sums["score"]
         covariance = _invert_information(sums.get("expected", sums["observed"]))
         errors = np.sqrt(dispersion * np.sum((transform @ covariance) * transform, axis=1))

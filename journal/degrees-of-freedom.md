@@ -1,0 +1,27 @@
+# Rows with zero weight or exposure in the degrees of freedom
+
+The dispersion divided by the rows with positive exposure and weight, less the parameters. The design
+says "Pearson / (rows − parameters)", exempts only a row with zero exposure ("adds nothing"), and
+requires every inference figure to match statsmodels. No test compared a zero weight with statsmodels.
+
+A gamma fit with 2 parameters on 1,000 rows, 200 of them with zero weight or exposure:
+
+| | Residual degrees of freedom | Dispersion | Rows in BIC | Zero exposure |
+|---|---|---|---|---|
+| statsmodels 0.15, `var_weights` | 998 | 0.4096 | 1,000 (its log-likelihood is NaN) | An error |
+| R 4.6.1, `glm` | 798, with a warning | 0.5123 | 1,000 | An error |
+
+Options:
+
+1. Count neither kind of row (the first implementation, and R's dispersion). It is the unbiased
+   estimate, but a gamma fit with 20% zero weights has standard errors 12% above those of
+   statsmodels and of the design's formula, where 1% is promised.
+2. Count both. Rows with zero exposure would then lower every standard error, so they would not
+   "add nothing", and neither reference accepts them.
+3. Count zero weights and not zero exposures. **Chosen:** it is the only reading that meets all three
+   statements, and a weight of 0 then gives the same figures as a weight of 10⁻¹².
+
+The cost: a holdout that is expressed as zero weights lowers the dispersion by its share of the rows,
+as it does in statsmodels. `--where` is the way to select rows, and gives R's figures. Poisson and
+binomial fits at dispersion 1 change only in `bic` and `residual_degrees_of_freedom`. The
+log-likelihood still skips zero weights, so it stays finite.
