@@ -55,6 +55,9 @@ def check_complete_result(document: dict[str, Any], kind: str, prefix: str = "")
         problem = f"{job} has format version {version}, which needs a later release of fewround"
     elif (status := document.get("status")) != "complete":
         problem = f"{job} has the status {status!r}, not 'complete'"
+        match document.get("reason"):
+            case {"code": code, "message": message}:
+                problem += f" ({code}: {message})"
     elif (actual_kind := document.get("kind")) != kind:
         problem = f"{job} is of the kind {actual_kind!r}, not {kind!r}"
     else:
