@@ -123,4 +123,9 @@ def format_status(status: dict[str, Any]) -> str:
         format_count(len(status["jobs"]), "unfinished job"),
         *(f"  {describe_job(job)}" for job in status["jobs"]),
     ]
+    if status.get("is_store_confirmed") is False:
+        lines.append(
+            "No worker has confirmed that the store is current. Jobs and commits wait until one "
+            "connects."
+        )
     return "\n".join(lines)

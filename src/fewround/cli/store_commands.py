@@ -12,6 +12,7 @@ from fewround.cli.arguments import UsageError
 from fewround.cli.node_commands import add_coordinator_arguments, load_coordinator_configuration
 from fewround.cli.output import check_output_path, print_document
 from fewround.client.errors import ClientError
+from fewround.client.text import format_count
 from fewround.store.backup import (
     StoreContent,
     accept_current_content,
@@ -88,6 +89,7 @@ def _run_operation(arguments: Namespace, operation: _Operation, summary: str) ->
         content = asyncio.run(run_and_close())
     except StoreError as error:
         raise ClientError("store_error", str(error)) from error
-    text = f"{summary} {content.dataset_count:,} datasets and {content.job_count:,} jobs."
+    datasets = format_count(content.dataset_count, "dataset")
+    text = f"{summary} {datasets} and {format_count(content.job_count, 'job')}."
     print_document(msgspec.to_builtins(content), text, arguments.json)
     return 0

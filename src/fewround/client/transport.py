@@ -20,6 +20,8 @@ RETRY_SECONDS = 0.1
 NOTICE_SECONDS = 1.0
 # Unless a coordinator has answered before, the cluster is more likely stopped than restarting.
 FIRST_CONTACT_TIMEOUT_SECONDS = 10.0
+# Only a leader sends these. It may serve the request, and otherwise states the reason.
+UNREADY_LEADER_CODES = ("store_behind", "starting")
 
 
 class Transport:
@@ -119,7 +121,7 @@ class Transport:
             return
         self._has_contact = True
         failure = parse_error(status_code, content)
-        if status_code == 200 or failure.code == "store_behind":  # the request reports the latter
+        if status_code == 200 or failure.code in UNREADY_LEADER_CODES:
             leaders.put(endpoint)
         else:
             self._problems[endpoint.url] = failure.message
