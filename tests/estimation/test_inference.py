@@ -1,8 +1,10 @@
 """Every reported figure against statsmodels on the pooled rows."""
 
 import json
+from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pytest
 import statsmodels.api as sm
 from formulaic import model_matrix
@@ -17,6 +19,7 @@ from tests.support.portfolios import (
     split_rows,
 )
 
+POLICIES_PATH = Path(__file__).parents[3] / "shared" / "data" / "freMTPL2freq.parquet"
 STATSMODELS_FAMILIES = {
     "poisson": sm.families.Poisson(),
     "binomial": sm.families.Binomial(),
@@ -47,6 +50,29 @@ def test_figures_match_statsmodels(family, layout):
     blocks = split_rows(frame) if is_skewed else [block for _, block in frame.groupby("a")]
     formula = FORMULA if is_skewed else "y ~ C(a) + C(b) * x + z + I(z ** 2)"
     roles = {"weights": "w", "offset": "o"} if is_skewed else {}
+    check_figures(frame, blocks, formula, family, **roles)
+
+
+@pytest.mark.skipif(not POLICIES_PATH.exists(), reason="freMTPL2freq is not in ../shared/data")
+@pytest.mark.parametrize("family", FAMILY_FIELDS)
+def test_figures_of_fremtpl_match_statsmodels(family):
+    """The file has no claim amounts, so gamma fits the frequency of policies with a claim."""
+    frame = pd.read_parquet(POLICIES_PATH)[::4].copy()  # all rows take statsmodels a minute
+    frame["log_exposure"] = np.log(frame.Exposure)
+    frequency = frame.ClaimNb / frame.Exposure
+    response, roles = {
+        "poisson": (frame.ClaimNb, {"offset": "log_exposure"}),
+        "negative_binomial": (frame.ClaimNb, {"offset": "log_exposure"}),
+        "binomial": (frame.ClaimNb.clip(upper=1), {"offset": "log_exposure"}),
+    }.get(family, (frequency, {"weights": "Exposure"}))
+    frame = frame.assign(y=response)
+    frame = frame[frame.y > 0] if family == "gamma" else frame
+    blocks = [block for _, region in frame.groupby("Region") for block in split_rows(region)]
+    formula = "y ~ C(Area) + C(VehGas) + VehAge + BonusMalus + log(Density)"
+    check_figures(frame, blocks, formula, family, **roles)
+
+
+def check_figures(frame, blocks, formula, family, **roles):
     scale = "X2" if family == "negative_binomial" else None
     expected, term_indices = fit_statsmodels(frame, formula, family, scale=scale, **roles)
 
