@@ -7,7 +7,8 @@ from typing import Any
 import msgspec
 import xxhash
 
-import fewround.estimation.requests  # each of these modules defines requests
+import fewround.blocks.fingerprints  # each of these modules defines requests
+import fewround.estimation.requests
 import fewround.model.requests
 import fewround.review.recomputation
 import fewround.review.requests

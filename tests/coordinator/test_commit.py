@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fewround.coordinator import commit_selection
 from fewround.coordinator.commit import plan_commit
 from fewround.coordinator.datasets import commit_dataset, describe_dataset
+from fewround.errors import RefusalError
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import FileProblem, Inventory
 from fewround.store.changelog import create_entry
@@ -21,11 +22,14 @@ X, Y, Z = create_file("x", row_count=1), create_file("y", row_count=10), create_
 RESTATED_X = create_file("x", "restated", row_count=1)
 COPY_OF_X = create_file("restored/x", "x", row_count=1)
 TRUNCATED = FileProblem("late", "The Parquet footer is missing.")
+STALLED = Inventory(stall_reason="No progress.")
 
 
 def create_inventories(disks):
     return {
-        worker: Inventory(
+        worker: STALLED
+        if files is STALLED
+        else Inventory(
             tuple(file for file in files if not isinstance(file, FileProblem)),
             tuple(file for file in files if isinstance(file, FileProblem)),
         )
@@ -177,11 +181,126 @@ def test_delivery_in_progress(dataset):
 def test_rewrite_under_new_names_that_reached_one_replica(dataset):
     dataset.create_and_commit({"a": [X, Y], "b": [X, Y]}, replica_count=2)
     merged = create_file("merged", row_count=11)
-    dataset.expect_refusal("under_replicated", {"a": [merged], "b": [X, Y]})
+    obstacles = dataset.commit({"a": [merged], "b": [X, Y]}, "refused").obstacles
+    assert [obstacle.code for obstacle in obstacles] == ["incomplete_rewrite", "under_replicated"]
     dataset.expect_refusal("incomplete_removal", {"a": [merged], "b": [merged, X]}, remove=("?",))
     outcome = dataset.commit({"a": [merged], "b": [merged, X]}, remove=("?",), expect_rows=11)
     assert [block.path for block in outcome.tombstoned] == ["x"]
     dataset.expect_blocks(merged)
+
+
+OLD, OTHER = create_file("month=1/old", row_count=10), create_file("month=2/other")
+NEW = create_file("month=1/new", row_count=11)
+
+
+@pytest.mark.parametrize("replica_count", [1, 2])
+@pytest.mark.parametrize("is_return_committed", [False, True])
+@pytest.mark.parametrize("others", [[], [OTHER]], ids=["only_partition", "two_partitions"])
+def test_rewrite_that_missed_an_old_disk(dataset, replica_count, is_return_committed, others):
+    workers = "ab"[:replica_count]
+    disks = {worker: [OLD, *others] for worker in workers}
+    dataset.create_and_commit(disks, replica_count=replica_count)
+    if is_return_committed:
+        dataset.commit(disks | {"old": [OLD]}, "unchanged")
+    disks = {worker: [NEW, *others] for worker in workers} | {"old": [OLD]}
+    row_count = sum(file.row_count for file in (NEW, *others))
+    for code, options in [
+        ("incomplete_rewrite", {}),
+        ("unexpected_row_count", {"expect_rows": row_count}),
+    ]:
+        obstacle = dataset.expect_refusal(code, disks, **options)
+        assert (obstacle.paths, obstacle.workers) == ((OLD.path,), ("old",))
+        assert f"month=1/old (gone from {', '.join(workers)}; still on old)" in obstacle.message
+    dataset.commit(disks, "dry_run", dry_run=True, expect_rows=row_count + OLD.row_count)
+    dataset.commit(disks, remove=(OLD.path,), expect_rows=row_count)
+    dataset.commit(disks, "unchanged")
+    dataset.expect_blocks(NEW, *others)
+
+
+@pytest.mark.parametrize("path", ["month=1/new", "month=1/day=3/new", "compacted"])
+@pytest.mark.parametrize("is_deletion_committed", [False, True])
+def test_rewrite_onto_other_workers(dataset, path, is_deletion_committed):
+    disks = {"a": [OLD, OTHER], "b": [OLD, OTHER]}
+    dataset.create_and_commit(disks, replica_count=2)
+    disks["a"] = [OTHER]
+    if is_deletion_committed:
+        dataset.commit(disks, "unchanged")
+    new = create_file(path)
+    dataset.expect_refusal("incomplete_rewrite", disks | {"c": [new], "d": [new]})
+    dataset.commit(disks, "unchanged", expect_rows=110)
+    dataset.commit(disks | {"c": [new], "d": [new]})
+
+
+def test_compaction_into_a_committed_path_that_missed_a_copy(dataset):
+    dataset.create_and_commit({"a": [X, Y], "b": [Y]})
+    dataset.expect_refusal("incomplete_rewrite", {"a": [create_file("x", "xy", 11)], "b": [Y]})
+    dataset.commit({"a": [RESTATED_X], "b": [Y]})
+
+
+@pytest.mark.parametrize(
+    "disks",
+    [
+        {"a": [], "b": [OLD, OTHER, NEW], "c": [X, NEW]},
+        {"a": [create_file("2/z")], "b": [OLD, OTHER, create_file("2/z")], "c": [X]},
+        {
+            "a": [OTHER, create_file("month=3/z")],
+            "b": [OLD, OTHER, create_file("month=3/z")],
+            "c": [X],
+        },
+        {"a": [OTHER, NEW], "b": [OLD, OTHER, NEW], "c": [X, OLD]},
+        {"a": [OTHER], "b": [OLD, OTHER, NEW], "c": [X, NEW], "d": [OLD]},
+    ],
+    ids=[
+        "empty_disk",
+        "other_directory",
+        "other_partition",
+        "move_to_member",
+        "move_to_new_worker",
+    ],
+)
+def test_lost_copy_does_not_block_an_unrelated_append(dataset, disks):
+    first_disks = {"a": [OLD, OTHER], "b": [OLD, OTHER], "c": [X]}
+    dataset.create(3, replica_count=2)
+    dataset.commit(first_disks, files=["x", OLD.path, OTHER.path])
+    assert [change.kind for change in dataset.commit(disks).changes] == ["added"]
+
+
+def test_stalled_worker_is_a_silent_member_with_a_reason(dataset):
+    dataset.create_and_commit({"a": [X], "b": [X]}, replica_count=2)
+    disks = {"a": [X, Y], "b": STALLED}
+    assert dataset.expect_refusal("stalled_scans", disks).workers == ("b",)
+    description = dataset.describe(disks)
+    assert description.silent_workers == ["b"]
+    assert [(file.worker, file.message) for file in description.unreadable] == [
+        ("b", "No progress.")
+    ]
+    assert dataset.commit(disks, expect_rows=11).silent_workers == ["b"]
+    assert dataset.describe({}).missing[0].last_workers == ("a", "b")
+    dataset.retire("b")
+    dataset.commit(disks, "unchanged")
+
+
+def test_damaged_copy_at_a_committed_path(dataset):
+    dataset.create_and_commit({"a": [X, Y], "b": [X, Y]}, replica_count=2)
+    damaged = FileProblem("x", "The Parquet footer is missing.")
+    dataset.expect_refusal("unreadable_files", {"a": [damaged, Y, Z], "b": [X, Y, Z]})
+    dataset.commit({"a": [damaged, Y], "b": [X, Y]}, "unchanged", expect_rows=11)
+
+
+def test_failed_comparison_refuses_the_commit(dataset):
+    async def compute_fingerprints(snapshot):
+        raise RefusalError("unreachable_blocks", "Worker a is silent.")
+
+    dataset.create_and_commit({"a": [X, Y]})
+    inventories = create_inventories({"a": [X, Y, create_file("merged", row_count=11)]})
+    arguments = (dataset.open_repository(), "claims", CommitRequest())
+    (obstacle,) = dataset.run(
+        commit_dataset(*arguments, inventories, compute_fingerprints)
+    ).obstacles
+    assert obstacle.code == "comparison_failed" and "Worker a is silent" in obstacle.message
+    inventories = create_inventories({"a": [X, Y, Z]})  # no equal totals, so no comparison
+    outcome = dataset.run(commit_dataset(*arguments, inventories, compute_fingerprints))
+    assert outcome.status == "committed"
 
 
 def test_remove_keeps_and_reports_files_that_all_holders_have(dataset):

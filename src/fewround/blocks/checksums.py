@@ -4,7 +4,7 @@ import errno
 import io
 import os
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -43,7 +43,12 @@ def open_regular_file(path: Path | str) -> Iterator[int]:
         os.close(descriptor)
 
 
-def hash_file(descriptor: int, size: int, partitions: Partitions) -> tuple[str, bytes]:
+def hash_file(
+    descriptor: int,
+    size: int,
+    partitions: Partitions,
+    on_progress: Callable[[], None] = lambda: None,
+) -> tuple[str, bytes]:
     """Return the block identity of the first `size` bytes, and the checksum of each extent."""
     identity = xxhash.xxh3_128()
     checksums = bytearray()
@@ -52,6 +57,7 @@ def hash_file(descriptor: int, size: int, partitions: Partitions) -> tuple[str, 
         content = buffer[: size - offset]
         checksums += _read_extents(descriptor, content, offset)
         identity.update(content)
+        on_progress()
     if partitions:
         identity.update(msgspec.json.encode(partitions))
     return identity.hexdigest(), bytes(checksums)

@@ -2,6 +2,7 @@
 
 import os
 import stat
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -19,13 +20,14 @@ class Listing:
     problems: list[FileProblem] = field(default_factory=list)
 
 
-def list_files(root: Path) -> Listing:
+def list_files(root: Path, on_progress: Callable[[], None]) -> Listing:
     """List the files under `root`, following links. A `root` that does not exist has none."""
     listing = Listing()
     pending: list[tuple[str, frozenset[tuple[int, int]]]] = [(".", frozenset())]
     root_name = str(root)
     while pending:
         path, ancestors = pending.pop()
+        on_progress()
         full_path = f"{root_name}/{path}" if ancestors else root_name
         changed_at = 0.0
         try:
@@ -35,9 +37,11 @@ def list_files(root: Path) -> Listing:
             if stat.S_ISREG(status.st_mode) and ancestors:
                 listing.files[path] = status
                 continue
-            lineage = _extend_ancestors(ancestors, status)
+            child_ancestors = _extend_ancestors(ancestors, status)
             prefix = f"{path}/" if ancestors else ""
-            pending += ((prefix + name, lineage) for name in _list_directory(Path(full_path)))
+            pending += (
+                (prefix + name, child_ancestors) for name in _list_directory(Path(full_path))
+            )
             continue
         except FileNotFoundError:
             if not Path(full_path).is_symlink():

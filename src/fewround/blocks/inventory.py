@@ -2,6 +2,7 @@
 
 import os
 import threading
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -36,6 +37,10 @@ class _DatasetState:
     files_by_block: dict[str, list[BlockFile]] = field(default_factory=dict)
     # By block identity and checksums, which tell the pieces of a block apart.
     decoding_problems: dict[tuple[str, bytes], str] = field(default_factory=dict)
+    step_count: int = 0
+
+    def record_step(self) -> None:
+        self.step_count += 1
 
 
 class Scanner:
@@ -56,9 +61,9 @@ class Scanner:
         state = self._get_state(dataset)
         with state.lock:
             directory = self.data_directory / dataset
-            listing = list_files(directory)
+            listing = list_files(directory, state.record_step)
             previous = self._load_records(dataset) if state.records is None else state.records
-            records = _update_records(directory, listing.files, previous)
+            records = _update_records(directory, listing.files, previous, state.record_step)
             _apply_decoding_problems(records, state.decoding_problems)
             if records != previous:
                 self._save_records(dataset, records)
@@ -69,6 +74,10 @@ class Scanner:
                 state.inventory = inventory
                 self.generation += 1
             return state.inventory
+
+    def get_step_count(self, dataset: str) -> int:
+        """Return a number that changes whenever a scan examines a path or hashes more bytes."""
+        return self._get_state(dataset).step_count
 
     def find_files(self, dataset: str, block_id: str) -> list[BlockFile]:
         """Return the copies of a block as of the last scan, whole files before pieces."""
@@ -124,7 +133,10 @@ def _is_dataset_name(name: str) -> bool:
 
 
 def _update_records(
-    directory: Path, statuses: dict[str, os.stat_result], previous: dict[str, _Record]
+    directory: Path,
+    statuses: dict[str, os.stat_result],
+    previous: dict[str, _Record],
+    on_progress: Callable[[], None],
 ) -> dict[str, _Record]:
     records = {
         path: previous[path]
@@ -134,12 +146,12 @@ def _update_records(
     changed = {path: status for path, status in statuses.items() if path not in records}
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         futures = {
-            path: executor.submit(_create_record, directory, path, status)
+            path: executor.submit(_create_record, directory, path, status, on_progress)
             for path, status in changed.items()
             if status.st_size >= _MINIMUM_THREADED_BYTES
         }
         for path in changed.keys() - futures.keys():
-            records[path] = _create_record(directory, path, changed[path])
+            records[path] = _create_record(directory, path, changed[path], on_progress)
     return records | {path: future.result() for path, future in futures.items()}
 
 
@@ -151,10 +163,13 @@ def _apply_decoding_problems(
             records[path] = _Record(record.signature, problem=problem)
 
 
-def _create_record(directory: Path, path: str, status: os.stat_result) -> _Record:
+def _create_record(
+    directory: Path, path: str, status: os.stat_result, on_progress: Callable[[], None]
+) -> _Record:
+    on_progress()
     signature = None if is_timestamp_recent(status) else get_signature(status)
     try:
-        return _Record(signature, inspect_file(directory, path))
+        return _Record(signature, inspect_file(directory, path, on_progress))
     except FileChangedError:
         return _Record(None, problem="It is being written. Wait until the delivery is complete.")
     except OSError as error:

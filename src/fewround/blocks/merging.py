@@ -13,9 +13,8 @@ from fewround.blocks.columns import concatenate_columns
 from fewround.blocks.reader import BlockReader
 from fewround.blocks.records import MINIMUM_SEGMENT_ROWS, BlockFile
 from fewround.protocol.messages import RowRange, count_rows
-from fewround.protocol.rows import Batch
+from fewround.protocol.rows import MERGED_ID_PREFIX, Batch
 
-MERGED_ID_PREFIX = "merged:"  # of the `block_id` of a merged batch, which names no block
 _MAXIMUM_ROW_COUNT = 2**18
 _MAXIMUM_FILE_COUNT = 128  # a task cannot be interrupted while one batch is decoded
 

@@ -3,6 +3,7 @@
 import os
 import sys
 import time
+from collections.abc import Callable
 from itertools import accumulate, pairwise
 from pathlib import Path
 
@@ -69,7 +70,9 @@ def is_timestamp_recent(status: os.stat_result) -> bool:
     return abs(time.time_ns() - status.st_ctime_ns) < resolution_ns
 
 
-def inspect_file(directory: Path, path: str) -> BlockFile:
+def inspect_file(
+    directory: Path, path: str, on_progress: Callable[[], None] = lambda: None
+) -> BlockFile:
     """Hash the file at `directory / path` and read its footer.
 
     Raises `ValueError` if the content is at fault, and `OSError` or `FileChangedError` if the
@@ -79,7 +82,7 @@ def inspect_file(directory: Path, path: str) -> BlockFile:
     with open_regular_file(directory / path) as descriptor:
         status = os.fstat(descriptor)
         _check_magic(descriptor, status.st_size)
-        block_id, checksums = hash_file(descriptor, status.st_size, partitions)
+        block_id, checksums = hash_file(descriptor, status.st_size, partitions, on_progress)
         signature = get_signature(status)
         if get_signature(os.fstat(descriptor)) != signature:
             raise FileChangedError

@@ -6,9 +6,12 @@ from collections.abc import Iterable, Iterator, Mapping, Set
 from msgspec import Struct
 from msgspec.structs import replace
 
+from fewround.coordinator.commit_deletions import select_possible_rewrites
 from fewround.coordinator.commit_obstacles import (
     create_block_obstacle,
+    create_deletion_obstacle,
     create_obstacle,
+    create_row_count_obstacle,
     create_unreadable_obstacle,
 )
 from fewround.coordinator.commit_selection import Selection, list_committed_names
@@ -79,15 +82,15 @@ class _Rules:
         if not is_confirmed:
             yield from self._check_workers()
             yield from self._check_held_blocks()
+            yield from self._check_deletions()
         yield from self._check_lost_blocks(is_confirmed)
         yield from self._check_replicas()
         yield from self._check_conflicts()
         yield from self._check_duplicates()
         yield from list_obstacles
-        if expected not in (None, self.selection.row_count):
-            yield create_obstacle(
-                "unexpected_row_count", found=self.selection.row_count, expected=expected or 0
-            )
+        if expected is not None and expected != self.selection.row_count:
+            deletions = list(self.selection.deletions.values())
+            yield create_row_count_obstacle(self.selection.row_count, expected, deletions)
 
     def _is_list_exact(self) -> bool:
         """With worker-local paths, only `worker:path` entries can show that a file is absent."""
@@ -97,8 +100,14 @@ class _Rules:
         return all(name.partition(":")[0] in workers for name in self.selection.files)
 
     def _check_workers(self) -> Iterator[Obstacle]:
-        if self.survey.silent_workers:
-            yield create_obstacle("silent_members", workers=self.survey.silent_workers)
+        if silent := set(self.survey.silent_workers) - self.survey.inventories.keys():
+            yield create_obstacle("silent_members", workers=silent)
+        if stalled := [
+            scan
+            for scan in self.survey.stalled
+            if scan.worker in self.dataset.members or self.dataset.latest_snapshot is None
+        ]:
+            yield create_obstacle("stalled_scans", workers=(scan.worker for scan in stalled))
         with_files = self.survey.workers_with_files
         if self.dataset.latest_snapshot is None and len(with_files) < self.dataset.worker_count:
             yield create_obstacle(
@@ -112,8 +121,8 @@ class _Rules:
 
     def _check_held_blocks(self) -> Iterator[Obstacle]:
         blocks: defaultdict[ObstacleCode, list[HeldBlock]] = defaultdict(list)
-        conflicts = self._find_conflicts() if self.selection.doubtful else {}
-        for key, code in self.selection.doubtful.items():
+        conflicts = self._find_conflicts() if self.selection.ambiguous_blocks else {}
+        for key, code in self.selection.ambiguous_blocks.items():
             if conflicts.keys().isdisjoint(self.selection.get_locations(key)):
                 blocks[code].append(self.survey.blocks[key])
         for key in (
@@ -122,6 +131,17 @@ class _Rules:
             blocks["incomplete_pieces"].append(self.survey.blocks[key])
         for code in sorted(blocks):
             yield create_block_obstacle(code, blocks[code])
+
+    def _check_deletions(self) -> Iterator[Obstacle]:
+        selection = self.selection
+        deletions = [
+            selection.deletions[key]
+            for key in selection.deletions.keys() - selection.ambiguous_blocks.keys()
+        ]
+        if not deletions or self.request.expect_rows is not None:  # the total's obstacle has them
+            return
+        if rewrites := select_possible_rewrites(deletions, selection.list_additions()):
+            yield create_deletion_obstacle(rewrites)
 
     def _check_lost_blocks(self, is_confirmed: bool) -> Iterator[Obstacle]:
         tombstones: defaultdict[str, list[HeldBlock]] = defaultdict(list)

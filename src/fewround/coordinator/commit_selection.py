@@ -5,6 +5,7 @@ from fnmatch import fnmatchcase
 
 from msgspec.structs import replace
 
+from fewround.coordinator.commit_deletions import find_deletions
 from fewround.coordinator.commit_survey import Survey
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import ObstacleCode
@@ -48,8 +49,9 @@ class Selection:
         self.new_by_location = {
             location: key for key in sorted(self.new) for location in self.get_locations(key)
         }
-        self.doubtful = self._drop_superseded_blocks()
+        self.ambiguous_blocks = self._drop_superseded_blocks()
         self.dropped = self.previous.keys() - self.selected
+        self.deletions = find_deletions(previous, self.selected - self.new, survey)
 
         created = {key: self._create_block(key) for key in sorted(self.selected)}
         self.blocks |= created
@@ -78,7 +80,7 @@ class Selection:
         """
         if self.files is not None:
             return {}
-        doubtful: dict[str, ObstacleCode] = {}
+        ambiguous_blocks: dict[str, ObstacleCode] = {}
         for key, block in self.previous.items():
             if key not in self.selected:
                 continue
@@ -86,16 +88,16 @@ class Selection:
                 if key not in self.survey.whole or self.is_removal_allowed(block):
                     self.selected.remove(key)
                 else:
-                    doubtful[key] = "superseded_copies"
+                    ambiguous_blocks[key] = "superseded_copies"
             elif self.is_removal_allowed(block) and self._has_lost_holder(key):
-                doubtful[key] = "incomplete_removal"
+                ambiguous_blocks[key] = "incomplete_removal"
         row_count = self._settled_row_count + sum(
-            self.survey.blocks[key].row_count for key in self.selected - doubtful.keys()
+            self.survey.blocks[key].row_count for key in self.selected - ambiguous_blocks.keys()
         )
-        if doubtful and row_count == self.request.expect_rows:
-            self.selected -= doubtful.keys()
+        if ambiguous_blocks and row_count == self.request.expect_rows:
+            self.selected -= ambiguous_blocks.keys()
             return {}
-        return doubtful
+        return ambiguous_blocks
 
     def _create_block(self, key: str) -> HeldBlock:
         """Return the entry of a selected identity in the next snapshot."""
@@ -111,15 +113,37 @@ class Selection:
         if previous is None:
             return replace(block, path=path, locations=locations)
         known = {*previous.get_locations(), *previous.former_locations, *self.get_locations(key)}
-        silent_holders = set(previous.holders).intersection(self.survey.silent_workers)
+        absent_holders = set(previous.holders).intersection(self.survey.silent_workers)
+        absent_holders |= self._get_pending_deletions(key)
         return HeldBlock(
             block.id,
             path,
             block.row_count,
-            holders=tuple(sorted(silent_holders.union(block.holders))),
+            holders=tuple(sorted(absent_holders.union(block.holders))),
             locations=locations,
             former_locations=tuple(sorted(known - current - self.new_by_location.keys())),
         )
+
+    def _get_pending_deletions(self, key: str) -> frozenset[str]:
+        """Return the workers that stay last holders, since a rewrite may add its files later."""
+        deletion = self.deletions.get(key)
+        is_result_stated = self.request.expect_rows is not None or self.files is not None
+        if deletion is None or deletion.is_explained or is_result_stated:
+            return frozenset()
+        return deletion.workers if deletion.is_under_replicated else frozenset()
+
+    def list_additions(self) -> list[HeldBlock]:
+        """Return the new blocks that have more rows than the blocks that they replace."""
+        replaced_row_counts = {
+            self.find_successor(block.get_locations()): block.row_count
+            for key, block in sorted(self.previous.items())
+            if key in self.dropped or key in self.ambiguous_blocks
+        }
+        return [
+            self.blocks[key]
+            for key in sorted(self.new)
+            if self.blocks[key].row_count > replaced_row_counts.get(key, 0)
+        ]
 
     def list_selected_paths(self, block: HeldBlock) -> list[str]:
         """Return the paths of a surveyed block, without those that --files leaves out."""

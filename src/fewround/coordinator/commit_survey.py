@@ -12,17 +12,22 @@ from fewround.store.records import DatasetRecord, HeldBlock, get_identity
 
 
 class Survey:
-    """The inventories of the workers that answered, merged."""
+    """The inventories of the workers that answered, merged. A stalled worker is silent."""
 
     def __init__(self, dataset: DatasetRecord, inventories: Mapping[str, Inventory]) -> None:
+        self.dataset, self.inventories = dataset, inventories
         self.has_local_paths = dataset.worker_local_paths
-        self.workers = set(inventories)
+        self.workers = {worker for worker in inventories if not inventories[worker].stall_reason}
         self.workers_with_files = {worker for worker in inventories if inventories[worker].files}
         self.silent_workers = sorted(set(dataset.members) - self.workers)
         self.unreadable = [
             UnreadableFile(problem.path, worker, problem.message)
             for worker in sorted(inventories)
             for problem in inventories[worker].problems
+        ]
+        self.stalled = [
+            UnreadableFile(".", worker, inventories[worker].stall_reason)
+            for worker in sorted(inventories.keys() - self.workers)
         ]
         self.whole: dict[str, HeldBlock] = {}  # blocks with at least one whole copy
         self.pieces: defaultdict[str, list[tuple[str, str, Piece]]] = defaultdict(list)

@@ -5,6 +5,11 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from fewround.coordinator.commit import plan_commit
+from fewround.coordinator.commit_compactions import (
+    ComputeFingerprints,
+    check_candidates,
+    find_candidates,
+)
 from fewround.coordinator.commit_survey import Survey, locate_blocks
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import BlockLocation, CommitOutcome, DatasetDescription
@@ -14,13 +19,27 @@ from fewround.store.repository import Repository
 
 
 async def commit_dataset(
-    repository: Repository, name: str, request: CommitRequest, inventories: Mapping[str, Inventory]
+    repository: Repository,
+    name: str,
+    request: CommitRequest,
+    inventories: Mapping[str, Inventory],
+    compute_fingerprints: ComputeFingerprints | None = None,
 ) -> CommitOutcome:
-    """Commit what the workers in `inventories` hold. Members that it lacks are silent."""
+    """Commit what the workers in `inventories` hold. Members that it lacks are silent.
+
+    `compute_fingerprints` is None only if the inventories describe no real files.
+    """
     dataset = repository.datasets[name]
     previous = await repository.load_blocks(dataset)
     committed_ids = await repository.load_committed_ids(name)
     plan = plan_commit(dataset, previous, committed_ids, request, inventories)
+    is_result_stated = request.expect_rows is not None or request.files is not None
+    if compute_fingerprints and not (is_result_stated or plan.outcome.obstacles):
+        candidates = find_candidates(previous, plan.blocks)
+        if candidates and (
+            obstacle := await check_candidates(name, candidates, compute_fingerprints)
+        ):
+            return replace(plan.outcome, status="refused", obstacles=[obstacle])
     if plan.outcome.status in ("refused", "dry_run"):
         return plan.outcome
     dataset = await repository.commit_snapshot(dataset, plan.blocks, plan.members)
@@ -61,5 +80,5 @@ async def describe_dataset(
         under_replicated=sorted(under_replicated, key=lambda block: block.path),
         uncommitted=locate_blocks(survey.blocks[key] for key in unknown - tombstones),
         tombstoned=locate_blocks(survey.blocks[key] for key in tombstones),
-        unreadable=survey.unreadable,
+        unreadable=survey.unreadable + survey.stalled,
     )

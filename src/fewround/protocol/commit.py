@@ -6,6 +6,7 @@ from msgspec import Struct
 
 ObstacleCode = Literal[
     "silent_members",
+    "stalled_scans",
     "too_few_workers",
     "unreadable_files",
     "missing_blocks",
@@ -15,6 +16,9 @@ ObstacleCode = Literal[
     "tombstoned_versions",
     "superseded_copies",
     "incomplete_removal",
+    "incomplete_rewrite",
+    "repeated_rows",
+    "comparison_failed",
     "incomplete_pieces",
     "unexpected_row_count",
     "missing_listed_files",

@@ -46,6 +46,7 @@ class Inventory(Struct, frozen=True):
 
     files: tuple[FileEntry, ...] = ()
     problems: tuple[FileProblem, ...] = ()
+    stall_reason: str = ""  # set if the scan makes no progress, so the files are unknown
 
 
 class Block(Struct, frozen=True, array_like=True, gc=False):

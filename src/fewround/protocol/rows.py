@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 
 ColumnKind = Literal["integer", "float", "boolean", "string", "date", "timestamp", "unsupported"]
 
+MERGED_ID_PREFIX = "merged:"  # of the `block_id` of a merged batch, which names no block
+
 
 @dataclass(frozen=True, slots=True)
 class Column:

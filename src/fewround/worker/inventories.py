@@ -14,6 +14,10 @@ from fewround.blocks.reader import BlockReader
 from fewround.protocol.datasets import FileProblem, Inventory
 from fewround.protocol.messages import Scan, ScanReply
 
+# Checks are counted instead of seconds, so that a paused process does not report a stall.
+PROGRESS_CHECK_SECONDS = 1.0
+STALL_CHECK_COUNT = 30
+
 logger = structlog.get_logger()
 
 
@@ -23,6 +27,9 @@ class _DatasetState:
     inventory: Inventory | None = None
     version: str = ""
     sequence: int = -1  # of the start of the scan that returned `inventory`
+    scan: asyncio.Task[None] | None = None  # outlives its requests, so a stall costs one thread
+    step_count: int = 0  # the scanner's, at the last check
+    idle_check_count: int = 0
 
 
 class InventoryService:
@@ -38,15 +45,39 @@ class InventoryService:
         received_at, request_sequence = time.time(), next(self._sequence)
         state = self._states[scan.dataset]
         async with state.lock:
-            if state.sequence < request_sequence:
-                await self._refresh_state(scan.dataset, state)
+            while state.sequence < request_sequence:
+                if state.scan is None or state.scan.done():
+                    refresh = self._refresh_state(scan.dataset, state, next(self._sequence))
+                    state.scan = asyncio.create_task(refresh)
+                    state.idle_check_count = 0
+                if state.idle_check_count >= STALL_CHECK_COUNT:
+                    self._count_idle_checks(scan.dataset, state)
+                if state.idle_check_count >= STALL_CHECK_COUNT:
+                    self._report_stall(scan.dataset, state)
+                    break
+                await asyncio.wait([state.scan], timeout=PROGRESS_CHECK_SECONDS)
+                self._count_idle_checks(scan.dataset, state)
         changed = None if state.version == scan.known_version else state.inventory
         return ScanReply(
             scan.scan_id, scan.dataset, scan.job_id, received_at, state.version, changed
         )
 
-    async def _refresh_state(self, dataset: str, state: _DatasetState) -> None:
-        sequence = next(self._sequence)
+    def _count_idle_checks(self, dataset: str, state: _DatasetState) -> None:
+        step_count = self._scanner.get_step_count(dataset)
+        state.idle_check_count = state.idle_check_count + 1 if step_count == state.step_count else 0
+        state.step_count = step_count
+
+    def _report_stall(self, dataset: str, state: _DatasetState) -> None:
+        if state.inventory and state.inventory.stall_reason:
+            return
+        logger.error("scan_stalled", dataset=dataset)
+        reason = (
+            f"The scan has made no progress for {STALL_CHECK_COUNT * PROGRESS_CHECK_SECONDS:g} "
+            "seconds, so the worker's files are unknown. Check its volume for a hung mount."
+        )
+        state.inventory, state.version = Inventory(stall_reason=reason), secrets.token_hex(8)
+
+    async def _refresh_state(self, dataset: str, state: _DatasetState, sequence: int) -> None:
         try:
             inventory = await asyncio.to_thread(self._scanner.scan, dataset)
         except Exception as error:  # without a reply, the worker would count as silent

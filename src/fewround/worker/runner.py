@@ -14,13 +14,13 @@ from typing import Any
 import numpy as np
 import structlog
 
-from fewround.blocks.merging import MERGED_ID_PREFIX, iterate_block_batches, iterate_merged_batches
+from fewround.blocks.merging import iterate_block_batches, iterate_merged_batches
 from fewround.blocks.reader import BlockReader, BlockUnavailableError
 from fewround.errors import RefusalError
 from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
-from fewround.protocol.rows import Batch
+from fewround.protocol.rows import MERGED_ID_PREFIX, Batch
 from fewround.request_types import decode_request
 from fewround.worker.priority import CoreQueue, Ticket
 
