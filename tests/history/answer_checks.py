@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from tests.history.history import covers_rows, create_blocks
-from tests.history.oracle import MODELS_BY_FORMULA, fit_pooled
+from tests.history.oracle import MODELS_BY_FORMULA, compute_null_deviance, fit_pooled
 
 ORACLE_PRECISION = 1e-7  # standard errors
 MANIFEST_FIELDS = (
@@ -42,7 +42,7 @@ def has_expected_names(result, pooled):
 
 
 def check_pooled_fit(history):
-    """Estimates, standard errors, deviance and row count are those of the snapshot's rows."""
+    """Estimates, standard errors, deviances and row count are those of the snapshot's rows."""
     for job, pooled in list_pooled_fits(history):
         result = job.result
         if not has_expected_names(result, pooled):
@@ -60,6 +60,12 @@ def check_pooled_fit(history):
             yield f"Job {job.id}: deviance {result['deviance']}, expected {pooled.deviance}"
         if result["row_count"] != pooled.row_count:
             yield f"Job {job.id}: row_count {result['row_count']}, expected {pooled.row_count}"
+        null_deviance = compute_null_deviance(
+            MODELS_BY_FORMULA[job.submission["model"]["formula"]],
+            create_blocks(history.get_descriptions(result["manifest"]["snapshot"])),
+        )
+        if not abs(result["null_deviance"] - null_deviance) <= 1e-7 * null_deviance:
+            yield f"Job {job.id}: null_deviance {result['null_deviance']}, expected {null_deviance}"
 
 
 def check_manifest(history):
@@ -68,6 +74,7 @@ def check_manifest(history):
         manifest = job.result["manifest"]
         if missing_fields := [name for name in MANIFEST_FIELDS if not manifest.get(name)]:
             yield f"Job {job.id}: the manifest lacks {missing_fields}"
+            continue
         listed, expected = (
             sorted((block["path"], block["id"], block["row_count"]) for block in blocks)
             for blocks in (manifest["blocks"], descriptions)
@@ -76,6 +83,19 @@ def check_manifest(history):
             yield f"Job {job.id}: blocks differ from the delivery in {set(listed) ^ set(expected)}"
         if not manifest["diagnostics"]["round_count"] == len(manifest["rounds"]) <= 25:
             yield f"Job {job.id}: round_count differs from the {len(manifest['rounds'])} rounds"
+        row_count = sum(block["row_count"] for block in descriptions)
+        accounted_count = job.result["row_count"] + manifest["excluded_row_count"]
+        if not accounted_count == manifest["snapshot_row_count"] == row_count:
+            yield f"Job {job.id}: {accounted_count} rows are used or excluded, expected {row_count}"
+        if manifest["pilot"]["estimate"] != manifest["rounds"][0]["estimate"]:
+            yield f"Job {job.id}: the first round did not run at the pilot's estimate"
+        workers = defaultdict(set)
+        for contribution in manifest["rounds"][-1]["contributions"]:
+            for index, _, _ in list_ranges(manifest, contribution):
+                workers[index].add(contribution["worker"])
+        for index, block in enumerate(manifest["blocks"]):
+            if set(block["workers"]) != workers[index]:
+                yield f"Job {job.id}: {block['path']} was covered by {sorted(workers[index])}"
 
 
 def list_ranges(manifest, contribution):
@@ -84,7 +104,7 @@ def list_ranges(manifest, contribution):
 
 
 def check_exactly_once(history):
-    """In each round, the contributions' ranges tile every block."""
+    """In each round, the contributions' ranges tile every block. Only a pilot may omit rows."""
     for job, descriptions in history.list_fits():
         manifest = job.result["manifest"]
         for round_index, entry in enumerate(manifest["rounds"]):
@@ -96,8 +116,10 @@ def check_exactly_once(history):
                 total = sum(stop - start for start, stop in ranges[index])
                 if total != block["row_count"] or not covers_rows(ranges[index], total):
                     yield f"Job {job.id}, round {round_index}: {block['path']} has {ranges[index]}"
-            if entry["row_count"] != sum(block["row_count"] for block in descriptions):
-                yield f"Job {job.id}, round {round_index}: row_count is {entry['row_count']}"
+        row_count = sum(block["row_count"] for block in descriptions)
+        for entry in manifest["exchanges"] + manifest["rounds"]:
+            if entry["name"] not in ("holders", "pilot") and entry["row_count"] != row_count:
+                yield f"Job {job.id}, {entry['name']}: row_count is {entry['row_count']}"
 
 
 def check_current_contributions(history):

@@ -30,6 +30,16 @@ def list_uncommitted_paths(history, snapshot, files):
     return [path for path, rows in files.items() if not (rows[0] in ids if rows else path in paths)]
 
 
+def has_damaged_or_changing_copy(history, job, path):
+    """A file that is being overwritten is damaged until the write ends."""
+    for worker in history.list_workers():
+        states = history.list_disk_states(worker, job.submitted_at, job.finished_at)
+        versions = [files[path] for files in states if path in files]
+        if None in versions or any(rows != versions[0] for rows in versions):
+            return True
+    return False
+
+
 def explain_false_block_refusal(history, job, snapshot, paths):
     if job.finished_at - job.submitted_at < job.submission["delay_timeout"]:
         return "it came before delay_timeout"
@@ -46,6 +56,10 @@ def explain_false_block_refusal(history, job, snapshot, paths):
         ranges = [rows[1:] for rows in held_rows if rows[0] == blocks[path]["id"]]
         if covers_rows(ranges, blocks[path]["row_count"]):
             return f"{path} had a reachable holder throughout"
+    if job.final_body["reason"]["code"] == "unreadable_block" and not any(
+        has_damaged_or_changing_copy(history, job, path) for path in paths
+    ):
+        return "no worker had a damaged copy"
     return None
 
 

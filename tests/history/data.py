@@ -53,7 +53,9 @@ def generate_codes(block):
         generator.integers(size, size=block.row_count) for size in GRID_SHAPE[:-1]
     )
     region_effects = generator.normal(scale=0.25, size=GRID_SHAPE[0])
-    rate = np.exp(-1 + region_effects[region] + 0.1 * power - 0.04 * age)
+    # The slope alternates by index and version, so that no block's is close to the pooled one.
+    power_slope = 0.1 + 0.1 * (-1) ** (block.index + block.version)
+    rate = np.exp(-1 + region_effects[region] + power_slope * power - 0.04 * age)
     claims = generator.poisson(rate * GRID["exposure"][exposure])
     return region, power, age, exposure, np.minimum(claims, GRID_SHAPE[-1] - 1)
 

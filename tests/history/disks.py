@@ -10,6 +10,8 @@ from pathlib import Path
 from tests.history import data
 from tests.history.clients import run_command
 
+DELIVERIES_PER_BURST = 8
+
 
 @dataclasses.dataclass(frozen=True)
 class File:
@@ -108,4 +110,6 @@ class Disks:
                 time.sleep(generator.uniform(0, 0.4))
             self.recorder.call(client, "commit_dataset", **options)
             workload.commit_blocks(client, event, blocks)
-        workload.stopping.wait(generator.choice([2, 4, 8, 24]))
+        # The mean interval is under 5 s. The long one lets waiting jobs outlast an outage.
+        is_long = len(self.versions) % DELIVERIES_PER_BURST == 0
+        workload.stopping.wait(24 if is_long else generator.uniform(1, 3))

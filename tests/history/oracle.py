@@ -1,7 +1,7 @@
 """The submitted models, and their pooled fits by dense Fisher scoring over counted rows."""
 
 import functools
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from scipy.special import expit, xlogy
@@ -124,3 +124,8 @@ def fit_pooled(model, blocks):
             )
         estimate = estimate + step
     raise ArithmeticError(f"The pooled fit of {specification} did not converge in 100 iterations")
+
+
+@functools.cache
+def compute_null_deviance(model, blocks):
+    return fit_pooled(replace(model, columns={}), blocks).deviance

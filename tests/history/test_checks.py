@@ -48,6 +48,9 @@ class Editor:
     def get_last_response(self, operation):
         return self.history.list_responses(operation)[-1][1]
 
+    def get_exchange(self, name):
+        return next(entry for entry in self.manifest["exchanges"] if entry["name"] == name)
+
     def use_estimates(self, blocks):
         estimates = fit_pooled(MODELS[0], blocks).estimates
         for row in self.result["coefficients"]:
@@ -137,6 +140,26 @@ def add_file(editor, rows):
     editor.history.events["disk"][0]["files"]["new.parquet"] = rows
 
 
+def damage_copies(editor, worker_count):
+    for event in editor.history.events["disk"][:worker_count]:
+        event["files"][editor.blocks[0].path] = None
+
+
+def refuse_damaged_copy(editor):
+    damage_copies(editor, worker_count=1)
+    editor.refuse_job("uncommitted_changes", [editor.blocks[0].path])
+
+
+def refuse_despite_intact_copy(editor):
+    damage_copies(editor, worker_count=1)
+    editor.refuse_job("unreadable_block", [editor.blocks[0].path], delay_timeout=0)
+
+
+def refuse_absent_block_as_unreadable(editor):
+    empty_disks(editor)
+    editor.refuse_job("unreadable_block", [editor.blocks[0].path], delay_timeout=0)
+
+
 EDITS = {
     "check_pooled_fit": {
         "dropped_block": lambda e: e.use_estimates(e.blocks[1:]),
@@ -146,6 +169,7 @@ EDITS = {
         "bound_above_tolerance": lambda e: e.manifest["diagnostics"].update(drift_bound=0.011),
         "standard_error": lambda e: scale_by(e.result["coefficients"][2], "standard_error", 1.021),
         "deviance": lambda e: scale_by(e.result, "deviance", 1.00003),
+        "null_deviance": lambda e: scale_by(e.result, "null_deviance", 1 + 3e-7),
         "row_count": lambda e: add_to(e.result, "row_count", 1),
         "missing_coefficient": lambda e: e.result["coefficients"].pop(),
     },
@@ -153,18 +177,25 @@ EDITS = {
         "other_block": lambda e: e.manifest["blocks"][0].update(id="0" * 32),
         "no_pilot": lambda e: e.manifest.pop("pilot"),
         "missing_round": lambda e: e.manifest["rounds"].pop(),
+        "excluded_rows": lambda e: add_to(e.manifest, "excluded_row_count", 1),
+        "other_worker": lambda e: e.manifest["blocks"][0].update(workers=["other"]),
+        "other_pilot": lambda e: add_to(e.manifest["pilot"]["estimate"], 0, 1e-6),
     },
     "check_exactly_once": {
         "dropped_contribution": lambda e: e.manifest["rounds"][0]["contributions"].pop(),
         "doubled_row": lambda e: e.contribution["ranges"].append([0, 0, 1]),
         "overlap_and_gap": overlap_ranges,
         "round_row_count": lambda e: add_to(e.manifest["rounds"][0], "row_count", -1),
+        "levels_row_count": lambda e: add_to(e.get_exchange("levels"), "row_count", -1),
     },
     "check_current_contributions": {
         "stale_token": lambda e: e.contribution.update(token="earlier"),
         "reused_token": reuse_token,
     },
-    "check_holders": {"served_from_cache": empty_disks},
+    "check_holders": {
+        "served_from_cache": empty_disks,
+        "served_from_damaged_file": lambda e: damage_copies(e, worker_count=2),
+    },
     "check_immutable_results": {"other_bytes": change_result_bytes},
     "check_durable_jobs": {
         "not_found": lambda e: e.append_call("get_job", None, "not_found", job_id=e.job.id),
@@ -196,6 +227,9 @@ EDITS = {
             "unreachable_blocks", [e.blocks[0].path], delay_timeout=0
         ),
         "committed_file": lambda e: e.refuse_job("uncommitted_changes", [e.blocks[0].path]),
+        "damaged_copy_as_uncommitted": refuse_damaged_copy,
+        "intact_copy_as_unreadable": refuse_despite_intact_copy,
+        "absent_as_unreadable": refuse_absent_block_as_unreadable,
         "unrequested_cancellation": lambda e: e.end_job("cancelled"),
         "failure": lambda e: e.end_job("failed", error="No memory"),
     },
@@ -227,7 +261,7 @@ def test_check_detects_each_edit(recorded_events, check):
 
 
 @pytest.mark.parametrize("model", MODELS, ids=lambda model: model.specification["formula"])
-def test_one_wrong_block_moves_the_estimate_by_ten_times_the_tolerance(model):
+def test_one_wrong_block_moves_the_estimate_by_half_a_standard_error(model):
     blocks = tuple(data.list_initial_blocks(worker_count=3, base_row_count=100_000))
     pooled = fit_pooled(model, blocks)
     for block in blocks:
@@ -237,4 +271,4 @@ def test_one_wrong_block_moves_the_estimate_by_ten_times_the_tolerance(model):
                 abs(estimate - pooled.estimates[name]) / pooled.standard_errors[name]
                 for name, estimate in fit_pooled(model, wrong).estimates.items()
             ]
-            assert max(drifts) > 0.1
+            assert max(drifts) > 0.5

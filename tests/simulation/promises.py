@@ -4,6 +4,10 @@ import zlib
 from collections import defaultdict
 from itertools import pairwise
 
+from fewround.protocol.messages import count_rows
+
+PILOT_QUORUM = 0.75
+
 
 class PromiseViolationError(AssertionError):
     pass
@@ -58,7 +62,15 @@ class ExchangeAudit:
         self.ranges_by_block.clear()
         self.checked_count = 0
         self.check_accepted(contributions)
-        if not self.accepts_quorum:
+        first_ranges = [entry.ranges[0] for entry in contributions]
+        require(first_ranges == sorted(first_ranges), "contributions are added in arrival order")
+        if self.accepts_quorum:
+            row_count = sum(count_rows(entry.ranges) for entry in contributions)
+            require(
+                row_count >= PILOT_QUORUM * count_rows(self.whole_ranges),
+                f"the pilot closed with only {row_count} rows",
+            )
+        else:
             total = sum(entry.aggregate.sums["checksum"] for entry in contributions)
             require(
                 total == compute_checksum(self.request, self.whole_ranges),

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from fewround.coordinator.core.ledger import Ledger
-from tests.simulation import faults
+from tests.simulation import faults, promises
 from tests.simulation.promises import PromiseViolationError
 from tests.simulation.world import Store, run_schedule
 
@@ -29,6 +29,15 @@ def ignore_last_range(ledger):
     return len(list(ledger.get_uncovered_rows())) <= 1
 
 
+def ignore_last_row(ledger):
+    return sum(stop - start for _, start, stop in ledger.get_uncovered_rows()) <= 1
+
+
+def ignore_repeated_parts(ledger):
+    """Unlike the two above, this leaves the constant-time path of a repeated exchange in use."""
+    return not ledger._rows
+
+
 @pytest.mark.parametrize(
     ("owner", "guard", "replacement", "promise"),
     [
@@ -36,12 +45,15 @@ def ignore_last_range(ledger):
         (Ledger, "is_current", ignore_epoch, "promise 2"),
         (Ledger, "is_disjoint", lambda ledger, ranges: True, "promise 1"),
         (Ledger, "is_tiled", ignore_last_range, "promise 4"),
+        (Ledger, "is_tiled", ignore_last_row, "promise 4"),
+        (Ledger, "is_tiled", ignore_repeated_parts, "promise 4"),
         (Store, "is_current", lambda store, epoch: True, "promise 3"),
     ],
-    ids=["token", "epoch fencing", "overlap", "tiling", "store fencing"],
+    ids=["token", "epoch fencing", "overlap", "last range", "last row", "parts", "store fencing"],
 )
 def test_removing_a_guard_is_caught(monkeypatch, owner, guard, replacement, promise):
     monkeypatch.setattr(owner, guard, replacement)
+    monkeypatch.setattr(promises, "PILOT_QUORUM", 0)  # a round must expose it, not the pilot
     with pytest.raises(PromiseViolationError, match=promise):
         for seed in range(1, 1000):
             run_schedule(seed)

@@ -1,0 +1,19 @@
+"""docs/guarantees.md names every check of the history checker, and only checks that exist."""
+
+import re
+from pathlib import Path
+
+from tests.history.checker import CHECKS
+
+TESTS_DIRECTORY = Path(__file__).parents[1]
+PAGE = (TESTS_DIRECTORY.parent / "docs" / "guarantees.md").read_text()
+
+
+def test_page_names_exactly_the_checks_of_the_checker():
+    assert set(re.findall(r"`(check_\w+)`", PAGE)) == {check.__name__ for check in CHECKS}
+
+
+def test_every_named_test_file_exists():
+    paths = set(re.findall(r"`(\w+/(?:test_\w+\.py)?)`", PAGE)) - {"tests/"}
+    assert paths
+    assert {path for path in paths if not (TESTS_DIRECTORY / path).exists()} == set()
