@@ -41,3 +41,26 @@ in the meaning of a sum, so the release number is part of the version too.
 - A leader that reaches etcd and no worker could resign. With all workers down, leadership would then
   rotate and no coordinator would report why the jobs wait.
 - Requiring most members to confirm the store would leave no way to retire them once they are lost.
+
+## Second audit: old stores, clocks and an isolated leader
+
+| Fault | Fix | Regression test |
+|---|---|---|
+| An old store served finished jobs at once, including one that was deleted later | They wait until the running workers could report | `test_old_store_does_not_serve_a_deleted_job` |
+| An empty store answered "no such job" 1.5 s after its start, with no worker connected | It needs one worker too, except for `status` and `dataset create`. A coordinator also keeps its own mark | `test_coordinator_without_workers_serves_only_what_cannot_mislead` |
+| `status` answered 503 while all workers were down | It answers, with `is_store_confirmed: false` | The same |
+| A resumed job's age was the difference of two leaders' clocks. A fast clock made files that preceded the job look later: yesterday's answer | A worker keeps the inventory of each job's first scan | `test_fast_clock_of_a_new_leader_does_not_hide_an_uncommitted_file` |
+| A leader that reached etcd and no worker kept leading | It publishes its worker count in its fence, and a standby with over twice as many replaces the fence by compare-and-swap | `test_leader_hands_over_only_to_a_standby_that_hears_workers` |
+
+Options rejected, by reasoning:
+
+- Serving no finished job without a worker closes the last gap (a deleted result on an old store, all
+  workers down), but makes every result unreadable during an outage of the workers.
+- Trusting the coordinator's own mark in place of a worker: with SQLite it is on the store's disk, and
+  is rolled back with it.
+- Requiring a worker that has a mark: workers with ephemeral state directories would never confirm.
+- An age of zero for every resumed job is safe, but any delivery during a failover would refuse the job.
+  It remains the fallback for a worker that has restarted.
+- Storing "the check has passed" costs a write per job, and misses a failover in the first second.
+- A standby that counts its open connections would take over when all workers lose power, because the
+  connections stay open for 15 s. Hence the probe.

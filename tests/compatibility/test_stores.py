@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from fewround import Fit
-from fewround.worker.marks import MarkFile
+from fewround.store.marks import MarkFile
 from tests.support.cluster import run_cluster, run_command
 from tests.support.fixtures import FORMAT_1, get_result_path, read_result
 

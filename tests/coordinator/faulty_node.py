@@ -14,11 +14,12 @@ from pathlib import Path
 from fewround.cluster import launcher
 from fewround.cluster.state import LocalNode, load_cluster
 from fewround.store.sqlite import SqliteStore
+from fewround.worker import service
 from fewround.worker.runner import TaskRunner
 
 ROOT = Path(sys.argv[1])
 run_task, compute = TaskRunner.run_task, TaskRunner._compute
-create_reserve = SqliteStore._create_reserve
+create_reserve, open_socket = SqliteStore._create_reserve, service._open_socket
 
 
 def read_fault(name):
@@ -46,6 +47,13 @@ def create_reserve_unless_full(store):
     create_reserve(store)
 
 
+async def open_socket_unless_blocked(client, url, query):
+    if f":{read_fault('blocked_port')}/" in url:
+        raise ConnectionRefusedError
+    return await open_socket(client, url, query)
+
+
+service._open_socket = open_socket_unless_blocked
 TaskRunner.run_task, TaskRunner._compute = pause_and_run_task, spin_and_compute
 SqliteStore._create_reserve = create_reserve_unless_full
 os.sched_getaffinity = lambda _: {0}  # a worker with one core

@@ -72,8 +72,12 @@ def set_faults(cluster, **faults):
 def restart_with_faults(cluster, name):
     """Replace a node by one that obeys `set_faults`."""
     set_faults(cluster)
+    launch_faulty_node(cluster, name)
+    cluster.recover()
+
+
+def launch_faulty_node(cluster, name):
     cluster.kill(name)
     script, role = Path(__file__).with_name("faulty_node.py"), cluster.get_node(name).role
     command = [sys.executable, "-P", script, cluster.state_directory, role, name]
     subprocess.run(command, env=create_environment() | LAUNCHER_ENVIRONMENT, check=True)
-    cluster.recover()

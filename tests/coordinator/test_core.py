@@ -58,7 +58,7 @@ class Scenario:
                     self.outputs.append(instruction)
 
     def open_job(self, job_id="job", **fields):
-        defaults = {"committed_ids": set("abcdt"), "priority": 0, "age": 0.0, "delay_timeout": 60}
+        defaults = {"committed_ids": set("abcdt"), "priority": 0, "delay_timeout": 60}
         self.handle_event(
             events.JobOpened(job_id=job_id, snapshot=SNAPSHOT, submitted_at=0, **defaults | fields)
         )
@@ -204,8 +204,6 @@ def test_corrupt_file_is_refused_as_unreadable_after_the_timeout():
         ("n", {}, True),
         ("t", {}, False),  # a tombstone
         ("n", {"committed_ids": None}, False),  # an explicit snapshot
-        ("n", {"age": 5.0}, True),  # a resumed job, submitted after the delivery
-        ("n", {"age": 50.0}, False),  # and before it
     ],
 )
 def test_uncommitted_file_refuses_the_job(block_id, fields, is_refused):
@@ -214,6 +212,28 @@ def test_uncommitted_file_refuses_the_job(block_id, fields, is_refused):
     scenario.open_job(**fields)
     [output] = scenario.outputs
     assert isinstance(output, events.RefuseJob if is_refused else events.StartProgram)
+
+
+@pytest.mark.parametrize(("delay_seconds", "is_refused"), [(5, True), (50, False)])
+def test_returning_worker_is_checked_for_files_that_precede_the_job(delay_seconds, is_refused):
+    scenario = Scenario(first="abc")
+    scenario.start_exchange()
+    scenario.advance_time(delay_seconds)
+    scenario.inventories["second"] = Inventory((FileEntry("new.pq", "n", 1, changed_at=90),))
+    scenario.scans["second"] = []
+    scenario.handle_event(events.WorkerConnected("second"))
+    assert bool(scenario.outputs) == is_refused
+
+
+def test_delay_reason_names_a_replaced_file_and_not_its_running_worker():
+    scenario = Scenario(only="abc")
+    files = (*scenario.inventories["only"].files, FileEntry("d.pq", "t", ROW_COUNT))
+    scenario.inventories["only"] = Inventory(files)
+    scenario.start_exchange()
+    scenario.advance_time(0.1)
+    message = scenario.core.jobs["job"].delay_reason.message
+    assert "other versions of d.pq" in message
+    assert "Restart" not in message
 
 
 def test_high_priority_job_starts_before_queued_jobs():

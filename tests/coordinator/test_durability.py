@@ -3,6 +3,7 @@
 import http.client
 import json
 import shutil
+import time
 
 import pytest
 
@@ -10,12 +11,14 @@ from tests.coordinator.processes import (
     TABLE,
     check_result,
     create_submission,
+    launch_faulty_node,
     read_error_code,
     read_log,
+    set_faults,
     submit_fit,
     wait_for_state,
 )
-from tests.end_to_end.portfolio import write_blocks
+from tests.end_to_end.portfolio import create_table, write_blocks, write_table
 from tests.support.cluster import run_cluster, run_command, wait_until
 
 
@@ -112,3 +115,87 @@ def test_paused_former_leader_can_neither_save_nor_answer(cluster):
     shutil.rmtree(cluster.state_directory / "etcd")
     cluster.restart(*list_names(cluster, "etcd"), former)
     wait_until(lambda: read_error_code(cluster, "/v1/jobs", node=former) == "store_behind")
+
+
+def wait_for_response(cluster, path):
+    """Return the first error code other than a transient one, or None for a success."""
+    codes = []
+    transient = ("unreachable", "not_leader", "starting")
+    wait_until(lambda: codes.append(read_error_code(cluster, path)) or codes[-1] not in transient)
+    return codes[-1]
+
+
+@pytest.mark.parametrize("cluster", ["sqlite"], indirect=True)
+def test_old_store_does_not_serve_a_deleted_job(cluster, tmp_path):
+    job_id = submit_fit(cluster)
+    cluster.client.wait(job_id)
+    cluster.kill("coordinator-1")
+    store_directory = cluster.get_node("coordinator-1").state_directory
+    shutil.copytree(store_directory, tmp_path / "old")
+    cluster.recover()
+    cluster.client.delete_job(job_id)
+    cluster.client.wait(submit_fit(cluster))
+    cluster.kill("coordinator-1")
+    shutil.rmtree(store_directory)
+    (tmp_path / "old").rename(store_directory)
+    cluster.restart("coordinator-1")
+    assert wait_for_response(cluster, f"/v1/jobs/{job_id}/result") == "store_behind"
+
+
+@pytest.mark.parametrize("cluster", ["sqlite"], indirect=True)
+def test_coordinator_without_workers_serves_only_what_cannot_mislead(cluster):
+    job_id = submit_fit(cluster)
+    expected = cluster.client.wait(job_id)
+    kill_nodes(cluster)
+    cluster.restart("coordinator-1")
+    status = cluster.client.get_status()
+    assert not status["is_store_confirmed"]
+    assert [worker["state"] for worker in status["workers"]] == ["missing"] * 3
+    assert cluster.client.wait(job_id) == expected
+    creation = {"name": "other", "worker_count": 1}
+    assert read_error_code(cluster, "/v1/datasets", creation) == "starting"
+
+    store_directory = cluster.get_node("coordinator-1").state_directory
+    cluster.kill("coordinator-1")
+    for path in store_directory.glob("store.sqlite*"):
+        path.unlink()
+    cluster.restart("coordinator-1")  # its own mark reveals the empty store
+    assert wait_for_response(cluster, "/v1/status") == "store_behind"
+
+    cluster.kill("coordinator-1")
+    shutil.rmtree(store_directory)
+    cluster.restart("coordinator-1")  # it cannot be told from a new installation
+    assert wait_for_response(cluster, "/v1/status") is None
+    assert read_error_code(cluster, "/v1/datasets", creation) is None
+    for path in (f"/v1/jobs/{job_id}", "/v1/jobs", "/v1/datasets/claims"):
+        assert read_error_code(cluster, path) == "starting"
+    cluster.restart("w0")
+    assert wait_for_response(cluster, "/v1/jobs") == "store_behind"
+
+
+@pytest.mark.parametrize("cluster", ["sqlite"], indirect=True)
+def test_file_delivered_after_the_submission_does_not_refuse_a_resumed_job(cluster):
+    cluster.kill("w0")
+    job_id = submit_fit(cluster)
+    wait_for_state(cluster, job_id, "delayed")
+    cluster.kill("coordinator-1")
+    write_table(create_table(100, seed=1), cluster.data_root / "w1/claims/new.parquet")
+    cluster.recover()
+    check_result(cluster, job_id)
+
+
+@pytest.mark.parametrize("cluster", ["etcd"], indirect=True)
+def test_leader_hands_over_only_to_a_standby_that_hears_workers(cluster):
+    former = cluster.client.get_status()
+    cluster.pause("w0")  # its connections to the standbys stay open
+    cluster.kill("w1")
+    cluster.kill("w2")
+    time.sleep(10)  # silence, the offer and a standby's probe take 7.5 s
+    assert cluster.client.get_status()["epoch"] == former["epoch"]
+
+    job_id = submit_fit(cluster, delay_timeout=60)
+    set_faults(cluster, blocked_port=cluster.local.layout.coordinator_ports[former["leader"]])
+    for name in cluster.worker_names:
+        launch_faulty_node(cluster, name)
+    check_result(cluster, job_id)
+    assert cluster.get_leader() != former["leader"]

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fewround.coordinator import execution, jobs
 from fewround.coordinator.datasets import commit_dataset
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.leader import Leader
+from fewround.coordinator.leader import Access, Leader
 from fewround.errors import RefusalError
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import Inventory
@@ -53,7 +53,7 @@ async def run_leader(store):
         await repository.create_dataset(DatasetCreation(name="claims", worker_count=1))
         await commit_files(repository, "a")
         connection = Connection()
-        leader = Leader("leader", repository, {"worker": connection}, 0.0)
+        leader = Leader("leader", repository, {"worker": connection}, 0.0, Mock(mark=None))
         task = asyncio.create_task(leader.run())
         leader.handle_message(connection, Hello(None, ()), 0)
         while not leader._is_confirmed:
@@ -150,6 +150,16 @@ async def test_key_finds_its_job_although_the_leaders_clocks_disagree(tmp_path):
 
 
 @run_in_event_loop
+async def test_fast_clock_of_a_new_leader_does_not_hide_an_uncommitted_file(tmp_path, monkeypatch):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        job_id = (await leader.jobs.submit_job(SUBMISSION)).job_id
+    monkeypatch.setattr(jobs, "time", Mock(time=lambda: 2.0**40))
+    async with run_leader(SqliteStore(tmp_path)) as (leader, connection):
+        answer_scan(leader, connection, await connection.scans.get(), "a", "b")
+        assert (await leader.jobs.wait_for_job(job_id, 10)).reason.terms == ("b",)
+
+
+@run_in_event_loop
 async def test_unfinished_jobs_are_limited(tmp_path, monkeypatch):
     monkeypatch.setattr(jobs, "MAXIMUM_UNFINISHED_JOB_COUNT", 1)
     submission = replace(SUBMISSION, idempotency_key="night")
@@ -172,4 +182,4 @@ async def test_nothing_is_served_after_a_later_mark_or_the_end_of_the_term(tmp_p
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         leader.handle_message(Mock(), Hello(replace(leader.repository.mark, revision=999), ()), 0)
         with pytest.raises(ApiError, match="later state"):  # before the store has been asked
-            leader.check_serving(needs_confirmation=False)
+            leader.check_serving(Access.NONE)

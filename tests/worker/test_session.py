@@ -11,9 +11,9 @@ from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.datasets import FileEntry, Inventory, StoreMark
 from fewround.protocol.messages import Contribution, Scan, ScanReply, Token, decode_worker_message
 from fewround.request_types import PROTOCOL_VERSION, compute_protocol_version
+from fewround.store.marks import MarkFile
 from fewround.worker import session
 from fewround.worker.inventories import InventoryService
-from fewround.worker.marks import MarkFile
 from tests.support.stores import run_in_event_loop
 
 

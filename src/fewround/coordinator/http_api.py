@@ -10,7 +10,7 @@ from msgspec import Meta, Struct
 from fewround.coordinator import catalog
 from fewround.coordinator.datasets import commit_dataset, describe_dataset
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.leader import Leader
+from fewround.coordinator.leader import Access, Leader
 from fewround.coordinator.middleware import create_json_response, require_leader
 from fewround.protocol.api import FINAL_STATES, AnySubmission, CommitRequest, DatasetCreation
 
@@ -24,16 +24,16 @@ def create_client_routes() -> list[web.RouteDef]:
     return [
         web.post("/v1/jobs", require_leader(_submit_job)),
         web.get("/v1/jobs", require_leader(_list_jobs)),
-        web.get("/v1/jobs/{job_id}", require_leader(_get_job, needs_confirmation=False)),
-        web.get("/v1/jobs/{job_id}/result", require_leader(_get_result, needs_confirmation=False)),
+        web.get("/v1/jobs/{job_id}", require_leader(_get_job, Access.STORED)),
+        web.get("/v1/jobs/{job_id}/result", require_leader(_get_result, Access.STORED)),
         web.post("/v1/jobs/{job_id}/cancel", require_leader(_cancel_job)),
         web.delete("/v1/jobs/{job_id}", require_leader(_delete_job)),
-        web.post("/v1/datasets", require_leader(_create_dataset)),
+        web.post("/v1/datasets", require_leader(_create_dataset, Access.STORED)),
         web.get("/v1/datasets", require_leader(_list_datasets)),
         web.get("/v1/datasets/{name}", require_leader(_get_dataset)),
         web.post("/v1/datasets/{name}/commits", require_leader(_commit_dataset)),
         web.delete("/v1/datasets/{name}/workers/{worker}", require_leader(_retire_worker)),
-        web.get("/v1/status", require_leader(_get_status)),
+        web.get("/v1/status", require_leader(_get_status, Access.STORED)),
     ]
 
 
@@ -69,6 +69,8 @@ async def _delete_job(request: web.Request, leader: Leader) -> web.Response:
 
 
 async def _create_dataset(request: web.Request, leader: Leader) -> web.Response:
+    if leader.list_members():  # a new installation may create its datasets before any worker runs
+        leader.check_serving()
     creation: DatasetCreation = await _read_body(request, DatasetCreation, {})
     await leader.repository.create_dataset(creation)
     return await _describe_dataset(leader, creation.name)
@@ -118,10 +120,11 @@ def _get_dataset_name(request: web.Request, leader: Leader) -> str:
 
 
 def _get_job_id(request: web.Request, leader: Leader) -> str:
-    """A final job never changes, so it is served before the workers have confirmed the store."""
+    """A final job never changes, so it is served even if no worker runs."""
     job_id = request.match_info["job_id"]
     job = leader.repository.jobs.get(job_id)
-    leader.check_serving(needs_confirmation=job is None or job.status not in FINAL_STATES)
+    if job is None or job.status not in FINAL_STATES:
+        leader.check_serving()
     return job_id
 
 

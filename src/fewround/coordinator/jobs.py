@@ -205,7 +205,6 @@ class JobService:
     ) -> Execution:
         """`submission` is None for a job that an earlier leader accepted."""
         repository = self._repository
-        age = 0.0 if submission else max(time.time() - status.submitted_at, 0.0)
         submission = submission or await repository.load_submission(status.job_id)
         if not status.snapshot:
             message = f"Nothing is committed yet. Run `fewround dataset commit {status.dataset}`."
@@ -221,7 +220,6 @@ class JobService:
             committed_ids=None if submission.snapshot else await self._load_known_ids(snapshot),
             priority=status.priority,
             submitted_at=status.submitted_at,
-            age=age,
             delay_timeout=submission.delay_timeout,
         )
         members = set(repository.datasets[status.dataset].members)

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Mapping
+from enum import IntEnum, auto
 from typing import Literal
 
 import structlog
@@ -21,6 +22,7 @@ from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.jobs import JobService
 from fewround.protocol.api import FINAL_STATES, ClusterStatus, WorkerStatus
+from fewround.protocol.datasets import StoreMark
 from fewround.protocol.messages import (
     MAXIMUM_RECONNECT_SECONDS,
     Bulletin,
@@ -29,6 +31,7 @@ from fewround.protocol.messages import (
     Welcome,
     WorkerMessage,
 )
+from fewround.store.marks import MARK_FILE_NAME, MarkFile
 from fewround.store.repository import Repository
 
 _TICK_SECONDS = 0.025
@@ -36,9 +39,17 @@ _TICK_SECONDS = 0.025
 # does not mistake its own delay for the silence of its workers.
 _MAXIMUM_TICK_SECONDS = 0.1
 _BUSY_BULLETIN_SECONDS = 1.0
-_RECONNECT_GRACE_SECONDS = 2 * MAXIMUM_RECONNECT_SECONDS
+RECONNECT_GRACE_SECONDS = 2 * MAXIMUM_RECONNECT_SECONDS
 
 logger = structlog.get_logger()
+
+
+class Access(IntEnum):
+    """What a term may serve. Only a node that saw a later state can reveal an old store."""
+
+    NONE = auto()
+    STORED = auto()  # every running worker had time to report: the status and finished jobs
+    CURRENT = auto()  # and at least one has reported: everything
 
 
 class Leader:
@@ -50,6 +61,7 @@ class Leader:
         repository: Repository,
         connections: Mapping[str, WorkerConnection],
         listening_since: float,
+        marks: MarkFile,
     ) -> None:
         self.repository = repository
         self.driver = Driver(repository.epoch, self._send_message)
@@ -58,11 +70,12 @@ class Leader:
         self.commit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._name = name
         self._connections = connections
-        self._grace_deadline = listening_since + _RECONNECT_GRACE_SECONDS
+        self._marks = marks
+        self._grace_deadline = listening_since + RECONNECT_GRACE_SECONDS
         self._admitted: dict[str, WorkerConnection] = {}
-        self._witness: str | None = None  # a worker that has seen a later state of the store
+        self._newer_node: str | None = None  # a node that has seen a later state of the store
         self._has_later_mark = False  # either the store is old or this term has ended
-        self._is_confirmed = False
+        self._access = Access.NONE
         self._is_ended = False
         self._bulletin: Bulletin | None = None
         self._bulletin_time = 0.0
@@ -70,6 +83,7 @@ class Leader:
     async def run(self) -> None:
         """Serve until the store fails or the task is cancelled."""
         async with self._tasks:
+            self._check_mark(self._marks.mark, f"coordinator {self._name}")
             for connection in self._connections.values():
                 connection.send_message(Welcome())
             try:
@@ -77,21 +91,21 @@ class Leader:
             finally:
                 self._is_ended = True
 
-    def check_serving(self, *, needs_confirmation: bool = True) -> None:
-        """Raise `ApiError` unless the store's state may be shown as current."""
+    def check_serving(self, access: Access = Access.CURRENT) -> None:
+        """Raise `ApiError` unless this term has `access`."""
         if self._is_ended:
             raise ApiError("not_leader", "the term has ended")
-        if self._witness:
+        if self._newer_node:
             raise ApiError(
                 "store_behind",
-                f"The store is older than the state that worker {self._witness} has seen, so it "
+                f"The store is older than the state that {self._newer_node} has seen, so it "
                 "may lack jobs and commits. Start the coordinator on the current store, or stop "
-                "it and run `fewround store restore`. If the worker came from another cluster, "
-                "empty its state directory and restart both.",
+                "it and run `fewround store restore`. If that node came from another cluster, "
+                f"delete {MARK_FILE_NAME} in its state directory, and restart it and the leader.",
             )
         if self._has_later_mark:
-            raise ApiError("not_leader", "a worker has seen a later state of the store")
-        if needs_confirmation and not self._is_confirmed:
+            raise ApiError("not_leader", "a node has seen a later state of the store")
+        if self._access < access:
             raise ApiError("starting", "waiting for workers to confirm that the store is current")
 
     def handle_message(
@@ -117,6 +131,7 @@ class Leader:
         bulletin = self._create_bulletin()
         if bulletin != self._bulletin and self._is_confirmed and not self._has_later_mark:
             self._bulletin = bulletin
+            self._marks.record_mark(bulletin.mark)
             for connection in self._admitted.values():
                 connection.send_message(bulletin)
 
@@ -127,11 +142,12 @@ class Leader:
             leader=self._name,
             epoch=core.epoch,
             version=__version__,
+            is_store_confirmed=self._is_confirmed,
             workers=[
                 WorkerStatus(
                     name, _WORKER_STATES[core.roster.get_liveness(name)], task_counts[name]
                 )
-                for name in sorted(self._list_members() | self._admitted.keys())
+                for name in sorted(self.list_members() | self._admitted.keys())
             ],
             jobs=[
                 self.jobs.get_status(job.job_id)
@@ -141,55 +157,65 @@ class Leader:
             datasets=sorted(self.repository.datasets),
         )
 
+    def list_members(self) -> set[str]:
+        return {name for dataset in self.repository.datasets.values() for name in dataset.members}
+
+    @property
+    def _is_confirmed(self) -> bool:
+        return self._access is Access.CURRENT
+
     async def _run_clock(self) -> None:
         tick_time = time.monotonic()
         while True:
             await asyncio.sleep(_TICK_SECONDS)
             elapsed, tick_time = time.monotonic() - tick_time, time.monotonic()
             self.driver.handle_event(TimeElapsed(min(elapsed, _MAXIMUM_TICK_SECONDS)))
-            if not self._is_confirmed and self._has_heard_enough_workers():
-                self._is_confirmed = True
-                logger.info("serving", worker_count=len(self._admitted))
-                self.jobs.resume_jobs()
-                self.broadcast_bulletin()
+            if not self._is_confirmed:
+                self._update_access()
             if tick_time - self._bulletin_time > _BUSY_BULLETIN_SECONDS or not self.jobs.active:
                 self.broadcast_bulletin()
 
     def _admit_worker(self, connection: WorkerConnection, hello: Hello) -> None:
-        if hello.mark and self.repository.is_behind(hello.mark):
-            self._has_later_mark = True
-            self._tasks.create_task(self._record_later_mark(connection.name))
-        elif not self._has_later_mark:
+        self._check_mark(hello.mark, f"worker {connection.name}")
+        if not self._has_later_mark:
             self._admitted[connection.name] = connection
             if self._is_confirmed:
                 connection.send_message(self._create_bulletin())
             self.driver.handle_event(WorkerConnected(connection.name, hello.cached_block_ids))
 
-    async def _record_later_mark(self, worker: str) -> None:
+    def _check_mark(self, mark: StoreMark | None, node: str) -> None:
+        if mark and self.repository.is_behind(mark):
+            self._has_later_mark = True
+            self._tasks.create_task(self._record_later_mark(node))
+
+    async def _record_later_mark(self, node: str) -> None:
         """Stop serving, unless the mark is a later leader's, in which case this term ends."""
         await self.repository.confirm_leadership()
-        if not self._witness:
-            logger.error("store_behind", worker=worker)
-        self._witness = worker
+        if not self._newer_node:
+            logger.error("store_behind", newer_node=node)
+        self._newer_node = node
         for job in self.jobs.active.values():
             job.task.cancel()
 
-    def _has_heard_enough_workers(self) -> bool:
-        """Only workers can reveal an old store, so wait for those that are running."""
-        members = self._list_members()
-        if self._has_later_mark:
-            return False
+    def _update_access(self) -> None:
+        if self._has_later_mark or not self._has_heard_running_workers():
+            self._access = Access.NONE
+        elif not self._admitted:
+            self._access = Access.STORED
+        else:
+            self._access = Access.CURRENT
+            logger.info("serving", worker_count=len(self._admitted))
+            self.jobs.resume_jobs()
+            self.broadcast_bulletin()
+
+    def _has_heard_running_workers(self) -> bool:
+        members = self.list_members()
         if members and members <= self._admitted.keys():
             return True
         has_all_replies = len(self._admitted) == len(self._connections)
-        return (
-            time.monotonic() > self._grace_deadline
-            and bool(self._admitted or not members)
-            and (has_all_replies or self.driver.core.roster.now > LATE_SECONDS)
+        return time.monotonic() > self._grace_deadline and (
+            has_all_replies or self.driver.core.roster.now > LATE_SECONDS
         )
-
-    def _list_members(self) -> set[str]:
-        return {name for dataset in self.repository.datasets.values() for name in dataset.members}
 
     def _create_bulletin(self) -> Bulletin:
         return Bulletin(self.repository.mark, frozenset(self.jobs.active))

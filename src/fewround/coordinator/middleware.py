@@ -10,7 +10,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.leader import Leader
+from fewround.coordinator.leader import Access, Leader
 from fewround.coordinator.service import Coordinator
 from fewround.store.interface import ConflictError, StoreError, StoreFormatError, StoreFullError
 
@@ -39,19 +39,19 @@ def check_token(request: web.Request, tokens: Sequence[str], role: str) -> None:
         raise ApiError("unauthorized", f"The request does not have a valid {role} token.")
 
 
-def require_leader(handler: LeaderHandler, *, needs_confirmation: bool = True) -> Handler:
+def require_leader(handler: LeaderHandler, access: Access = Access.CURRENT) -> Handler:
     """Serve a client's request only from a term that is still current after the handler ran."""
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
         coordinator = request.app[COORDINATOR]
         check_token(request, coordinator.configuration.client_tokens, "client")
         await request.read()  # a slow upload must not outlast the term that is chosen next
-        leader = coordinator.get_leader(needs_confirmation=needs_confirmation)
+        leader = coordinator.get_leader(access)
         try:
             return await handler(request, leader)
         finally:  # an error such as "not found" is a statement about the state too
             await leader.repository.confirm_leadership()
-            leader.check_serving(needs_confirmation=False)
+            leader.check_serving(Access.NONE)
 
     return handle_request
 

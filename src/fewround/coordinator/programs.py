@@ -80,4 +80,4 @@ def _describe_problem(problem: str, columns: Sequence[str], row_counts: Counter[
         f"{path} ({count:,} {'row' if count == 1 else 'rows'})" if count else path
         for path, count in sorted(row_counts.items())
     )
-    return f"{text} Found in {abbreviate_names(locations)}." if row_counts else text
+    return f"{text} Affected files: {abbreviate_names(locations)}." if row_counts else text

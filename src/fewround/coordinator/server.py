@@ -10,6 +10,7 @@ from fewround.coordinator import metrics
 from fewround.coordinator.connection import WorkerConnection
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.http_api import create_client_routes
+from fewround.coordinator.leader import Access
 from fewround.coordinator.middleware import (
     COORDINATOR,
     check_token,
@@ -108,7 +109,7 @@ async def _export_metrics(request: web.Request) -> web.Response:
     coordinator = request.app[COORDINATOR]
     check_token(request, coordinator.configuration.client_tokens, "client")
     try:
-        cluster = coordinator.get_leader().describe_cluster()
+        cluster = coordinator.get_leader(Access.STORED).describe_cluster()
     except ApiError:
         cluster = None
     metrics.IS_LEADER.set(cluster is not None)

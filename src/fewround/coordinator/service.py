@@ -2,6 +2,8 @@
 
 import asyncio
 import time
+from contextlib import suppress
+from pathlib import Path
 from typing import NoReturn
 
 import structlog
@@ -10,18 +12,21 @@ from fewround.configuration import CoordinatorConfiguration
 from fewround.coordinator.connection import WorkerConnection
 from fewround.coordinator.core.roster import SILENT_SECONDS
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.leader import Leader
+from fewround.coordinator.leader import RECONNECT_GRACE_SECONDS, Access, Leader
 from fewround.node import sleep_before_retry
-from fewround.protocol.messages import Welcome
+from fewround.protocol.messages import Probe, Welcome
 from fewround.store.interface import (
     LeadershipLostError,
     Store,
     StoreFullError,
     StoreUnavailableError,
 )
+from fewround.store.marks import MARK_FILE_NAME, MarkFile
 from fewround.store.repository import Repository
 
 _TERM_RETRY_SECONDS = 0.2
+_OFFER_POLL_SECONDS = 0.25
+_OFFER_POLL_COUNT = 8  # polls, not seconds, so that a pause of this process causes no offer
 
 logger = structlog.get_logger()
 
@@ -33,6 +38,7 @@ class Coordinator:
         self.configuration = configuration
         self.leader: Leader | None = None
         self._store = store
+        self._marks = MarkFile(Path(configuration.state_directory, MARK_FILE_NAME))
         self._connections: dict[str, WorkerConnection] = {}
         self._listening_since = time.monotonic()
 
@@ -40,17 +46,17 @@ class Coordinator:
         """Lead whenever the store allows it."""
         while True:
             try:
-                await self._store.acquire_leadership(self.configuration.name)
+                await self._store.acquire_leadership(self.configuration.name, self._accept_offer)
                 await self._run_term(await Repository.open(self._store))
             except* (LeadershipLostError, StoreUnavailableError, StoreFullError) as errors:
                 logger.warning("term_ended", error=repr(errors.exceptions[0]))
             await sleep_before_retry(_TERM_RETRY_SECONDS)
 
-    def get_leader(self, *, needs_confirmation: bool = True) -> Leader:
+    def get_leader(self, access: Access = Access.CURRENT) -> Leader:
         """Return the current term, or raise `ApiError` if this coordinator must not answer."""
         if self.leader is None:
             raise ApiError("not_leader", "a standby, or without a connection to the store")
-        self.leader.check_serving(needs_confirmation=needs_confirmation)
+        self.leader.check_serving(access)
         return self.leader
 
     def check_worker_name(self, name: str, instance_id: str) -> None:
@@ -83,11 +89,12 @@ class Coordinator:
 
     async def _run_term(self, repository: Repository) -> None:
         name = self.configuration.name
-        leader = Leader(name, repository, self._connections, self._listening_since)
+        leader = Leader(name, repository, self._connections, self._listening_since, self._marks)
         logger.info("term_started", epoch=repository.epoch)
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._watch_leadership())
+                tasks.create_task(self._offer_leadership_while_isolated(leader))
                 self.leader = leader
                 await leader.run()
         finally:
@@ -98,6 +105,35 @@ class Coordinator:
     async def _watch_leadership(self) -> None:
         await self._store.wait_for_leadership_loss()
         raise LeadershipLostError("the leadership has expired")
+
+    async def _offer_leadership_while_isolated(self, leader: Leader) -> NoReturn:
+        """Publish the number of responsive workers while it is at most half of the members."""
+        poll_count = 0
+        while True:
+            await asyncio.sleep(_OFFER_POLL_SECONDS)
+            worker_count = self._count_workers_heard_since(time.monotonic() - SILENT_SECONDS)
+            is_isolated = 2 * worker_count <= len(leader.list_members())
+            poll_count = poll_count + 1 if is_isolated else 0
+            with suppress(StoreFullError):
+                await self._store.offer_leadership(
+                    worker_count if poll_count >= _OFFER_POLL_COUNT else None
+                )
+
+    async def _accept_offer(self, leader_worker_count: int) -> bool:
+        """Return whether over twice as many workers answer this standby as the leader.
+
+        The wait lets workers that have just started connect to the leader too.
+        """
+        if len(self._connections) <= 2 * leader_worker_count:
+            return False
+        probed_at = time.monotonic()
+        for connection in self._connections.values():
+            connection.send_message(Probe())
+        await asyncio.sleep(RECONNECT_GRACE_SECONDS)
+        return self._count_workers_heard_since(probed_at) > 2 * leader_worker_count
+
+    def _count_workers_heard_since(self, start_time: float) -> int:
+        return sum(connection.heard_at > start_time for connection in self._connections.values())
 
     def _drop_connection(self, connection: WorkerConnection) -> None:
         connection.close()

@@ -98,6 +98,7 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     leader: str
     epoch: int
     version: str
+    is_store_confirmed: bool  # if not, the store may be old, and with it the other fields
     workers: list[WorkerStatus]
     jobs: list[JobStatus]  # those that are not final
     datasets: list[str]

@@ -39,6 +39,10 @@ class Welcome(_Message, frozen=True):
     """The coordinator now leads. The worker replies with `Hello`."""
 
 
+class Probe(_Message, frozen=True):
+    """A standby's test of the connection. The worker replies with `Heartbeat`."""
+
+
 class Bulletin(_Message, frozen=True):
     """The store's position, and the jobs whose state a worker should keep."""
 
@@ -53,6 +57,7 @@ class Scan(_Message, frozen=True):
     dataset: DatasetName
     known_version: str | None
     job_id: str | None
+    needs_first_inventory: bool = False
 
 
 class Task(_Message, frozen=True):
@@ -85,6 +90,8 @@ class ScanReply(_Message, frozen=True):
     received_at: float  # Unix seconds, by the worker's clock
     version: str
     inventory: Inventory | None  # None if `version` is the scan's `known_version`
+    # On request: what the job's first scan found, under any leader, unless that is still current.
+    first_inventory: Inventory | None = None
 
 
 class Contribution(_Message, frozen=True):
@@ -107,7 +114,7 @@ class TaskFailure(_Message, frozen=True):
     message: str
 
 
-CoordinatorMessage = Welcome | Bulletin | Scan | Task | Cancellation
+CoordinatorMessage = Welcome | Probe | Bulletin | Scan | Task | Cancellation
 WorkerMessage = Hello | Heartbeat | ScanReply | Contribution | TaskFailure
 
 decode_coordinator_message = create_decoder(CoordinatorMessage).decode

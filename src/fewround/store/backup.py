@@ -59,8 +59,8 @@ async def restore_backup(store: Store, archive: zipfile.ZipFile, overwrite: bool
     existing = await _count_content(store)
     if current and not (overwrite or current.is_restoring or existing == StoreContent(0, 0)):
         raise ConflictError(
-            f"The store has {existing.dataset_count} datasets and {existing.job_count} jobs, which "
-            "a restore would delete. Back it up, then repeat the restore with --overwrite."
+            f"A restore would delete the store's datasets ({existing.dataset_count}) and jobs "
+            f"({existing.job_count}). Back it up, then repeat the restore with --overwrite."
         )
     head = _create_restored_head(_read_archived_head(archive), current)
     await _write_head(store, replace(head, is_restoring=True), ALL_PREFIXES)

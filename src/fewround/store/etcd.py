@@ -16,11 +16,13 @@ from typing import Any, NoReturn
 import msgspec
 import structlog
 from msgspec import Struct
+from msgspec.structs import replace
 
 from fewround.store.etcd_gateway import EtcdGateway
 from fewround.store.etcd_lease import keep_lease
 from fewround.store.etcd_space import EtcdSpace, create_full_error
 from fewround.store.interface import (
+    AcceptOffer,
     LeadershipLostError,
     StoreError,
     StoreFullError,
@@ -44,11 +46,13 @@ class _Fence(Struct, frozen=True):
     lease: int
     write_count: int = 0
     write_id: str = ""
+    offered_worker_count: int | None = None  # see `Store.offer_leadership`
 
 
 class _Leadership:
     def __init__(self, fence: _Fence) -> None:
         self.fence = fence
+        self.offered_worker_count: int | None = None  # for the next fence
         self.ended = asyncio.Event()
         self.write_lock = asyncio.Lock()
         self.tasks: list[asyncio.Task[None]] = []
@@ -73,11 +77,11 @@ class EtcdStore:
         self._leadership: _Leadership | None = None
         self._lease: int | None = None  # granted and not revoked
 
-    async def acquire_leadership(self, name: str) -> None:
+    async def acquire_leadership(self, name: str, accept_offer: AcceptOffer | None = None) -> None:
         while True:
             await self._resign()
             try:
-                if fence := await self._campaign(name):
+                if fence := await self._campaign(name, accept_offer):
                     break
             except StoreError as error:
                 _logger.warning("store_unavailable", error=str(error))
@@ -89,6 +93,12 @@ class EtcdStore:
             asyncio.create_task(self._renew_lease(leadership)),
             asyncio.create_task(self._space.run_maintenance()),
         ]
+
+    async def offer_leadership(self, worker_count: int | None) -> None:
+        leadership = self._get_leadership(self.term)
+        if leadership.fence.offered_worker_count != worker_count:
+            leadership.offered_worker_count = worker_count
+            await self.write(self.term, {}, use_reserve=True)
 
     async def wait_for_leadership_loss(self) -> None:
         if self._leadership is not None:
@@ -147,14 +157,16 @@ class EtcdStore:
         async with self._get_leadership(term).write_lock:
             leadership = self._get_leadership(term)
             previous = leadership.fence
-            fence = _Fence(
-                previous.name, previous.lease, previous.write_count + 1, secrets.token_hex(8)
+            fence = replace(
+                previous,
+                write_count=previous.write_count + 1,
+                write_id=secrets.token_hex(8),
+                offered_worker_count=leadership.offered_worker_count,
             )
-            comparison = {"target": "VALUE", "value": msgspec.json.encode(previous)}
             try:
                 if byte_count:
                     await self._space.admit_write(byte_count)
-                is_applied = await self._apply_transaction(comparison, fence, operations)
+                is_applied = await self._apply_transaction(previous, fence, operations)
             except StoreUnavailableError as error:
                 leadership.raise_loss(f"the outcome of a write is unknown: {error}")
             if not is_applied:
@@ -162,9 +174,14 @@ class EtcdStore:
             leadership.fence = fence
 
     async def _apply_transaction(
-        self, comparison: dict[str, Any], fence: _Fence, operations: list[Any]
+        self, expected: _Fence | None, fence: _Fence, operations: list[Any]
     ) -> bool:
-        """Store `fence` and apply `operations`, if the leader's key satisfies `comparison`."""
+        """Store `fence` and apply `operations`, if the leader's key is still `expected`."""
+        comparison = (
+            {"target": "VALUE", "value": msgspec.json.encode(expected)}
+            if expected
+            else {"target": "CREATE", "create_revision": 0}
+        )
         put = {"key": _LEADER_KEY, "value": msgspec.json.encode(fence), "lease": fence.lease}
         request = {
             "compare": [{"key": _LEADER_KEY, **comparison}],
@@ -194,14 +211,30 @@ class EtcdStore:
         except StoreFullError as error:
             raise create_full_error("its quota") from error
 
-    async def _campaign(self, name: str) -> _Fence | None:
-        while await self._read_fence() is not None:
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+    async def _campaign(self, name: str, accept_offer: AcceptOffer | None) -> _Fence | None:
+        previous = await self._wait_for_expiry_or_offer(accept_offer)
         response = await self._call_with_space("lease/grant", {"TTL": _LEASE_SECONDS})
         self._lease = int(response["ID"])
         fence = _Fence(name, self._lease)
-        is_absent = {"target": "CREATE", "create_revision": 0}
-        return fence if await self._apply_transaction(is_absent, fence, []) else None
+        if not await self._apply_transaction(previous, fence, []):
+            return None
+        if previous:  # it is fenced already; its next renewal tells it so
+            await self._revoke_lease(previous.lease)
+        return fence
+
+    async def _wait_for_expiry_or_offer(self, accept_offer: AcceptOffer | None) -> _Fence | None:
+        """Return None once nobody leads, or the fence of a leader whose offer is accepted."""
+        accepted = None
+        while fence := await self._read_fence():
+            worker_count = fence.offered_worker_count
+            if (fence.lease, worker_count) == accepted:  # the offer outlasted the decision
+                return fence
+            if worker_count is not None and accept_offer and await accept_offer(worker_count):
+                accepted = (fence.lease, worker_count)
+            else:
+                accepted = None
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        return None
 
     async def _renew_lease(self, leadership: _Leadership) -> None:
         try:
@@ -214,8 +247,11 @@ class EtcdStore:
             self._leadership.end()
         lease, self._lease = self._lease, None
         if lease is not None:
-            with suppress(StoreError):  # the lease then expires
-                await self._gateway.call("lease/revoke", {"ID": lease}, _REVOCATION_TIMEOUT_SECONDS)
+            await self._revoke_lease(lease)
+
+    async def _revoke_lease(self, lease: int) -> None:
+        with suppress(StoreError):  # the lease then expires
+            await self._gateway.call("lease/revoke", {"ID": lease}, _REVOCATION_TIMEOUT_SECONDS)
 
     async def _read_fence(self) -> _Fence | None:
         return _decode_fence(await self._gateway.call("kv/range", {"key": _LEADER_KEY}))

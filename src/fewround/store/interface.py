@@ -1,11 +1,14 @@
 """The key-value store with leadership that SQLite and etcd implement."""
 
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from typing import Protocol
 
 # The limits of one write. etcd accepts 1.5 MiB and 128 operations, and adds some of its own.
 MAXIMUM_WRITE_BYTES = 2**20
 MAXIMUM_WRITE_KEY_COUNT = 100
+
+# Given the number of workers that the leader hears, returns whether this standby should lead.
+AcceptOffer = Callable[[int], Awaitable[bool]]
 
 
 class StoreError(Exception):
@@ -39,8 +42,11 @@ class Store(Protocol):
     def term(self) -> int:
         """The number of times that this object has acquired leadership."""
 
-    async def acquire_leadership(self, name: str) -> None:
+    async def acquire_leadership(self, name: str, accept_offer: AcceptOffer | None = None) -> None:
         """End the current term, if any, and block until this process leads a new one."""
+
+    async def offer_leadership(self, worker_count: int | None) -> None:
+        """Let a standby end this term if its `accept_offer` agrees. None withdraws the offer."""
 
     async def wait_for_leadership_loss(self) -> None:
         """Block until the current term is known to have ended."""

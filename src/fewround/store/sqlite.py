@@ -12,6 +12,7 @@ from pathlib import Path
 import structlog
 
 from fewround.store.interface import (
+    AcceptOffer,
     LeadershipLostError,
     StoreFormatError,
     StoreFullError,
@@ -56,7 +57,7 @@ class SqliteStore:
         self._term_ended = asyncio.Event()
         self._term_ended.set()
 
-    async def acquire_leadership(self, name: str) -> None:
+    async def acquire_leadership(self, name: str, accept_offer: AcceptOffer | None = None) -> None:
         await self.close()
         self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         lock_file = self._resources.enter_context(self._path.with_suffix(".lock").open("ab"))
@@ -78,6 +79,9 @@ class SqliteStore:
         self._resources.callback(self._connection.close)
         self.term += 1
         self._term_ended = asyncio.Event()
+
+    async def offer_leadership(self, worker_count: int | None) -> None:
+        """Do nothing: a standby would be on this machine, with the same network."""
 
     async def wait_for_leadership_loss(self) -> None:
         await self._term_ended.wait()

@@ -17,9 +17,9 @@ from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.node import run_node, sleep_before_retry
 from fewround.protocol.messages import CONNECT_PATH, MAXIMUM_RECONNECT_SECONDS, PING_SECONDS
 from fewround.request_types import PROTOCOL_VERSION
+from fewround.store.marks import MARK_FILE_NAME, MarkFile
 from fewround.tls import create_client_context
 from fewround.worker.inventories import InventoryService
-from fewround.worker.marks import MarkFile
 from fewround.worker.requests import compile_kernels
 from fewround.worker.runner import TaskRunner
 from fewround.worker.session import Session, Worker
@@ -46,7 +46,7 @@ def run_worker(configuration: WorkerConfiguration) -> None:
 
 async def _serve(configuration: WorkerConfiguration, scanner: Scanner, reader: BlockReader) -> None:
     runner = TaskRunner(reader, configuration.thread_count or len(os.sched_getaffinity(0)))
-    marks = MarkFile(Path(configuration.state_directory, "store-mark.json"))
+    marks = MarkFile(Path(configuration.state_directory, MARK_FILE_NAME))
     worker = Worker(InventoryService(scanner, reader), reader, runner, marks)
     uses_tls = any(url.startswith("https:") for url in configuration.coordinators)
     context = create_client_context(configuration.ca_file) if uses_tls else True

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Coroutine
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import aiohttp
@@ -24,6 +24,7 @@ from fewround.protocol.messages import (
     CoordinatorMessage,
     Heartbeat,
     Hello,
+    Probe,
     Scan,
     ScanReply,
     Task,
@@ -31,8 +32,8 @@ from fewround.protocol.messages import (
     WorkerMessage,
     decode_coordinator_message,
 )
+from fewround.store.marks import MarkFile
 from fewround.worker.inventories import InventoryService
-from fewround.worker.marks import MarkFile
 from fewround.worker.runner import TaskRunner
 
 
@@ -45,6 +46,7 @@ class Worker:
     runner: TaskRunner
     marks: MarkFile
     leader_session: "Session | None" = None
+    first_scans: dict[str, ScanReply] = field(default_factory=dict)  # by job id
 
 
 class Session:
@@ -85,6 +87,10 @@ class Session:
                     worker.leader_session.cancel_requests()
                 worker.leader_session = self
                 worker.runner.retain_jobs(active_job_ids)
+                for job_id in worker.first_scans.keys() - active_job_ids:
+                    del worker.first_scans[job_id]
+            case Probe():
+                await self._send_message(Heartbeat())
             case Welcome():
                 cached_block_ids = tuple(worker.reader.list_cached_blocks())
                 await self._send_message(Hello(worker.marks.mark, cached_block_ids))
@@ -102,7 +108,13 @@ class Session:
         await self._send_message(await self._worker.runner.run_task(task))
 
     async def _run_scan(self, scan: Scan) -> None:
-        await self._send_message(await self._worker.inventories.answer_scan(scan))
+        reply = await self._worker.inventories.answer_scan(replace(scan, known_version=None))
+        first = self._worker.first_scans.setdefault(scan.job_id, reply) if scan.job_id else reply
+        if scan.needs_first_inventory and first.version != reply.version:
+            reply = replace(reply, first_inventory=first.inventory)
+        if reply.version == scan.known_version:
+            reply = replace(reply, inventory=None)
+        await self._send_message(reply)
 
     async def _send_heartbeats(self) -> None:
         while True:
@@ -133,7 +145,7 @@ def encode_message(message: WorkerMessage) -> bytes:
             message = replace(message, aggregate=Aggregate(errors=[error]))
         case ScanReply():
             problems = (FileProblem(".", f"{problem} Compact the dataset into fewer files."),)
-            message = replace(message, inventory=Inventory(problems=problems))
+            message = replace(message, inventory=Inventory(problems=problems), first_inventory=None)
         case Hello():
             message = replace(message, cached_block_ids=())
     return encode_value(message)

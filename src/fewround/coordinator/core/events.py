@@ -44,7 +44,7 @@ class JobOpened(Struct, frozen=True, kw_only=True):
     committed_ids: Container[str] | None  # any other file refuses the job; None ignores them
     priority: int
     submitted_at: float
-    age: float  # seconds since submission; positive for a job resumed by a new leader
+    age: float = 0.0
     delay_timeout: float
 
 

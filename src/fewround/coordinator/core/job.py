@@ -61,13 +61,19 @@ class JobRun:
         return self.exchange.start_tasks(self._plan, owners)
 
     def record_scan(self, worker: str, reply: ScanReply) -> None:
-        """Check a worker's first scan for the files that were uncommitted at submission."""
+        """Check a worker's first scan for the files that were uncommitted at submission.
+
+        A resumed job counts as submitted now, since the clocks of two leaders may disagree,
+        unless the worker still has the inventory that it sent to the earlier leader.
+        """
         requested_at = self.survey.record_reply(worker, reply)
         if requested_at is None or self.job.committed_ids is None:
             return
-        age = self.job.age + requested_at - self._opened_at - _SUBMISSION_MARGIN_SECONDS
+        age = requested_at - self._opened_at - _SUBMISSION_MARGIN_SECONDS
         cutoff = reply.received_at - age if age > 0 else math.inf
         inventory = self._holdings.inventories[worker]
+        if reply.first_inventory and reply.job_id == self.job.job_id:
+            inventory = reply.first_inventory
         paths = find_uncommitted_paths(inventory, self.job.snapshot, self.job.committed_ids, cutoff)
         if paths:
             self._uncommitted_paths[worker] = paths

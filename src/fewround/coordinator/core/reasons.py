@@ -73,10 +73,24 @@ def describe_unreachable_rows(
         message += f" Last held by: {abbreviate_names(holders)}."
     if problems or failures:
         message += f" Unreadable: {abbreviate_names(problems + failures, limit=3)}."
-    message += (
-        " Restart the workers that hold these files, or restore the committed files on any "
-        f"worker; `fewround dataset show {snapshot.dataset}` lists their hashes."
-    )
+    replaced = {
+        file.path
+        for inventory in holdings.inventories.values()
+        for file in inventory.files
+        if file.path in path_set and file.block_id not in snapshot.block_indices
+    }
+    if replaced:
+        message += (
+            f" The workers have other versions of {abbreviate_names(sorted(replaced))} than "
+            f"snapshot {snapshot.id}. To fit those, commit them if they are not committed, and "
+            "submit the job again. Otherwise restore the snapshot's versions on any worker."
+        )
+    if replaced != path_set:
+        message += (
+            " Restart the workers that hold these files, or restore the committed files on any "
+            f"worker; `fewround dataset show {snapshot.dataset}` lists their hashes. If a later "
+            f"commit than snapshot {snapshot.id} removed them, submit the job again."
+        )
     return create_reason("unreadable_block" if problems else "unreachable_blocks", message, paths)
 
 

@@ -39,7 +39,8 @@ class Survey:
     def request_scan(self, worker: str) -> Send:
         self.expect_reply(worker)
         version = self._holdings.versions.get(worker)
-        return Send(worker, Scan(next(self._scan_ids), self.dataset, version, self._job_id))
+        scan_id, is_pending = next(self._scan_ids), worker in self.pending
+        return Send(worker, Scan(scan_id, self.dataset, version, self._job_id, is_pending))
 
     def request_all_scans(self) -> list[Send]:
         return [self.request_scan(worker) for worker in self._roster.list_workers(*Liveness)]

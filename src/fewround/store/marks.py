@@ -1,4 +1,4 @@
-"""The latest position of the coordinator's store that this worker has seen."""
+"""The latest position of the coordinator's store that this node has seen."""
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +9,8 @@ import structlog
 
 from fewround.files import write_atomically
 from fewround.protocol.datasets import StoreMark
+
+MARK_FILE_NAME = "store-mark.json"  # in a node's state directory
 
 logger = structlog.get_logger()
 
@@ -38,7 +40,8 @@ class MarkFile:
         mark = self.mark
         try:
             if mark != self._saved_mark:
+                self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
                 write_atomically(self._path, msgspec.json.encode(mark))
                 self._saved_mark = mark
-        except OSError as error:  # the other workers still detect an old store
+        except OSError as error:  # the other nodes still detect an old store
             logger.warning("mark_not_saved", error=str(error))
