@@ -138,7 +138,6 @@ class World:
             committed_ids=self.random.choice([None, {block.id for block in self.snapshot.blocks}]),
             priority=self.random.randint(0, 1),
             submitted_at=self.now,
-            age=0.0,
             delay_timeout=self.random.choice([0.5, 1800, 1800, 1800]),
         )
         self.handle_event(self.leaders[-1], job)
