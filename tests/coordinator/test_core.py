@@ -236,6 +236,13 @@ def test_delay_reason_names_a_replaced_file_and_not_its_running_worker():
     assert "Restart" not in message
 
 
+def test_worker_with_a_stalled_scan_counts_as_silent():
+    scenario = Scenario(first="abcd", second="")
+    scenario.inventories["second"] = Inventory(stall_reason="a hung mount")
+    scenario.open_job()
+    assert scenario.outputs == [events.StartProgram("job", ["first"])]
+
+
 def test_high_priority_job_starts_before_queued_jobs():
     scenario = Scenario(only="abcd")
     for index in range(MAXIMUM_RUNNING_JOB_COUNT + 1):

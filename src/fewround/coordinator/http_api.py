@@ -1,6 +1,7 @@
 """The routes that clients use for jobs and datasets."""
 
 import itertools
+from functools import partial
 from typing import Annotated, Any
 
 import msgspec
@@ -8,6 +9,7 @@ from aiohttp import web
 from msgspec import Meta, Struct
 
 from fewround.coordinator import catalog
+from fewround.coordinator.commit_compactions import run_fingerprint_job
 from fewround.coordinator.datasets import commit_dataset, describe_dataset
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Access, Leader
@@ -91,7 +93,9 @@ async def _commit_dataset(request: web.Request, leader: Leader) -> web.Response:
         await leader.repository.confirm_leadership()  # the wait for the lock may have been long
         inventories = await leader.driver.scan_dataset(name)
         leader.check_serving()  # a worker that connected during the scan may know a later store
-        outcome = await commit_dataset(leader.repository, name, commit, inventories)
+        outcome = await commit_dataset(
+            leader.repository, name, commit, inventories, partial(run_fingerprint_job, leader)
+        )
     leader.broadcast_bulletin()
     return create_json_response(outcome)
 

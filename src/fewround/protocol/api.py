@@ -79,6 +79,13 @@ class DatasetCreation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     replica_count: WorkerCount = 1
     worker_local_paths: bool = False
 
+    def __post_init__(self) -> None:
+        if self.replica_count > self.worker_count:
+            raise ValueError(
+                f"The replica count ({self.replica_count}) exceeds the worker count "
+                f"({self.worker_count}). Lower --replicas, or raise --workers."
+            )
+
 
 class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     dry_run: bool = False

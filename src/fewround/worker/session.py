@@ -109,7 +109,9 @@ class Session:
 
     async def _run_scan(self, scan: Scan) -> None:
         reply = await self._worker.inventories.answer_scan(replace(scan, known_version=None))
-        first = self._worker.first_scans.setdefault(scan.job_id, reply) if scan.job_id else reply
+        first = reply
+        if scan.job_id and reply.inventory and not reply.inventory.stall_reason:
+            first = self._worker.first_scans.setdefault(scan.job_id, reply)
         if scan.needs_first_inventory and first.version != reply.version:
             reply = replace(reply, first_inventory=first.inventory)
         if reply.version == scan.known_version:

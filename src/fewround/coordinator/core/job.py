@@ -126,7 +126,9 @@ class JobRun:
             return []
         if not self.is_started:
             self.is_started = True
-            return [StartProgram(job_id, sorted(self.survey.answered))]
+            inventories = self._holdings.inventories
+            scanned = [name for name in self.survey.answered if not inventories[name].stall_reason]
+            return [StartProgram(job_id, sorted(scanned))]
         if not self.exchange:
             return []
         if self.exchange.ledger.is_tiled() or self.exchange.has_quorum():
