@@ -9,8 +9,65 @@
 | Empty files with equal bytes | One identity hides an old disk that has an empty version of a path | An empty block's identity includes its path |
 | `--files` with worker-local paths | `part-0` on any worker would prove that every worker's is present | Only `worker:path` entries prove completeness |
 
-A compaction that has written its output and not yet deleted its input looks like an append. Only
-`--expect-rows` or `--files` can detect it.
+## A rewrite that misses an old disk
+
+A job rewrites a partition under new names and deletes the old files on every holder but one. The old
+blocks were still held and the new ones were added, so a plain commit counted the rows twice. The only
+evidence is that some last holders have lost a block, which a replaced disk and a move also cause.
+
+| Option | Result |
+|---|---|
+| Refuse whenever a holder has lost a block and files are added | Blocks the next append after every replaced disk and every move |
+| Refuse only if the added and the lost rows are about equal | Any threshold misses a rewrite that adds or drops more rows. Not built |
+| Tell a restored copy from an old one by its status change time | Compares the clocks of two machines, and an old disk restored from a backup is new too. Not built |
+| Refuse unless the loss has another explanation or the partition values differ | Chosen; docs/datasets.md has the table |
+
+An emptied disk that receives new files in the same directory is refused once: the inventories equal
+those of a rewrite of all its files. A commit between the deletion and the delivery used to forget the
+last holders, so an under-replicated block keeps them until a commit states its result.
+`--expect-rows` alone does not drop such a block, since an append can equal its rows by chance; it
+names the block, and `--remove` drops it.
+
+Still missed, unless the next rule applies: a commit runs between deletion and delivery while the
+loss looks like a move or an empty disk, or the old disk belongs to a member that was not a last holder.
+
+## A compaction that has not deleted its input
+
+It looks like an append, and this file used to say that only `--expect-rows` could detect it.
+
+| Option | Result |
+|---|---|
+| Equal row counts alone | Refuses every second delivery of a fixed size |
+| Row counts and merged footer statistics | Free, but columns of counts, codes and capped exposures have the same extremes in every file, and writers truncate or omit statistics |
+| A hash of the values during each scan | Decodes every column of every delivery, used or not |
+| Equal row counts select candidates, and a job on the workers hashes only those | Chosen |
+
+A row's hash mixes its columns by name, and a set's fingerprint is the sum modulo 2^64. Order, file
+boundaries, codec and integer width do not matter; equal columns in another pairing differ. The job
+uses the machinery of fits, so it survives the loss of a replica, and a failure refuses the commit.
+
+The first version took any set of smallest files with the right total. `synth --night` then matched
+the files of the night before: commits of 0.83 million rows took 0.20 s instead of 0.02 s, and left
+unused columns in the cache. A subset must now outnumber the new files.
+
+| Measurement, on 6 shared cores | Seconds, three runs |
+|---|---|
+| Commits of nights 1 to 3 over 10 million rows and 4 workers, without candidates | 0.019, 0.018, 0.018 |
+| Refusal of a compaction: 25 million rows of 19 columns hashed | 1.17, 0.89, 0.60 |
+| Search for candidates among 40,800 blocks, grouping all of them | 0.17, 0.17, 0.16 |
+| The same, grouping only directories with new files | 0.052, 0.053, 0.050 |
+
+An arbitrary subset of inputs is a subset-sum problem, and a partly written output needs a test of
+containment, which ordinary rows with few distinct values pass too. Neither is detected.
+
+## A scan that never returns
+
+Heartbeats continue during a hung system call, so commits and `dataset show` waited forever. A limit on
+a scan's duration would refuse the first hashing of a large delivery. The worker instead counts each
+path and each 512 KiB read, and after 30 checks without a step, one second apart, replies that it is
+stalled. An empty inventory with a file problem was the simpler reply, but it looks like an emptied disk:
+it refuses fits as `uncommitted_changes` and erases the last holders. A stalled worker is silent
+instead. The blocked thread is awaited again by later requests, so they start no further thread.
 
 ## What random histories found
 

@@ -8,9 +8,9 @@ import asyncio
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from itertools import groupby
-from posixpath import dirname
+from operator import attrgetter
 from typing import NamedTuple
 
 from fewround.blocks.fingerprints import FINGERPRINT_MODULUS, FingerprintRequest, read_fingerprints
@@ -42,41 +42,47 @@ class Candidate(NamedTuple):
 
 def find_candidates(previous: BlockTable, blocks: BlockTable) -> set[Candidate]:
     """Compare the new and the kept blocks of the dataset, and of its directories and workers."""
-    outputs: defaultdict[tuple[str, ...], list[HeldBlock]] = defaultdict(list)
-    for key in sorted(blocks.keys() - previous.keys()):
-        for scope in _list_scopes(blocks[key]):
-            outputs[scope].append(blocks[key])
-    inputs: dict[tuple[str, ...], list[HeldBlock]] = {scope: [] for scope in outputs}
-    for key, block in blocks.items() if outputs else ():
-        if key in previous:
-            for scope in _list_scopes(block):
-                if scope in inputs:
-                    inputs[scope].append(block)
+    new = [block for key, block in blocks.items() if key not in previous and block.row_count]
+    if not new:
+        return set()
+    kept = [block for key, block in blocks.items() if key in previous and block.row_count]
+    directories = {_get_directory(block) for block in new}
+    kept_groups = _group_blocks(block for block in kept if _get_directory(block) in directories)
+    pairs = [(kept_groups[scope], outputs) for scope, outputs in _group_blocks(new).items()]
     return {
-        Candidate(smallest, tuple(new))
-        for scope, new in outputs.items()
-        if (smallest := _select_smallest(inputs[scope], sum(block.row_count for block in new)))
+        Candidate(inputs, tuple(outputs))
+        for committed, outputs in [(kept, new), *pairs]
+        if (inputs := _select_inputs(committed, outputs))
     }
 
 
-def _list_scopes(block: HeldBlock) -> list[tuple[str, ...]]:
-    if not block.row_count:
-        return []
-    directory = dirname(block.path)
-    return [(), (directory,), *((directory, worker) for worker in block.holders)]
+def _get_directory(block: HeldBlock) -> str:
+    return block.path.rpartition("/")[0]
 
 
-def _select_smallest(blocks: Sequence[HeldBlock], row_count: int) -> tuple[HeldBlock, ...]:
-    """Return all blocks up to some size if they have `row_count` rows, as compactions choose."""
+def _group_blocks(blocks: Iterable[HeldBlock]) -> defaultdict[tuple[str, str], list[HeldBlock]]:
+    """Group by directory and holder. The empty name stands for all workers."""
+    groups: defaultdict[tuple[str, str], list[HeldBlock]] = defaultdict(list)
+    for block in blocks:
+        for worker in ("", *block.holders):
+            groups[_get_directory(block), worker].append(block)
+    return groups
+
+
+def _select_inputs(blocks: list[HeldBlock], outputs: list[HeldBlock]) -> tuple[HeldBlock, ...]:
+    """Return `blocks`, or all those up to some size, if they have as many rows as `outputs`."""
+    remaining_row_count = sum(block.row_count for block in outputs)
     selected: list[HeldBlock] = []
-    ordered = sorted(blocks, key=lambda block: block.row_count)
-    for size, group in groupby(ordered, key=lambda block: block.row_count):
+    get_row_count = attrgetter("row_count")
+    for row_count, group in groupby(sorted(blocks, key=get_row_count), key=get_row_count):
         equal_blocks = list(group)
         selected += equal_blocks
-        row_count -= size * len(equal_blocks)
-        if row_count <= 0:
+        remaining_row_count -= row_count * len(equal_blocks)
+        if remaining_row_count <= 0:
             break
-    return () if row_count else tuple(selected)
+    # Small files are compacted into fewer files, unlike an append that is as large as the last.
+    is_plausible = len(selected) == len(blocks) or len(selected) > len(outputs)
+    return tuple(selected) if is_plausible and not remaining_row_count else ()
 
 
 async def check_candidates(
