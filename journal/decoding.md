@@ -105,3 +105,20 @@ would be to decode all columns of a file in one compiled call. `small-files.md` 
 Property tests compare random layouts and row ranges with the written arrays, and single-bit damage
 with pyarrow's result. Files written by Spark (both writer versions), DuckDB, Polars and fastparquet
 were compared once with pyarrow's reading of them, and every column matched.
+
+## Damaged pages
+
+The first fuzz test flipped bits in integer columns only, and accepted any values where Arrow raised.
+A second one, over all types, codecs and the footer, and with Numba's bounds checks on, found:
+
+| Damage before hashing | Effect | Now |
+|---|---|---|
+| A text index outside its dictionary | The fast path handed the chunk to Arrow, whose dictionary reader does not check indices. `_mark_used_entries` then wrote out of bounds: wrong labels, or a segmentation fault | Dictionary arrays are validated |
+| A run longer than its page or its bytes | Wrong values that Arrow refuses | Left to Arrow |
+| Another type or repetition in the schema | Integers read as floats; levels read as values | Left to Arrow |
+
+Files of DuckDB, Polars and fastparquet stay on the fast path (fastparquet pads a page with 8 zero
+bytes). About 17% of single damaged bytes change a value to another valid one in a file without page
+checksums, and no reader can tell. Two detectable cases remain, both refused only by chance: an
+`int8` or `int16` outside its range, which Arrow truncates, and an index beyond the dictionary page
+of a text chunk that continues with PLAIN pages.

@@ -112,15 +112,16 @@ def decode_runs(data: Bytes, bit_width: int, output: Bytes, item_size: int, coun
         if length == 0 or length > 2**31:
             return False
         value_count = min(8 * length if is_packed else length, count - index)
-        # Some writers omit the padding of the last packed group.
-        if position + ((value_count if is_packed else 1) * bit_width + 7) // 8 > len(data):
+        run_bytes = length * bit_width if is_packed else (bit_width + 7) // 8
+        if is_packed and 8 * length < value_count + 8:
+            # Some writers omit the padding of the last packed group.
+            run_bytes = (value_count * bit_width + 7) // 8
+        if position + run_bytes > len(data) or (not is_packed and length > value_count):
             return False
         if is_packed:
             _unpack_run(data, position, bit_width, output, item_size, index, value_count)
-            position += length * bit_width
         else:
-            byte_count = (bit_width + 7) // 8
-            word = read_word(data, position) & ((1 << 8 * byte_count) - 1)
+            word = read_word(data, position) & ((1 << 8 * run_bytes) - 1)
             if word >> bit_width:
                 return False
             word |= word << 8 if item_size == 1 else 0
@@ -128,7 +129,7 @@ def decode_runs(data: Bytes, bit_width: int, output: Bytes, item_size: int, coun
             word |= word << 32
             for offset in range(index * item_size, (index + value_count) * item_size, 8):
                 _store_word(output, offset, word)
-            position += byte_count
+        position += run_bytes
         index += value_count
     return True
 

@@ -20,7 +20,7 @@ from fewround.blocks.columns import (
     gather_values,
     select_index_dtype,
 )
-from fewround.blocks.footer import SNAPPY, UNCOMPRESSED, ZSTD, ChunkLocation
+from fewround.blocks.footer import PHYSICAL_TYPES, SNAPPY, UNCOMPRESSED, ZSTD, ChunkLocation
 from fewround.blocks.memory import allocate_array, copy_array
 from fewround.blocks.page_headers import (
     CHECKSUM,
@@ -77,6 +77,8 @@ class ChunkDecoder:
         value_format = _FORMATS.get((column.physical_type, str(arrow_type)))
         self._codec = location.codec
         if value_format is None or self._codec not in (UNCOMPRESSED, SNAPPY, ZSTD):
+            raise UnsupportedChunkError
+        if PHYSICAL_TYPES.get(location.physical_type) != column.physical_type:
             raise UnsupportedChunkError
         self._kind, self._dtype = value_format[0], np.dtype(value_format[1])
         self._file = file

@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
@@ -23,8 +24,19 @@ def select_index_dtype(entry_count: int) -> np.dtype[Any]:
     return np.min_scalar_type(max(entry_count - 1, 0))
 
 
+def check_dictionary_indices(array: pa.Array | pa.ChunkedArray) -> None:
+    """Raise `pa.ArrowInvalid` for an index outside its dictionary.
+
+    Arrow's Parquet reader returns the indices of a damaged page unchecked, and neither its kernels
+    nor the compiled loops check bounds.
+    """
+    if pa.types.is_dictionary(array.type):
+        array.validate(full=True)
+
+
 def convert_column(array: pa.Array | pa.ChunkedArray) -> Column:
     """Convert an Arrow array of any type."""
+    check_dictionary_indices(array)
     if isinstance(array, pa.ChunkedArray):
         if pa.types.is_dictionary(array.type):  # the union may exceed a narrow index type
             array = array.cast(pa.dictionary(pa.int32(), array.type.value_type))
@@ -39,6 +51,10 @@ def convert_column(array: pa.Array | pa.ChunkedArray) -> Column:
         return convert_column(array.dictionary_decode())
     if _is_text(array.type):
         return _convert_text(array.dictionary_encode())
+    if pa.types.is_decimal(array.type) and array.type.scale == 0:
+        # Databases export codes and identifiers in this type, and float64 would merge long ones.
+        with suppress(pa.ArrowInvalid):
+            array = array.cast(pa.decimal128(38)).cast(pa.int64())  # decimal32 has no direct cast
     kind = _get_numeric_kind(array.type)
     if kind is None:
         return create_unsupported_column(len(array))

@@ -12,14 +12,15 @@ from numpy.typing import NDArray
 from fewround.blocks.bit_packing import ZERO, Bytes, compile_function
 from fewround.blocks.thrift import ABSENT, Fields, create_fields, parse_struct, read_list_header
 
-# Values of CompressionCodec in parquet.thrift.
+# Values of CompressionCodec and Type in parquet.thrift.
 UNCOMPRESSED, SNAPPY, ZSTD = 0, 1, 6
+PHYSICAL_TYPES = {1: "INT32", 2: "INT64", 4: "FLOAT", 5: "DOUBLE", 6: "BYTE_ARRAY"}
 
 # Field ids of FileMetaData, RowGroup, ColumnChunk and ColumnMetaData.
 _ROW_GROUPS = 4
 _COLUMNS = 1
 _CRYPTO_METADATA = 8
-_CODEC, _STORED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 4, 7, 9, 11
+_TYPE, _CODEC, _STORED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 1, 4, 7, 9, 11
 
 
 class ChunkLocation(NamedTuple):
@@ -28,6 +29,7 @@ class ChunkLocation(NamedTuple):
     start: int
     stop: int
     codec: int
+    physical_type: int  # repeats the type in the schema, unless the footer is damaged
 
 
 def locate_chunks(footer: Bytes, group_count: int, column_count: int) -> NDArray[np.int64]:
@@ -53,3 +55,4 @@ def _fill_locations(footer: Bytes, locations: NDArray[np.int64], fields: Fields)
                 locations[group, column, 0] = start
                 locations[group, column, 1] = start + fields[1, _STORED_SIZE]
                 locations[group, column, 2] = fields[1, _CODEC]
+                locations[group, column, 3] = fields[1, _TYPE]

@@ -66,6 +66,8 @@ def _describe_page(
         encoding, level_size, is_compressed = details[4], details[5], details[7] != 0
         if details[6] != 0 or not 0 <= level_size <= min(stored_size, decoded_size):
             return False
+        if level_size > 0 and not is_optional:
+            return False
     elif page_type == _DATA_PAGE:
         if is_optional and details[3] != _RLE:
             return False

@@ -107,7 +107,9 @@ def decode_pages(
                 is_valid = decode_runs(body[1:], ZERO + body[0], output, index_size, count)
             index_count += count
         elif count > 0:
-            is_valid = _copy_bytes(body, values[value_count * value_size :], count * value_size)
+            size = count * value_size
+            is_valid = len(body) <= size + 8 and read_word(body, size) == 0  # fastparquet pads
+            is_valid &= _copy_bytes(body, values[value_count * value_size :], size)
         row_count += page[VALUE_COUNT]
         value_count += count
     return (index_count, value_count) if is_valid else (-1, -1)

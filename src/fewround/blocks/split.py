@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 from msgspec import Struct
 
 from fewround.blocks.checksums import FileChangedError, VerifiedFile, open_regular_file
+from fewround.blocks.columns import check_dictionary_indices
 from fewround.blocks.decoder import ArrowCursor, open_arrow_reader
 from fewround.blocks.pieces import LABEL_KEY, PieceLabel, seal_piece
 from fewround.blocks.records import BlockFile, inspect_file, read_footer
@@ -104,7 +105,10 @@ def _write_pieces(
 def _iterate_tables(cursor: ArrowCursor, source: BlockFile, piece: Piece) -> Iterator[pa.Table]:
     inner = [row for row in source.segment_boundaries if piece.start < row < piece.stop]
     for start, stop in pairwise([piece.start, *inner, piece.stop]):
-        yield cursor.read_rows(start, stop)
+        table = cursor.read_rows(start, stop)
+        for column in table.columns:
+            check_dictionary_indices(column)
+        yield table
 
 
 def _write_piece(
