@@ -35,3 +35,20 @@ attribution to columns comes from profiles and logs.
    `sys.modules` before the fork and after a fit found it.
 3. Stop: a worker ignored SIGTERM if the coordinator closed the connection at the same moment, because
    a `TaskGroup` raised the connection's error in place of the cancellation. SIGKILL followed after 10 s.
+
+## Other users of the machine
+
+A local etcd listened without authentication, so any user could read or delete the store, and the
+manual only warned of it.
+
+| Option | Outcome |
+|---|---|
+| TLS with `certificate_file`, as in a deployment | Not built: coordinators would serve TLS too, and each local command would import `ssl` |
+| One private certificate for the members and their clients, in `etcd_certificate_file` | Chosen. The median small fit took 57 ms against 55 ms without TLS (100 of each, alternating, on a busy machine) |
+
+Peer URLs are part of etcd's membership, so a state directory of release 0.1.0 keeps plain HTTP.
+
+The measurement exposed a defect of deployments too. With client certificates, etcd 3.4 logs a warning
+for each gateway request, and standbys poll: an idle cluster wrote 34,770 bytes in 10 s, or 300 MB a
+day. The log level is now `error`, which wrote nothing in 5 s. The cost is that etcd's warnings of
+a slow disk are lost.

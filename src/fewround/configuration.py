@@ -37,12 +37,16 @@ class CoordinatorConfiguration(Struct, frozen=True, kw_only=True, forbid_unknown
     worker_tokens: Tokens
     etcd_endpoints: list[str] = []  # empty selects the SQLite store in `state_directory`
     ca_file: str | None = None
-    certificate_file: str | None = None  # also the client certificate for etcd
+    certificate_file: str | None = None
     key_file: str | None = None
+    etcd_certificate_file: str | None = None  # the client certificate; None: certificate_file
+    etcd_key_file: str | None = None
 
     def __post_init__(self) -> None:
         if (self.certificate_file is None) != (self.key_file is None):
             raise ValueError("certificate_file and key_file must be set together")
+        if (self.etcd_certificate_file is None) != (self.etcd_key_file is None):
+            raise ValueError("etcd_certificate_file and etcd_key_file must be set together")
         if self.certificate_file is None and not is_loopback(self.host):
             raise ValueError(
                 f"host {self.host!r} is not a loopback address, so it requires certificate_file "

@@ -5,12 +5,17 @@ import shutil
 import socket
 import subprocess
 import sys
+import urllib.request
+from http.client import HTTPException
+from pathlib import Path
 
+import msgspec
 import psutil
 import pytest
 
-from fewround.cluster.local import stop_cluster
+from fewround.cluster.local import create_layout, stop_cluster
 from fewround.cluster.ports import bind_free_port, reserve_ports
+from fewround.tls import create_client_context
 from tests.end_to_end.portfolio import (
     FIT,
     assert_matches_pooled_fit,
@@ -38,6 +43,11 @@ def run_cluster_up(state, *options, exit_code=0):
 def read_pids(state):
     nodes = json.loads((state / "cluster.json").read_text())["nodes"]
     return {(node["role"], node["name"]): node["pid"] for node in nodes}
+
+
+def read_version(url, context):
+    with urllib.request.urlopen(f"{url}/version", timeout=10, context=context) as response:
+        return json.load(response)
 
 
 def is_alive(pid):
@@ -131,6 +141,36 @@ def test_three_coordinators_survive_a_kill_a_pause_and_a_lost_etcd_disk(tmp_path
     pids = read_pids(state)
     run_command("cluster", "down", "--state-dir", state)
     assert not any(map(is_alive, pids.values()))
+
+
+def test_local_etcd_requires_the_private_certificate(tmp_path, state):
+    write_blocks(TABLE, tmp_path / "data")
+    with run_cluster(tmp_path / "data", state, coordinator_count=3) as cluster:
+        member = cluster.local.get_etcd_member("etcd-1")
+        assert Path(member.tls_files.key_file).stat().st_mode & 0o077 == 0
+        for url in (member.client_url, member.peer_url):
+            with pytest.raises(OSError):
+                read_version(url, create_client_context(member.tls_files.ca_file))
+            with pytest.raises((OSError, HTTPException)):
+                read_version(url.replace("https", "http"), None)
+            context = create_client_context(*msgspec.structs.astuple(member.tls_files))
+            assert "etcdserver" in read_version(url, context)
+        options = ("--config", state / "coordinator.toml", "--json")
+        backup = run_command("store", "backup", tmp_path / "backup.zip", *options)
+        assert json.loads(backup.stdout)["dataset_count"] == 1
+
+
+def test_layout_without_etcd_scheme_keeps_its_http_members(tmp_path, state):
+    write_blocks(TABLE, tmp_path / "data")
+    state.mkdir()
+    with reserve_ports(9) as ports:
+        layout = msgspec.structs.asdict(create_layout(3, ports))
+        del layout["etcd_scheme"]
+        (state / "layout.json").write_text(json.dumps(layout))
+        run_cluster_up(state)
+    cluster = RunningCluster(state)
+    assert cluster.local.get_etcd_member("etcd-1").peer_url.startswith("http://")
+    assert_matches_pooled_fit(cluster.run_json(*FIT), TABLE)
 
 
 def test_unusable_directories_are_named(tmp_path, state):

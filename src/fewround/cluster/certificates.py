@@ -28,11 +28,17 @@ def create_authority_certificate(authority_key: bytes) -> bytes:
     return sign_certificate(builder, authority_key)
 
 
-def create_node_certificate(name: str, host: str, key: bytes, authority_key: bytes) -> bytes:
+def create_node_certificate(
+    name: str,
+    host: str,
+    key: bytes,
+    authority_key: bytes,
+    lifetime: timedelta = CERTIFICATE_LIFETIME,
+) -> bytes:
     """Coordinators and etcd members are servers, and also clients of etcd."""
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     builder = (
-        start_certificate(name, key, CERTIFICATE_LIFETIME)
+        start_certificate(name, key, lifetime)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(create_key_usage(is_authority=False), critical=True)
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)

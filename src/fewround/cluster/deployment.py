@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from fewround.addresses import format_authority, is_loopback
 from fewround.cluster import certificates
-from fewround.cluster.etcd import EtcdMember, create_etcd_settings
+from fewround.cluster.etcd import EtcdMember, TlsFiles, create_etcd_settings
 from fewround.cluster.formats import format_json, format_toml, write_private_file
 from fewround.cluster.state import ClusterError
 
@@ -141,26 +141,16 @@ def format_coordinator_file(deployment: Deployment, server: Server) -> bytes:
 
 def format_etcd_file(deployment: Deployment, server: Server) -> bytes:
     """etcd resolves the relative paths against its working directory."""
+    tls_files = TlsFiles("ca.pem", "certificate.pem", "key.pem")
     members = {
-        other.name: EtcdMember(other.name, client_url, peer_url, f"{STATE_ROOT}/etcd")
+        other.name: EtcdMember(other.name, client_url, peer_url, f"{STATE_ROOT}/etcd", tls_files)
         for other in deployment.etcd_members
         for client_url, peer_url in [other.list_urls()]
     }
     client_url, peer_url = server.list_urls(server.listen_host)
-    security = {
-        "trusted-ca-file": "ca.pem",
-        "cert-file": "certificate.pem",
-        "key-file": "key.pem",
-        "client-cert-auth": True,
-    }
     return format_json(
         create_etcd_settings(members[server.name], list(members.values()))
-        | {
-            "listen-client-urls": client_url,
-            "listen-peer-urls": peer_url,
-            "client-transport-security": security,
-            "peer-transport-security": security,
-        }
+        | {"listen-client-urls": client_url, "listen-peer-urls": peer_url}
     )
 
 

@@ -1,16 +1,26 @@
-"""Settings of etcd members, and the replacement of a local member that has lost its disk."""
+"""Settings of etcd members, and the health and replacement of a local member."""
 
 import json
 import time
 from collections.abc import Sequence
 from contextlib import closing
-from http.client import HTTPConnection, HTTPException
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
 from typing import Any
 
 from msgspec import Struct
+from msgspec.structs import astuple
+
+from fewround.addresses import parse_url
+from fewround.tls import create_client_context
 
 REPLACEMENT_TIMEOUT_SECONDS = 60
+
+
+class TlsFiles(Struct, frozen=True):
+    ca_file: str
+    certificate_file: str
+    key_file: str
 
 
 class EtcdMember(Struct, frozen=True):
@@ -18,13 +28,14 @@ class EtcdMember(Struct, frozen=True):
     client_url: str
     peer_url: str
     data_directory: str
+    tls_files: TlsFiles | None = None  # required with https URLs
 
 
 def create_etcd_settings(
     member: EtcdMember, members: Sequence[EtcdMember], is_joining: bool = False
 ) -> dict[str, Any]:
     """Return the content of the file for `etcd --config-file`, which accepts JSON."""
-    return {
+    settings: dict[str, Any] = {
         "name": member.name,
         "data-dir": member.data_directory,
         "listen-client-urls": member.client_url,
@@ -36,8 +47,16 @@ def create_etcd_settings(
         "enable-grpc-gateway": True,  # the default of the command line, but not of a file
         "pre-vote": True,  # a member that returns from a pause does not force an election
         "logger": "zap",
-        "log-level": "warn",
+        "log-level": "error",  # with TLS, etcd logs a warning for each request to its gateway
     }
+    if member.tls_files is not None:
+        settings["client-transport-security"] = settings["peer-transport-security"] = {
+            "trusted-ca-file": member.tls_files.ca_file,
+            "cert-file": member.tls_files.certificate_file,
+            "key-file": member.tls_files.key_file,
+            "client-cert-auth": True,
+        }
+    return settings
 
 
 def has_data(member: EtcdMember) -> bool:
@@ -61,11 +80,29 @@ def replace_member(member: EtcdMember, survivor: EtcdMember) -> None:
             time.sleep(0.5)
 
 
+def is_member_healthy(member: EtcdMember) -> bool:
+    try:
+        send_request(member, "GET", "/health", timeout=1)
+    except (OSError, HTTPException):
+        return False
+    return True
+
+
 def call_membership(member: EtcdMember, operation: str, request: dict[str, Any]) -> Any:
-    with closing(
-        HTTPConnection(member.client_url.removeprefix("http://"), timeout=5)
-    ) as connection:
-        connection.request("POST", f"/v3/cluster/member/{operation}", json.dumps(request))
+    return send_request(member, "POST", f"/v3/cluster/member/{operation}", json.dumps(request))
+
+
+def send_request(
+    member: EtcdMember, method: str, path: str, body: str | None = None, timeout: float = 5
+) -> Any:
+    host, port, _ = parse_url(member.client_url)
+    if member.tls_files is None:
+        connection = HTTPConnection(host, port, timeout=timeout)
+    else:
+        context = create_client_context(*astuple(member.tls_files))
+        connection = HTTPSConnection(host, port, timeout=timeout, context=context)
+    with closing(connection):
+        connection.request(method, path, body)
         response = connection.getresponse()
         if response.status != 200:
             raise OSError(response.read().decode(errors="replace"))

@@ -91,8 +91,7 @@ def fork_node(node: LocalNode, run_node: Callable[[], None]) -> None:
 
 
 def run_local_etcd(cluster: LocalCluster, node: LocalNode, is_joining: bool) -> None:
-    members = cluster.list_etcd_members()
-    member = next(member for member in members if member.name == node.name)
+    member, members = cluster.get_etcd_member(node.name), cluster.list_etcd_members()
     path = node.state_directory.parent / f"{node.name}.json"
     write_private_file(path, format_json(create_etcd_settings(member, members, is_joining)))
     os.execvp("etcd", ["etcd", "--config-file", str(path)])

@@ -17,10 +17,12 @@ from msgspec.structs import replace
 
 from fewround.client.client import Client
 from fewround.client.errors import ClientError, CommitRefusedError
+from fewround.cluster.etcd import TlsFiles
+from fewround.cluster.formats import write_private_file
 from fewround.cluster.ports import reserve_ports
 from fewround.cluster.processes import is_paused, send_signal, stop_nodes
 from fewround.cluster.readiness import start_stopped_nodes
-from fewround.cluster.state import ClusterError, Layout, LocalCluster, load_cluster
+from fewround.cluster.state import HOST, ClusterError, Layout, LocalCluster, load_cluster
 from fewround.protocol.datasets import DatasetName
 
 
@@ -58,6 +60,8 @@ def start_cluster(
         cluster = LocalCluster(
             root, replace(layout, data_root=str(data_root), worker_names=worker_names)
         )
+        if existing is None and cluster.etcd_tls_files is not None:
+            write_etcd_certificate(cluster.etcd_tls_files)
         cluster.save_layout()
         started = start_stopped_nodes(cluster, on_notice)
         commits = commit_new_datasets(cluster, replica_count, worker_local_paths, on_notice)
@@ -127,7 +131,23 @@ def create_layout(coordinator_count: int, ports: list[int]) -> Layout:
             if coordinator_count > 1
         },
         worker_names=[],
+        etcd_scheme="https" if coordinator_count > 1 else "http",
     )
+
+
+def write_etcd_certificate(files: TlsFiles) -> None:
+    """The authority's key is discarded, so the certificate lasts as long as the authority."""
+    from fewround.cluster import certificates
+
+    authority_key, key = certificates.create_key(), certificates.create_key()
+    certificate = certificates.create_node_certificate(
+        "etcd", HOST, key, authority_key, certificates.AUTHORITY_LIFETIME
+    )
+    write_private_file(
+        Path(files.ca_file), certificates.create_authority_certificate(authority_key)
+    )
+    write_private_file(Path(files.certificate_file), certificate)
+    write_private_file(Path(files.key_file), key)
 
 
 def check_compatibility(
@@ -172,7 +192,10 @@ def commit_new_datasets(
             continue
         try:
             msgspec.convert(name, DatasetName)
-            client.create_dataset(name, worker_count, replica_count, worker_local_paths)
+            # With too few holders, the commit is refused and names them.
+            client.create_dataset(
+                name, max(worker_count, replica_count), replica_count, worker_local_paths
+            )
             outcomes[name] = client.commit_dataset(name)
         except msgspec.ValidationError:
             on_notice(

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from fewround.client.client import Client
 from fewround.client.endpoint import Endpoint
 from fewround.client.errors import ClientError
+from fewround.cluster.etcd import is_member_healthy
 from fewround.cluster.processes import is_paused, start_nodes
 from fewround.cluster.state import HOST, ClusterError, LocalCluster, LocalNode
 from fewround.errors import abbreviate_names
@@ -92,11 +93,9 @@ def is_healthy(cluster: LocalCluster, server: LocalNode) -> bool:
         raise TimeoutError
 
     if server.role == "etcd":
-        port, path = cluster.layout.etcd_ports[server.name][0], "/health"
-    else:
-        port, path = cluster.layout.coordinator_ports[server.name], "/healthz"
+        return is_member_healthy(cluster.get_etcd_member(server.name))
     try:
-        endpoint = Endpoint(f"http://{HOST}:{port}", None)
-        return endpoint.send_request("GET", path, "", b"", raise_timeout)[0] == 200
+        endpoint = Endpoint(f"http://{HOST}:{cluster.layout.coordinator_ports[server.name]}", None)
+        return endpoint.send_request("GET", "/healthz", "", b"", raise_timeout)[0] == 200
     except OSError:
         return False

@@ -8,7 +8,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from fewround.cluster.etcd import EtcdMember
+from fewround.cluster.etcd import EtcdMember, TlsFiles
 from fewround.cluster.formats import format_json, format_toml, write_private_file
 from fewround.configuration import ClientConfiguration, CoordinatorConfiguration, Node
 
@@ -30,6 +30,7 @@ class Layout(Struct, frozen=True, kw_only=True):
     coordinator_ports: dict[str, int]
     etcd_ports: dict[str, tuple[int, int]]  # the client port and the peer port
     worker_names: list[str]
+    etcd_scheme: Literal["http", "https"] = "http"  # release 0.1.0 registered http peer URLs
 
     @property
     def coordinator_urls(self) -> list[str]:
@@ -87,6 +88,14 @@ class LocalCluster:
     def configuration_path(self) -> Path:
         return self.root / "cluster.json"
 
+    @property
+    def etcd_tls_files(self) -> TlsFiles | None:
+        """One certificate serves all members and their clients, and excludes other users."""
+        if self.layout.etcd_scheme == "http":
+            return None
+        names = ("ca.pem", "certificate.pem", "key.pem")
+        return TlsFiles(*(str(self.root / f"etcd-{name}") for name in names))
+
     def list_nodes(self, *roles: Role) -> list[LocalNode]:
         """Return the nodes that have one of `roles`, by default all, in the order of starting."""
         names: dict[Role, list[str]] = {
@@ -100,14 +109,19 @@ class LocalCluster:
         return [
             EtcdMember(
                 name,
-                f"http://{HOST}:{client_port}",
-                f"http://{HOST}:{peer_port}",
+                f"{self.layout.etcd_scheme}://{HOST}:{client_port}",
+                f"{self.layout.etcd_scheme}://{HOST}:{peer_port}",
                 str(LocalNode(self.root, "etcd", name).state_directory),
+                self.etcd_tls_files,
             )
             for name, (client_port, peer_port) in self.layout.etcd_ports.items()
         ]
 
+    def get_etcd_member(self, name: str) -> EtcdMember:
+        return next(member for member in self.list_etcd_members() if member.name == name)
+
     def create_coordinator_configuration(self, node: LocalNode) -> CoordinatorConfiguration:
+        tls_files = self.etcd_tls_files
         return CoordinatorConfiguration(
             name=node.name,
             host=HOST,
@@ -116,6 +130,9 @@ class LocalCluster:
             client_tokens=[self.layout.client_token],
             worker_tokens=[self.layout.worker_token],
             etcd_endpoints=[member.client_url for member in self.list_etcd_members()],
+            ca_file=tls_files.ca_file if tls_files else None,
+            etcd_certificate_file=tls_files.certificate_file if tls_files else None,
+            etcd_key_file=tls_files.key_file if tls_files else None,
         )
 
     def save_layout(self) -> None:

@@ -14,6 +14,8 @@ def open_store(configuration: CoordinatorConfiguration) -> Store:
     if not configuration.etcd_endpoints:
         return SqliteStore(Path(configuration.state_directory))
     tls_context = create_client_context(
-        configuration.ca_file, configuration.certificate_file, configuration.key_file
+        configuration.ca_file,
+        configuration.etcd_certificate_file or configuration.certificate_file,
+        configuration.etcd_key_file or configuration.key_file,
     )
     return EtcdStore(configuration.etcd_endpoints, tls_context)
