@@ -28,3 +28,16 @@ Three coordinators on etcd, 400,000 rows, one machine under other load. Each cas
 | Existing `Client` whose leader is killed | 2.28 to 2.54 |
 | Existing `Client` whose leader is paused | 2.48 to 2.72 |
 | Later commands, the former leader still dead or paused | 0.09 to 0.13 |
+
+## A probe does not prove that the request's connection is alive
+
+The first history check on separate machines failed `check_termination`. All three coordinators
+lost power while a client waited for a result, and they were back a second later. The request had
+been acknowledged, so the client sent nothing more and got no reset. Its coordinator won the next
+election and answered every probe, so the client waited until the run ended. A killed process
+cannot show this, because its kernel closes the connection.
+
+An instance id in `/readyz` would need a probe before every request, and would miss a connection
+that a firewall dropped. TCP keepalive covers both: one probe a second, and the request is repeated
+after a reset or five unanswered probes. The regression test drops the connection's packets with a
+socket filter.

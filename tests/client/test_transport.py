@@ -1,6 +1,11 @@
 """The client follows the leader, and never waits without a stated reason."""
 
+import ctypes
 import json
+import socket
+import struct
+import sys
+import threading
 import time
 
 import pytest
@@ -56,6 +61,29 @@ def test_slow_request_on_a_healthy_leader_outlasts_the_timeout(tmp_path, monkeyp
         client = Client(write_configuration(tmp_path, stub.url), timeout=0.01)
         assert client.commit_dataset("claims") == {"status": "committed"}
     assert len(stub.requests) == 1
+
+
+def drop_incoming_packets(connection):
+    """Attach a socket filter whose only instruction, BPF_RET 0, discards every packet."""
+    so_attach_filter = 26
+    program = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    description = struct.pack("HP", 1, ctypes.addressof(program))
+    connection.setsockopt(socket.SOL_SOCKET, so_attach_filter, description)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="uses a Linux socket filter")
+def test_request_on_a_half_open_connection_is_repeated(tmp_path):
+    repeated = threading.Event()
+
+    def lose_first_connection(*_):
+        if len(stub.requests) == 1:
+            drop_incoming_packets(stub.last_connection)
+            repeated.wait(60)
+        repeated.set()
+        return 200, {"attempt": len(stub.requests)}
+
+    with run_stub(lose_first_connection) as stub:
+        assert Client(write_configuration(tmp_path, stub.url)).get_status() == {"attempt": 2}
 
 
 def test_truncated_response_is_requested_again(tmp_path):

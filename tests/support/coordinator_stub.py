@@ -18,6 +18,7 @@ class StubHandler(BaseHTTPRequestHandler):
         elif self.path == "/readyz":
             response = (200, {})
         else:
+            stub.last_connection = self.connection
             stub.requests.append((self.command, self.path, json.loads(content or "null")))
             response = stub.respond(*stub.requests[-1])
         stub.running.wait()
@@ -50,6 +51,7 @@ class CoordinatorStub(ThreadingHTTPServer):
         self.respond = respond
         self.is_leader = is_leader
         self.requests = []
+        self.last_connection = None
         self.running = threading.Event()
         self.running.set()
 

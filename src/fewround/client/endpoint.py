@@ -8,6 +8,7 @@ journal/command-start-up.md.
 from __future__ import annotations
 
 import _socket
+import sys
 
 from fewround.addresses import format_authority, parse_url
 
@@ -17,6 +18,8 @@ if TYPE_CHECKING:
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 SILENCE_SECONDS = 1.0
+KEEPALIVE_INTERVAL_SECONDS = 1
+KEEPALIVE_PROBE_COUNT = 5
 
 
 class Endpoint:
@@ -63,12 +66,22 @@ def open_connection(host: str, port: int) -> _socket.socket:
         try:
             connection.settimeout(CONNECT_TIMEOUT_SECONDS)
             connection.setsockopt(_socket.IPPROTO_TCP, _socket.TCP_NODELAY, 1)
+            enable_keepalive(connection)
             connection.connect(address)
             return connection
         except OSError as error:
             connection.close()
             failure = error
     raise failure
+
+
+def enable_keepalive(connection: _socket.socket) -> None:
+    """Detect a half-open connection, which a restarted coordinator's `/readyz` does not reveal."""
+    idle_option = getattr(_socket, "TCP_KEEPALIVE" if sys.platform == "darwin" else "TCP_KEEPIDLE")
+    connection.setsockopt(_socket.SOL_SOCKET, _socket.SO_KEEPALIVE, 1)
+    connection.setsockopt(_socket.IPPROTO_TCP, idle_option, KEEPALIVE_INTERVAL_SECONDS)
+    connection.setsockopt(_socket.IPPROTO_TCP, _socket.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS)
+    connection.setsockopt(_socket.IPPROTO_TCP, _socket.TCP_KEEPCNT, KEEPALIVE_PROBE_COUNT)
 
 
 def exchange_bytes(
