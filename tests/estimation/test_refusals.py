@@ -148,6 +148,12 @@ def test_tolerance_below_the_precision_of_the_response_is_not_converged():
     assert [exchange.name for exchange in exchanges].count("round") == 25
 
 
+def test_column_whose_coefficient_variance_would_overflow_is_named():
+    frame = create_frame("poisson")
+    reason = get_reason(frame.assign(x=frame.x * 1e-200))
+    assert (reason.code, reason.terms) == ("invalid_value", ("x",))
+
+
 def test_dispersion_needs_more_rows_than_parameters():
     assert get_reason(create_frame("gaussian")[:3], "y ~ x + z", "gaussian").code == "invalid_model"
 

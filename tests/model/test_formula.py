@@ -12,6 +12,7 @@ from fewround.errors import RefusalError
 from fewround.model.formula import check_specification
 from fewround.protocol.specification import ModelSpecification
 from tests.support.designs import bind_tables, create_table, encode_tables
+from tests.support.fuzzing import scale_count
 
 
 def get_reason(formula, **options):
@@ -43,6 +44,10 @@ def get_reason(formula, **options):
         ("y ~ C(x, Sum)", "Treatment"),
         ("y ~ C(x, Treatment(reference=a))", "quoted text"),
         ("y ~ cut(x, [2, 1])", "increasing"),
+        ("y ~ cut(x, ['2020-01-01', '2021-01-01'])", "year(x)"),
+        ("y ~ C(class)", "keyword in backquotes"),
+        ("y ~ log(nº)", "nº in backquotes"),
+        ("cbind(y, n) ~ x", "as weights"),
         ("y ~ cut(x, 4)", "expected a list"),
         ("y ~ cut(x, [1, 2], labels=['a', 'b'])", "1 labels"),
         ("y ~ clip(x, 2, 1)", "lower exceeds upper"),
@@ -68,6 +73,10 @@ def test_invalid_formula(formula, expected):
 )
 def test_invalid_where(where, expected):
     assert expected in get_reason("y ~ x", where=where).message
+
+
+def test_quasi_family_names_the_dispersion_option():
+    assert "dispersion to 'pearson'" in get_reason("y ~ x", family="quasipoisson").message
 
 
 @pytest.mark.parametrize(
@@ -136,7 +145,7 @@ VALID_FORMULAS = [
 def test_random_text_raises_only_refusals(seed):
     generator = random.Random(seed)
     accepted_count = 0
-    for _ in range(700):
+    for _ in range(scale_count(700)):
         text = "".join(generator.choices(FRAGMENTS, k=generator.randint(1, 8)))
         valid = generator.choice(VALID_FORMULAS)
         start = generator.randrange(len(valid))
@@ -219,7 +228,7 @@ def test_random_expressions_bind_or_are_refused(seed):
         empty=[None] * 4,
     )
     bound_count = 0
-    for _ in range(400):
+    for _ in range(scale_count(400)):
         text = create_expression(generator, generator.randint(1, 3))
         term = generator.choice(
             ["I({})", "C({})", "C({}, missing='m')", "poly({}, 2)", "x*I({})", "offset({})", None]

@@ -105,6 +105,23 @@ def test_partition_values_are_text_if_any_is(values, term, where, expected):
     assert design.factors[0].levels == expected
 
 
+@pytest.mark.parametrize(
+    ("values", "where"),
+    [([10, 9, 8], "code >= '9'"), ([10, 9], "code in ['9', '10']"), ([10, "01"], "code > 1")],
+)
+def test_partition_type_does_not_follow_the_condition(values, where):
+    program = bind_design(ModelSpecification(formula="y ~ code", where=where))
+    with pytest.raises(RefusalError, match="partition column is an integer if") as caught:
+        run_program(program, list(map(create_partition_source, values)))
+    assert caught.value.reason.code == "invalid_model"
+
+
+def test_long_decimal_codes_are_distinct_levels_as_integers_are():
+    codes = [10**18, 10**18 + 1, 10**18 + 2]
+    tables = [create_table(code=pa.array(codes, kind)) for kind in (pa.decimal128(38), pa.int64())]
+    assert bind_tables("y ~ C(code)", *tables).design.factors[0].levels == tuple(codes)
+
+
 def test_level_limit_is_checked_before_labels_leave_a_worker():
     table = create_table(id=[f"secret{index}" for index in range(2001)])
     request = next(bind_design(ModelSpecification(formula="y ~ id"))).request

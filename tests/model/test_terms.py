@@ -57,7 +57,8 @@ def test_grouping(term, expected):
 
 
 def test_group_refuses_keys_of_another_type():
-    assert "type integer" in str(get_refusal("y ~ group(k, {'a': ['1']})", create_table(k=[1, 2])))
+    refusal = get_refusal("y ~ group(k, {'a': ['1']})", create_table(k=[1, 2]))
+    assert "without quotes" in str(refusal)
 
 
 def test_offsets_add_up_and_response_is_an_expression():

@@ -54,6 +54,12 @@ def test_rows_without_weight_or_exposure_count_as_in_the_fit(policies):
     assert max(measure_differences(fit, result).values()) < 1e-3
 
 
+def test_gamma_response_far_below_its_mean_keeps_its_score(policies):
+    frame = policies.assign(amount=np.where(policies.index % 5, 1 + policies.index % 7, 1e-30))
+    fit = fit_locally(frame, "amount ~ age", family="gamma")
+    assert run_program(recompute_fit(fit), split_frame(frame))["drift"] < 0.01
+
+
 def test_batch_of_several_chunks():
     frame = create_policies(2 * CHUNK_ROW_COUNT + 1)
     fit = fit_family(frame, "gamma", TERMS)

@@ -115,8 +115,8 @@ def _check_sides(design: Design, cell_counts: list[FloatArray], totals: FloatArr
         raise RefusalError(
             "separation",
             f"Every response is {boundaries} in {abbreviate_names(names)}, so no finite estimate"
-            " exists. Group each with another level, give the factor a fallback level, or exclude"
-            " these rows.",
+            " exists. Group each with another level, or exclude these rows. A level without claims"
+            " can also be merged by C(..., fallback='label'), where the label has claims.",
             names,
         )
 

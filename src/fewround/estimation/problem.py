@@ -99,8 +99,8 @@ def define_problem(design: Design, sampling: Sampling) -> Generator[Exchange, Ag
     if problem.has_estimated_dispersion and not has_residuals:
         raise RefusalError(
             "invalid_model",
-            f"The dispersion needs more rows than parameters, but the model has"
-            f" {len(design.parameter_names)} parameters and {summary.informative_row_count} rows."
-            " Remove terms or add rows.",
+            f"The dispersion needs more rows than parameters, but the model's parameter count is"
+            f" {len(design.parameter_names)} and the number of rows with positive exposure and"
+            f" weight is {summary.informative_row_count}. Remove terms or add rows.",
         )
     return problem

@@ -140,7 +140,7 @@ def _explain_failure(newton: _NewtonStep | None, tolerance: float) -> RefusalErr
             return create_separation_refusal(problem.design, problem.geometry, newton.step)
         if not newton.decomposition.is_well_conditioned:
             return create_conditioning_refusal(problem.design, newton.decomposition)
-    if newton is not None and newton.drift_bound is not None:
+    if newton is not None and (newton.drift_bound or 0.0) > tolerance:
         return RefusalError(
             "not_converged",
             f"After {MAXIMUM_ROUND_COUNT} rounds the drift bound is {newton.drift_bound:.2g}"

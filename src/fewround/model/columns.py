@@ -62,9 +62,8 @@ def select_rows(column: Column, row_indices: NDArray[np.integer[Any]]) -> Column
     row_indices = row_indices.astype(np.uint32, copy=False)
     nulls = None if column.nulls is None else gather_entries(column.nulls, row_indices)
     values = gather_entries(column.values, row_indices)
-    return Column(
-        column.kind, values, column.dictionary, nulls if nulls is not None and nulls.any() else None
-    )
+    nulls = nulls if nulls is not None and nulls.any() else None
+    return Column(column.kind, values, column.dictionary, nulls, is_partition=column.is_partition)
 
 
 def index_column(column: Column) -> Column:

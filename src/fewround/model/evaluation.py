@@ -236,7 +236,8 @@ def _compare(expression: Expression, operands: list[Column]) -> Column:
     if any(operand.kind in TIME_KINDS for operand in operands):
         operands = [convert_to_microseconds(expression, operand) for operand in operands]
     elif len({operand.kind == "string" for operand in operands}) > 1:
-        raise EvaluationError("text is compared with a number", expression)
+        problem = "text is compared with a number; quote a value only if its column is text"
+        raise EvaluationError(problem, expression)
     elif operands[0].kind == "string":  # a group can also have numbers as labels
         return apply_function(
             "boolean", lambda *arrays: function(*(a.astype(str) for a in arrays)), operands

@@ -307,10 +307,12 @@ def get_family(specification: ModelSpecification) -> Family:
     name = specification.family
     family = FAMILIES_BY_NAME.get(name)
     if family is None:
+        hint = suggest_match(name, FAMILIES_BY_NAME)
+        if name.lower().startswith("quasi"):
+            hint = " For quasi-likelihood errors, set the dispersion to 'pearson'."
         raise RefusalError(
             "invalid_model",
-            f"Unknown family {name!r}.{suggest_match(name, FAMILIES_BY_NAME)}"
-            f" The families are {', '.join(FAMILIES_BY_NAME)}.",
+            f"Unknown family {name!r}.{hint} The families are {', '.join(FAMILIES_BY_NAME)}.",
             ["family"],
         )
     if specification.link not in (None, family.link):

@@ -18,6 +18,7 @@ from fewround.model.columns import (
 )
 from fewround.model.expressions import Expression
 from fewround.model.operands import (
+    KIND_NAMES,
     Array,
     EvaluationError,
     apply_function,
@@ -31,10 +32,20 @@ from fewround.protocol.rows import Column
 
 
 def _convert_keys(expression: Expression, column: Column, keys: Sequence[Label]) -> list[Label]:
-    """Return the labels of the dictionary of `column`, if they can be compared with `keys`."""
-    if any(isinstance(key, str) == (column.kind in NUMERIC_KINDS) for key in keys):
-        raise EvaluationError(f"the listed values do not have the type {column.kind}", expression)
-    return convert_to_labels(column.kind, get_entries(column))
+    """Return `keys` as labels of `column`, if they have its type."""
+    is_numeric = column.kind in NUMERIC_KINDS
+    if any(isinstance(key, str) == is_numeric for key in keys):
+        problem = (
+            f"each row has {KIND_NAMES[column.kind]}; write the listed values"
+            f" {'without' if is_numeric else 'in'} quotes"
+        )
+        raise EvaluationError(problem, expression)
+    if column.kind not in TIME_KINDS:
+        return list(keys)
+    times = [
+        convert_to_microseconds(expression, Column("string", np.array(k, object))) for k in keys
+    ]
+    return convert_to_labels("timestamp", np.array([time.values for time in times]))
 
 
 def _test_membership(expression: Expression, column: Column) -> Column:
@@ -43,8 +54,8 @@ def _test_membership(expression: Expression, column: Column) -> Column:
         if len(keys) == len(expression.constants):
             return apply_function("boolean", partial(np.isin, test_elements=keys), [column])
     column = index_column(column)
-    members = set(expression.constants)
-    labels = _convert_keys(expression, column, expression.constants)
+    members = set(_convert_keys(expression, column, expression.constants))
+    labels = convert_to_labels(column.kind, get_entries(column))
     return apply_function(
         "boolean", lambda _: np.array([label in members for label in labels]), [column]
     )
@@ -53,9 +64,9 @@ def _test_membership(expression: Expression, column: Column) -> Column:
 def _map_labels(expression: Expression, column: Column) -> Column:
     """Evaluate `group` or `lookup`. `constants` are the default, then each key and its result."""
     default, *pairs = expression.constants
-    mapping = dict(zip(pairs[::2], pairs[1::2], strict=True))
+    mapping = dict(zip(_convert_keys(expression, column, pairs[::2]), pairs[1::2], strict=True))
     column = index_column(column)
-    labels = _convert_keys(expression, column, list(mapping))
+    labels = convert_to_labels(column.kind, get_entries(column))
     if expression.operator == "group":
         groups = [mapping.get(label, label if default is None else default) for label in labels]
         return apply_function("string", lambda _: np.array(groups, object), [column])

@@ -22,6 +22,15 @@ from fewround.protocol.rows import Column, ColumnKind
 
 Array = NDArray[Any]
 
+KIND_NAMES = {
+    "integer": "an integer",
+    "float": "a float",
+    "boolean": "a boolean",
+    "string": "text",
+    "date": "a date",
+    "timestamp": "a timestamp",
+}
+
 
 class EvaluationError(Exception):
     """An expression has no value for `row_count` rows; zero means an operand of the wrong type."""
@@ -57,7 +66,7 @@ def require_kinds(
 ) -> None:
     for argument, operand in zip(expression.arguments, operands, strict=True):
         if operand.kind not in kinds:
-            problem = f"{expression.operator!r} needs {expected}, not a {operand.kind} value"
+            problem = f"{expression.operator!r} needs {expected}, not {KIND_NAMES[operand.kind]}"
             raise EvaluationError(problem, argument)
 
 
@@ -73,7 +82,8 @@ def convert_to_microseconds(expression: Expression, column: Column) -> Column:
         unit = MICROSECONDS_PER_DAY if column.kind == "date" else 1
         return apply_function("timestamp", lambda array: array.astype(np.int64) * unit, [column])
     if column.kind != "string":
-        raise EvaluationError(f"a date is needed, not a {column.kind} value", expression)
+        problem = f"a date is needed, not {KIND_NAMES[column.kind]}; write a date as '2024-12-31'"
+        raise EvaluationError(problem, expression)
     entries = get_entries(column)
     times = np.array([_parse_time(text) for text in entries.flat], "M8[us]").reshape(entries.shape)
     if row_count := count_rows(column, np.isnat(times)):

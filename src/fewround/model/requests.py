@@ -58,11 +58,15 @@ class LevelsRequest(Request, frozen=True):
     sums     "rows": selected and excluded; "moments": estimated sums of values and of squares
     extremes "i"
     labels   "levels:i", with None for null; "kinds:i"; "column:NAME": its kinds, or "absent"
+
+    Whether a partition value such as `12` is text depends on the other blocks. With
+    `defers_type_errors`, a type error in such a column adds the kind "deferred" instead.
     """
 
     specification: ModelSpecification
     roles: Roles
     probes: tuple[Probe, ...]
+    defers_type_errors: bool
 
     def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
         return {"rows": (2,), "moments": (len(self.probes), 2)}
@@ -110,10 +114,9 @@ class _Summary:
         partition_names = self._add_column_kinds(
             batch, self.column_names if selection.row_count else plan.condition_names
         )
-        # Integer partition values that the model uses as text are read as text in a second pass.
-        if retried := (partition_names & selection.mistyped_columns) - set(plan.roles.text_columns):
-            for name in retried:
-                self._column_kinds.add((name, "string"))
+        deferred = (partition_names & selection.mistyped_columns) - set(plan.roles.text_columns)
+        if deferred and self._request.defers_type_errors:
+            self._column_kinds.update((name, "deferred") for name in deferred)
         else:
             self._aggregate.errors += selection.errors
 

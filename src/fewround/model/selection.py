@@ -23,7 +23,7 @@ from fewround.model.design import Input, Roles
 from fewround.model.evaluation import evaluate_expression
 from fewround.model.expressions import Expression, get_column_note, list_columns
 from fewround.model.families import Family
-from fewround.model.operands import EvaluationError
+from fewround.model.operands import KIND_NAMES, EvaluationError
 from fewround.protocol.aggregate import DataError
 from fewround.protocol.rows import Batch, Column
 
@@ -37,7 +37,13 @@ _NULL_CONDITION_REMEDY = (
     "`where` neither selects nor excludes such rows. Add `notnull(...) and` to exclude them,"
     " or `isnull(...) or` to select them."
 )
-_TEXT_REMEDY = "Rewrite the column with a numeric type."
+_TEXT_REMEDY = (
+    "Rewrite the column with a numeric type, or convert it, as in I(x == 'yes') or lookup()."
+)
+_PARTITION_NOTE = (
+    " A partition column is an integer if every directory's value is written as one (1, not 01),"
+    " and otherwise text."
+)
 _DATE_REMEDY = "Use year(), month() or a difference of dates, or make it a factor with C()."
 
 
@@ -113,6 +119,8 @@ class Selection:
             if name not in plan.value_names:
                 note = "Check its name, or put it in quotes if it is a value."
             remedy = suggest_match(name, batch.column_names) or f" {note or 'Check its name.'}"
+            if name.lower() in ("true", "false"):
+                remedy = f" Write {name.capitalize()} for the boolean value."
             self.add_error(
                 "invalid_model", name, f"There is no column {name!r}.{remedy}", self.row_count
             )
@@ -167,10 +175,12 @@ class Selection:
             return evaluate_expression(item.expression, self._columns, self.row_count)
         except EvaluationError as error:
             names = list_columns(error.expression)
+            problem = f"In {item.name}, {error}."
             if not error.row_count:
                 self.mistyped_columns.update(names)
+                if any(self._columns[name].is_partition for name in names):
+                    problem += _PARTITION_NOTE
             code: ReasonCode = "invalid_value" if error.row_count else "invalid_model"
-            problem = f"In {item.name}, {error}."
             self.add_error(
                 code, ", ".join(names) or item.name, problem, error.row_count or self.row_count
             )
@@ -215,7 +225,7 @@ class Selection:
             return None
         if column.kind not in NUMERIC_KINDS:
             remedy = _TEXT_REMEDY if column.kind == "string" else _DATE_REMEDY
-            problem = f"{item.name} must be a number, not a {column.kind}. {remedy}"
+            problem = f"{item.name} must be a number, not {KIND_NAMES[column.kind]}. {remedy}"
             self.add_error("invalid_model", _name_columns(item), problem, self.row_count)
             return None
         bounds = get_range(column)

@@ -11,6 +11,7 @@ from fewround.model.columns import NUMERIC_KINDS
 from fewround.model.design import Input, Roles, Variable
 from fewround.model.expressions import Expression, resolve_alternatives
 from fewround.model.requests import LevelsRequest, Probe, resolve_roles
+from fewround.model.selection import MAXIMUM_MAGNITUDE
 from fewround.protocol.aggregate import Aggregate, Label
 from fewround.protocol.exchange import Exchange
 from fewround.protocol.specification import ModelSpecification
@@ -57,17 +58,22 @@ def survey_inputs(
     specification: ModelSpecification, roles: Roles, probes: Sequence[Probe], name: str = "levels"
 ) -> Generator[Exchange, Aggregate, Survey]:
     """Validate the selected rows and summarize `probes`."""
+    defers_type_errors = True
     while True:
-        aggregate = yield Exchange(name, LevelsRequest(specification, roles, tuple(probes)))
+        request = LevelsRequest(specification, roles, tuple(probes), defers_type_errors)
+        aggregate = yield Exchange(name, request)
         kinds = {
             key.removeprefix("column:"): labels
             for key, labels in aggregate.labels.items()
             if key.startswith("column:")
         }
         text_columns = {key for key in kinds if {"partition", "string"} <= kinds[key]}
-        if text_columns.issubset(roles.text_columns):
+        if not text_columns.issubset(roles.text_columns):
+            roles = replace(roles, text_columns=tuple(sorted({*text_columns, *roles.text_columns})))
+        elif any("deferred" in found for found in kinds.values()):
+            defers_type_errors = False
+        else:
             break
-        roles = replace(roles, text_columns=tuple(sorted(text_columns.union(roles.text_columns))))
     _check_column_kinds(kinds)
     selected_row_count, excluded_row_count = map(int, aggregate.sums["rows"])
     if not selected_row_count:
@@ -80,6 +86,7 @@ def survey_inputs(
         expression = resolve_alternatives(probe.input.expression, column_names)
         if str(index) in aggregate.minima:
             survey.numbers[expression] = _summarize_number(aggregate, index, selected_row_count)
+            _check_spread(probe.input, survey.numbers[expression])
         else:
             labels = aggregate.labels[f"levels:{index}"]
             label_kinds = aggregate.labels[f"kinds:{index}"]
@@ -101,6 +108,16 @@ def _check_column_kinds(kinds: dict[str, set[Label]]) -> None:
             " Rewrite the files with one type for each column, and commit them."
         )
         raise RefusalError("invalid_value", message, problems)
+
+
+def _check_spread(item: Input, summary: NumberSummary) -> None:
+    """The variance of a coefficient would overflow."""
+    if 0 < summary.maximum - summary.minimum < 1 / MAXIMUM_MAGNITUDE:
+        message = (
+            f"The values of {item.name} differ by less than {1 / MAXIMUM_MAGNITUDE:g}."
+            " Multiply them by a power of ten."
+        )
+        raise RefusalError("invalid_value", message, [item.name])
 
 
 def _refuse_empty_selection(roles: Roles, excluded_row_count: int) -> RefusalError:

@@ -4,6 +4,7 @@ import ast
 import itertools
 import math
 import re
+import unicodedata
 import warnings
 from collections.abc import Callable, Sequence
 
@@ -48,6 +49,8 @@ _SYNTAX_HINTS = {
     r"[^=!<>]=[^=]": "write == to compare",
     r"<>": "write != for unequal",
     r"\b(AND|OR|NOT|IN)\b|&&|\|\|": "write and, or, not, in",
+    r"\b(class|from|as|return|global|lambda)\b": "enclose a column named class, from or another"
+    " Python keyword in backquotes",
 }
 _OPERATOR_HINTS: dict[type, str] = {
     ast.BitXor: "; write ** for a power",
@@ -59,6 +62,7 @@ _FUNCTION_HINTS = {  # functions of R and patsy
     **dict.fromkeys(["bs", "ns", "cr", "s"], " For a curve, use poly(), cut() or clip()."),
     **dict.fromkeys(["scale", "center", "standardize"], " Numbers need no centring or scaling."),
     **dict.fromkeys(["pmin", "pmax", "min", "max"], " Write minimum(x, y) or maximum(x, y)."),
+    "cbind": " Write the proportion, as I(successes / trials), and pass the trials as weights.",
     "ifelse": " Write where(condition, x, y).",
 }
 STRING_OR_QUOTED_NAME = re.compile(r"""'(?:\\.|[^'\\])*'|"(?:\\.|[^"\\])*"|`([^`]*)`""")
@@ -75,8 +79,12 @@ def refuse_text(text: str, problem: object) -> RefusalError:
 
 def parse_syntax(text: str) -> ast.expr:
     """Parse `text`, in which a column's name may be enclosed in backquotes."""
-    if "#" in STRING_OR_QUOTED_NAME.sub("", text):  # Python would ignore the rest of the line
+    unquoted = STRING_OR_QUOTED_NAME.sub("", text)
+    if "#" in unquoted:  # Python would ignore the rest of the line
         raise UnsupportedSyntaxError("enclose a column name that has a # in backquotes")
+    for name in re.findall(r"\w+", unquoted):
+        if not unicodedata.is_normalized("NFKC", name):  # Python would read `nº` as `no`
+            raise UnsupportedSyntaxError(f"enclose the column name {name} in backquotes")
     source = STRING_OR_QUOTED_NAME.sub(
         lambda match: match[0] if match[1] is None else f" Q({match[1]!r}) ", text
     )
@@ -273,6 +281,10 @@ def _read_edge(node: ast.expr) -> float:
     text = ast.unparse(node)
     if re.fullmatch(r"-?((np|numpy|math)\.)?inf", text):
         return -math.inf if text.startswith("-") else math.inf
+    if isinstance(read_literal(node), str):
+        raise UnsupportedSyntaxError(
+            f"an edge must be a number, not {text}; for dates, cut year(x) or a difference of dates"
+        )
     return read_number(node)
 
 

@@ -184,7 +184,8 @@ def _evaluate_rows(
     mean = np.exp(predictor)
     variance, elasticity, deviance = _evaluate_log_link(specification, y, mean)
     score, expected = (y - mean) * mean / variance, mean * mean / variance
-    observed = np.maximum(expected + score * (elasticity - 1), 0.0)  # negative only by rounding
+    # Rounding can cancel this to zero, and a row without information would lose its score.
+    observed = np.maximum(expected + score * (elasticity - 1), 1e-15 * expected)
     return score, observed, expected, deviance, (y - mean) ** 2 / variance
 
 
