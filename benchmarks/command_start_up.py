@@ -1,6 +1,5 @@
 """Measures what `fewround fit` adds to a small fit, beside the start of a bare interpreter."""
 
-import compileall
 import subprocess
 import sys
 import time
@@ -22,7 +21,6 @@ def main():
     parser = create_parser(__doc__, 100_000)
     parser.set_defaults(workers=1, cores=2, repeats=41)
     arguments = parser.parse_args()
-    compileall.compile_dir(Path(fewround.__file__).parent, quiet=1)  # as an installation does
     with prepare_machine(arguments) as directory:
         data_root, _ = generate_data(directory, rows=arguments.rows, workers=arguments.workers)
         formula = "claim_count ~ vehicle_age"
@@ -32,14 +30,14 @@ def main():
             fit = [Path(sys.executable).with_name("fewround"), "fit", DATASET]
             fit += ["--config", cluster.config]
 
-            def run(*command):
+            def run_process(*command):
                 subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
             cases = {
-                "bare interpreter": lambda: run(sys.executable, "-c", "pass"),
+                "bare interpreter": lambda: run_process(sys.executable, "-c", "pass"),
                 "Client.fit": lambda: client.fit(DATASET, formula),
-                "fit --formula": lambda: run(*fit, "--formula", formula),
-                "fit --model": lambda: run(*fit, "--model", directory / "model.toml"),
+                "fit --formula": lambda: run_process(*fit, "--formula", formula),
+                "fit --model": lambda: run_process(*fit, "--model", directory / "model.toml"),
             }
             seconds = {name: [] for name in cases}
             for _ in range(arguments.repeats):

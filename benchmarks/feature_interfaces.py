@@ -8,7 +8,7 @@ import urllib.parse
 from support import DATASET
 
 from fewround import Client
-from fewround.client.client import create_fit_submission
+from fewround.client.submissions import create_fit_submission
 
 
 def run_with_client(cluster, submission):

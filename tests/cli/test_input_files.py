@@ -49,8 +49,10 @@ def test_model_file_variants_give_the_same_model(write_file, text):
         ("weights = 2020-01-01", "weights must be text"),
         ("formula = " + "[" * 5000, "not valid TOML"),
         (MODEL_TEXT.encode("utf-16"), "not UTF-8"),
+        ("formula = “y ~ x”", "typographic quotation marks"),
+        ('formula =\xa0"y ~ x"', "no-break spaces"),
     ],
-    ids=range(10),
+    ids=range(12),
 )
 def test_model_file_error_names_its_cause(write_file, content, expected):
     with pytest.raises(UsageError, match=expected):
@@ -83,6 +85,8 @@ def test_mutated_model_file_is_valid_or_a_usage_error(write_file):
         f"\ufeff./year=1/a b.parquet \r\n\r\n./c.parquet\t{HASH.upper()}",
         f"{HASH}  c.parquet\nyear=1/a b.parquet\nyear=1/a b.parquet\n",
         f"year=1/a b.parquet\rc.parquet, {HASH}\r",
+        f'"year=1/a b.parquet",""\r\n,\r\n"c.parquet","{HASH}"\r\n',
+        f"year=1/a b.parquet;;\nc.parquet;{HASH};\n",
     ],
 )
 def test_file_list_variants_give_the_same_paths(write_file, text):

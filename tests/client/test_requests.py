@@ -9,8 +9,9 @@ import numpy as np
 import pytest
 
 from fewround import Client, ClientError, RefusalError
-from fewround.client.client import create_fit_submission, encode_request
+from fewround.client.client import encode_request
 from fewround.client.errors import CommitRefusedError
+from fewround.client.submissions import create_fit_submission
 from tests.support.coordinator_stub import run_stub, write_configuration
 
 

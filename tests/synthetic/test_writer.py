@@ -136,7 +136,8 @@ def test_existing_data_is_never_overwritten(tmp_path, name):
 @pytest.mark.parametrize(
     ("option", "message"),
     [
-        ("--rows=0", "invalid --rows '0'"),
+        ("--rows=0", "invalid --rows '0': expected an integer of at least 1"),
+        ("--rare-share=.2", "invalid --rare-share 0.2: expected a number of at most 0.1"),
         ("--claim-rate=nan", "invalid --claim-rate"),
         ("--dataset=../x", "invalid --dataset"),
         ("--replicas=5", "exceeds the worker count"),

@@ -3,7 +3,7 @@
 import argparse
 
 from fewround.cli.arguments import parse_count
-from fewround.synthetic.table_files import CsvFormat
+from fewround.tabular.table_files import CsvFormat
 
 
 def add_csv_arguments(parser: argparse.ArgumentParser) -> None:

@@ -14,7 +14,9 @@ from fewround.cli.synthetic_commands import (
     create_settings,
     report_as_usage_error,
 )
-from fewround.client.client import Client, create_fit_submission, parse_complete_result
+from fewround.client.client import Client
+from fewround.client.documents import parse_complete_result
+from fewround.client.submissions import create_fit_submission
 from fewround.client.summary import format_fit
 from fewround.client.text import format_count
 from fewround.cluster.local import start_cluster, stop_cluster

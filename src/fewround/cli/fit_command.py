@@ -12,7 +12,7 @@ from fewround.cli.arguments import (
 from fewround.cli.output import check_output_path, print_document
 from fewround.cli.progress import wait_with_progress
 from fewround.cli.results import print_result
-from fewround.client.client import create_fit_submission
+from fewround.client.submissions import create_fit_submission
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -16,7 +16,8 @@ if TYPE_CHECKING:
     from fewround.cli.fit_command import Options
 
 MAXIMUM_FILE_LENGTH = 2**25
-_SEPARATOR = r"\s*[\s,;]\s*"
+_CSV_PUNCTUATION = ' \t,;"'  # around the fields of a list that a spreadsheet saved
+_SEPARATOR = r'"?\s*[\s,;]\s*"?'
 _HASH = r"(?P<hash>[0-9a-fA-F]{32,})"
 _LINE_PATTERNS = (rf"{_HASH}{_SEPARATOR}(?P<path>.+)", rf"(?P<path>.+?){_SEPARATOR}{_HASH}")
 
@@ -38,10 +39,14 @@ def read_toml_file(path: str, keys: Collection[str]) -> dict[str, Any]:
     """Return the file's top-level table, which may have only `keys`."""
     import tomllib
 
+    text = read_text(path)
     try:
-        table = tomllib.loads(read_text(path))
+        table = tomllib.loads(text)
     except (ValueError, RecursionError) as error:
-        raise UsageError(f'{path} is not valid TOML (lines of key = "value"): {error}') from error
+        message = f'{path} is not valid TOML (lines of key = "value"): {error}'
+        if re.search("[\xa0“”‘’]", text):
+            message += ". Replace its no-break spaces and typographic quotation marks by ASCII."
+        raise UsageError(message) from error
     for key, value in table.items():
         if key not in keys:
             from fewround.errors import suggest_match
@@ -80,9 +85,9 @@ def read_file_list(path: str) -> dict[str, str | None]:
     """Return each listed path with its hash, which may precede or follow it on the line."""
     files: dict[str, str | None] = {}
     for line_number, line in enumerate(read_text(path).split("\n"), 1):
-        if not line.strip():
+        if not (content := line.strip().strip(_CSV_PUNCTUATION)):
             continue
-        listed_path, block_id = parse_list_line(line.strip())
+        listed_path, block_id = parse_list_line(content)
         if block_id is not None and len(block_id) != 32:
             raise UsageError(
                 f"{path}, line {line_number}: expected the hash of 32 digits that a result's "

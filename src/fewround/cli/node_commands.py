@@ -10,6 +10,7 @@ import msgspec
 from fewround.cli.arguments import UsageError
 from fewround.cli.input_files import read_toml_file
 from fewround.cli.output import print_notice
+from fewround.client.validation import reword_validation_error
 from fewround.configuration import CoordinatorConfiguration, WorkerConfiguration
 
 Configuration = TypeVar("Configuration", CoordinatorConfiguration, WorkerConfiguration)
@@ -82,4 +83,4 @@ def convert_settings(
     try:
         return msgspec.convert(settings, configuration_type)
     except msgspec.ValidationError as error:
-        raise UsageError(f"{path}: {error}") from error
+        raise UsageError(f"{path}: {reword_validation_error(str(error))}") from error

@@ -14,19 +14,19 @@ from fewround.blocks.partitions import parse_partitions
 from fewround.cli.arguments import UsageError
 from fewround.cli.csv_arguments import add_csv_arguments, create_csv_format
 from fewround.cli.output import check_output_path, print_document
-from fewround.cli.review_commands import add_fit_arguments, load_result
+from fewround.cli.result_arguments import add_result_arguments, load_result
 from fewround.errors import RefusalError
 from fewround.files import stream_atomically
 from fewround.report.csv_output import format_csv
 from fewround.report.scoring import Scorer
-from fewround.synthetic.table_files import check_names, read_table
+from fewround.tabular.table_files import check_names, read_table
 
 BATCH_ROW_COUNT = 2**18
 READ_BUFFER_BYTES = 2**20  # without a buffer, Arrow reads a whole row group at once
 
 
 def add_predict_arguments(parser: ArgumentParser) -> None:
-    add_fit_arguments(parser)
+    add_result_arguments(parser)
     parser.add_argument("input", help="a Parquet or CSV file with the model's columns")
     parser.add_argument(
         "--output",

@@ -5,8 +5,8 @@ from __future__ import annotations
 import os
 import sys
 
-from fewround.cli.arguments import UsageError, add_client_arguments, create_client
-from fewround.cli.input_files import is_file_name, read_result_file
+from fewround.cli.arguments import UsageError, add_client_arguments
+from fewround.cli.input_files import is_file_name
 from fewround.cli.output import (
     EXIT_FAILURE,
     check_output_path,
@@ -16,9 +16,10 @@ from fewround.cli.output import (
     write_output,
 )
 from fewround.cli.progress import wait_with_progress
+from fewround.cli.result_arguments import RESULT_HELP, add_result_arguments, load_result
 from fewround.cli.results import print_result
-from fewround.client.client import Client, parse_complete_result
-from fewround.client.documents import check_complete_result
+from fewround.client.client import Client
+from fewround.client.documents import parse_complete_result
 from fewround.client.errors import ClientError
 from fewround.client.fit import Fit
 from fewround.client.review_text import format_comparison, format_verification
@@ -33,11 +34,10 @@ OLD_SNAPSHOT_REMEDY = (
     "\nThese are the rows of the fit. If later commits have replaced them, cancel this job and pass"
     " `--snapshot latest`."
 )
-RESULT_HELP = "a job id, or a result file of `fewround fit --output`"
 
 
 def add_verify_arguments(parser: ArgumentParser) -> None:
-    add_fit_arguments(parser)
+    add_result_arguments(parser)
     parser.add_argument(
         "--recompute", action="store_true", help="measure the drift by a dense pass on the workers"
     )
@@ -77,7 +77,7 @@ def run_compare(arguments: Namespace) -> int:
 
 
 def add_evaluate_arguments(parser: ArgumentParser) -> None:
-    add_fit_arguments(parser)
+    add_result_arguments(parser)
     add_selection_arguments(parser)
     parser.add_argument("--output", metavar="FILE", help="write the evaluation as JSON, atomically")
 
@@ -89,7 +89,7 @@ def run_evaluate(arguments: Namespace) -> int:
 
 
 def add_report_arguments(parser: ArgumentParser) -> None:
-    add_fit_arguments(parser)
+    add_result_arguments(parser)
     add_selection_arguments(parser)
     parser.add_argument(
         "--evaluation", metavar="JOB|FILE", help="show this evaluation instead of running one"
@@ -119,7 +119,7 @@ def run_report(arguments: Namespace) -> int:
 
 
 def add_tables_arguments(parser: ArgumentParser) -> None:
-    add_fit_arguments(parser)
+    add_result_arguments(parser)
     parser.add_argument("--output", metavar="FILE", help="the CSV file (default: standard output)")
 
 
@@ -138,11 +138,6 @@ def run_tables(arguments: Namespace) -> int:
     return 0
 
 
-def add_fit_arguments(parser: ArgumentParser) -> None:
-    parser.add_argument("fit", help=RESULT_HELP)
-    add_client_arguments(parser)
-
-
 def add_selection_arguments(parser: ArgumentParser) -> None:
     parser.add_argument("--where", metavar="CONDITION", help="the rows (default: the fit's filter)")
     parser.add_argument(
@@ -159,15 +154,6 @@ def add_selection_arguments(parser: ArgumentParser) -> None:
         metavar="ID|latest",
         help="the snapshot (default: the fit's, or the latest one of another dataset)",
     )
-
-
-def load_result(reference: str, arguments: Namespace, kind: str = "fit") -> dict[str, Any]:
-    """Read a result file, or wait for the job with the id `reference`."""
-    if is_file_name(reference):
-        return read_result_file(reference, kind)
-    document = parse_complete_result(wait_with_progress(create_client(arguments), reference))
-    check_complete_result(document, kind)
-    return document
 
 
 def evaluate_on_cluster(fit: Fit, arguments: Namespace) -> bytes:

@@ -14,10 +14,11 @@ from fewround.cli.arguments import UsageError, parse_count
 from fewround.cli.csv_arguments import add_csv_arguments, create_csv_format
 from fewround.cli.output import print_json, print_text
 from fewround.client.text import format_count, format_table
+from fewround.client.validation import reword_expectation
 from fewround.synthetic.partition import partition_table
 from fewround.synthetic.settings import Layout, Settings
-from fewround.synthetic.table_files import read_table
 from fewround.synthetic.writer import get_model_path, get_truth_path, write_dataset
+from fewround.tabular.table_files import read_table
 
 # Each field of Settings with its option, metavariable and help.
 OPTIONS = {
@@ -33,6 +34,7 @@ OPTIONS = {
     "layout": ("--layout", "LAYOUT", ", ".join(typing.get_args(Layout))),
     "worker_effect": ("--worker-effect", "SD", "the spread of the workers' log claim rates"),
 }
+FLOAT_FIELDS = ("claim_rate", "rare_share", "worker_effect")
 PARTITION_FIELDS = ("worker_count", "replica_count", "file_row_count", "seed")
 
 
@@ -44,7 +46,12 @@ def add_setting_arguments(
         default = getattr(defaults, field)
         shown = "one that can be fitted" if default is None else default
         parser.add_argument(
-            option, dest=field, default=default, metavar=metavar, help=f"{text} (default: {shown})"
+            option,
+            dest=field,
+            type=float if field in FLOAT_FIELDS else str,
+            default=default,
+            metavar=metavar,
+            help=f"{text} (default: {shown})",
         )
 
 
@@ -56,6 +63,8 @@ def create_settings(arguments: argparse.Namespace, **fields: object) -> Settings
         message, _, field = str(error).rstrip("`").partition(" - at `$.")
         value = (vars(arguments) | fields)[field]
         expected = message.partition(", got")[0]
+        if expected.startswith("Expected "):
+            expected = f"expected {reword_expectation(expected)}"
         raise UsageError(f"invalid {OPTIONS[field][0]} {value!r}: {expected}") from error
 
 

@@ -5,10 +5,15 @@ from __future__ import annotations
 import json
 import os
 
-from fewround.client.documents import parse_result
+from fewround.client.documents import parse_complete_result
 from fewround.client.errors import ClientError, CommitRefusedError
 from fewround.client.settings import create_transport
-from fewround.client.submissions import create_evaluation, create_recomputation
+from fewround.client.submissions import (
+    check_setting_names,
+    create_evaluation,
+    create_fit_submission,
+    create_recomputation,
+)
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -178,50 +183,6 @@ class Client:
         return document
 
 
-def create_fit_submission(
-    dataset: str,
-    formula: str,
-    *,
-    snapshot: str | None = None,
-    tolerance: float | None = None,
-    order: int | None = None,
-    start: Fit | str | None = None,
-    design_from: Fit | str | None = None,
-    priority: int | None = None,
-    idempotency_key: str | None = None,
-    delay_timeout: float | None = None,
-    **model: Any,
-) -> Document:
-    """Return the request for a fit. `model` has the other keys of a model file, such as `family`.
-
-    The coordinator supplies the default of each setting that is None.
-    """
-    return omit_null_values(
-        {
-            "kind": "fit",
-            "dataset": dataset,
-            "model": omit_null_values({"formula": formula, **model}),
-            "options": omit_null_values({"tolerance": tolerance, "order": order}),
-            "snapshot": snapshot,
-            "start": getattr(start, "job_id", start),
-            "design_from": getattr(design_from, "job_id", design_from),
-            "priority": priority,
-            "idempotency_key": idempotency_key,
-            "delay_timeout": delay_timeout,
-        }
-    )
-
-
-def check_setting_names(names: Iterable[str]) -> None:
-    from fewround.errors import suggest_match
-    from fewround.protocol.specification import ModelSpecification
-
-    known = [*ModelSpecification.__struct_fields__, *(create_fit_submission.__kwdefaults__ or ())]
-    for name in names:
-        if name not in known:
-            raise TypeError(f"fit() has no setting {name!r}.{suggest_match(name, known)}")
-
-
 def encode_request(body: object) -> bytes:
     def convert_scalar(value: Any) -> object:
         if hasattr(value, "tolist"):  # NumPy
@@ -232,27 +193,6 @@ def encode_request(body: object) -> bytes:
         return json.dumps(body, default=convert_scalar, allow_nan=False).encode()
     except ValueError:
         raise ClientError("invalid_request", "every number of a request must be finite") from None
-
-
-def omit_null_values(values: Document) -> Document:
-    return {key: value for key, value in values.items() if value is not None}
-
-
-def parse_complete_result(content: bytes) -> Document:
-    """Return the document of a complete job, and raise for any other final state."""
-    document = parse_result(content)
-    if document["status"] == "complete":
-        return document
-    if document["status"] == "refused":
-        from fewround.errors import RefusalError
-
-        reason = document["reason"]
-        error = RefusalError(reason["code"], reason["message"], reason["terms"])
-        error.add_note(f"Job {document['job_id']} was refused as {reason['code']}.")
-        raise error
-    outcome = "was cancelled" if document["status"] == "cancelled" else "failed"
-    cause = f": {document['error']}" if document.get("error") else ""
-    raise ClientError(document["status"], f"job {document['job_id']} {outcome}{cause}")
 
 
 def quote_segment(text: str) -> str:

@@ -1,4 +1,4 @@
-"""Saved result documents."""
+"""Result documents, from a coordinator or from a file."""
 
 from __future__ import annotations
 
@@ -63,3 +63,20 @@ def check_complete_result(document: dict[str, Any], kind: str, prefix: str = "")
     else:
         return
     raise ClientError("invalid_result", problem + ".")
+
+
+def parse_complete_result(content: bytes) -> dict[str, Any]:
+    """Return the document of a complete job, and raise for any other final state."""
+    document = parse_result(content)
+    if document["status"] == "complete":
+        return document
+    if document["status"] == "refused":
+        from fewround.errors import RefusalError
+
+        reason = document["reason"]
+        error = RefusalError(reason["code"], reason["message"], reason["terms"])
+        error.add_note(f"Job {document['job_id']} was refused as {reason['code']}.")
+        raise error
+    outcome = "was cancelled" if document["status"] == "cancelled" else "failed"
+    cause = f": {document['error']}" if document.get("error") else ""
+    raise ClientError(document["status"], f"job {document['job_id']} {outcome}{cause}")

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from fewround.client.summary import format_merged_level
-from fewround.client.text import escape_text, format_count, format_table
+from fewround.client.text import escape_text, format_count, format_table, format_value
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -149,7 +149,3 @@ def format_groups(title: str, groups: list[Document]) -> str:
         for group in groups
     ]
     return format_table([escape_text(title), *(name for name, _ in GROUP_COLUMNS.values())], rows)
-
-
-def format_value(value: float | None, style: str) -> str:
-    return "" if value is None else format(value, style)

@@ -1,4 +1,4 @@
-"""Requests for the jobs that examine an earlier fit."""
+"""The request body of each kind of job."""
 
 from __future__ import annotations
 
@@ -6,6 +6,8 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Iterable
     from typing import Any
+
+    from fewround.client.fit import Fit
 
     Document = dict[str, Any]
 
@@ -38,3 +40,51 @@ def create_recomputation(fit: Document) -> Document:
         "snapshot": fit["manifest"]["snapshot"],
         "fit": {key: fit[key] for key in ("job_id", "model", "design", "coefficients")},
     }
+
+
+def create_fit_submission(
+    dataset: str,
+    formula: str,
+    *,
+    snapshot: str | None = None,
+    tolerance: float | None = None,
+    order: int | None = None,
+    start: Fit | str | None = None,
+    design_from: Fit | str | None = None,
+    priority: int | None = None,
+    idempotency_key: str | None = None,
+    delay_timeout: float | None = None,
+    **model: Any,
+) -> Document:
+    """Return the request for a fit. `model` has the other keys of a model file, such as `family`.
+
+    The coordinator supplies the default of each setting that is None.
+    """
+    return omit_null_values(
+        {
+            "kind": "fit",
+            "dataset": dataset,
+            "model": omit_null_values({"formula": formula, **model}),
+            "options": omit_null_values({"tolerance": tolerance, "order": order}),
+            "snapshot": snapshot,
+            "start": getattr(start, "job_id", start),
+            "design_from": getattr(design_from, "job_id", design_from),
+            "priority": priority,
+            "idempotency_key": idempotency_key,
+            "delay_timeout": delay_timeout,
+        }
+    )
+
+
+def check_setting_names(names: Iterable[str]) -> None:
+    from fewround.errors import suggest_match
+    from fewround.protocol.specification import ModelSpecification
+
+    known = [*ModelSpecification.__struct_fields__, *(create_fit_submission.__kwdefaults__ or ())]
+    for name in names:
+        if name not in known:
+            raise TypeError(f"fit() has no setting {name!r}.{suggest_match(name, known)}")
+
+
+def omit_null_values(values: Document) -> Document:
+    return {key: value for key, value in values.items() if value is not None}

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from fewround.client.text import escape_text, format_count, format_table
+from fewround.client.text import escape_text, format_count, format_table, format_value
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -36,14 +36,13 @@ def format_model(model: dict[str, Any]) -> str:
 def format_coefficients(coefficients: list[dict[str, Any]]) -> str:
     keys = [key for key in COEFFICIENT_COLUMNS if any(c.get(key) is not None for c in coefficients)]
     rows = [
-        [coefficient["name"], *(format_cell(coefficient[key], key) for key in keys)]
+        [
+            coefficient["name"],
+            *(format_value(coefficient[key], COEFFICIENT_COLUMNS[key][1]) for key in keys),
+        ]
         for coefficient in coefficients
     ]
     return format_table(["Coefficient", *(COEFFICIENT_COLUMNS[key][0] for key in keys)], rows)
-
-
-def format_cell(value: float | None, key: str) -> str:
-    return "" if value is None else format(value, COEFFICIENT_COLUMNS[key][1])
 
 
 def format_merged_level(merge: dict[str, Any]) -> str:

@@ -39,3 +39,7 @@ def format_count(count: int, noun: str) -> str:
 
 def format_time(unix_seconds: float) -> str:
     return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(unix_seconds))
+
+
+def format_value(value: float | None, style: str) -> str:
+    return "" if value is None else format(value, style)

@@ -161,6 +161,8 @@ def describe_connection_error(error: OSError) -> str:
 def parse_error(status_code: int, content: bytes) -> ClientError:
     try:
         error = json.loads(content)["error"]
-        return ClientError(error["code"], reword_validation_error(error["message"]))
+        if error["code"] == "invalid_request":
+            return ClientError(error["code"], reword_validation_error(error["message"]))
+        return ClientError(error["code"], error["message"])
     except (ValueError, KeyError, TypeError):
         return ClientError("http_error", f"HTTP status {status_code}")

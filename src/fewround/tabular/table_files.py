@@ -5,6 +5,7 @@ import csv
 import io
 import itertools
 import os
+import re
 from collections.abc import Collection
 from pathlib import Path
 
@@ -15,9 +16,10 @@ import pyarrow.parquet as pq
 from msgspec import Struct
 
 from fewround.errors import RefusalError, abbreviate_names, suggest_match
-from fewround.synthetic.csv_types import convert_columns
+from fewround.tabular.csv_types import convert_columns
 
 DELIMITERS = (",", ";", "\t", "|")
+DELIMITER_DECLARATION = r'(?i)"?sep=([\t -~])"?\s*'  # Excel's line before the header
 TOTAL_LABELS = ("total", "totals", "grand total", "sum")
 
 
@@ -50,10 +52,15 @@ def read_table(path: str | os.PathLike[str], csv_format: CsvFormat | None = None
 def parse_csv(content: bytes, csv_format: CsvFormat) -> pa.Table:
     stream = io.StringIO(decode_text(content, csv_format.encoding), newline=None)
     lines = itertools.islice(stream, csv_format.skipped_line_count, None)
-    header = next((line for line in lines if line.strip(f' "\n{"".join(DELIMITERS)}')), None)
-    if header is None:
+    filled_lines = (line for line in lines if line.strip(f' "\n{"".join(DELIMITERS)}'))
+    header = next(filled_lines, "")
+    if declaration := re.fullmatch(DELIMITER_DECLARATION, header):
+        header = next(filled_lines, "")
+    if not header:
         raise ValueError("the file has no header line.")
-    delimiter = csv_format.delimiter or detect_delimiter(header)
+    delimiter = csv_format.delimiter or (
+        declaration[1] if declaration else detect_delimiter(header)
+    )
     body = stream.read()
     names = next(csv.reader([header, *body.split("\n", 20)[:-1]], delimiter=delimiter))
     table = parse_cells(header + body, delimiter, len(names))

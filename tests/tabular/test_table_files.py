@@ -6,7 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from fewround.errors import RefusalError
-from fewround.synthetic.table_files import CsvFormat, read_table
+from fewround.tabular.table_files import CsvFormat, read_table
 
 CLEAN = "region,code,value,count\nNA,01,1234.5,0\nÎle,10,-0.25,2\n"
 EXPECTED = pa.table(
@@ -33,6 +33,7 @@ def read_text(tmp_path):
         CLEAN.replace("\n", "\r"),
         CLEAN.replace(",", "\t"),
         CLEAN.replace(",", " , "),
+        "sep=:\r\n" + CLEAN.replace(",", ":"),
         CLEAN.replace("\n", ",,\n"),
         "\n,,,\n" + CLEAN + "\n,,,\n \n",
         CLEAN.replace(",", ";").replace(".", ","),
