@@ -74,8 +74,8 @@ def reader(monkeypatch):
     reader.is_released.set()
 
 
-def create_task(block_id, priority=0):
-    return Task(Token(1, "job", 0, ""), 0, (-priority, 0.0), "claims", ((block_id, 0, 1),), b"")
+def create_task(block_id, priority=0, job_id="job"):
+    return Task(Token(1, job_id, 0, ""), 0, (-priority, 0.0), "claims", ((block_id, 0, 1),), b"")
 
 
 @run_in_event_loop
@@ -114,3 +114,21 @@ async def test_error_in_merged_small_files_names_its_block(tmp_path):
     contribution = await TaskRunner(data.reader, core_count=1).run_task(task)
     errors = [(e.code, e.block_id, e.row_count) for e in contribution.aggregate.errors]
     assert errors == [("null_value", entries["b"].block_id, 2)]
+
+
+@run_in_event_loop
+@pytest.mark.parametrize("ending", ["job ends", "timeout"])
+async def test_core_stays_reserved_between_the_tasks_of_a_job_of_higher_priority(
+    reader, monkeypatch, ending
+):
+    monkeypatch.setattr(runner, "_PARKING_SECONDS", 60 if ending == "job ends" else 0.01)
+    task_runner = TaskRunner(reader, core_count=1)
+    await task_runner.run_task(create_task("a", priority=1, job_id="urgent"))
+    ordinary = asyncio.create_task(task_runner.run_task(create_task("a")))
+    if ending == "job ends":
+        for job_id in ("urgent", "equal"):
+            task = create_task("a", priority=1, job_id=job_id)
+            assert (await asyncio.wait_for(task_runner.run_task(task), 30)).row_count == 1
+        assert not (await asyncio.wait([ordinary], timeout=0.05))[0]
+        task_runner.retain_jobs({"job"})
+    assert (await asyncio.wait_for(ordinary, 30)).row_count == 1

@@ -57,3 +57,24 @@ async def test_hashing_of_one_file_may_outlast_the_timeout(tmp_path, monkeypatch
     reply = await inventories.InventoryService(data.scanner, Mock()).answer_scan(SCAN)
     assert [file.row_count for file in reply.inventory.files] == [2**19]
     assert check.call_count > 2 * inventories.STALL_CHECK_COUNT
+
+
+@run_in_event_loop
+async def test_only_scans_without_a_job_wait_for_the_memory_reservation(tmp_path, monkeypatch):
+    data, is_reserved = DataDirectory(tmp_path), threading.Event()
+    data.write_file("a", {"x": [1]})
+    monkeypatch.setattr(inventories, "RESERVATION_TIMEOUT_SECONDS", 60)
+    service = inventories.InventoryService(data.scanner, Mock(reserve_memory=is_reserved.wait))
+    try:
+        async with asyncio.timeout(30):
+            assert (await service.answer_scan(Scan(2, DATASET, None, "job"))).inventory.files
+            commit_scan = asyncio.create_task(service.answer_scan(SCAN))
+            assert not (await asyncio.wait([commit_scan], timeout=0.05))[0]
+            is_reserved.set()
+            assert (await commit_scan).inventory.files
+            is_reserved.clear()
+            monkeypatch.setattr(inventories, "RESERVATION_TIMEOUT_SECONDS", 0.01)
+            data.write_file("b", {"x": [2]})
+            assert len((await service.answer_scan(SCAN)).inventory.files) == 2
+    finally:
+        is_reserved.set()

@@ -46,6 +46,7 @@ class BlockReader:
         self.cache = ColumnCache(compute_default_capacity() if cache_bytes is None else cache_bytes)
         self._scanner = scanner
         self._scanner_generation = scanner.generation
+        self._reservation_lock = threading.Lock()
 
     def list_cached_blocks(self) -> set[str]:
         self._evict_removed_blocks()
@@ -61,11 +62,12 @@ class BlockReader:
             for file in self._scanner.list_files()
         )
         target = min(estimate, self.cache.capacity_bytes)
-        while (byte_count := min(target - POOL.mapped_bytes, REGION_BYTES)) >= 4 * HUGE_PAGE_BYTES:
-            memory = psutil.virtual_memory()
-            if memory.available < memory.total // 4:
-                return
-            POOL.reserve_region(byte_count)
+        with self._reservation_lock:
+            while (size := min(target - POOL.mapped_bytes, REGION_BYTES)) >= 4 * HUGE_PAGE_BYTES:
+                memory = psutil.virtual_memory()
+                if memory.available < memory.total // 4:
+                    return
+                POOL.reserve_region(size)
 
     def iterate_batches(
         self, dataset: str, block_id: str, start: int, stop: int, column_names: Sequence[str]

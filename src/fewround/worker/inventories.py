@@ -17,6 +17,7 @@ from fewround.protocol.messages import Scan, ScanReply
 # Checks are counted instead of seconds, so that a paused process does not report a stall.
 PROGRESS_CHECK_SECONDS = 1.0
 STALL_CHECK_COUNT = 30
+RESERVATION_TIMEOUT_SECONDS = 5.0
 
 logger = structlog.get_logger()
 
@@ -40,6 +41,7 @@ class InventoryService:
         self._reader = reader
         self._states: defaultdict[str, _DatasetState] = defaultdict(_DatasetState)
         self._sequence = itertools.count()
+        self._reservation: asyncio.Task[object] | None = None
 
     async def answer_scan(self, scan: Scan) -> ScanReply:
         received_at, request_sequence = time.time(), next(self._sequence)
@@ -57,6 +59,9 @@ class InventoryService:
                     break
                 await asyncio.wait([state.scan], timeout=PROGRESS_CHECK_SECONDS)
                 self._count_idle_checks(scan.dataset, state)
+            if self._reservation and scan.job_id is None:
+                # A fit that follows a commit at once would otherwise compete with the reservation.
+                await asyncio.shield(self._reservation)
         changed = None if state.version == scan.known_version else state.inventory
         return ScanReply(
             scan.scan_id, scan.dataset, scan.job_id, received_at, state.version, changed
@@ -87,4 +92,7 @@ class InventoryService:
         state.sequence = sequence
         if inventory is not state.inventory:
             state.inventory, state.version = inventory, secrets.token_hex(8)
-            asyncio.get_running_loop().run_in_executor(None, self._reader.reserve_memory)
+            thread = asyncio.get_running_loop().run_in_executor(None, self._reader.reserve_memory)
+            self._reservation = asyncio.create_task(
+                asyncio.wait([thread], timeout=RESERVATION_TIMEOUT_SECONDS)
+            )

@@ -49,6 +49,15 @@ class CoreQueue:
                 del self._tickets[bisect_left(self._tickets, ticket)]
                 self._grant_cores()
 
+    def park_ticket(self, ticket: Ticket) -> None:
+        """Keep a finished thread's core from tickets of lower priority, until it is released."""
+        with self._lock:
+            if not ticket.is_cancelled:
+                del self._tickets[bisect_left(self._tickets, ticket)]
+                ticket.rank = (ticket.rank[0], math.inf)
+                insort(self._tickets, ticket)
+                self._grant_cores()
+
     def wait_for_core(self, ticket: Ticket) -> None:
         if not ticket.may_proceed.is_set():
             start_time = time.perf_counter()

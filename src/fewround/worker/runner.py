@@ -27,6 +27,9 @@ from fewround.worker.priority import CoreQueue, Ticket
 # Below this many rows, a thread's fixed cost per pass outweighs its share of the work.
 _MINIMUM_PART_ROWS = 250_000
 _READ_TIMEOUT_SECONDS = 120.0  # for one batch; heartbeats continue while a disk hangs
+# A job's cores stay idle this long for its next task, if only jobs of lower priority wait. A batch
+# of theirs cannot be interrupted, so it would delay every exchange. See journal/priority.md.
+_PARKING_SECONDS = 0.2
 _OVERFLOW = DataError(
     "invalid_value",
     "",
@@ -72,18 +75,22 @@ class TaskRunner:
         self._memos: defaultdict[str, dict[tuple[RowRange, ...], dict[Any, Any]]] = defaultdict(
             dict
         )
+        self._parked_tickets: dict[str, list[Ticket]] = {}  # by job id
 
     def retain_jobs(self, job_ids: Set[str]) -> None:
         """Free the state of every other job."""
         for job_id in self._memos.keys() - job_ids:
             del self._memos[job_id]
+        for job_id in self._parked_tickets.keys() - job_ids:
+            self._release_tickets(self._parked_tickets.pop(job_id))
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
         row_count = count_rows(task.ranges)
         part_count = max(min(self._core_count, row_count // _MINIMUM_PART_ROWS), 1)
         parts = divide_ranges(task.ranges, part_count)
         tickets = [self._queue.create_ticket(task.rank) for _ in parts]
-        start_time = time.perf_counter()
+        self._release_tickets(self._parked_tickets.pop(task.token.job_id, []))
+        start_time, aggregates = time.perf_counter(), None
         try:
             request = decode_request(task.request)
             futures = map(partial(self._run_part, task, request), parts, tickets)
@@ -102,13 +109,21 @@ class TaskRunner:
             message = f"{type(error).__name__}; the worker's log has the details"
             return TaskFailure(task.token, task.index, None, message)
         finally:
-            for ticket in tickets:
-                self._queue.release_ticket(ticket)
+            if aggregates is None:
+                self._release_tickets(tickets)
+            else:
+                self._parked_tickets.setdefault(task.token.job_id, []).extend(tickets)
+                loop = asyncio.get_running_loop()
+                loop.call_later(_PARKING_SECONDS, self._release_tickets, tickets)
         if aggregate.errors or not _is_finite(aggregate):
             aggregate = Aggregate(errors=aggregate.errors or [_OVERFLOW])
         waited_seconds = max(ticket.waited_seconds for ticket in tickets)
         seconds = time.perf_counter() - start_time - waited_seconds
         return Contribution(task.token, task.index, row_count, seconds, aggregate)
+
+    def _release_tickets(self, tickets: Sequence[Ticket]) -> None:
+        for ticket in tickets:
+            self._queue.release_ticket(ticket)
 
     def _run_part(
         self, task: Task, request: Request, ranges: tuple[RowRange, ...], ticket: Ticket
@@ -136,7 +151,7 @@ class TaskRunner:
             errors = [DataError(reason.code, term, reason.message) for term in reason.terms or [""]]
             return Aggregate(errors=errors)
         finally:
-            self._queue.release_ticket(ticket)
+            self._queue.park_ticket(ticket)
 
 
 async def _wait_for_parts(
