@@ -35,7 +35,7 @@ WORKER_COUNT = 800
 PARAMETER_COUNT = 60
 
 
-class Fleet:
+class SimulatedCluster:
     """The files of all workers, each on two of them."""
 
     def __init__(self, file_count):
@@ -117,9 +117,9 @@ class Timings:
             )
 
 
-async def commit_inventories(repository, fleet, night, timings):
-    inventories = fleet.create_inventories()
-    request = CommitRequest(expect_rows=sum(file.row_count for file in fleet.files))
+async def commit_inventories(repository, cluster, night, timings):
+    inventories = cluster.create_inventories()
+    request = CommitRequest(expect_rows=sum(file.row_count for file in cluster.files))
     with timings.measure("next commit" if night else "first commit"):
         outcome = await commit_dataset(repository, "claims", request, inventories)
     assert outcome.status == "committed", outcome.obstacles
@@ -127,29 +127,29 @@ async def commit_inventories(repository, fleet, night, timings):
         await repository.load_snapshot("claims", outcome.snapshot)
 
 
-async def run_nights(store, fleet, night_count, timings):
+async def run_nights(store, cluster, night_count, timings):
     """Return the id and the block ids of one snapshot from the middle of the history."""
     async with open_repository(store) as repository:
         creation = DatasetCreation(name="claims", worker_count=WORKER_COUNT, replica_count=2)
         await repository.create_dataset(creation)
         for night in range(night_count):
-            fleet.change_files(night)
+            cluster.change_files(night)
             if night % 100 == 0:
-                await commit_inventories(repository, fleet, night, timings)
+                await commit_inventories(repository, cluster, night, timings)
             else:
                 dataset = repository.datasets["claims"]
-                await repository.commit_snapshot(dataset, dict(fleet.blocks), fleet.workers)
-            result = fleet.create_result()
+                await repository.commit_snapshot(dataset, dict(cluster.blocks), cluster.workers)
+            result = cluster.create_result()
             with timings.measure("save job"):
                 await repository.save_job(create_status(f"job-{night}", "queued"), SUBMISSION)
             with timings.measure("finish job"):
                 await repository.finish_job(create_status(f"job-{night}"), result)
             if night == night_count // 2:
-                expected = repository.datasets["claims"].latest_snapshot, set(fleet.blocks)
+                expected = repository.datasets["claims"].latest_snapshot, set(cluster.blocks)
     return expected
 
 
-async def run_new_terms(store, fleet, old_snapshot_id, old_block_ids, timings):
+async def run_new_terms(store, cluster, old_snapshot_id, old_block_ids, timings):
     for _ in range(3):
         await store.acquire_leadership("successor")
         with timings.measure("open"):
@@ -161,7 +161,7 @@ async def run_new_terms(store, fleet, old_snapshot_id, old_block_ids, timings):
             old = await repository.load_snapshot("claims", old_snapshot_id)
         with timings.measure("load committed ids"):
             committed_ids = await repository.load_committed_ids("claims")
-        assert {block.id for block in latest.blocks} == {file.block_id for file in fleet.files}
+        assert {block.id for block in latest.blocks} == {file.block_id for file in cluster.files}
         assert {block.id for block in old.blocks} == old_block_ids
         assert all(block_id in committed_ids for block_id in old_block_ids)
     sizes = defaultdict(int)
@@ -173,9 +173,9 @@ async def run_new_terms(store, fleet, old_snapshot_id, old_block_ids, timings):
 
 
 async def run_benchmark(store, arguments):
-    fleet, timings = Fleet(arguments.files), Timings()
-    expected = await run_nights(store, fleet, arguments.nights, timings)
-    sizes = await run_new_terms(store, fleet, *expected, timings)
+    cluster, timings = SimulatedCluster(arguments.files), Timings()
+    expected = await run_nights(store, cluster, arguments.nights, timings)
+    sizes = await run_new_terms(store, cluster, *expected, timings)
     timings.print_table()
     print("MB by key prefix:", json.dumps({key: round(sizes[key] / 1e6, 1) for key in sizes}))
 

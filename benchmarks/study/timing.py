@@ -14,7 +14,7 @@ import time
 from functools import partial
 from pathlib import Path
 
-from fewround import Client
+from fewround import Client, ClientError
 from fewround.cluster.ports import reserve_ports
 from fewround.configuration import CoordinatorConfiguration, WorkerConfiguration
 from fewround.coordinator.server import run_coordinator
@@ -123,10 +123,12 @@ def start_cluster(directory, worker_count, delay):
 
 def wait_for_workers(client, worker_count, timeout=300):
     deadline = time.monotonic() + timeout
-    while len(client.get_status()["workers"]) < worker_count:
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"{worker_count} workers did not connect in {timeout} s")
+    while time.monotonic() < deadline:
+        with contextlib.suppress(ClientError):  # the coordinator may still be starting
+            if len(client.get_status()["workers"]) >= worker_count:
+                return
         time.sleep(0.1)
+    raise TimeoutError(f"{worker_count} workers did not connect in {timeout} s")
 
 
 @contextlib.contextmanager

@@ -1,7 +1,7 @@
 """Pooled generalized linear model fits over Parquet files that stay on their workers."""
 
 __all__ = ["Client", "ClientError", "CommitRefusedError", "Fit", "RefusalError"]
-__version__ = "0.1.0"
+__version__ = "0.2.0"
 
 TYPE_CHECKING = False  # importing `typing` would slow the start of every command
 if TYPE_CHECKING:

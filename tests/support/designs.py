@@ -2,14 +2,13 @@
 
 import msgspec
 import numpy as np
-import pandas as pd
 import pyarrow as pa
 import pytest
 
 from fewround.errors import RefusalError
 from fewround.model.binding import bind_design
 from fewround.model.columns import get_float_values, get_values
-from fewround.model.design import Design, get_coefficient_transform
+from fewround.model.design import Design
 from fewround.model.encoding import iterate_encoded_batches
 from fewround.protocol.specification import ModelSpecification
 from tests.support.rows import create_source, run_program
@@ -51,14 +50,6 @@ def create_working_matrix(design, *tables):
             matrix[np.arange(batch.row_count), np.array(term.parameter_indices)[cells]] = values
         matrices.append(matrix[:, :-1])  # the last column received the cells without a parameter
     return np.concatenate(matrices)
-
-
-def create_user_matrix(design, *tables):
-    """Return the columns that the reported coefficients multiply."""
-    matrix = create_working_matrix(design, *tables) @ np.linalg.inv(
-        get_coefficient_transform(design)
-    )
-    return pd.DataFrame(matrix, columns=design.parameter_names)
 
 
 def get_refusal(formula, *tables, **options):
