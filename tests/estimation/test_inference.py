@@ -10,6 +10,7 @@ import statsmodels.api as sm
 from formulaic import model_matrix
 
 from fewround.protocol.specification import FitOptions
+from tests.support.fits import create_statsmodels_family
 from tests.support.portfolios import (
     FAMILY_FIELDS,
     FORMULA,
@@ -20,14 +21,6 @@ from tests.support.portfolios import (
 )
 
 POLICIES_PATH = Path(__file__).parents[3] / "shared" / "data" / "freMTPL2freq.parquet"
-STATSMODELS_FAMILIES = {
-    "poisson": sm.families.Poisson(),
-    "binomial": sm.families.Binomial(),
-    "gamma": sm.families.Gamma(sm.families.links.Log()),
-    "tweedie": sm.families.Tweedie(var_power=1.5),
-    "gaussian": sm.families.Gaussian(),
-    "negative_binomial": sm.families.NegativeBinomial(alpha=0.5),
-}
 
 
 def fit_statsmodels(frame, formula, family, weights=None, offset=None, scale=None):
@@ -35,7 +28,7 @@ def fit_statsmodels(frame, formula, family, weights=None, offset=None, scale=Non
     model = sm.GLM(
         response.to_numpy()[:, 0],
         matrix,
-        STATSMODELS_FAMILIES[family],
+        create_statsmodels_family(family),
         var_weights=weights and frame[weights],
         offset=offset and frame[offset],
     )

@@ -89,12 +89,9 @@ def fit_family(frame, family, terms):
     return fit_locally(frame, f"{response} ~ {terms}", family=family, **settings)
 
 
-def fit_statsmodels(frame, family, terms):
-    """Return the same model as `fit_family`, fitted by statsmodels to the pooled rows."""
+def create_statsmodels_family(name):
     import statsmodels.api as sm
-    from formulaic import model_matrix
 
-    response, settings = MODELS[family]
     families = {
         "poisson": sm.families.Poisson(),
         "binomial": sm.families.Binomial(),
@@ -103,8 +100,17 @@ def fit_statsmodels(frame, family, terms):
         "gaussian": sm.families.Gaussian(),
         "negative_binomial": sm.families.NegativeBinomial(alpha=0.5),
     }
+    return families[name]
+
+
+def fit_statsmodels(frame, family, terms):
+    """Return the same model as `fit_family`, fitted by statsmodels to the pooled rows."""
+    import statsmodels.api as sm
+    from formulaic import model_matrix
+
+    response, settings = MODELS[family]
     names = {"exposure": "exposure", "offset": "offset", "weights": "var_weights"}
     columns = {names[key]: frame[name] for key, name in settings.items() if key in names}
     matrix = pd.DataFrame(model_matrix(terms, frame), dtype=float)
-    model = sm.GLM(frame[response], matrix, families[family], **columns)
+    model = sm.GLM(frame[response], matrix, create_statsmodels_family(family), **columns)
     return model.fit(tol=1e-12, scale="X2" if family == "negative_binomial" else None)

@@ -11,7 +11,8 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fewround.synthetic.portable import FloatArray, compute_exponential, compute_logarithm
+from fewround.protocol.aggregate import FloatArray
+from fewround.synthetic.portable import compute_exponential, compute_logarithm
 from fewround.synthetic.portfolio import (
     COVARIATES,
     FACTORS,

@@ -17,7 +17,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
-from fewround.synthetic.portable import FloatArray
+from fewround.protocol.aggregate import FloatArray
 
 # Maps the linear predictor to the mean, its derivative and the variance function.
 Moments = Callable[[FloatArray], tuple[FloatArray, FloatArray, FloatArray]]

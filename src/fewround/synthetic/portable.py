@@ -7,9 +7,8 @@ that none can be fused with another.
 """
 
 import numpy as np
-from numpy.typing import NDArray
 
-FloatArray = NDArray[np.float64]
+from fewround.protocol.aggregate import FloatArray
 
 LOG_TWO = 0.6931471805599453
 
