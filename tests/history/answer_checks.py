@@ -6,6 +6,7 @@ from tests.history.history import covers_rows, create_blocks
 from tests.history.oracle import MODELS_BY_FORMULA, compute_null_deviance, fit_pooled
 
 ORACLE_PRECISION = 1e-7  # standard errors
+QUORUMS = {"pilot": 0.75, "refinement": 0.75}  # these exchanges only select the starting point
 MANIFEST_FIELDS = (
     "blocks",
     "pilot",
@@ -104,7 +105,7 @@ def list_ranges(manifest, contribution):
 
 
 def check_exactly_once(history):
-    """In each round, the contributions' ranges tile every block. Only a pilot may omit rows."""
+    """In each round, the contributions' ranges tile every block. Only `QUORUMS` omit rows."""
     for job, descriptions in history.list_fits():
         manifest = job.result["manifest"]
         for round_index, entry in enumerate(manifest["rounds"]):
@@ -118,7 +119,8 @@ def check_exactly_once(history):
                     yield f"Job {job.id}, round {round_index}: {block['path']} has {ranges[index]}"
         row_count = sum(block["row_count"] for block in descriptions)
         for entry in manifest["exchanges"] + manifest["rounds"]:
-            if entry["name"] not in ("holders", "pilot") and entry["row_count"] != row_count:
+            minimum_count = row_count * QUORUMS.get(entry["name"], 1)
+            if entry["name"] != "holders" and not minimum_count <= entry["row_count"] <= row_count:
                 yield f"Job {job.id}, {entry['name']}: row_count is {entry['row_count']}"
 
 

@@ -7,7 +7,7 @@ from tests.history.workload import TRANSIENT_ERRORS
 RECONNECTION_SECONDS = 1.0
 BLOCK_CODES = ("unreachable_blocks", "unreadable_block")
 # A restarted coordinator has no connection to any worker at first.
-DISCONNECTING_ACTIONS = ("kill_leader", "kill_coordinators")
+DISCONNECTING_ACTIONS = ("kill_leader", "kill_coordinators", "replace_store")
 
 
 def list_reachable_workers(history, job):
@@ -122,10 +122,14 @@ def check_required_refusals(history):
 
 
 def check_errors(history):
-    """Calls fail only with transient errors, or because a job does not exist."""
+    """Calls fail only with transient errors, or for a missing job or an old store."""
     for call in history.events["call"]:
         is_job_missing = call["error"] == "not_found" and "job_id" in call["request"]
-        if call["error"] and call["error"] not in TRANSIENT_ERRORS and not is_job_missing:
+        is_store_old = call["error"] == "store_behind" and any(
+            period["start"] < call["end"] and call["start"] < period["end"]
+            for period in history.events["old_store"]
+        )
+        if call["error"] not in (None, *TRANSIENT_ERRORS) and not (is_job_missing or is_store_old):
             yield f"{call['operation']} at {call['end']:.3f}: {call['error']}: {call['message']}"
 
 

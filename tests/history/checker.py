@@ -32,6 +32,11 @@ def summarize_history(history):
             job.final_body["reason"]["code"] for job in history.list_jobs("refused")
         ),
         "snapshots": len(history.deliveries),
+        "commit_obstacles": Counter(
+            obstacle["code"]
+            for _, outcome in history.list_responses("commit_dataset")
+            for obstacle in outcome["obstacles"]
+        ),
         "leader_epochs": len(
             {status["epoch"] for _, status in history.list_responses("get_status")}
         ),
@@ -47,6 +52,7 @@ def summarize_history(history):
     if faults := history.events["fault"]:
         summary |= {
             "faults": Counter(fault["action"] for fault in faults),
+            "old_stores": len(history.events["old_store"]),
             "fits_during_a_fault": sum(
                 bool(history.list_faults(job.acknowledged_at, job.finished_at)) for job in fits
             ),

@@ -140,6 +140,21 @@ def check_snapshots(history):
             yield f"Job {job.id} has the snapshots {sorted(snapshots)}"
 
 
+def check_old_store(history):
+    """While running workers know a later store, no call is answered, and some are told why."""
+    for period in history.events["old_store"]:
+        calls = [
+            call
+            for call in history.events["call"]
+            if period["start"] < call["start"] and call["end"] < period["end"]
+        ]
+        for call in calls:
+            if call["error"] in (None, "unfinished", "not_found"):
+                yield f"{describe_call(call)} was answered from an old or empty store"
+        if not any(call["error"] == "store_behind" for call in calls):
+            yield f"The store of {period['start']:.3f} was not reported as store_behind"
+
+
 def check_termination(history):
     """After the faults are healed, the cluster recovers and every job ends."""
     for event in history.events["timeout"]:
@@ -156,5 +171,6 @@ CHECKS = [
     check_idempotency,
     check_fresh_reads,
     check_snapshots,
+    check_old_store,
     check_termination,
 ]

@@ -23,19 +23,28 @@ GRID_SHAPE = tuple(len(values) for values in GRID.values())
 
 @dataclass(frozen=True)
 class Block:
-    """One version of one file. All versions of an index have the same path and row count."""
+    """One version of one file. `version` changes its rows, but not their number.
+
+    `name_version` changes its path. The rows of the blocks in `merged` follow its own.
+    """
 
     index: int
     version: int
     base_row_count: int
+    name_version: int = 0
+    merged: tuple = ()
 
     @property
     def path(self):
-        return f"part-{self.index:04}.parquet"
+        return f"part-{self.index:04}-{self.name_version}.parquet"
+
+    @property
+    def own_row_count(self):
+        return self.base_row_count * (2 + self.index * 3 % 5) // 4 + self.index
 
     @property
     def row_count(self):
-        return self.base_row_count * (2 + self.index * 3 % 5) // 4 + self.index
+        return self.own_row_count + sum(block.row_count for block in self.merged)
 
     @property
     def id(self):
@@ -43,21 +52,23 @@ class Block:
 
     def describe(self):
         fields = ("index", "version", "base_row_count", "path", "row_count", "id")
-        return {name: getattr(self, name) for name in fields}
+        merged = [block.describe() for block in self.merged]
+        return {name: getattr(self, name) for name in fields} | {"merged": merged}
 
 
 def generate_codes(block):
     """Return each column's grid indices. Every block version has its own claim frequencies."""
     generator = np.random.default_rng([block.index, block.version])
     region, power, age, exposure = (
-        generator.integers(size, size=block.row_count) for size in GRID_SHAPE[:-1]
+        generator.integers(size, size=block.own_row_count) for size in GRID_SHAPE[:-1]
     )
     region_effects = generator.normal(scale=0.25, size=GRID_SHAPE[0])
     # The slope alternates by index and version, so that no block's is close to the pooled one.
     power_slope = 0.1 + 0.1 * (-1) ** (block.index + block.version)
     rate = np.exp(-1 + region_effects[region] + power_slope * power - 0.04 * age)
     claims = generator.poisson(rate * GRID["exposure"][exposure])
-    return region, power, age, exposure, np.minimum(claims, GRID_SHAPE[-1] - 1)
+    codes = region, power, age, exposure, np.minimum(claims, GRID_SHAPE[-1] - 1)
+    return tuple(np.hstack([codes, *map(generate_codes, block.merged)]))
 
 
 @functools.cache

@@ -1,16 +1,13 @@
-"""The workers' data directories: deliveries, damage and repair, each recorded in the history."""
+"""The workers' data directories. Every change to their files is recorded in the history."""
 
 import dataclasses
 import json
 import tempfile
 import threading
-import time
 from pathlib import Path
 
 from tests.history import data
 from tests.history.clients import run_command
-
-DELIVERIES_PER_BURST = 8
 
 
 @dataclasses.dataclass(frozen=True)
@@ -86,30 +83,13 @@ class Disks:
         file = File(content[: generator.randrange(len(content))], None)
         self.update_files(worker, {block.path: file}, in_place=True)
 
-    def deliver_change(self, workload, client, generator):
-        """Append, restate or remove one file, replica by replica, and commit the result."""
-        blocks = list(self.versions[-1])
-        kind = generator.choice(["restate", "restate", "resize"])
-        options = {}
-        if kind == "restate":
-            index = generator.randrange(len(blocks))
-            block = dataclasses.replace(blocks[index], version=blocks[index].version + 1)
-            blocks[index], file = block, create_file(block)
-        elif len(blocks) <= len(self.versions[0]):
-            block = dataclasses.replace(blocks[-1], index=blocks[-1].index + 1, version=0)
-            blocks, file = [*blocks, block], create_file(block)
-        else:
-            block, file = blocks.pop(0), None
-            options["remove"] = [block.path]
-        if generator.random() < 0.5:
-            options["expect_rows"] = sum(block.row_count for block in blocks)
-        with workload.record_delivery(blocks) as event:
-            self.versions.append(blocks)
-            for worker in self.get_holders(block):
-                self.update_files(worker, {block.path: file}, in_place=generator.random() < 0.5)
-                time.sleep(generator.uniform(0, 0.4))
-            self.recorder.call(client, "commit_dataset", **options)
-            workload.commit_blocks(client, event, blocks)
-        # The mean interval is under 5 s. The long one lets waiting jobs outlast an outage.
-        is_long = len(self.versions) % DELIVERIES_PER_BURST == 0
-        workload.stopping.wait(24 if is_long else generator.uniform(1, 3))
+    def delete_block(self, block):
+        """Delete every copy and piece of `block`."""
+        with self.lock:
+            for worker in self.workers:
+                names = [
+                    name
+                    for name, file in self.files[worker].items()
+                    if file.rows and file.rows[0] == block.id
+                ]
+                self.update_files(worker, dict.fromkeys([block.path, *names]))

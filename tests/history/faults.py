@@ -18,16 +18,19 @@ class LocalCluster:
         self.data_root, self.state_directory = data_root, state_directory
         self.coordinator_count = coordinator_count
         self.configuration_path = state_directory / "cluster.json"
+        self.store_directory = state_directory / (
+            "etcd" if coordinator_count > 1 else "coordinator"
+        )
         self.processes = {}
         self.roles = {}
 
-    def start_nodes(self):
+    def start_nodes(self, is_store_old=False):
         """Start every node that is not running."""
         options = ["--replicas", REPLICA_COUNT, "--coordinators", self.coordinator_count]
         process = run_command(
             "cluster", "up", self.data_root, "--state-dir", self.state_directory, *options
         )
-        if process.returncode:
+        if process.returncode and not (is_store_old and "restore" in process.stderr):
             raise TimeoutError(f"cluster up exited with {process.returncode}: {process.stderr}")
         nodes = json.loads(self.configuration_path.read_text())["nodes"]
         self.processes = {node["name"]: psutil.Process(node["pid"]) for node in nodes}
@@ -38,6 +41,9 @@ class LocalCluster:
 
     def list_nodes(self, role):
         return [name for name in self.roles if self.roles[name] == role]
+
+    def list_store_nodes(self):
+        return self.list_nodes("coordinator") + self.list_nodes("etcd")
 
     def kill_nodes(self, names):
         for name in names:
@@ -135,6 +141,33 @@ class FaultInjector:
         self.kill_nodes("empty_etcd_disk", [name])
         shutil.rmtree(self.cluster.state_directory / "etcd" / name)
 
+    def inject_old_store(self):
+        self.restart_nodes()
+        self.kill_nodes("replace_store", self.cluster.list_store_nodes())
+        directory = self.cluster.store_directory
+        ignore = shutil.ignore_patterns("*.tmp")  # etcd's preallocated log
+        shutil.copytree(directory, directory.with_suffix(".old"), ignore=ignore)
+        self.run_on_old_store()
+
+    def inject_empty_store(self):
+        self.cluster.store_directory.with_suffix(".old").mkdir()
+        self.run_on_old_store()
+
+    def run_on_old_store(self):
+        """Let the workers see the current store, exchange it for a while, and put it back."""
+        self.restart_nodes()
+        time.sleep(self.generator.uniform(1.5, 2.5))  # the leader sends its mark within 1 s
+        names, directory = self.cluster.list_store_nodes(), self.cluster.store_directory
+        self.kill_nodes("replace_store", names)
+        directory.rename(directory.with_suffix(".current"))
+        directory.with_suffix(".old").rename(directory)
+        with self.recorder.record_event("old_store"):
+            self.cluster.start_nodes(is_store_old=True)
+            time.sleep(self.generator.uniform(1, 2))
+            self.cluster.kill_nodes(names)
+        shutil.rmtree(directory)
+        directory.with_suffix(".current").rename(directory)
+
     def inject_machine_loss(self):
         for worker in self.draw_nodes("worker"):
             self.kill_nodes("replace_machine", [worker])
@@ -196,6 +229,7 @@ class FaultInjector:
                 *[self.inject_total_kill, self.inject_machine_loss, self.inject_empty_disk],
                 *[self.inject_old_disk, self.inject_truncation, self.inject_partial_file],
                 *[self.inject_rehoming, self.inject_split],
+                *[self.inject_old_store, self.inject_empty_store],
             ]
             if self.cluster.coordinator_count > 1:
                 self.pending_faults += [

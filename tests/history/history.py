@@ -151,7 +151,13 @@ class History:
 
 def create_blocks(descriptions):
     return tuple(
-        Block(block["index"], block["version"], block["base_row_count"]) for block in descriptions
+        Block(
+            block["index"],
+            block["version"],
+            block["base_row_count"],
+            merged=create_blocks(block["merged"]),
+        )
+        for block in descriptions
     )
 
 

@@ -1,10 +1,12 @@
 """Record a history, on a local cluster with faults or on a deployment with external faults."""
 
 import contextlib
+import random
 import time
 
 from tests.history import data
 from tests.history.clients import HttpClient
+from tests.history.deliveries import Producer
 from tests.history.disks import Disks
 from tests.history.faults import FaultInjector, LocalCluster
 from tests.history.recorder import Recorder, read_events
@@ -51,11 +53,9 @@ def run_local(output_directory, seed, seconds, coordinator_count, worker_count, 
         cleanup.callback(workload.abort_clients)
         commit_initial_blocks(workload, disks.versions[0])
         workload.start_clients()
-        workload.start_loop(
-            "deliverer",
-            lambda client, generator: disks.deliver_change(workload, client, generator),
-            HttpClient("deliverer", cluster.configuration_path),
-        )
+        producer_client = HttpClient("producer", cluster.configuration_path)
+        producer = Producer(workload, disks, producer_client, random.Random(f"{seed}/producer"))
+        workload.repeat_step("producer", producer.run_next_delivery)
         injector = FaultInjector(recorder, cluster, disks, seed)
         inject_faults(injector, workload, seconds)
         workload.stop_clients()

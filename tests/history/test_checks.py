@@ -9,6 +9,7 @@ import pytest
 
 from tests.history import data
 from tests.history.checker import CHECKS, find_violations
+from tests.history.deliveries import Producer
 from tests.history.history import History, create_blocks
 from tests.history.oracle import MODELS, fit_pooled
 from tests.history.recorder import read_events
@@ -18,9 +19,9 @@ from tests.history.recorder import read_events
 def recorded_events(system):
     """Every model is fitted before and after one restatement."""
     workload = system.workload
-    workload.stopping.set()
     workload.read_final_state()
-    system.disks.deliver_change(workload, workload.client, random.Random(1))
+    producer = Producer(workload, system.disks, workload.client, random.Random(1))
+    producer.run_delivery(producer.deliver_restatement)
     workload.read_final_state()
     workload.retry_call(workload.client, "get_status")
     return read_events(system.recorder.path)
@@ -160,6 +161,14 @@ def refuse_absent_block_as_unreadable(editor):
     editor.refuse_job("unreadable_block", [editor.blocks[0].path], delay_timeout=0)
 
 
+def replace_store(editor, *errors):
+    """Append one call for each of `errors` while the store is old. None is a response."""
+    start = editor.events[-1]["end"]
+    for error in errors:
+        editor.append_call("get_status", None if error else {"jobs": []}, error)
+    editor.events.append({"type": "old_store", "start": start, "end": editor.events[-1]["end"] + 1})
+
+
 EDITS = {
     "check_pooled_fit": {
         "dropped_block": lambda e: e.use_estimates(e.blocks[1:]),
@@ -186,6 +195,7 @@ EDITS = {
         "doubled_row": lambda e: e.contribution["ranges"].append([0, 0, 1]),
         "overlap_and_gap": overlap_ranges,
         "round_row_count": lambda e: add_to(e.manifest["rounds"][0], "row_count", -1),
+        "pilot_below_quorum": lambda e: scale_by(e.get_exchange("pilot"), "row_count", 0.74),
         "levels_row_count": lambda e: add_to(e.get_exchange("levels"), "row_count", -1),
     },
     "check_current_contributions": {
@@ -241,7 +251,13 @@ EDITS = {
         "partial_file": lambda e: add_file(e, None),
     },
     "check_errors": {
-        "internal_error": lambda e: e.append_call("get_status", None, "internal_error")
+        "internal_error": lambda e: e.append_call("get_status", None, "internal_error"),
+        "current_store_as_old": lambda e: e.append_call("get_status", None, "store_behind"),
+    },
+    "check_old_store": {
+        "answered": lambda e: replace_store(e, "store_behind", None),
+        "denied_job": lambda e: replace_store(e, "store_behind", "not_found"),
+        "undetected": lambda e: replace_store(e, "starting"),
     },
 }
 

@@ -137,7 +137,6 @@ def test_coordinator_on_an_old_store_does_not_deny_a_complete_job(system, tmp_pa
     shutil.move(tmp_path / "old", store_directory)
     with pytest.raises(TimeoutError, match="restore"):
         cluster.start_nodes()
-    assert workload.retry_call(workload.client, "get_job", job_id=job_id) is None
     assert (
         system.recorder.call(workload.client, "get_job", job_id=job_id)["error"] == "store_behind"
     )

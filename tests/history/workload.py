@@ -1,5 +1,6 @@
 """Concurrent clients that submit, repeat, cancel, delete, commit and read."""
 
+import contextlib
 import json
 import random
 import threading
@@ -31,10 +32,12 @@ class Workload:
         self.snapshots = []
 
     def retry_call(self, client, operation, **request):
-        """Return the first response, or None after an error that is not transient."""
+        """Return the first response, or None after an error that a repetition cannot resolve."""
         while time.monotonic() < self.deadline:
             event = self.recorder.call(client, operation, **request)
-            if event["error"] not in TRANSIENT_ERRORS:
+            if event["error"] == "store_behind":
+                time.sleep(0.1)
+            elif event["error"] not in TRANSIENT_ERRORS:
                 return event["response"]
         raise TimeoutError(f"{client.name}: {operation}({request}) did not succeed in time")
 
@@ -49,9 +52,14 @@ class Workload:
                 return
             time.sleep(0.2)
 
+    @contextlib.contextmanager
     def record_delivery(self, blocks):
-        descriptions = [block.describe() for block in blocks]
-        return self.recorder.record_event("delivery", blocks=descriptions, snapshot=None)
+        """Record `blocks` as they are when the delivery ends."""
+        with self.recorder.record_event("delivery", snapshot=None) as event:
+            try:
+                yield event
+            finally:
+                event["blocks"] = [block.describe() for block in blocks]
 
     def create_submission(self, model, **fields):
         return {
@@ -128,14 +136,15 @@ class Workload:
         self.recorder.call(client, generator.choice(["commit_dataset", "get_dataset"]))
         self.stopping.wait(generator.uniform(0, 0.8))
 
-    def start_loop(self, name, run_step, client):
-        generator = random.Random(f"{self.seed}/{name}")
-
+    def repeat_step(self, name, run_step, *arguments):
         def run_loop():
             while not self.stopping.is_set():
-                run_step(client, generator)
+                run_step(*arguments)
 
         self.futures[name] = start_thread(run_loop)
+
+    def start_loop(self, name, run_step, client):
+        self.repeat_step(name, run_step, client, random.Random(f"{self.seed}/{name}"))
 
     def start_clients(self):
         path = self.configuration_path
