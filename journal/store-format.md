@@ -31,3 +31,16 @@ A 128 MiB window with long-distance matching was expected to matter for repeated
 it does not: ten rounds (3.1 MB) compress to 154,086 bytes with it and 152,556 without, because one
 round fits in the default window of 2 MiB. It stays for rounds larger than that, which were not
 measured.
+
+## etcd's memory
+
+etcd keeps every Raft entry in memory and in its log until `snapshot-count` entries have been
+applied, 100,000 by default, whatever has been deleted or compacted since. A write here is up to
+1 MiB. One member of 3.4.23, one key overwritten with 50 kB and compacted (a database of 12 MB):
+
+| `snapshot-count` | Resident MiB after 6,000, 12,000, 18,000 and 24,000 writes | Directory |
+|---|---|---|
+| 100,000 | 666, 1,291, 1,953, 2,593 | 1,234 MiB |
+| **1,000** | 639, 676, 708, 674 | 440 MiB |
+
+The rest is the 5,000 entries that etcd always retains for a slow follower.

@@ -46,6 +46,8 @@ def create_etcd_settings(
         "initial-cluster-state": "existing" if is_joining else "new",
         "enable-grpc-gateway": True,  # the default of the command line, but not of a file
         "pre-vote": True,  # a member that returns from a pause does not force an election
+        # etcd keeps this many writes in memory, deleted ones included. The default is 100,000.
+        "snapshot-count": 1000,
         "logger": "zap",
         "log-level": "error",  # with TLS, etcd logs a warning for each request to its gateway
     }
