@@ -85,3 +85,11 @@ a number of up to six digits counts as that number. Seven digits would make 1048
 
 SQL drops a row whose condition is null, so `x > 1` and `x <= 1` together would lose rows. Such a
 row is refused instead, with the remedy `notnull(x) and ...`.
+
+## Partition values that look like integers
+
+A block cannot know whether `month=12` is text, because `month=01` may be elsewhere. At first, a type
+error in such a column made it text in a second pass. With only integer directories, `month >= '9'`
+then compared text and left out October to December, and the term `month` became a factor. Now a
+column is text only if some value is; otherwise the second pass reports the error, as it does for a
+stored integer. The price: `month == '11'` is refused while the directories are 10 to 12 only.

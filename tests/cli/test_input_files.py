@@ -9,6 +9,7 @@ from fewround.cli.arguments import UsageError
 from fewround.cli.fit_command import MODEL_OPTIONS
 from fewround.cli.input_files import read_file_list, read_model_file
 from fewround.protocol.specification import ModelSpecification
+from tests.support.fuzzing import scale_count
 
 MODEL_TEXT = 'formula = "claims ~ C(région)"\nfamily = "tweedie"\npower = 1.5\n'
 MODEL = {"formula": "claims ~ C(région)", "family": "tweedie", "power": 1.5}
@@ -64,7 +65,7 @@ def test_mutated_model_file_is_valid_or_a_usage_error(write_file):
     fragments = [*map(str.encode, "\"'[]{}=.,#\\\n\r\t\0 e-_9"), b"\xff", b"inf", b"9" * 5000]
     fragments += [b"'''", b"\\ud800", b"shape = 2\n", b"where.x = 1\n", b"12:00:00"]
     accepted_count = 0
-    for _ in range(3000):
+    for _ in range(scale_count(3000)):
         content = bytearray(MODEL_TEXT.encode())
         for _ in range(generator.randint(1, 3)):
             index = generator.randrange(len(content))
@@ -75,7 +76,7 @@ def test_mutated_model_file_is_valid_or_a_usage_error(write_file):
             continue
         msgspec.json.decode(msgspec.json.encode({"formula": ""} | model), type=ModelSpecification)
         accepted_count += 1
-    assert 100 < accepted_count < 2900
+    assert scale_count(100) < accepted_count < scale_count(2900)
 
 
 @pytest.mark.parametrize(

@@ -9,7 +9,7 @@ from datetime import date
 import pytest
 
 from fewround.errors import RefusalError
-from fewround.model.formula import check_specification
+from fewround.model.formula import check_specification, parse_model
 from fewround.protocol.specification import ModelSpecification
 from tests.support.designs import bind_tables, create_table, encode_tables
 from tests.support.fuzzing import scale_count
@@ -45,6 +45,7 @@ def get_reason(formula, **options):
         ("y ~ C(x, Treatment(reference=a))", "quoted text"),
         ("y ~ cut(x, [2, 1])", "increasing"),
         ("y ~ cut(x, ['2020-01-01', '2021-01-01'])", "year(x)"),
+        ("y ~ C(x, Treatment(reference=\u201ca\u201d))", "typographic quote"),
         ("y ~ C(class)", "keyword in backquotes"),
         ("y ~ log(nº)", "nº in backquotes"),
         ("cbind(y, n) ~ x", "as weights"),
@@ -73,6 +74,13 @@ def test_invalid_formula(formula, expected):
 )
 def test_invalid_where(where, expected):
     assert expected in get_reason("y ~ x", where=where).message
+
+
+def test_no_break_space_is_a_space():
+    formula = "y ~ C(a, Treatment(reference='b')) + I(x * 2)"
+    pasted = formula.replace(" ", "\xa0")
+    models = [parse_model(ModelSpecification(formula=text)) for text in (formula, pasted)]
+    assert models[0] == models[1]
 
 
 def test_quasi_family_names_the_dispersion_option():

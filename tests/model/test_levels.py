@@ -12,10 +12,9 @@ from fewround.model.binding import bind_design, rebind_design
 from fewround.model.columns import get_values
 from fewround.model.encoding import create_scoring_design, encode_batch
 from fewround.model.requests import LevelsRequest
-from fewround.protocol.rows import Column
 from fewround.protocol.specification import ModelSpecification
 from tests.support.designs import bind_tables, create_table, encode_tables, get_refusal
-from tests.support.rows import create_source, run_program
+from tests.support.rows import create_partition_source, create_source, run_program
 
 
 def get_names(formula, *tables, **options):
@@ -81,13 +80,8 @@ def test_text_and_numbers_conflict(formula):
     assert (reason.code, reason.terms) == ("invalid_value", ("x",))
 
 
-def create_partition_source(value):
-    source = create_source(create_table(code=[value, value]))
-    kind, dtype = ("string", object) if isinstance(value, str) else ("integer", np.int64)
-    column = Column(kind, np.zeros(2, np.uint8), np.array([value], dtype), None, True, None, True)
-    get_column = source.get_column
-    source.get_column = lambda name, *rows: column if name == "code" else get_column(name, *rows)
-    return source
+def create_code_source(value):
+    return create_partition_source(create_table(y=[1, 1]), "code", str(value))
 
 
 @pytest.mark.parametrize(
@@ -101,7 +95,7 @@ def create_partition_source(value):
 )
 def test_partition_values_are_text_if_any_is(values, term, where, expected):
     program = bind_design(ModelSpecification(formula=f"y ~ {term}", where=where))
-    design = run_program(program, list(map(create_partition_source, values))).design
+    design = run_program(program, list(map(create_code_source, values))).design
     assert design.factors[0].levels == expected
 
 
@@ -112,7 +106,7 @@ def test_partition_values_are_text_if_any_is(values, term, where, expected):
 def test_partition_type_does_not_follow_the_condition(values, where):
     program = bind_design(ModelSpecification(formula="y ~ code", where=where))
     with pytest.raises(RefusalError, match="partition column is an integer if") as caught:
-        run_program(program, list(map(create_partition_source, values)))
+        run_program(program, list(map(create_code_source, values)))
     assert caught.value.reason.code == "invalid_model"
 
 

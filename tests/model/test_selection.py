@@ -1,5 +1,6 @@
 """Row selection and data errors."""
 
+import tracemalloc
 from datetime import date, datetime
 
 import numpy as np
@@ -53,6 +54,8 @@ def select_rows(where, table=TABLE):
         ("region not in ('a',) and not flag", [1, 3]),
         ("region > 'a'", [1, 2, 3]),
         ("flag", [0, 2]),
+        ("year\xa0>\u202f2020 and region != 'b\xa0'", [2, 3]),
+        (" or ".join(["amount > 9"] * 40 + ["year != 2022"]), [0, 1, 2]),
         ("flag == False", [1, 3]),
         ("isnull(amount)", [0, 2]),
         ("amount is not None", [1, 3]),
@@ -86,6 +89,7 @@ def test_where(where, expected):
         ("region in [1]", "invalid_model", "values in quotes"),
         ("year in ['2020']", "invalid_model", "values without quotes"),
         ("start not in ['2021/01/01']", "invalid_model", "2024-12-31"),
+        ("region == \u2018a\u2019", "invalid_model", "typographic quote"),
         ("flag == true", "invalid_model", "Write True"),
         ("start > 2020", "invalid_model", "date is needed"),
         ("start > '31/12/2020'", "invalid_model", "2024-12-31"),
@@ -96,6 +100,17 @@ def test_invalid_where(where, code, expected):
     reason = get_refusal("y ~ 1", TABLE, where=where).reason
     assert reason.code == code
     assert expected in reason.message
+
+
+def test_long_disjunction_does_not_hold_every_operand():
+    table = create_table(x=np.random.default_rng(0).normal(size=100_000))
+    bind_tables("y ~ 1", table, where="x > 0")
+    tracemalloc.start()
+    try:
+        bind_tables("y ~ 1", table, where=" or ".join(["x > 0"] * 1000))
+        assert tracemalloc.get_traced_memory()[1] < 200 * len(table)
+    finally:
+        tracemalloc.stop()
 
 
 def test_rows_are_selected_before_they_are_validated():

@@ -3,10 +3,12 @@
 import csv
 import io
 import re
+from datetime import datetime
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from fewround import ClientError, Fit, RefusalError
@@ -178,6 +180,24 @@ def test_command_keeps_the_rows_and_columns_of_parquet(policies, frequency, run_
     expected = rows.assign(prediction=frequency.predict(rows))
     pd.testing.assert_frame_equal(pd.read_parquet("out.parquet"), expected)
     assert "--column" in run_predict("out.parquet", "--output", "again.parquet", exit_code=2)
+
+
+def test_command_keeps_the_distant_timestamps_of_spark(policies, run_predict):
+    ends = pa.array([datetime(9999, 12, 31)], pa.timestamp("us"))
+    table = pa.table(policies[:1]).append_column("end", ends)
+    pq.write_table(table, "in.parquet", flavor="spark", store_schema=False)
+    run_predict("in.parquet", "--output", "out.parquet")
+    assert pq.read_table("out.parquet")["end"].to_pylist() == ends.to_pylist()
+
+
+def test_command_checks_page_checksums(policies, run_predict, tmp_path):
+    options = {"compression": "none", "use_dictionary": False, "write_page_checksum": True}
+    pq.write_table(pa.table(policies).add_column(0, "x", [policies.age * 1.0]), "in", **options)
+    content = bytearray((tmp_path / "in").read_bytes())
+    content[1000] ^= 1
+    (tmp_path / "in").write_bytes(content)
+    assert "checksum" in run_predict("in", "--output", "out.parquet", exit_code=1)
+    assert not (tmp_path / "out.parquet").exists()
 
 
 @pytest.mark.parametrize("output", ["out.csv", "out.parquet"])

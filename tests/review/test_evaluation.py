@@ -15,7 +15,7 @@ from tests.support.fits import (
     fit_statsmodels,
     split_frame,
 )
-from tests.support.rows import create_source, run_program
+from tests.support.rows import create_partition_source, create_source, run_program
 
 TERMS = "C(area) + fuel + age + log(density)"
 TOTALS = ["row_count", "exposure", "actual", "expected"]
@@ -152,6 +152,14 @@ def test_result_does_not_depend_on_the_blocks(policies, frequency):
     assert split["gini"] == pytest.approx(whole["gini"], abs=1e-9)
     for name in ("income", "density", "age"):
         pd.testing.assert_frame_equal(get_table(whole, name), get_table(split, name))
+
+
+def test_condition_on_text_directories_that_look_like_integers(policies, frequency):
+    months = {"09": policies[:1000], "10": policies[1000:]}
+    sources = [create_partition_source(rows, "month", text) for text, rows in months.items()]
+    result = run_program(evaluate_fit(frequency, "month == '10'", ()), sources)
+    expected = run_program(evaluate_fit(frequency, None, ()), sources[1:])
+    assert result["tables"] == expected["tables"]
 
 
 def test_zero_exposure_and_extreme_values(frequency):

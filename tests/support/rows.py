@@ -6,6 +6,7 @@ import pandas as pd
 import pyarrow as pa
 
 from fewround.blocks.columns import convert_column
+from fewround.blocks.partitions import create_partition_column
 from fewround.errors import RefusalError
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from fewround.protocol.codec import create_decoder, encode_value
@@ -60,6 +61,14 @@ def create_source(table, block_id=None, batch_row_count=2**20):
     if isinstance(table, pd.DataFrame):
         table = pa.Table.from_pandas(table, preserve_index=False)
     return TableSource(table, block_id or f"block-{next(_block_numbers)}", batch_row_count)
+
+
+def create_partition_source(table, name, text):
+    """Return a source for a file in the directory `name=text`."""
+    table = pa.table(table)
+    source = create_source(table.append_column(name, pa.nulls(len(table))))
+    source._columns[name, 0] = create_partition_column(text, len(table))
+    return source
 
 
 def run_program(program, sources, exchanges=None):

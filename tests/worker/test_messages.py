@@ -15,6 +15,7 @@ from fewround.protocol.messages import (
     decode_coordinator_message,
     decode_worker_message,
 )
+from tests.support.fuzzing import scale_count
 
 DECODING_ERRORS = (msgspec.DecodeError, ValueError)
 
@@ -55,7 +56,7 @@ def test_damaged_messages_raise_only_decoding_errors():
                 decode_worker_message(content[:length])
         with pytest.raises(DECODING_ERRORS):
             decode_worker_message(content + b"\0")
-        for _ in range(20_000):
+        for _ in range(scale_count(20_000)):
             damaged = bytearray(content)
             for _ in range(generator.randint(1, 4)):
                 damaged[generator.randrange(len(damaged))] = generator.randrange(256)
@@ -63,4 +64,4 @@ def test_damaged_messages_raise_only_decoding_errors():
                 decode_worker_message(damaged)
             except DECODING_ERRORS:
                 rejected_count += 1
-    assert rejected_count > 20_000
+    assert rejected_count > scale_count(20_000)

@@ -19,10 +19,9 @@ from fewround.errors import RefusalError
 from fewround.files import stream_atomically
 from fewround.report.csv_output import format_csv
 from fewround.report.scoring import Scorer
-from fewround.tabular.table_files import check_names, read_table
+from fewround.tabular.table_files import check_names, open_parquet, read_table
 
 BATCH_ROW_COUNT = 2**18
-READ_BUFFER_BYTES = 2**20  # without a buffer, Arrow reads a whole row group at once
 
 
 def add_predict_arguments(parser: ArgumentParser) -> None:
@@ -85,7 +84,7 @@ def has_parquet_footer(path: Path) -> bool:
 
 def read_parquet(path: Path) -> Iterator[pa.Table]:
     """Yield at least one table, so that an empty file keeps its columns."""
-    with pq.ParquetFile(path, buffer_size=READ_BUFFER_BYTES, pre_buffer=False) as file:
+    with open_parquet(path) as file:
         check_names(file.schema_arrow.names)
         if not file.metadata.num_rows:
             yield file.schema_arrow.empty_table()

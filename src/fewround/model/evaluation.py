@@ -89,6 +89,7 @@ _COMPARISONS: dict[str, Callable[..., Array]] = {
     "greater": np.greater,
     "greater_equal": np.greater_equal,
 }
+_MAXIMUM_OPERAND_COUNT = 16  # held in memory at once; only `and` and `or` can have more
 _CONSTANT_KINDS: dict[type, ColumnKind] = {bool: "boolean", int: "integer", float: "float"}
 
 
@@ -149,6 +150,10 @@ def _evaluate_node(expression: Expression, columns: Mapping[str, Column], row_co
         (value,) = expression.constants
         kind = _CONSTANT_KINDS.get(type(value), "string")
         return Column(kind, store_booleans(np.array(value, object if kind == "string" else None)))
+    if len(expression.arguments) > _MAXIMUM_OPERAND_COUNT:
+        operator, arguments = expression.operator, expression.arguments
+        halves = (arguments[: len(arguments) // 2], arguments[len(arguments) // 2 :])
+        expression = Expression(operator, tuple(Expression(operator, half) for half in halves))
     operands = [_evaluate_node(argument, columns, row_count) for argument in expression.arguments]
     if expression.operator in _NULL_AWARE_OPERATORS:
         # The type of an entirely null column is arbitrary, and a boolean suits every operator.

@@ -85,9 +85,9 @@ def parse_syntax(text: str) -> ast.expr:
     for name in re.findall(r"\w+", unquoted):
         if not unicodedata.is_normalized("NFKC", name):  # Python would read `nº` as `no`
             raise UnsupportedSyntaxError(f"enclose the column name {name} in backquotes")
-    source = STRING_OR_QUOTED_NAME.sub(
-        lambda match: match[0] if match[1] is None else f" Q({match[1]!r}) ", text
-    )
+    if quote := re.search("[\u2018-\u201f]", unquoted):
+        raise UnsupportedSyntaxError(f"replace the typographic quote {quote[0]} by ' or \"")
+    source = re.sub(rf"{STRING_OR_QUOTED_NAME.pattern}|([^\S\n])", _convert_token, text)
     try:
         with warnings.catch_warnings(action="ignore"):
             root = ast.parse(f"({source}\n)", mode="eval").body
@@ -102,6 +102,13 @@ def parse_syntax(text: str) -> ast.expr:
     if nodes:
         raise UnsupportedSyntaxError(f"it is nested more than {MAXIMUM_EXPRESSION_DEPTH} deep")
     return root
+
+
+def _convert_token(match: re.Match[str]) -> str:
+    """Return Python text for a string, a name in backquotes, or a space such as U+00A0."""
+    if match[2]:
+        return " "
+    return match[0] if match[1] is None else f" Q({match[1]!r}) "
 
 
 def parse_expression(text: str) -> Expression:

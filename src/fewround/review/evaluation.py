@@ -91,9 +91,7 @@ def _choose_groupings(
         else:
             inputs[component.expression] = Input(text, component.expression)
     roles = Roles(where=parse_where(where), text_columns=design.roles.text_columns)
-    aggregate = Aggregate()
-    if inputs:
-        aggregate = yield Exchange("columns", ColumnRangeRequest(roles, tuple(inputs.values())))
+    aggregate = (yield from _find_ranges(roles, tuple(inputs.values()))) if inputs else Aggregate()
     bandings = []
     for index, item in enumerate(inputs.values()):
         kinds = aggregate.labels.get(str(index), set())
@@ -116,6 +114,18 @@ def _choose_groupings(
         )
         bandings.append(_Banding(variable, choose_edges(minimum, maximum, kinds == {"integer"})))
     return bandings, categorical
+
+
+def _find_ranges(
+    roles: Roles, inputs: tuple[Input, ...]
+) -> Generator[Exchange, Aggregate, Aggregate]:
+    """Repeat the exchange if a directory such as `month=12` turns out to be text."""
+    aggregate = yield Exchange("columns", ColumnRangeRequest(roles, inputs))
+    names = set(map(str, aggregate.labels["partition"] & aggregate.labels["string"]))
+    if names.issubset(roles.text_columns):
+        return aggregate
+    roles = replace(roles, text_columns=tuple(sorted(names.union(roles.text_columns))))
+    return (yield Exchange("columns", ColumnRangeRequest(roles, inputs)))
 
 
 def _locate_scores(ranges: Aggregate, row_count: int) -> tuple[float, float]:

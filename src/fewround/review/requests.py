@@ -34,7 +34,8 @@ _INTERCEPT = Term(name="Intercept", factor_indices=(), variable_index=None, para
 class ColumnRangeRequest(Request, frozen=True):
     """Finds the kinds and the finite extremes of each input, under its index, and the columns.
 
-    It reports no errors: the exchange that follows validates the rows.
+    It reports no errors: the exchange that follows validates the rows. The labels "partition"
+    and "string" list the columns that some block has as an integer directory or as text.
     """
 
     roles: Roles
@@ -44,11 +45,16 @@ class ColumnRangeRequest(Request, frozen=True):
         return {}
 
     def compute(self, source: RowSource) -> Aggregate:
-        aggregate = Aggregate(labels={"columns": set()})
+        aggregate = Aggregate(labels={"columns": set(), "partition": set(), "string": set()})
         plan = ColumnPlan(self.roles, [item.expression for item in self.inputs])
         for batch in source.iterate_batches(plan.names):
             selection = Selection(batch, plan)
             aggregate.labels["columns"].update(batch.columns)
+            for name, stored in batch.columns.items():
+                if stored.kind == "string":
+                    aggregate.labels["string"].add(name)
+                elif stored.is_partition and not is_entirely_null(stored):
+                    aggregate.labels["partition"].add(name)
             for index, item in enumerate(self.inputs if selection.row_count else ()):
                 resolved = Input(item.name, resolve_alternatives(item.expression, batch.columns))
                 column = selection.evaluate_input(resolved, allows_nulls=True)

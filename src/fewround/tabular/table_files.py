@@ -41,12 +41,23 @@ def read_table(path: str | os.PathLike[str], csv_format: CsvFormat | None = None
         content = stream.read()
     try:
         if content.startswith(b"PAR1") and not content[:8].isalnum():
-            table = pq.ParquetFile(pa.BufferReader(content)).read()
+            table = open_parquet(pa.BufferReader(content)).read()
             check_names(table.column_names)
             return table
         return parse_csv(content, csv_format or CsvFormat())
     except (ValueError, OSError, csv.Error, pa.ArrowException) as error:
         raise RefusalError("invalid_value", f"Cannot read {path}: {error}", [str(path)]) from error
+
+
+def open_parquet(source: Path | pa.NativeFile) -> pq.ParquetFile:
+    """Open a file so that it has the values that a worker reads."""
+    return pq.ParquetFile(
+        source,
+        buffer_size=2**20,  # without a buffer, Arrow reads a whole row group at once
+        pre_buffer=False,
+        coerce_int96_timestamp_unit="us",  # nanoseconds would overflow after the year 2262
+        page_checksum_verification=True,
+    )
 
 
 def parse_csv(content: bytes, csv_format: CsvFormat) -> pa.Table:
