@@ -49,11 +49,12 @@ def test_model_file_variants_give_the_same_model(write_file, text):
         ("power = true", "power must be a finite number"),
         ("weights = 2020-01-01", "weights must be text"),
         ("formula = " + "[" * 5000, "not valid TOML"),
+        ("a . 'b'.\"c\"." * 1000 + "d = 1", "many dots"),
         (MODEL_TEXT.encode("utf-16"), "not UTF-8"),
         ("formula = “y ~ x”", "typographic quotation marks"),
         ('formula =\xa0"y ~ x"', "no-break spaces"),
     ],
-    ids=range(12),
+    ids=range(13),
 )
 def test_model_file_error_names_its_cause(write_file, content, expected):
     with pytest.raises(UsageError, match=expected):

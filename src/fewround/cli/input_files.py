@@ -19,6 +19,8 @@ MAXIMUM_FILE_LENGTH = 2**25
 _CSV_PUNCTUATION = ' \t,;"'  # around the fields of a list that a spreadsheet saved
 _SEPARATOR = r'"?\s*[\s,;]\s*"?'
 _HASH = r"(?P<hash>[0-9a-fA-F]{32,})"
+# tomllib needs memory in the square of the number of parts of a dotted key.
+_DEEP_KEY = r"""(?m)^[ \t[]*+(?:(?:[\w-]++|"(?:\\.|[^"\n])*+"|'[^'\n]*+')[ \t]*\.[ \t]*){32}"""
 _LINE_PATTERNS = (rf"{_HASH}{_SEPARATOR}(?P<path>.+)", rf"(?P<path>.+?){_SEPARATOR}{_HASH}")
 
 
@@ -40,6 +42,8 @@ def read_toml_file(path: str, keys: Collection[str]) -> dict[str, Any]:
     import tomllib
 
     text = read_text(path)
+    if re.search(_DEEP_KEY, text):
+        raise UsageError(f'{path} has a key with many dots; expected lines of key = "value"')
     try:
         table = tomllib.loads(text)
     except (ValueError, RecursionError) as error:
