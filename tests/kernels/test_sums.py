@@ -16,7 +16,7 @@ from fewround.errors import RefusalError
 from fewround.kernels import predictor, sums
 from fewround.kernels.compilation import compile_kernels
 from fewround.kernels.predictor import compute_predictor
-from fewround.kernels.sums import compute_sums
+from fewround.kernels.sums import compute_gradient, compute_sums
 from fewround.kernels.tile import TILE_ROW_COUNT
 from fewround.protocol.rows import Column
 from tests.support.batches import (
@@ -65,6 +65,8 @@ def assert_matches_oracle(design, family, estimate, batches, row_count=None):
     expected = compute_dense_sums(design, family, estimate, batches)
     for value, expected_value in zip((*fields, actual.pearson), expected, strict=True):
         assert_close(value, expected_value)
+    gradient = compute_gradient(design, family, estimate, iter(batches), row_count=row_count)
+    assert_close(gradient, expected[0])
     assert actual.row_count == sum(batch.row_count for batch in batches)
     assert np.array_equal(actual.hessian, actual.hessian.T)
 
@@ -206,7 +208,8 @@ def test_an_invalid_estimate_gives_non_finite_sums(generator, intercept):
 @pytest.mark.parametrize("name", FAMILY_OPTIONS)
 def test_null_sums_are_those_of_the_intercept_model(generator, name):
     family, estimate = create_family(name), draw_estimate(generator, MIXED_DESIGN)
-    batches = [add_offset_and_weights(generator, draw_batch(generator, MIXED_DESIGN, 777, name))]
+    batch = add_offset_and_weights(generator, draw_batch(generator, MIXED_DESIGN, 777, name))
+    batches = [batch, replace(batch, offset=None)]
     actual = compute_sums(MIXED_DESIGN, family, estimate, batches, null_intercept=-0.4)
     gradient, hessian, _, deviance, _ = compute_dense_sums(
         DESIGNS["intercept"], family, [-0.4], batches

@@ -1,103 +1,162 @@
 """Adding a tile's weighted cross products of features to the tables of a layout."""
 
+import math
+
 from fewround.kernels.intrinsics import Pointer, advance_pointer
 from fewround.kernels.jit import define_inline
-from fewround.kernels.layout import Plan
+from fewround.kernels.layout import FIRST_LANE, FIRST_TABLE, SECOND_LANE, TABLE_COUNT, Plan
+from fewround.kernels.predictor import locate_run
 from fewround.kernels.prefetching import Queue
-from fewround.kernels.tile import FIRST_VARIABLE, SCORE, TILE_ROW_COUNT, get_codes, get_column
+from fewround.kernels.tile import (
+    CONSTANT_LANE,
+    OBSERVED,
+    PREDICTOR,
+    SCORE,
+    TILE_ROW_COUNT,
+    get_column,
+    get_lane_column,
+    get_offsets,
+)
 from fewround.kernels.vector_ir import LANE_COUNT
 from fewround.kernels.vectors import (
     BLOCK_SIZE,
-    add_inner_products,
-    add_leading_groups,
-    add_products,
-    add_scalars,
-    add_vectors,
-    load_addresses,
-    load_scalars,
-    load_transposed,
-    locate_rows,
+    STEP_ROW_COUNT,
+    add_block_products,
+    add_lane_vectors,
+    add_score_products,
+    add_triangle_products,
+    add_weights,
     multiply_columns,
     prefetch_lines,
-    scale_vectors,
 )
 
 
 @define_inline
-def accumulate_products(
-    plan: Plan, tile: Pointer, count: int, information: Pointer, tables: Pointer, queue: Queue
+def accumulate_lane_scores(
+    plan: Plan, tile: Pointer, count: int, output: Pointer, queue: Queue
 ) -> Queue:
-    """Add the products of features weighted by `information`, and of features with the score."""
-    groups, variables = plan.groups, get_column(tile, FIRST_VARIABLE)
-    lanes, codes = get_column(tile, plan.first_lane_column), get_codes(tile, plan.first_code_column)
-    addresses = get_column(tile, plan.first_code_column + len(groups))
-    for lane in range(plan.score_lane):
-        multiply_columns(get_column(lanes, lane), count, information, get_column(variables, lane))
-    multiply_columns(get_column(lanes, plan.score_lane), count, get_column(tile, SCORE), variables)
-    for first in range(0, plan.score_lane + 1, BLOCK_SIZE):
-        for second in range(0, min(first + 1, plan.score_lane), BLOCK_SIZE):
-            output = advance_pointer(tables, first * plan.lane_stride + second)
-            left, right = get_column(lanes, first), get_column(variables, second)
-            add_inner_products(output, count, left, right, plan.lane_stride)
-            queue = prefetch_lines(queue)
-    for index in range(len(groups)):
-        group = groups[index]
-        table = advance_pointer(
-            tables, group.table_start - group.first_feature * group.table_stride
+    """Add the product of each lane with the score to `output[lane]`."""
+    for lane in range(CONSTANT_LANE, plan.lane_stop, BLOCK_SIZE):
+        size, left = min(BLOCK_SIZE, plan.lane_stop - lane), get_lane_column(tile, lane)
+        add_score_products(
+            advance_pointer(output, lane), count, left, size, get_column(tile, SCORE)
         )
-        output = get_column(addresses, index)
-        locate_rows(output, count, table, get_codes(codes, index), group.table_stride)
-    # The inner loops run over tables: an update waits for the last one to the same cell, and the
-    # other tables fill that time.
-    for first_lane in range(0, plan.lane_count if len(groups) else 0, LANE_COUNT):
-        for row in range(0, count, LANE_COUNT):
-            _add_cells_by_lanes(
-                plan, advance_pointer(tile, row), advance_pointer(codes, row), first_lane
-            )
-            queue = prefetch_lines(queue)
-    for row in range(0, count if len(groups) > plan.leading_count else 0, LANE_COUNT):
-        _add_cells_by_cells(plan, advance_pointer(tile, row), advance_pointer(codes, row))
+        queue = prefetch_lines(queue)
     return queue
 
 
 @define_inline
-def _add_cells_by_lanes(plan: Plan, rows: Pointer, codes: Pointer, first_lane: int) -> None:
-    """Add one vector of weighted lanes to the cells of each of `LANE_COUNT` rows.
-
-    With the first vector, also add the pairs of cells of the leading groups.
-    """
-    vectors = load_transposed(get_column(rows, plan.first_lane_column + first_lane))
-    leading_count = 0 if first_lane else plan.leading_count
-    addresses = get_column(rows, plan.first_code_column + len(plan.groups))
-    add_leading_groups(addresses, codes, vectors, leading_count)
-    for index in range(leading_count, len(plan.groups)):
-        cells = load_addresses(get_column(addresses, index))
-        lane = plan.groups[index].lane
-        if lane == 0:
-            add_vectors(cells, first_lane, vectors)
-        else:
-            scaled = scale_vectors(vectors, get_column(rows, FIRST_VARIABLE + lane))
-            add_vectors(cells, first_lane, scaled)
+def accumulate_cell_scores(
+    plan: Plan, tile: Pointer, count: int, output: Pointer, queue: Queue
+) -> None:
+    """Add the score of each cell in the tables of lanes to `output`, indexed like its effect."""
+    for run in range(plan.lane_run_count):
+        scores = _multiply_by_lanes(plan, run, tile, count, get_column(tile, SCORE))
+        offsets = get_offsets(tile, plan.first_offset_column + plan.runs[run, FIRST_TABLE])
+        queue = _add_run_weights(output, offsets, plan.runs[run, TABLE_COUNT], count, scores, queue)
 
 
 @define_inline
-def _add_cells_by_cells(plan: Plan, rows: Pointer, codes: Pointer) -> None:
-    """Add the weight of each of `LANE_COUNT` rows to its remaining pairs of cells."""
-    for index in range(plan.leading_count, len(plan.groups)):
-        cells = load_addresses(get_column(rows, plan.first_code_column + len(plan.groups) + index))
-        weights = load_scalars(get_column(rows, plan.first_lane_column + plan.groups[index].lane))
-        for other in range(index):
-            lane = plan.groups[other].lane
-            if lane == 0:
-                add_scalars(cells, get_codes(codes, other), weights)
-            else:
-                values = get_column(rows, FIRST_VARIABLE + lane)
-                add_products(cells, get_codes(codes, other), weights, values)
+def accumulate_lane_products(
+    plan: Plan, tile: Pointer, count: int, information: Pointer, products: Pointer, queue: Queue
+) -> Queue:
+    """Add the lower triangle of the products of lanes, weighted by `information`."""
+    stride, weighted = plan.lane_count, get_column(tile, plan.first_scratch_column)
+    for first in range(CONSTANT_LANE, plan.lane_stop, BLOCK_SIZE):
+        size, left = min(BLOCK_SIZE, plan.lane_stop - first), get_lane_column(tile, first)
+        rows = advance_pointer(products, first * stride)
+        add_triangle_products(advance_pointer(rows, first), stride, count, left, size, information)
+        for index in range(size if first > CONSTANT_LANE else 0):
+            multiply_columns(
+                get_column(weighted, index), count, information, get_column(left, index)
+            )
+        for second in range(CONSTANT_LANE, first, BLOCK_SIZE):
+            output, right = advance_pointer(rows, second), get_lane_column(tile, second)
+            add_block_products(output, stride, count, weighted, size, right)
+            queue = prefetch_lines(queue)
+    return queue
 
 
-def count_steps(plan: Plan) -> int:
-    """Return how many times `accumulate_products` calls `prefetch_lines` for a whole tile."""
-    firsts = range(0, plan.score_lane + 1, BLOCK_SIZE)
-    block_count = sum(min(first, plan.score_lane - 1) // BLOCK_SIZE + 1 for first in firsts)
-    loop_count = plan.lane_count // LANE_COUNT if len(plan.groups) else 0
-    return block_count + loop_count * TILE_ROW_COUNT // LANE_COUNT
+@define_inline
+def accumulate_lane_tables(
+    plan: Plan, tile: Pointer, count: int, information: Pointer, tables: Pointer, queue: Queue
+) -> Queue:
+    """Add the score, and the other lanes weighted by `information`, to the tables of lanes."""
+    for run in range(plan.lane_run_count):
+        weights = _multiply_by_lanes(plan, run, tile, count, information)
+        offsets = get_offsets(tile, plan.first_offset_column + plan.runs[run, FIRST_TABLE])
+        table_count = plan.runs[run, TABLE_COUNT]
+        first_weights = get_lane_column(tile, plan.runs[run, FIRST_LANE])  # those of the score
+        for index in range(plan.lane_count // LANE_COUNT):
+            plane = advance_pointer(tables, plan.lane_count**2 + index * plan.plane_size)
+            lanes = get_lane_column(tile, index * LANE_COUNT)
+            for row in range(0, count, STEP_ROW_COUNT):
+                add_lane_vectors(
+                    plane,
+                    advance_pointer(offsets, row),
+                    table_count,
+                    advance_pointer(lanes, row),
+                    advance_pointer(first_weights, row),
+                    advance_pointer(weights, row),
+                )
+                queue = prefetch_lines(queue)
+            first_weights = weights
+    return queue
+
+
+@define_inline
+def accumulate_pair_tables(
+    plan: Plan,
+    tile: Pointer,
+    count: int,
+    tables: Pointer,
+    table_size: int,
+    copy_count: int,
+    queue: Queue,
+) -> None:
+    """Add the observed information to the tables of pairs, and the expected to a second copy."""
+    offsets = get_offsets(tile, plan.first_scratch_column)
+    for run in range(plan.lane_run_count, len(plan.runs)):
+        locate_run(plan, run, tile, count, plan.first_scratch_column)
+        table_count = plan.runs[run, TABLE_COUNT]
+        for copy in range(copy_count):
+            weights = _multiply_by_lanes(plan, run, tile, count, get_column(tile, OBSERVED + copy))
+            output = advance_pointer(tables, copy * table_size)
+            queue = _add_run_weights(output, offsets, table_count, count, weights, queue)
+
+
+@define_inline
+def _multiply_by_lanes(
+    plan: Plan, run: int, tile: Pointer, count: int, weights: Pointer
+) -> Pointer:
+    """Return a column of `weights` times the variables of a run. It may replace the predictor."""
+    for field in range(FIRST_LANE, SECOND_LANE + 1):
+        lane = plan.runs[run, field]
+        if lane != CONSTANT_LANE:
+            products = get_column(tile, PREDICTOR)
+            multiply_columns(products, count, weights, get_lane_column(tile, lane))
+            weights = products
+    return weights
+
+
+@define_inline
+def _add_run_weights(
+    tables: Pointer, offsets: Pointer, table_count: int, count: int, weights: Pointer, queue: Queue
+) -> Queue:
+    for row in range(0, count, STEP_ROW_COUNT):
+        add_weights(
+            tables, advance_pointer(offsets, row), table_count, advance_pointer(weights, row)
+        )
+        queue = prefetch_lines(queue)
+    return queue
+
+
+def count_steps(plan: Plan, copy_count: int) -> int:
+    """Return how many times a whole tile calls `prefetch_lines`, with the predictor's calls."""
+    run_step_count = TILE_ROW_COUNT // STEP_ROW_COUNT
+    block_count = len(range(CONSTANT_LANE, plan.lane_stop, BLOCK_SIZE))
+    common_count = block_count + plan.lane_run_count * run_step_count
+    if not copy_count:
+        return common_count + plan.lane_run_count * run_step_count
+    loop_count = len(plan.runs) + plan.lane_run_count * (plan.lane_count // LANE_COUNT - 1)
+    return common_count + copy_count * (math.comb(block_count, 2) + loop_count * run_step_count)

@@ -138,7 +138,8 @@ def compile_reader() -> Any:
     """Return the callback `(descriptor, start, count, output, center, multiplier)`.
 
     For a numeric column it writes `(value - center) * multiplier` for `count` rows. For a factor it
-    adds `level index * multiplier` to the uint16 codes in `output`. An absent column does nothing.
+    replaces each uint16 `code` in `output` by `code * multiplier + level index`. An absent column
+    does nothing.
     """
 
     def read_column(
@@ -196,7 +197,7 @@ def _emit_reader(
         multipliers = broadcast_scalar(builder, multiplier, width)
         if form.is_factor:
             codes = load_vector(builder, target, entry, width)
-            store_vector(builder, target, builder.add(codes, builder.mul(vector, multipliers)))
+            store_vector(builder, target, builder.add(vector, builder.mul(codes, multipliers)))
         else:
             vector = builder.fsub(vector, broadcast_scalar(builder, center, width))
             store_vector(builder, target, builder.fmul(vector, multipliers))

@@ -1,34 +1,82 @@
 """From the tables of feature products to the gradient and Hessian in parameters."""
 
 import numpy as np
+from numpy.typing import NDArray
 
-from fewround.kernels.intrinsics import advance_pointer, get_pointer
+from fewround.kernels.intrinsics import Pointer, advance_pointer, get_pointer
 from fewround.kernels.jit import define_inline, define_kernel
-from fewround.kernels.layout import Plan
+from fewround.kernels.layout import (
+    FIRST_FEATURE,
+    GROUP_LANE,
+    MARGIN_START,
+    Expansion,
+    Layout,
+    Plan,
+)
+from fewround.kernels.tile import SCORE_LANE
 from fewround.protocol.aggregate import FloatArray
 
 
-def expand_tables(plan: Plan, tables: FloatArray, size: int) -> tuple[FloatArray, FloatArray]:
-    """Return the gradient and the Hessian of `size` parameters."""
+def expand_tables(layout: Layout, tables: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return the gradient and the Hessian."""
+    size, product_count = layout.parameter_count, layout.plan.lane_count**2
     gradient, half = np.zeros(size), np.zeros((size, size))
-    _expand_tables(plan, tables, np.empty(len(plan.parameter_starts)), gradient, half)
+    margins = np.zeros(layout.margin_size)
+    margins[:product_count] = tables[:product_count]
+    _reduce_tables(layout.expansion.reductions, tables, margins)
+    buffer = np.empty(len(layout.expansion.parameter_starts))
+    _expand_margins(layout.plan, layout.expansion, margins, buffer, gradient, half)
     return gradient, half + half.T
 
 
 @define_kernel
-def _expand_tables(
-    plan: Plan, tables: FloatArray, buffer: FloatArray, gradient: FloatArray, half: FloatArray
+def _reduce_tables(reductions: NDArray[np.intp], tables: FloatArray, margins: FloatArray) -> None:
+    for index in range(len(reductions)):
+        fields = advance_pointer(get_pointer(reductions), index * reductions.shape[1])
+        source, stride = advance_pointer(get_pointer(tables), fields[0]), fields[1]
+        column_count, inner_count = fields[5], fields[6]
+        for _ in range(fields[2]):
+            for row in range(fields[3]):
+                output = advance_pointer(get_pointer(margins), fields[7] + row * fields[8])
+                for _ in range(fields[4]):
+                    _add_row_sums(output, source, stride, column_count, inner_count)
+                    source = advance_pointer(source, stride * column_count * inner_count)
+
+
+@define_inline
+def _add_row_sums(
+    output: Pointer, source: Pointer, stride: int, row_count: int, column_count: int
+) -> None:
+    if stride == 1 and column_count == 1:  # a loop that LLVM vectorizes
+        for row in range(row_count):
+            output[row] += source[row]
+        return
+    for row in range(row_count):
+        total = 0.0
+        for column in range(column_count):
+            total += source[(row * column_count + column) * stride]
+        output[row] += total
+
+
+@define_kernel
+def _expand_margins(
+    plan: Plan,
+    expansion: Expansion,
+    margins: FloatArray,
+    buffer: FloatArray,
+    gradient: FloatArray,
+    half: FloatArray,
 ) -> None:
     """Add each product of two features once to `half`, and half of each feature's square."""
-    starts, parameters = get_pointer(plan.parameter_starts), get_pointer(plan.parameters)
+    starts, parameters = get_pointer(expansion.parameter_starts), get_pointer(expansion.parameters)
     products = get_pointer(buffer)
     for parameter in range(len(gradient)):
         output = advance_pointer(get_pointer(half), parameter * len(gradient))
-        first, width = plan.feature_starts[parameter], 0
-        for position in range(first, plan.feature_starts[parameter + 1]):
-            feature = plan.features[position]
+        first, width = expansion.feature_starts[parameter], 0
+        for position in range(first, expansion.feature_starts[parameter + 1]):
+            feature = expansion.features[position]
             row_start, width, square_index, score_index = _locate_feature(plan, feature)
-            row = advance_pointer(get_pointer(tables), row_start)
+            row = advance_pointer(get_pointer(margins), row_start)
             gradient[parameter] += row[score_index]
             for index in range(starts[feature], starts[feature + 1]):
                 output[parameters[index]] += 0.5 * row[square_index]
@@ -47,9 +95,9 @@ def _locate_feature(plan: Plan, feature: int) -> tuple[int, int, int, int]:
     Then return the offsets from that start to its square and to its product with the score.
     """
     for index in range(len(plan.groups) - 1, -1, -1):
-        group = plan.groups[index]
-        if feature >= group.first_feature:
-            row_start = group.table_start + (feature - group.first_feature) * group.table_stride
-            return row_start, group.first_feature, group.lane, plan.score_lane
-    score_index = (plan.score_lane - feature) * plan.lane_stride + feature
-    return feature * plan.lane_stride, feature, feature, score_index
+        width = plan.groups[index, FIRST_FEATURE]
+        if feature >= width:
+            row_start = plan.groups[index, MARGIN_START] + (feature - width) * width
+            return row_start, width, plan.groups[index, GROUP_LANE], SCORE_LANE
+    row_start = feature * plan.lane_count  # the products with the score are in row 0
+    return row_start, feature, feature, feature - row_start

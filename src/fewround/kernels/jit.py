@@ -3,15 +3,13 @@
 import hashlib
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, cast
 
 import numba
 from numba.extending import register_jitable
 
-from fewround.compilation import compile_with_cache
+from fewround.compilation import Function, compile_with_cache
 from fewround.model import families
-
-Function = TypeVar("Function", bound=Callable[..., Any])
 
 # Kernels neither allocate nor raise, so they need no reference counts and no checks for zero.
 _OPTIONS: dict[str, Any] = {"error_model": "numpy", "_nrt": False}

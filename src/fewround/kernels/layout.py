@@ -1,96 +1,108 @@
 """The plan of a pass: which terms share a code, and where their sums accumulate.
 
-A *group* merges terms that have the same variable, or none. A row is in one *cell* of each group:
-a combination of levels of the group's factors. The predictor is then one look-up per group, and
-the Hessian one addition per pair of groups, however many terms they have.
+A row is in one *cell* of each group (see `grouping`), and so in one cell of each table. For each
+row, a pass adds a vector of *lanes* (the score, the constant 1, each variable, then padding) to
+every table of lanes, and one weight to every table of pairs. The predictor is one look-up per
+table of lanes.
 
-The kernels work on *features*: first the *lanes* (the constant 1, each variable, the score, then
-padding to whole vectors), then the cells of each group. A feature stands for the sum of some
-columns of the design matrix. Each group has a table with a row per cell and a column per earlier
-feature; `expansion` turns the tables into the Hessian.
+The lanes, then the cells of each group, are the *features*. A feature stands for the sum of some
+columns of the design matrix. After a pass, `expansion` sums the tables to *margins*, with a row per
+feature and a column per earlier feature, and turns those into the Hessian.
 """
 
 import functools
+import itertools
 import math
-from dataclasses import dataclass, field
+from collections.abc import Iterator
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fewround.errors import RefusalError
-from fewround.kernels.tile import FIRST_VARIABLE
+from fewround.kernels.grouping import (
+    Group,
+    Table,
+    choose_lane_tables,
+    choose_pair_tables,
+    merge_groups,
+)
+from fewround.kernels.tile import CONSTANT_LANE, SCORE
 from fewround.kernels.vector_ir import LANE_COUNT
-from fewround.kernels.vectors import BLOCK_SIZE, LEADING_LIMIT
+from fewround.kernels.vectors import BLOCK_SIZE, RUN_LIMIT
 from fewround.model.design import Design, Term
 
-MAXIMUM_FEATURE_COUNT = 2**16  # a cell's code is its feature index, as a uint16
+MAXIMUM_FEATURE_COUNT = 2**16  # a cell's code is a uint16
+_MAXIMUM_TABLE_SIZE = 2**29  # a cell's offset, 8 times its index, is a uint32
 
-GROUP = np.dtype(
-    [
-        ("first_feature", np.intp),
-        ("cell_count", np.intp),
-        ("lane", np.intp),  # of the group's variable; 0, the constant, if it has none
-        ("table_start", np.intp),
-        ("table_stride", np.intp),
-        ("input_stop", np.intp),  # its factors end here in `Plan.inputs`
-    ]
-)
-INPUT = np.dtype(
-    [
-        ("center", np.float64),
-        ("multiplier", np.float64),  # 1 / scale, or the stride of a factor within its group
-    ]
-)
+# The fields of `Plan.groups`. The group's factors end at `INPUT_STOP` in `Plan.inputs`.
+FIRST_FEATURE, CELL_COUNT, GROUP_LANE, MARGIN_START, INPUT_STOP = range(5)
+# The fields of `Plan.inputs`. A variable has its center and 1 / scale. A factor's multiplier is its
+# level count, or 0 if it is the first of its group.
+CENTER, MULTIPLIER = range(2)
+# The fields of `Plan.tables`: the offset of its first cell, and its range of `Plan.members`.
+TABLE_START, MEMBER_START, MEMBER_COUNT = range(3)
+# The fields of `Plan.runs`. A run is up to `RUN_LIMIT` consecutive tables with the same `lanes`.
+FIRST_TABLE, TABLE_COUNT, FIRST_LANE, SECOND_LANE = range(4)
 
 
 class Plan(NamedTuple):
-    """The part of a layout that compiled code reads."""
+    """The part of a layout that a pass reads."""
 
-    inputs: NDArray[Any]  # the factors of each group, then the variables
-    groups: NDArray[Any]  # those without a variable come first
+    inputs: NDArray[np.float64]  # the factors of each group, then the variables
+    groups: NDArray[np.intp]
+    tables: NDArray[np.intp]  # those of lanes, then those of pairs
+    members: NDArray[np.intp]  # a group's index, and the stride of its cells in the table
+    runs: NDArray[np.intp]
+    lane_run_count: int
+    lane_stop: int  # the number of variables plus 2
+    lane_count: int  # also the row stride of the products of lanes, which precede the tables
+    plane_size: int  # the distance between a cell's consecutive vectors of lanes
+    first_code_column: int  # in the tile
+    first_offset_column: int
+    first_scratch_column: int  # of `BLOCK_SIZE` or `RUN_LIMIT` columns
+
+
+class Expansion(NamedTuple):
+    """The part of a layout that relates its tables to the parameters."""
+
+    # Each row sums a table of shape (a, m, b, n, c) to an m x n block of the margins. Its fields
+    # are the table's start and element stride, the shape, and the block's start and row stride.
+    reductions: NDArray[np.intp]
     # Feature i stands for `parameters[parameter_starts[i] : parameter_starts[i + 1]]`.
     parameter_starts: NDArray[np.intp]
     parameters: NDArray[np.intp]
     # The inverse: a parameter is in `features[feature_starts[i] : feature_starts[i + 1]]`.
     feature_starts: NDArray[np.intp]
     features: NDArray[np.intp]
-    score_lane: int  # the number of variables plus 1
-    lane_count: int
-    lane_stride: int  # of the table of lanes by lanes
-    first_lane_column: int  # in the tile
-    first_code_column: int
-    leading_count: int  # the first groups, which have no variable and share an unrolled loop
 
 
 @dataclass(frozen=True, slots=True)
 class Layout:
     plan: Plan
+    expansion: Expansion
     factor_indices: tuple[int, ...]  # in the order of `plan.inputs`
     variable_indices: tuple[int, ...]
-    owners: NDArray[np.intp]  # the feature of each entry of `plan.parameters`
+    # An *effect* is the coefficient of a lane, or of a cell in a table of lanes. The effect
+    # `effect_indices[i]` has the term `effect_parameters[i]`.
+    effect_indices: NDArray[np.intp]
+    effect_parameters: NDArray[np.intp]
+    effect_count: int
+    parameter_count: int
     column_count: int  # of the tile
-    table_size: int  # the table of lanes by lanes comes first
-
-
-@dataclass(slots=True)
-class _Group:
-    lane: int
-    level_counts: dict[int, int] = field(default_factory=dict)  # by factor index
-    terms: list[Term] = field(default_factory=list)
-
-    def count_cells(self, added: dict[int, int] | None = None) -> int:
-        return math.prod((self.level_counts | (added or {})).values())
+    table_size: int
+    margin_size: int
 
 
 def choose_cell_limit(row_count: int | None) -> int:
     """Return the largest size of a merged group. Large tables repay their cost on many rows.
 
-    Beyond 128 cells the tables of pairs outgrow the second-level cache (journal/kernel.md).
+    Beyond 28 cells the tables of pairs outgrow the second-level cache (journal/kernel.md).
     """
     if row_count is None or row_count >= 10_000:
-        return 128
-    return 48 if row_count >= 1_000 else 24
+        return 28
+    return 14 if row_count >= 1_000 else 8
 
 
 def get_layout(design: Design, row_count: int | None) -> Layout:
@@ -113,109 +125,179 @@ def _create_layout(
     cell_limit: int,
 ) -> Layout:
     variable_indices = sorted({t.variable_index for t in terms if t.variable_index is not None})
-    lanes = {index: lane for lane, index in enumerate([None, *variable_indices])}
+    lanes = {index: lane for lane, index in enumerate([None, *variable_indices], CONSTANT_LANE)}
     lane_count = _round_to_vectors(len(lanes) + 1)
-    features: list[list[int]] = [[] for _ in range(lane_count)]
-    singles: dict[int, list[_Group]] = {lane: [] for lane in lanes.values()}
-    for term in terms:
-        lane = lanes[term.variable_index]
-        if term.factor_indices:
-            counts = {index: level_counts[index] for index in term.factor_indices}
-            singles[lane].append(_Group(lane, counts, [term]))
-        else:
-            features[lane] += term.parameter_indices
-    groups = [group for lane in singles for group in _merge_groups(singles[lane], cell_limit)]
-    lane_stride = _round_to_vectors(len(lanes) + BLOCK_SIZE)  # the last block may overhang
-    records, table_size = _allocate_tables(groups, lane_count, lane_stride**2)
-    features += [cell for group in groups for cell in _list_cell_parameters(group)]
+    groups = _group_terms(terms, level_counts, lanes, cell_limit)
+    records, margin_size = _allocate_margins(groups, lane_count)
+    lane_tables = list(choose_lane_tables(groups, cell_limit**2))
+    pair_tables = list(choose_pair_tables(groups, lane_tables, cell_limit**3))
+    storage = _Storage(records, lane_tables, pair_tables, lane_count)
+    if storage.size > _MAXIMUM_TABLE_SIZE:
+        raise _create_refusal(groups)
     inputs = [
-        (0.0, float(math.prod(shape[position + 1 :])))
-        for shape in (list(group.level_counts.values()) for group in groups)
-        for position in range(len(shape))
+        (0.0, count if position else 0.0)
+        for group in groups
+        for position, count in enumerate(group.level_counts.values())
     ]
     inputs += [(scalings[i][0], 1.0 / scalings[i][1]) for i in variable_indices]
-    first_code_column = FIRST_VARIABLE + lane_count + lane_stride
-    owners, indices = _index_features(features, parameter_count)
+    lane_runs = list(_list_runs(lane_tables, 0))
+    first_code_column = SCORE + lane_count
     plan = Plan(
-        np.array(inputs, INPUT),
-        records,
-        *indices,
-        len(lanes),
+        np.array(inputs, np.float64).reshape(-1, 2),
+        _create_records(records, 5),
+        _create_records(storage.tables, 3),
+        _create_records(storage.members, 2),
+        _create_records([*lane_runs, *_list_runs(pair_tables, len(lane_tables))], 4),
+        len(lane_runs),
+        len(lanes) + 1,
         lane_count,
-        lane_stride,
-        FIRST_VARIABLE + lane_count,
+        storage.plane_size,
         first_code_column,
-        min(sum(group.lane == 0 for group in groups), LEADING_LIMIT),
+        first_code_column + len(groups),
+        first_code_column + len(groups) + len(lane_tables),
     )
-    factor_indices = tuple(index for group in groups for index in group.level_counts)
-    column_count = first_code_column + 2 * len(groups)  # the codes, then their rows' addresses
-    return Layout(plan, factor_indices, tuple(variable_indices), owners, column_count, table_size)
+    lane_parameters = np.full((lane_count, len(terms)), -1)
+    for index, term in enumerate(terms):
+        if not term.factor_indices:
+            lane_parameters[lanes[term.variable_index], index] = term.parameter_indices[0]
+    cells = [_list_cell_parameters(group) for group in groups]
+    effects = [lane_parameters, *(_join_cells([cells[i] for i in t.members]) for t in lane_tables)]
+    return Layout(
+        plan,
+        _create_expansion(storage.reductions, [lane_parameters, *cells], parameter_count),
+        tuple(index for group in groups for index in group.level_counts),
+        tuple(variable_indices),
+        *_list_entries(effects),
+        sum(map(len, effects)),
+        parameter_count,
+        plan.first_scratch_column + max(BLOCK_SIZE, RUN_LIMIT),
+        _round_to_vectors(storage.size),
+        margin_size,
+    )
 
 
-def _allocate_tables(
-    groups: list[_Group], feature_count: int, table_size: int
-) -> tuple[NDArray[Any], int]:
-    """Return the `GROUP` records and the total size of the tables."""
-    records = []
-    input_count = 0
+def _group_terms(
+    terms: tuple[Term, ...],
+    level_counts: tuple[int, ...],
+    lanes: dict[int | None, int],
+    cell_limit: int,
+) -> list[Group]:
+    """Return the groups of the terms that have factors, sorted by lane and then by size."""
+    singles: dict[int, list[Group]] = {lane: [] for lane in lanes.values()}
+    for term in terms:
+        if term.factor_indices:
+            lane = lanes[term.variable_index]
+            counts = {index: level_counts[index] for index in term.factor_indices}
+            singles[lane].append(Group(lane, counts, [term]))
+    return [group for lane in singles for group in merge_groups(singles[lane], cell_limit)]
+
+
+def _allocate_margins(groups: list[Group], lane_count: int) -> tuple[list[tuple[int, ...]], int]:
+    """Return the rows of `Plan.groups` and the total size of the margins."""
+    records: list[tuple[int, ...]] = []
+    input_count, feature_count, size = 0, lane_count, lane_count**2
     for group in groups:
         cell_count = group.count_cells()
-        # An odd number of cache lines per row spreads the rows over all cache sets.
-        stride = _round_to_vectors(feature_count) | LANE_COUNT
         input_count += len(group.level_counts)
-        records.append((feature_count, cell_count, group.lane, table_size, stride, input_count))
+        records.append((feature_count, cell_count, group.lane, size, input_count))
+        size += cell_count * feature_count
         feature_count += cell_count
-        table_size += cell_count * stride
         if feature_count > MAXIMUM_FEATURE_COUNT:
-            message = "The interactions have too many cells. Group levels, or remove a term."
-            raise RefusalError("limit_exceeded", message, [term.name for term in group.terms])
-    return np.array(records, GROUP), table_size
+            raise _create_refusal([group])
+    return records, size
+
+
+def _create_refusal(groups: list[Group]) -> RefusalError:
+    message = "The interactions have too many cells. Group levels, or remove a term."
+    names = [term.name for group in groups for term in group.terms]
+    return RefusalError("limit_exceeded", message, names)
+
+
+class _Storage:
+    """The offsets of the tables in one array, and the reductions that read them.
+
+    A cell's offset is 8 times an index. In a table of pairs that is its index in the array. In a
+    table of lanes it is the index of its effect, and of its vector after the products of lanes.
+    """
+
+    def __init__(
+        self,
+        groups: list[tuple[int, ...]],
+        lane_tables: list[Table],
+        pair_tables: list[Table],
+        lane_count: int,
+    ) -> None:
+        self.groups = groups
+        self.tables: list[tuple[int, ...]] = []
+        self.members: list[tuple[int, ...]] = []
+        self.reductions: list[tuple[int, ...]] = []
+        self.size = lane_count  # counts effects until the tables of lanes are complete
+        indices = [self._add_table(table) for table in lane_tables]
+        self.plane_size = self.size * LANE_COUNT
+        self.size = lane_count**2 + lane_count * self.size
+        for table, index in zip(lane_tables, indices, strict=True):
+            planes = range(lane_count**2 + index * LANE_COUNT, self.size, self.plane_size)
+            self._add_lane_reductions(table, planes)
+            plane, lane = divmod(table.lanes[0], LANE_COUNT)
+            self._add_pair_reductions(table, planes[plane] + lane, LANE_COUNT)
+        for table in pair_tables:
+            self._add_pair_reductions(table, self._add_table(table), 1)
+
+    def _get_shape(self, table: Table) -> list[int]:
+        return [self.groups[index][CELL_COUNT] for index in table.members]
+
+    def _add_table(self, table: Table) -> int:
+        start, shape = self.size, self._get_shape(table)
+        self.tables.append((8 * start, len(self.members), len(shape)))
+        for axis, index in enumerate(table.members):
+            self.members.append((index, 8 * math.prod(shape[axis + 1 :])))
+        self.size += math.prod(shape)
+        return start
+
+    def _add_lane_reductions(self, table: Table, planes: range) -> None:
+        shape = [*self._get_shape(table), LANE_COUNT]
+        for plane, start in enumerate(planes):
+            for axis, index in enumerate(table.members):
+                view = _collapse_shape(shape, axis, len(shape) - 1)
+                self.reductions.append((start, 1, *view, *self._locate(index, plane * LANE_COUNT)))
+
+    def _add_pair_reductions(self, table: Table, start: int, stride: int) -> None:
+        shape = self._get_shape(table)
+        for later, earlier in table.pairs:
+            view = _collapse_shape(shape, table.members.index(later), table.members.index(earlier))
+            block = self._locate(later, self.groups[earlier][FIRST_FEATURE])
+            self.reductions.append((start, stride, *view, *block))
+
+    def _locate(self, group_index: int, feature: int) -> tuple[int, int]:
+        """Return the start and row stride of a group's margins, from the column `feature` on."""
+        group = self.groups[group_index]
+        return group[MARGIN_START] + feature, group[FIRST_FEATURE]
+
+
+def _collapse_shape(shape: list[int], first: int, second: int) -> tuple[int, ...]:
+    """Merge the axes before, between and after the axes `first` and `second`."""
+    before, between, after = shape[:first], shape[first + 1 : second], shape[second + 1 :]
+    return math.prod(before), shape[first], math.prod(between), shape[second], math.prod(after)
+
+
+def _list_runs(tables: list[Table], first_index: int) -> Iterator[tuple[int, ...]]:
+    for lanes, run in itertools.groupby(tables, lambda table: table.lanes):
+        stop = first_index + len(list(run))
+        for index in range(first_index, stop, RUN_LIMIT):
+            yield index, min(RUN_LIMIT, stop - index), *lanes
+        first_index = stop
+
+
+def _create_records(rows: list[tuple[int, ...]], field_count: int) -> NDArray[np.intp]:
+    return np.array(rows, np.intp).reshape(-1, field_count)
 
 
 def _round_to_vectors(count: int) -> int:
     return -(-count // LANE_COUNT) * LANE_COUNT
 
 
-def _index_features(
-    features: list[list[int]], parameter_count: int
-) -> tuple[Any, tuple[Any, Any, Any, Any]]:
-    """Return `Layout.owners`, and the arrays of `Plan` that relate features and parameters."""
-    parameters = np.array([index for feature in features for index in feature], np.intp)
-    owners = np.repeat(np.arange(len(features)), [len(feature) for feature in features])
-    owners, parameters = owners[parameters >= 0], parameters[parameters >= 0]
-    order = np.argsort(parameters, kind="stable")
-    parameter_starts = np.searchsorted(owners, np.arange(len(features) + 1))
-    feature_starts = np.searchsorted(parameters[order], np.arange(parameter_count + 1))
-    return owners, (parameter_starts, parameters, feature_starts, owners[order])
-
-
-def _merge_groups(singles: list[_Group], cell_limit: int) -> list[_Group]:
-    """Pack groups of one term each, with the same lane, into few groups of similar size."""
-    singles.sort(key=_Group.count_cells, reverse=True)
-    groups = _pack_groups(singles, [], cell_limit)
-    balanced = _pack_groups(singles, [_Group(group.lane) for group in groups], cell_limit)
-    best = min(balanced, groups, key=lambda packed: sum(bool(group.terms) for group in packed))
-    return sorted((group for group in best if group.terms), key=_Group.count_cells)
-
-
-def _pack_groups(singles: list[_Group], groups: list[_Group], cell_limit: int) -> list[_Group]:
-    """Add each term to a group that has its factors, else to the smallest result that fits."""
-    for single in singles:
-        added = single.level_counts
-        group = next((g for g in groups if added.keys() <= g.level_counts.keys()), None)
-        if group is None:
-            fitting = [g for g in groups if not g.terms or g.count_cells(added) <= cell_limit]
-            group = min(fitting, key=lambda g: g.count_cells(added), default=None)
-        if group is None:
-            group = _Group(single.lane)
-            groups.append(group)
-        group.level_counts |= added
-        group.terms += single.terms
-    return groups
-
-
-def _list_cell_parameters(group: _Group) -> list[list[int]]:
-    """Return, for each cell of the group, the parameter index of each term."""
+def _list_cell_parameters(group: Group) -> NDArray[Any]:
+    """Return the parameter index, or -1, for each cell (row) and term (column) of the group."""
     shape = tuple(group.level_counts.values())
     levels = dict(zip(group.level_counts, np.indices(shape).reshape(len(shape), -1), strict=True))
     columns = []
@@ -223,5 +305,32 @@ def _list_cell_parameters(group: _Group) -> list[list[int]]:
         term_shape = [group.level_counts[index] for index in term.factor_indices]
         table = np.reshape(term.parameter_indices, term_shape)
         columns.append(table[tuple(levels[index] for index in term.factor_indices)])
-    cells: list[list[int]] = np.transpose(columns).tolist()
-    return cells
+    return np.transpose(columns)
+
+
+def _join_cells(parts: list[NDArray[Any]]) -> NDArray[Any]:
+    """Return the parameter indices for each combination of one row of every part."""
+    rows = np.indices([len(part) for part in parts]).reshape(len(parts), -1)
+    return np.hstack([part[indices] for part, indices in zip(parts, rows, strict=True)])
+
+
+def _list_entries(parts: list[NDArray[Any]]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return the row index and the value of each parameter index in the stacked `parts`."""
+    widths = np.repeat([part.shape[1] for part in parts], [len(part) for part in parts])
+    rows = np.repeat(np.arange(len(widths)), widths)
+    parameters = np.concatenate([part.ravel() for part in parts])
+    return rows[parameters >= 0], parameters[parameters >= 0]
+
+
+def _create_expansion(
+    reductions: list[tuple[int, ...]], parts: list[NDArray[Any]], parameter_count: int
+) -> Expansion:
+    features, parameters = _list_entries(parts)
+    order = np.argsort(parameters, kind="stable")
+    return Expansion(
+        _create_records(reductions, 9),
+        np.searchsorted(features, np.arange(sum(map(len, parts)) + 1)),
+        parameters,
+        np.searchsorted(parameters[order], np.arange(parameter_count + 1)),
+        features[order],
+    )

@@ -19,66 +19,82 @@ from fewround.kernels.tile import (
     WEIGHTS,
 )
 from fewround.kernels.tracing import FLOATS, TRACED_LANE_COUNT, Traced
-from fewround.kernels.vector_ir import FLOAT, add_lanes, emit_loop, load_vector, store_vector
-from fewround.model.families import FAMILIES
+from fewround.kernels.vector_ir import (
+    FLOAT,
+    add_lanes,
+    add_to_memory,
+    broadcast_scalar,
+    emit_cases,
+    emit_loop,
+    load_vector,
+    store_vector,
+)
+from fewround.model.families import FAMILIES, Family
 
 TOTAL_COUNT = 4  # the score, observed information, deviance and Pearson term
+# The modes of a loss. LLVM removes the terms that a mode does not use, and with a constant
+# predictor, that of the first row, it moves the exponential out of the loop.
+ALL_TERMS, SCORE_ONLY, CONSTANT_PREDICTOR = _MODES = range(3)
 _POINTER = types.CPointer(types.float64)
-_SIGNATURE = types.void(_POINTER, types.intp, types.float64, _POINTER)
+_SIGNATURE = types.void(types.intp, _POINTER, types.intp, types.float64, _POINTER)
 
 
 @functools.cache
 def compile_loss(family_name: str) -> Any:
-    """Return the callback `(tile, row_count, parameter, totals)` of a family.
+    """Return the callback `(mode, tile, row_count, parameter, totals)` of a family.
 
-    It writes the weighted score and information of each row, and zeros up to the next multiple of
-    `TRACED_LANE_COUNT`. It adds the sums of the rows to `totals`.
+    It writes the weighted score and information of each row, and adds their sums to `totals`. The
+    weights must be zero from `row_count` up to the next multiple of `TRACED_LANE_COUNT`.
+    `SCORE_ONLY` only writes the score, and `CONSTANT_PREDICTOR` only adds the first three sums.
     """
     family_index = [family.name for family in FAMILIES].index(family_name)
 
-    def evaluate_tile(tile: Pointer, count: int, parameter: float, totals: Pointer) -> None:
-        _evaluate_tile(family_index, tile, count, parameter, totals)
+    def evaluate_tile(
+        mode: int, tile: Pointer, count: int, parameter: float, totals: Pointer
+    ) -> None:
+        _evaluate_tile(family_index, mode, tile, count, parameter, totals)
 
     return compile_callback(evaluate_tile, family_name, _SIGNATURE)
 
 
 @define_intrinsic(prefer_literal=True)
 def _evaluate_tile(
-    _: Any, family_index: Any, _tile: Any, _count: Any, _parameter: Any, _totals: Any
+    _: Any, family_index: Any, _mode: Any, _tile: Any, _count: Any, _parameter: Any, _totals: Any
 ) -> Any:
     def generate(_context: Any, builder: Any, _: Any, arguments: Any) -> None:
-        _trace_tile(builder, FAMILIES[family_index.literal_value].row_function, *arguments[1:])
+        for mode in emit_cases(builder, arguments[1], _MODES):
+            _trace_tile(builder, FAMILIES[family_index.literal_value], mode, *arguments[2:])
 
     return _SIGNATURE.return_type(family_index, *_SIGNATURE.args), generate
 
 
 def _trace_tile(
-    builder: Any, row_function: Any, tile: Any, count: Any, parameter: Any, output: Any
+    builder: Any, family: Family, mode: int, tile: Any, count: Any, parameter: Any, output: Any
 ) -> None:
     def locate(column: int, row: Any) -> Any:
         return builder.gep(tile, [builder.add(row, row.type(column * COLUMN_STRIDE))])
 
-    lanes = Traced(builder, FLOATS(list(map(float, range(TRACED_LANE_COUNT)))))
-    parameters = Traced(builder, lanes.convert(parameter))
-    totals = [cgutils.alloca_once_value(builder, FLOATS(0.0)) for _ in range(TOTAL_COUNT)]
+    def broadcast(scalar: Any) -> Any:
+        return Traced(builder, broadcast_scalar(builder, scalar, TRACED_LANE_COUNT))
+
+    constant = broadcast(builder.load(locate(PREDICTOR, count.type(0))))
+    columns = [SCORE, OBSERVED] if family.is_canonical else [SCORE, OBSERVED, EXPECTED]
+    column_count, total_count = ((len(columns), TOTAL_COUNT), (1, 0), (0, 3))[mode]
+    totals = [cgutils.alloca_once_value(builder, FLOATS(0.0)) for _ in range(total_count)]
     with emit_loop(builder, count.type(0), count, TRACED_LANE_COUNT) as row:
         response, predictor, exposure, weight = (
             Traced(builder, load_vector(builder, locate(column, row), FLOAT, TRACED_LANE_COUNT))
             for column in (RESPONSE, PREDICTOR, EXPOSURE, WEIGHTS)
         )
-        terms = row_function(response, predictor, exposure, parameters)
-        is_row = lanes < builder.sitofp(builder.sub(count, row), parameter.type)
-        is_counted = is_row & (exposure != 0.0) & (weight != 0.0)
+        predictor = constant if mode == CONSTANT_PREDICTOR else predictor
+        terms = family.row_function(response, predictor, exposure, broadcast(parameter))
+        is_counted = (exposure != 0.0) & (weight != 0.0)
         # A selection, not a product: the terms of a row that adds nothing may be infinite.
-        score, observed, expected, deviance, pearson = (
-            is_counted.select(weight * term, 0.0).value for term in terms
-        )
-        for column, value in ((SCORE, score), (OBSERVED, observed), (EXPECTED, expected)):
+        values = [is_counted.select(weight * term, 0.0).value for term in terms]
+        for column, value in zip(columns[:column_count], values, strict=False):
             store_vector(builder, locate(column, row), value)
-        for total, value in zip(totals, (score, observed, deviance, pearson), strict=True):
+        score, observed, _, deviance, pearson = values
+        for total, value in zip(totals, (score, observed, deviance, pearson), strict=False):
             builder.store(builder.fadd(builder.load(total), value), total)
-    for index, total in enumerate(totals):
-        target = builder.gep(output, [count.type(index)])
-        builder.store(
-            builder.fadd(builder.load(target), add_lanes(builder, builder.load(total))), target
-        )
+    if totals:
+        add_to_memory(builder, output, add_lanes(builder, [builder.load(t) for t in totals]))

@@ -14,22 +14,44 @@ from fewround.kernels.columns import (
 )
 from fewround.kernels.intrinsics import Pointer, advance_pointer, call_address, get_pointer
 from fewround.kernels.jit import define_inline, define_kernel
-from fewround.kernels.layout import Layout, Plan, get_layout
+from fewround.kernels.layout import (
+    CELL_COUNT,
+    CENTER,
+    FIRST_LANE,
+    FIRST_TABLE,
+    INPUT_STOP,
+    MEMBER_COUNT,
+    MEMBER_START,
+    MULTIPLIER,
+    TABLE_COUNT,
+    TABLE_START,
+    Layout,
+    Plan,
+    get_layout,
+)
+from fewround.kernels.prefetching import Queue
 from fewround.kernels.tile import (
-    FIRST_VARIABLE,
+    CONSTANT_LANE,
+    FIRST_VARIABLE_LANE,
     OFFSET,
+    ONES,
     PREDICTOR,
+    SCORE,
     TILE_ROW_COUNT,
     create_tile,
     get_codes,
     get_column,
+    get_lane_column,
+    get_offsets,
 )
 from fewround.kernels.vectors import (
-    add_entries,
-    add_leading_entries,
+    STEP_ROW_COUNT,
+    add_column_products,
     check_codes,
     combine_columns,
-    fill_codes,
+    locate_cells,
+    prefetch_lines,
+    sum_effects,
 )
 from fewround.model.columns import get_values
 from fewround.model.design import Design, EncodedBatch
@@ -66,13 +88,12 @@ def describe_batch(
 
 
 def compute_effects(layout: Layout, estimate: FloatArray) -> FloatArray:
-    """Return each feature's coefficient: the sum of its parameters."""
-    plan = layout.plan
-    values, size = np.array(estimate, np.float64), len(plan.feature_starts) - 1
+    """Return the coefficient of each lane, and of each cell in the tables of lanes."""
+    values, size = np.asarray(estimate, np.float64), layout.parameter_count
     if values.shape != (size,):
         raise ValueError(f"The estimate has shape {values.shape} for {size} parameters.")
-    weights, feature_count = values.take(plan.parameters), len(plan.parameter_starts) - 1
-    return np.asarray(np.bincount(layout.owners, weights, feature_count), np.float64)
+    weights = values.take(layout.effect_parameters)
+    return np.asarray(np.bincount(layout.effect_indices, weights, layout.effect_count), np.float64)
 
 
 @define_kernel
@@ -90,7 +111,7 @@ def _predict_batch(
         count = min(TILE_ROW_COUNT, len(predictor) - start)
         if not load_features(plan, reader_address, get_pointer(descriptors), start, count, tile):
             return False
-        evaluate_predictor(plan, get_pointer(effects), tile, count)
+        evaluate_predictor(plan, get_pointer(effects), tile, count, (get_pointer(descriptors), 0))
         output = advance_pointer(get_pointer(predictor), start)
         for row in range(count):
             output[row] += get_column(tile, PREDICTOR)[row]
@@ -101,36 +122,56 @@ def _predict_batch(
 def load_features(
     plan: Plan, reader_address: int, descriptors: Pointer, start: int, count: int, tile: Pointer
 ) -> bool:
-    """Fill the tile's codes and variables. Return False if a code is outside its group."""
+    """Fill the tile's codes and variables. Return False if a code is outside its group.
+
+    The rows past `count` keep their earlier codes, which are valid.
+    """
     index = 0
-    for position in range(len(plan.groups)):
-        group, output = plan.groups[position], get_column(tile, plan.first_code_column + position)
-        codes = get_codes(output, 0)
-        fill_codes(codes, count, group.first_feature)  # rows past `count` stay in the first cell
-        while index < group.input_stop:
-            descriptor, stride = get_descriptor(descriptors, index), plan.inputs[index].multiplier
-            call_address(reader_address, (descriptor, start, count, output, 0.0, stride))
+    for position in range(len(plan.groups) + plan.lane_stop - FIRST_VARIABLE_LANE):
+        is_group = position < len(plan.groups)
+        column = SCORE + FIRST_VARIABLE_LANE + position - len(plan.groups)
+        output = get_column(tile, plan.first_code_column + position if is_group else column)
+        stop = plan.groups[position, INPUT_STOP] if is_group else index + 1
+        while index < stop:
+            center, multiplier = plan.inputs[index, CENTER], plan.inputs[index, MULTIPLIER]
+            descriptor = get_descriptor(descriptors, index)
+            call_address(reader_address, (descriptor, start, count, output, center, multiplier))
             index += 1
-        if not check_codes(codes, count, group.first_feature, group.cell_count):
+        if is_group and not check_codes(
+            get_codes(output, 0), count, plan.groups[position, CELL_COUNT]
+        ):
             return False
-    for lane in range(1, plan.score_lane):
-        descriptor, output = (
-            get_descriptor(descriptors, index),
-            get_column(tile, FIRST_VARIABLE + lane),
-        )
-        center, multiplier = plan.inputs[index].center, plan.inputs[index].multiplier
-        call_address(reader_address, (descriptor, start, count, output, center, multiplier))
-        index += 1
     return True
 
 
 @define_inline
-def evaluate_predictor(plan: Plan, effects: Pointer, tile: Pointer, count: int) -> None:
-    """Fill the tile's predictor from its offset and features."""
-    output, variables = get_column(tile, PREDICTOR), get_column(tile, FIRST_VARIABLE)
-    combine_columns(output, count, get_column(tile, OFFSET), variables, effects, plan.score_lane)
-    first_codes = get_codes(tile, plan.first_code_column)
-    add_leading_entries(output, count, effects, first_codes, plan.leading_count)
-    for index in range(plan.leading_count, len(plan.groups)):
-        codes = get_codes(first_codes, index)
-        add_entries(output, count, effects, codes, get_column(variables, plan.groups[index].lane))
+def locate_run(plan: Plan, run: int, tile: Pointer, count: int, first_column: int) -> None:
+    """Fill a column of offsets for each table of a run."""
+    codes = get_codes(tile, plan.first_code_column)
+    for position in range(plan.runs[run, TABLE_COUNT]):
+        table = plan.runs[run, FIRST_TABLE] + position
+        start, member_count = plan.tables[table, TABLE_START], plan.tables[table, MEMBER_COUNT]
+        members = advance_pointer(get_pointer(plan.members), 2 * plan.tables[table, MEMBER_START])
+        locate_cells(
+            get_offsets(tile, first_column + position), count, start, codes, members, member_count
+        )
+
+
+@define_inline
+def evaluate_predictor(
+    plan: Plan, effects: Pointer, tile: Pointer, count: int, queue: Queue
+) -> Queue:
+    """Fill the tile's predictor, and its offsets in the tables of lanes. Overwrite its score."""
+    output, addends = get_column(tile, PREDICTOR), get_column(tile, OFFSET)
+    slopes, slope_count = advance_pointer(effects, CONSTANT_LANE), plan.lane_stop - CONSTANT_LANE
+    combine_columns(output, count, addends, get_column(tile, ONES), slopes, slope_count)
+    for run in range(plan.lane_run_count):
+        column = plan.first_offset_column + plan.runs[run, FIRST_TABLE]
+        locate_run(plan, run, tile, count, column)
+        sums, table_count = get_column(tile, SCORE), plan.runs[run, TABLE_COUNT]
+        for row in range(0, count, STEP_ROW_COUNT):
+            offsets = advance_pointer(get_offsets(tile, column), row)
+            sum_effects(effects, offsets, table_count, advance_pointer(sums, row))
+            queue = prefetch_lines(queue)
+        add_column_products(output, count, sums, get_lane_column(tile, plan.runs[run, FIRST_LANE]))
+    return queue

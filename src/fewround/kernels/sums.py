@@ -7,8 +7,16 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.kernels.accumulation import accumulate_products, count_steps
+from fewround.kernels.accumulation import (
+    accumulate_cell_scores,
+    accumulate_lane_products,
+    accumulate_lane_scores,
+    accumulate_lane_tables,
+    accumulate_pair_tables,
+    count_steps,
+)
 from fewround.kernels.columns import (
+    VALUES,
     compile_reader,
     get_descriptor,
     resolve_descriptors,
@@ -17,7 +25,13 @@ from fewround.kernels.expansion import expand_tables
 from fewround.kernels.intrinsics import Pointer, advance_pointer, call_address, get_pointer
 from fewround.kernels.jit import define_inline, define_kernel
 from fewround.kernels.layout import Layout, Plan, get_layout
-from fewround.kernels.losses import TOTAL_COUNT, compile_loss
+from fewround.kernels.losses import (
+    ALL_TERMS,
+    CONSTANT_PREDICTOR,
+    SCORE_ONLY,
+    TOTAL_COUNT,
+    compile_loss,
+)
 from fewround.kernels.predictor import (
     INVALID_LEVEL_MESSAGE,
     compute_effects,
@@ -25,21 +39,21 @@ from fewround.kernels.predictor import (
     evaluate_predictor,
     load_features,
 )
-from fewround.kernels.prefetching import allocate_queue, fill_queue
+from fewround.kernels.prefetching import Queue, allocate_queue, fill_queue
 from fewround.kernels.tile import (
-    EXPECTED,
     EXPOSURE,
-    FIRST_VARIABLE,
     OBSERVED,
     OFFSET,
+    ONES,
     PREDICTOR,
     ROLE_COUNT,
     TILE_ROW_COUNT,
+    WEIGHTS,
     allocate_aligned,
     create_tile,
     get_column,
 )
-from fewround.kernels.vectors import combine_columns, fill_column
+from fewround.kernels.vectors import STEP_ROW_COUNT, combine_columns, fill_column
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.families import Family
 from fewround.protocol.aggregate import FloatArray
@@ -77,7 +91,8 @@ class _Pass(NamedTuple):
     tile: FloatArray
     step_count: int
     queue: NDArray[np.int64]
-    tables: FloatArray  # a row for the observed information and, if it differs, the expected
+    copy_count: int  # 1 for the observed information, 2 with the expected, 0 for the gradient
+    tables: FloatArray  # a row for each copy; without any, a row of the score of each effect
     totals: FloatArray  # a row of `TOTAL_COUNT` for the model, and one for the null model
 
 
@@ -96,19 +111,12 @@ def compute_sums(
     `row_count` is the approximate number of rows in an iterator; it only selects the layout.
     `with_expected` requests `Sums.expected_hessian`, and `null_intercept` requests `Sums.null`.
     """
-    if isinstance(batches, Sequence):
-        row_count = sum(batch.row_count for batch in batches)
-    layout = get_layout(design, row_count)
-    table_count = 2 if with_expected and not family.is_canonical else 1
-    state = _start_pass(layout, family, estimate, table_count, null_intercept)
-    row_count = 0
-    for batch in batches:
-        roles = (batch.response, batch.exposure, batch.offset, batch.weights)
-        descriptors, _arrays = describe_batch(layout, batch, roles)
-        if not _accumulate_batch(layout.plan, state, descriptors, int(batch.row_count)):
-            raise ValueError(INVALID_LEVEL_MESSAGE)
-        row_count += batch.row_count
-    expansions = [expand_tables(layout.plan, tables, len(estimate)) for tables in state.tables]
+    layout = _choose_layout(design, batches, row_count)
+    copy_count = 2 if with_expected and not family.is_canonical else 1
+    tables = allocate_aligned(copy_count * layout.table_size).reshape(copy_count, -1)
+    state = _start_pass(layout, family, estimate, copy_count, tables, null_intercept)
+    row_count = _accumulate_batches(layout, state, batches)
+    expansions = [expand_tables(layout, copy) for copy in tables]
     gradient, hessian = expansions[0]
     expected = expansions[-1][1] if with_expected else None
     (_, _, deviance, pearson), null_totals = state.totals.tolist()
@@ -116,14 +124,52 @@ def compute_sums(
     return Sums(row_count, gradient, hessian, expected, deviance, pearson, null)
 
 
+def compute_gradient(
+    design: Design,
+    family: Family,
+    estimate: FloatArray,
+    batches: Iterable[EncodedBatch],
+    *,
+    row_count: int | None = None,
+) -> FloatArray:
+    """Return `Sums.gradient` alone, in about half the time of `compute_sums`."""
+    layout = _choose_layout(design, batches, row_count)
+    tables = np.zeros((1, layout.effect_count))
+    _accumulate_batches(layout, _start_pass(layout, family, estimate, 0, tables, None), batches)
+    scores = tables[0].take(layout.effect_indices)
+    gradient = np.bincount(layout.effect_parameters, scores, layout.parameter_count)
+    return np.asarray(gradient, np.float64)
+
+
+def _choose_layout(
+    design: Design, batches: Iterable[EncodedBatch], row_count: int | None
+) -> Layout:
+    if isinstance(batches, Sequence):
+        row_count = sum(batch.row_count for batch in batches)
+    return get_layout(design, row_count)
+
+
+def _accumulate_batches(layout: Layout, state: _Pass, batches: Iterable[EncodedBatch]) -> int:
+    """Add `batches` to `state`, and return their row count."""
+    row_count = 0
+    for batch in batches:
+        roles = (batch.response, batch.exposure, batch.offset, batch.weights)
+        descriptors, _arrays = describe_batch(layout, batch, roles)
+        if not _accumulate_batch(layout.plan, state, descriptors, int(batch.row_count)):
+            raise ValueError(INVALID_LEVEL_MESSAGE)
+        row_count += batch.row_count
+    return row_count
+
+
 def _start_pass(
     layout: Layout,
     family: Family,
     estimate: FloatArray,
-    table_count: int,
+    copy_count: int,
+    tables: FloatArray,
     null_intercept: float | None,
 ) -> _Pass:
-    step_count = table_count * count_steps(layout.plan)
+    step_count = count_steps(layout.plan, copy_count)
     return _Pass(
         compile_reader().address,
         compile_loss(family.name).address,
@@ -133,7 +179,8 @@ def _start_pass(
         create_tile(layout.column_count),
         step_count,
         allocate_queue(len(layout.plan.inputs) + ROLE_COUNT, step_count),
-        allocate_aligned(table_count * layout.table_size).reshape(table_count, -1),
+        copy_count,
+        tables,
         np.zeros((2, TOTAL_COUNT)),
     )
 
@@ -156,23 +203,45 @@ def _accumulate_batch(
             descriptor = get_descriptor(descriptors, len(plan.inputs) + column)
             output = get_column(tile, column)
             call_address(state.reader_address, (descriptor, start, count, output, 0.0, 1.0))
+        for row in range(count, min(count + STEP_ROW_COUNT, TILE_ROW_COUNT)):
+            get_column(tile, WEIGHTS)[row] = 0.0  # so that whole vectors can be processed
         if len(state.null_estimate):
-            offset, ones = get_column(tile, OFFSET), get_column(tile, FIRST_VARIABLE)
-            intercept = get_pointer(state.null_estimate)
-            combine_columns(get_column(tile, PREDICTOR), count, offset, ones, intercept, 1)
-            _evaluate_loss(state, tile, count, TOTAL_COUNT)
-        evaluate_predictor(plan, get_pointer(state.effects), tile, count)
-        _evaluate_loss(state, tile, count, 0)
-        queue = first_step
-        for index in range(len(state.tables)):
-            information = get_column(tile, EXPECTED if index else OBSERVED)
-            tables = advance_pointer(get_pointer(state.tables), index * state.tables.shape[1])
-            queue = accumulate_products(plan, tile, count, information, tables, queue)
+            has_offset = get_descriptor(descriptors, len(plan.inputs) + OFFSET)[VALUES] != 0
+            _evaluate_null_model(state, tile, count, has_offset)
+        queue = evaluate_predictor(plan, get_pointer(state.effects), tile, count, first_step)
+        _evaluate_loss(state, ALL_TERMS if state.copy_count else SCORE_ONLY, tile, count, 0)
+        _accumulate_tile(plan, state, tile, count, queue)
     return True
 
 
 @define_inline
-def _evaluate_loss(state: _Pass, tile: Pointer, count: int, first_total: int) -> None:
+def _evaluate_null_model(state: _Pass, tile: Pointer, count: int, has_offset: bool) -> None:
+    output, intercept = get_column(tile, PREDICTOR), get_pointer(state.null_estimate)
+    output[0] = intercept[0]
+    if has_offset:
+        combine_columns(
+            output, count, get_column(tile, OFFSET), get_column(tile, ONES), intercept, 1
+        )
+    _evaluate_loss(state, ALL_TERMS if has_offset else CONSTANT_PREDICTOR, tile, count, TOTAL_COUNT)
+
+
+@define_inline
+def _evaluate_loss(state: _Pass, mode: int, tile: Pointer, count: int, first_total: int) -> None:
     """A total that grows by one term per tile, not per row, loses few digits on long passes."""
     totals = advance_pointer(get_pointer(state.totals), first_total)
-    call_address(state.loss_address, (tile, count, state.family_parameter, totals))
+    call_address(state.loss_address, (mode, tile, count, state.family_parameter, totals))
+
+
+@define_inline
+def _accumulate_tile(plan: Plan, state: _Pass, tile: Pointer, count: int, queue: Queue) -> None:
+    tables, table_size = get_pointer(state.tables), state.tables.shape[1]
+    queue = accumulate_lane_scores(plan, tile, count, tables, queue)
+    if not state.copy_count:
+        accumulate_cell_scores(plan, tile, count, tables, queue)
+        return
+    for copy in range(state.copy_count):
+        information = get_column(tile, OBSERVED + copy)
+        output = advance_pointer(tables, copy * table_size)
+        queue = accumulate_lane_products(plan, tile, count, information, output, queue)
+        queue = accumulate_lane_tables(plan, tile, count, information, output, queue)
+    accumulate_pair_tables(plan, tile, count, tables, table_size, state.copy_count, queue)

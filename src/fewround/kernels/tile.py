@@ -14,8 +14,9 @@ COLUMN_STRIDE = TILE_ROW_COUNT + LANE_COUNT
 # The indices of the columns that every design has. `Layout` numbers the others.
 ROLE_COUNT = 4
 RESPONSE, EXPOSURE, OFFSET, WEIGHTS = range(ROLE_COUNT)
-PREDICTOR, SCORE, OBSERVED, EXPECTED = range(ROLE_COUNT, 8)
-FIRST_VARIABLE = 8  # the constant 1
+PREDICTOR, OBSERVED, EXPECTED, SCORE, ONES = range(ROLE_COUNT, 9)
+# The columns from `SCORE` on are the *lanes*: the score, the constant 1, then each variable.
+SCORE_LANE, CONSTANT_LANE, FIRST_VARIABLE_LANE = range(3)
 
 
 def allocate_aligned(length: int) -> FloatArray:
@@ -27,7 +28,7 @@ def allocate_aligned(length: int) -> FloatArray:
 
 def create_tile(column_count: int) -> FloatArray:
     tile = allocate_aligned(column_count * COLUMN_STRIDE)
-    tile[FIRST_VARIABLE * COLUMN_STRIDE : (FIRST_VARIABLE + 1) * COLUMN_STRIDE] = 1.0
+    tile[ONES * COLUMN_STRIDE : (ONES + 1) * COLUMN_STRIDE] = 1.0
     return tile
 
 
@@ -37,6 +38,17 @@ def get_column(tile: Pointer, index: int) -> Pointer:
 
 
 @define_inline
+def get_lane_column(tile: Pointer, lane: int) -> Pointer:
+    return get_column(tile, SCORE + lane)
+
+
+@define_inline
 def get_codes(tile: Pointer, index: int) -> Pointer:
-    """Return a column that holds uint16 cell codes."""
-    return cast_pointer(get_column(cast_pointer(tile, np.float64), index), np.uint16)
+    """Return a column that holds each row's cell in a group."""
+    return cast_pointer(get_column(tile, index), np.uint16)
+
+
+@define_inline
+def get_offsets(tile: Pointer, index: int) -> Pointer:
+    """Return a column that holds the offset of each row's cell in a table."""
+    return cast_pointer(get_column(tile, index), np.uint32)

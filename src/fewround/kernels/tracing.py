@@ -13,7 +13,6 @@ from llvmlite import ir
 from numba.core import cgutils
 from numpy.lib.mixins import NDArrayOperatorsMixin
 
-from fewround.kernels.vector_ir import broadcast_scalar
 from fewround.model.families import multiply_lazily
 
 TRACED_LANE_COUNT = 16
@@ -45,11 +44,9 @@ class Traced(NDArrayOperatorsMixin):
         self.value = value
 
     def convert(self, operand: Any) -> Any:
-        """Return the IR vector of a traced value, an IR scalar or a number."""
+        """Return the IR vector of a traced value or a number."""
         if isinstance(operand, Traced):
             return operand.value
-        if isinstance(operand, ir.Value):
-            return broadcast_scalar(self.builder, operand, TRACED_LANE_COUNT)
         return FLOATS(float(operand))
 
     def select(self, if_true: Any, if_false: Any) -> "Traced":

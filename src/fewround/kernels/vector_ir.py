@@ -3,6 +3,7 @@
 LLVM splits each vector into the registers of the machine at hand.
 """
 
+import itertools
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
@@ -66,10 +67,6 @@ def store_vector(builder: Any, pointer: Any, vector: Any) -> None:
     builder.store(vector, builder.bitcast(pointer, vector.type.as_pointer()), align=1)
 
 
-def get_lane(builder: Any, vector: Any, lane: int) -> Any:
-    return builder.extract_element(vector, _INT32(lane))
-
-
 def build_vector(builder: Any, scalars: Sequence[Any]) -> Any:
     vector = ir.VectorType(scalars[0].type, len(scalars))(ir.Undefined)
     for lane, scalar in enumerate(scalars):
@@ -111,12 +108,24 @@ def multiply_add(builder: Any, left: Any, right: Any, addend: Any) -> Any:
     return builder.fadd(builder.fmul(left, right, flags=["contract"]), addend, flags=["contract"])
 
 
-def add_lanes(builder: Any, vector: Any) -> Any:
-    """Return the sum of a vector whose length is a power of 2."""
-    while half := vector.type.count // 2:
-        parts = (range(start, start + half) for start in (0, half))
-        vector = builder.fadd(*(shuffle_vectors(builder, vector, vector, part) for part in parts))
-    return get_lane(builder, vector, 0)
+def add_lanes(builder: Any, vectors: Sequence[Any]) -> Any:
+    """Return the sum of each vector. There may be twice as many vectors as each has lanes."""
+    count, width = len(vectors), vectors[0].type.count
+    even, odd = range(0, 2 * width, 2), range(1, 2 * width, 2)
+    for _ in range(width.bit_length() - 1):  # each step adds neighbouring lanes
+        pairs = itertools.zip_longest(vectors[::2], vectors[1::2], fillvalue=vectors[-1])
+        vectors = [
+            builder.fadd(
+                shuffle_vectors(builder, *pair, even), shuffle_vectors(builder, *pair, odd)
+            )
+            for pair in pairs
+        ]
+    return shuffle_vectors(builder, vectors[0], vectors[-1], range(count))
+
+
+def add_to_memory(builder: Any, pointer: Any, vector: Any) -> None:
+    previous = load_vector(builder, pointer, FLOAT, vector.type.count)
+    store_vector(builder, pointer, builder.fadd(previous, vector))
 
 
 def transpose_vectors(builder: Any, vectors: Sequence[Any]) -> Sequence[Any]:
