@@ -21,6 +21,7 @@ from zstandard.backend_cffi import ffi, lib
 from fewround.blocks.checksums import READ_BYTES
 from fewround.blocks.compilation import compile_decoders
 from fewround.blocks.inventory import Scanner
+from fewround.blocks.merging import iterate_merged_batches
 from fewround.blocks.page_headers import IS_COMPRESSED, LEVEL_SIZE, OFFSET, STORED_SIZE, parse_pages
 from fewround.blocks.reader import BlockReader
 from fewround.synthetic.generator import generate_table
@@ -51,10 +52,11 @@ def write_files(table, directory, layout):
 
 def iterate_batches(reader, inventory, names, divisor=1):
     """Yield all rows, or the share 1 / `divisor` that begins in the middle of each file."""
+    ranges = []
     for file in inventory.files:
         start = 0 if divisor == 1 else file.row_count // 2
-        stop = start + file.row_count // divisor
-        yield from reader.iterate_batches("claims", file.block_id, start, stop, names)
+        ranges.append((file.block_id, start, start + file.row_count // divisor))
+    return iterate_merged_batches(reader, "claims", ranges, names)
 
 
 def read_rows(*arguments):

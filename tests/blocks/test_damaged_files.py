@@ -81,7 +81,8 @@ def test_damaged_text_pages_give_valid_columns_or_are_reported(data, compression
         damaged[4 + random.integers(page_bytes)] = random.integers(256)
         file.write_bytes(damaged)
         try:
-            assert len(data.read_values(data.scan_files()["a"], "x")) == 300
+            for entry in data.scan_files().values():  # none if the same damage was reported before
+                assert len(data.read_values(entry, "x")) == 300
         except BlockUnavailableError:
             reported_count += 1
     assert reported_count > scale_count(20)

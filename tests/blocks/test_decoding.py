@@ -67,7 +67,7 @@ def test_any_range_of_any_layout_has_the_written_values(tmp_path_factory, seed):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(records, "MAXIMUM_SEGMENT_ROWS", choose_option(450, 2**20))
         patch.setattr(chunks, "_WINDOW_BYTES", choose_option(2**12, 2**24))
-        patch.setattr(decoder, "_MINIMUM_CHUNK_ROWS", choose_option(1, 2**20))
+        patch.setattr(decoder, "_MAXIMUM_SERIES_ROWS", choose_option(1, 2**18, 2**18))
         entry, expected = data.scan_files()["a"], array.to_pylist()
         for _ in range(2):
             start, stop = sorted(random.integers(0, row_count + 1, 2).tolist())
@@ -75,7 +75,7 @@ def test_any_range_of_any_layout_has_the_written_values(tmp_path_factory, seed):
             assert data.read_values(entry, "x") == expected
 
 
-@pytest.mark.parametrize("compression", ["zstd", "snappy", "none"])
+@pytest.mark.parametrize("compression", ["zstd", "snappy", "gzip", "none"])
 @pytest.mark.parametrize("page_version", ["1.0", "2.0"])
 def test_common_files_need_no_arrow_decoding(data, monkeypatch, compression, page_version):
     random = np.random.default_rng(1)
@@ -150,6 +150,18 @@ def test_column_types(data, array, options, kind, expected):
     assert (list(batch.columns), list(batch.column_names)) == (["x"], ["nested", "x"])
     for column in (batch.columns["x"], convert_column(pa.chunked_array([array[:1], array[1:]]))):
         assert (column.kind, expand_column(column)) == (kind, expected)
+
+
+@pytest.mark.parametrize("row_group_size", [3000, 2**20])
+@pytest.mark.parametrize("label_count", [5, 2**16, 2**16 + 1])
+def test_text_without_a_dictionary_needs_arrow_only_for_many_labels(
+    data, monkeypatch, row_group_size, label_count
+):
+    labels = [f"{n % label_count}" + "\0" * (n % label_count % 13) for n in range(70_000)]
+    data.write_file("a", {"x": labels}, use_dictionary=False, row_group_size=row_group_size)
+    if label_count <= 2**16:
+        monkeypatch.delattr(decoder, "ArrowCursor")
+    assert data.read_values(data.scan_files()["a"], "x") == labels
 
 
 def test_null_type_and_nan(data):
@@ -276,6 +288,7 @@ def test_decoding_compiles_nothing_after_warm_up_and_imports_no_pandas(data):
     columns |= {"flag": [True, None, False] * 300, "amount": [Decimal("1.5")] * 900}
     for compression in ("zstd", "snappy", "gzip"):
         data.write_file(compression, columns, compression=compression)
+    data.write_file("plain", columns, use_dictionary=False, row_group_size=400)
     script = f"""
 import sys
 from numba.core import event

@@ -4,9 +4,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from fewround.blocks import merging
+from fewround.blocks import merging, reader
 from fewround.blocks.reader import BlockUnavailableError
 from tests.support.blocks import DATASET, expand_column
+from tests.support.fuzzing import scale_count
 
 
 def list_ranges(data):
@@ -63,6 +64,72 @@ def test_small_files_become_one_batch_with_the_same_rows(data):
     assert data.reader.list_cached_blocks() == {block_id for block_id, _, _ in ranges}
 
 
+@pytest.mark.parametrize("compression", ["zstd", "snappy", "gzip", "none"])
+def test_small_files_of_any_layout_are_decoded_together(data, monkeypatch, compression):
+    random, expected = np.random.default_rng(1), {"text": [], "wide": [], "narrow": []}
+    for index in range(40):
+        count = int(random.choice([1, 50, 700]))
+        mask = random.random(count) < random.choice([0, 0, 0.3, 1])
+        numbers = random.integers(0, random.choice([2, 300, 10**6]), count)
+        columns = {
+            "text": pa.array([f"{'é' * (n % 11)}{n or ''}" for n in numbers], pa.string(), mask),
+            "wide": pa.array(numbers - 2**40, mask=mask),
+            "narrow": pa.array(np.float32(numbers), mask=mask),
+        }
+        table = pa.table(columns).replace_schema_metadata({"version": str(index // 10)})
+        data.write_file(
+            f"{index:02}",
+            table.append_column("index", [np.full(count, index)]),
+            compression=compression,
+            use_dictionary=bool(random.integers(3)),
+            dictionary_pagesize_limit=int(random.choice([100, 2**20])),
+            write_batch_size=40,
+            row_group_size=int(random.choice([300, 1000])),
+            data_page_version=random.choice(["1.0", "2.0"]),
+            write_page_checksum=bool(random.integers(2)),
+        )
+        for name, array in columns.items():
+            expected[name] += array.to_pylist()
+    monkeypatch.delattr(reader, "FileDecoder")
+    (batch,) = read_batches(data, list_ranges(data), list(expected))
+    assert {name: expand_column(column) for name, column in batch.columns.items()} == expected
+
+
+def test_files_with_other_codecs_or_swapped_annotations_keep_their_values(data):
+    for index, compression in enumerate(["zstd", "snappy", "zstd"]):
+        days = pa.array([index, 7], pa.int32())
+        columns = {"x": [index, 9], "day": days.cast(pa.date32()) if index == 2 else days}
+        data.write_file(str(index), columns, compression=compression, store_schema=False)
+    ranges = list_ranges(data)
+    assert len(check_rows(data, ranges, ["x"])) == 1
+    assert len(check_rows(data, ranges[::2], ["day"])) == 2
+
+
+@pytest.mark.parametrize("use_dictionary", [True, False])
+def test_damaged_small_file_is_decoded_or_reported_as_it_is_alone(data, use_dictionary):
+    random = np.random.default_rng(5)
+    numbers, mask = random.integers(300, size=60), random.random(60) < 0.1
+    columns = {"x": pa.array(numbers.astype(str), mask=mask), "y": pa.array(numbers, mask=mask)}
+    options = {"compression": "none", "store_schema": False, "use_dictionary": use_dictionary}
+    data.write_file("a", columns, **options)
+    file = data.write_file("b", columns, row_group_size=40, **options)
+    original, outcomes = file.read_bytes(), []
+    for _ in range(scale_count(150)):
+        damaged = bytearray(original)
+        damaged[random.integers(len(original))] ^= 1 << random.integers(8)
+        file.write_bytes(damaged)
+        ranges = list_ranges(data)
+        try:
+            read_batches(data, ranges, list(columns))
+        except BlockUnavailableError as error:
+            assert error.block_id == ranges[1][0]
+            outcomes.append("reported")
+        else:
+            check_rows(data, ranges, list(columns))
+            outcomes.append("decoded")
+    assert min(map(outcomes.count, ("reported", "decoded"))) > scale_count(10)
+
+
 def test_parts_of_files_and_the_file_limit_end_a_batch(data, monkeypatch):
     monkeypatch.setattr(merging, "_MAXIMUM_FILE_COUNT", 4)
     names = write_random_files(data, 12)
@@ -79,7 +146,7 @@ def test_parts_of_files_and_the_file_limit_end_a_batch(data, monkeypatch):
         ({"x": np.float32([0.1])}, {"x": np.float64([0.1])}),
         ({"x": np.uint64([2**64 - 1])}, {"x": np.int64([-1])}),
         ({"x": [1]}, {"x": ["1"]}),
-        ({"x": [1]}, {"x": pa.array([None], pa.int64())}),
+        ({"x": [1]}, {"x": pa.array([None], pa.string())}),
         ({"x": [[1]]}, {"x": [[2]]}),
         ({"x": [1]}, {"y": [1]}),
     ],

@@ -180,8 +180,8 @@ def test_pool_reuses_memory_only_after_its_last_view_is_deleted():
         array[:] = marker % 256
         views[marker] = memoryview(array.view(np.int8)[1:].view(np.uint8))
         if len(views) > 50:
-            victim = list(views)[random.integers(len(views))]
-            assert (np.asarray(views.pop(victim)) == victim % 256).all()
+            freed_marker = list(views)[random.integers(len(views))]
+            assert (np.asarray(views.pop(freed_marker)) == freed_marker % 256).all()
     del array, views
     pool.allocate_array(memory.REGION_BYTES, np.uint8)  # fits only if every extent has coalesced
     assert pool.mapped_bytes == memory.REGION_BYTES

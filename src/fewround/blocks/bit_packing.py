@@ -3,8 +3,7 @@
 Every read is bounded by its array. Invalid input returns a failure value.
 """
 
-from collections.abc import Callable
-from typing import Any, TypeVar, cast
+from typing import Any, cast
 
 import numba
 import numpy as np
@@ -12,10 +11,9 @@ from llvmlite import ir
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
-from fewround.compilation import compile_with_cache
+from fewround.compilation import Function, compile_with_cache
 
 Bytes = NDArray[np.uint8]
-_Function = TypeVar("_Function", bound=Callable[..., Any])
 
 # Passing a literal to a compiled function would compile it again for that literal.
 ZERO: Any = np.int64(0)
@@ -23,9 +21,9 @@ ONE: Any = np.int64(1)
 PADDING_BYTES = 8  # `decode_runs` may overwrite this many bytes after the last value
 
 
-def compile_function(function: _Function) -> _Function:
+def compile_function(function: Function) -> Function:
     """Compile without reference counting, which would cost two atomic operations per call."""
-    return cast(_Function, compile_with_cache(function, numba.njit, nogil=True, _nrt=False))
+    return cast(Function, compile_with_cache(function, numba.njit, nogil=True, _nrt=False))
 
 
 def _get_word_pointer(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
@@ -34,7 +32,7 @@ def _get_word_pointer(context: Any, builder: Any, signature: Any, arguments: Any
 
 
 @intrinsic  # type: ignore[untyped-decorator]
-def _load_word(typing_context: Any, array: Any, index: Any) -> Any:
+def load_word(typing_context: Any, array: Any, index: Any) -> Any:
     """Load 8 unaligned bytes at `array[index]`, without a bounds check."""
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
@@ -78,7 +76,7 @@ def _spread_group(typing_context: Any, word: Any, bit_width: Any) -> Any:
 def read_word(data: Bytes, position: int) -> int:
     """Return the 8 little-endian bytes at `position`, with zeros for those after the end."""
     if position + 8 <= len(data):
-        return _load_word(data, position)  # type: ignore[no-any-return]
+        return load_word(data, position)  # type: ignore[no-any-return]
     word = 0
     for index in range(position, len(data)):
         word |= int(data[index]) << 8 * (index - position)
@@ -143,12 +141,12 @@ def _unpack_run(
     mask = (1 << bit_width) - 1
     if is_padded and size == 1:
         for group in range((count + 7) >> 3):
-            word = _load_word(data, position + group * bit_width)
+            word = load_word(data, position + group * bit_width)
             _store_word(output, index + 8 * group, _spread_group(word, bit_width))
     elif is_padded:
         for offset in range(count):
             bit = offset * bit_width
-            word = _load_word(data, position + (bit >> 3))
+            word = load_word(data, position + (bit >> 3))
             _store_word(output, (index + offset) * size, (word >> (bit & 7)) & mask)
     else:
         for offset in range(count):

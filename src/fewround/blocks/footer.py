@@ -13,14 +13,16 @@ from fewround.blocks.bit_packing import ZERO, Bytes, compile_function
 from fewround.blocks.thrift import ABSENT, Fields, create_fields, parse_struct, read_list_header
 
 # Values of CompressionCodec and Type in parquet.thrift.
-UNCOMPRESSED, SNAPPY, ZSTD = 0, 1, 6
-PHYSICAL_TYPES = {1: "INT32", 2: "INT64", 4: "FLOAT", 5: "DOUBLE", 6: "BYTE_ARRAY"}
+UNCOMPRESSED, SNAPPY, GZIP, ZSTD = 0, 1, 2, 6
+PHYSICAL_TYPES = {"INT32": 1, "INT64": 2, "FLOAT": 4, "DOUBLE": 5, "BYTE_ARRAY": 6}
 
 # Field ids of FileMetaData, RowGroup, ColumnChunk and ColumnMetaData.
-_ROW_GROUPS = 4
-_COLUMNS = 1
+_SCHEMA, _ROW_GROUPS = 2, 4
+_COLUMNS, _ROW_COUNT = 1, 3
 _CRYPTO_METADATA = 8
 _TYPE, _CODEC, _STORED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 1, 4, 7, 9, 11
+
+_ROW_COUNT_FIELD_BYTES = 12  # at most, with the header of the next field
 
 
 class ChunkLocation(NamedTuple):
@@ -32,11 +34,38 @@ class ChunkLocation(NamedTuple):
     physical_type: int  # repeats the type in the schema, unless the footer is damaged
 
 
+def list_row_groups(footer: Bytes) -> tuple[list[int], bytes]:
+    """Return the row count of each row group, and bytes that are equal only for equal schemas."""
+    row_counts = np.empty(len(footer) // 8, np.int64)
+    group_count, start, stop = _fill_row_counts(footer, row_counts, create_fields())
+    return row_counts[:group_count].tolist(), footer[:start].tobytes() + footer[stop:-8].tobytes()
+
+
 def locate_chunks(footer: Bytes, group_count: int, column_count: int) -> NDArray[np.int64]:
     """Return the fields of a `ChunkLocation` for each row group and leaf column."""
     locations = np.zeros((group_count, column_count, len(ChunkLocation._fields)), np.int64)
     _fill_locations(footer, locations, create_fields())
     return locations
+
+
+@compile_function
+def _fill_row_counts(
+    footer: Bytes, row_counts: NDArray[np.int64], fields: Fields
+) -> tuple[int, int, int]:
+    """Return the number of row groups, and a range of `footer` that describes only rows."""
+    parse_struct(footer, ZERO, fields)
+    groups_start = fields[0, _ROW_GROUPS]
+    element_count, _, start = read_list_header(footer, fields[0, _SCHEMA])
+    for _ in range(min(element_count, len(footer))):
+        start = parse_struct(footer, start, fields)
+    group_count, _, stop = read_list_header(footer, groups_start)
+    group_count = min(group_count, len(row_counts))
+    for group in range(group_count):
+        stop = parse_struct(footer, stop, fields)
+        row_counts[group] = fields[0, _ROW_COUNT]
+    if 0 < start < groups_start <= min(start + _ROW_COUNT_FIELD_BYTES, stop):
+        return group_count, start, stop
+    return group_count, 0, 0
 
 
 @compile_function

@@ -1,7 +1,7 @@
 """One batch for the rows of many small files, whose fixed costs would exceed those of their rows.
 
-The columns of a merged batch are cached beside those of its files. If the files are later
-grouped in another way, they are merged again but not decoded again.
+Most columns are decoded for all the files at once. The others are decoded and cached for each
+file, and then concatenated.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -62,6 +62,10 @@ def _merge_files(
     columns = {
         name: column for name, key in keys.items() if (column := reader.cache.get_column(key))
     }
+    if missing_names := [name for name in keys if name not in columns]:
+        for name, column in reader.decode_files(dataset, files, missing_names).items():
+            columns[name] = column
+            reader.cache.offer_column(keys[name], column)
     if missing_names := [name for name in keys if name not in columns]:
         batches = list(iterate_block_batches(reader, dataset, ranges, missing_names))
         for name in missing_names:

@@ -10,6 +10,7 @@ from typing import Any
 import llvmlite.binding
 import numpy as np
 from numba import types
+from numpy.typing import NDArray
 from zstandard.backend_cffi import ffi, lib  # type: ignore[attr-defined]
 
 from fewround.blocks.bit_packing import (
@@ -21,6 +22,7 @@ from fewround.blocks.bit_packing import (
     read_varint,
     read_word,
 )
+from fewround.blocks.labels import Slots, encode_labels
 from fewround.blocks.page_headers import (
     CONTENT,
     DECODED_SIZE,
@@ -71,14 +73,17 @@ def decode_pages(
     values: Bytes,
     value_size: int,
     levels: Bytes,
+    label_slots: Slots,
+    label_text: Bytes,
 ) -> tuple[int, int]:
     """Decode `pages`, whose offsets refer to `data`. Null rows are left out of the outputs.
 
     `zstd_context` is `ZSTD_CONTEXT.address`, or 0 if the pages are not compressed.
     Dictionary-encoded rows precede PLAIN ones, and row `n` is item `n` of `indices` or `values`.
     `levels` is empty for a required column; otherwise, if some row is null, it receives 0 for
-    each null row and 1 for the others. Returns the number of indices and of all rows that are
-    not null, or (-1, -1) for invalid input.
+    each null row and 1 for the others. With a label table, PLAIN values are strings, and `values`
+    receives their codes. Returns the number of indices and of all rows that are not null, or
+    (-1, -1) for invalid input.
     """
     row_count, index_count, value_count = ZERO, ZERO, ZERO
     is_valid = True
@@ -107,12 +112,110 @@ def decode_pages(
                 is_valid = decode_runs(body[1:], ZERO + body[0], output, index_size, count)
             index_count += count
         elif count > 0:
-            size = count * value_size
-            is_valid = len(body) <= size + 8 and read_word(body, size) == 0  # fastparquet pads
-            is_valid &= _copy_bytes(body, values[value_count * value_size :], size)
+            size, output = count * value_size, values[value_count * value_size :]
+            if len(label_slots) and size <= len(output):
+                size = encode_labels(body, label_slots, label_text, output[:size].view(np.uint32))
+            else:
+                is_valid = _copy_bytes(body, output, size)
+            # fastparquet pads a page with zeros.
+            is_valid = is_valid and size >= 0 and len(body) <= size + 8
+            is_valid = is_valid and read_word(body, size) == 0
         row_count += page[VALUE_COUNT]
         value_count += count
     return (index_count, value_count) if is_valid else (-1, -1)
+
+
+@compile_function
+def decode_chunk_values(
+    data: Bytes,
+    pages: Pages,
+    page_stops: NDArray[np.int64],
+    zstd_context: int,
+    scratch: Bytes,
+    entries: Bytes,
+    indices: Bytes,
+    codes: Bytes,
+    values: Bytes,
+    value_size: int,
+    levels: Bytes,
+    label_slots: Slots,
+    label_text: Bytes,
+) -> int:
+    """Decode chunks as `decode_pages` does, but replace each index with its dictionary entry.
+
+    `entries`, `indices` and `codes` are buffers for one chunk. Returns the number of rows that
+    are not null, or -1 for invalid input.
+    """
+    first_page, row_count = ZERO, ZERO
+    value_count: int = ZERO
+    for page_stop in page_stops:
+        chunk, first_page = pages[first_page:page_stop], page_stop
+        entry_count, chunk_row_count, dictionary = ZERO, ZERO, entries[:0]
+        for index, page in enumerate(chunk):
+            if page[CONTENT] != DICTIONARY:
+                chunk_row_count += page[VALUE_COUNT]
+            elif index:
+                return -1
+            else:
+                entry_count, dictionary = page[VALUE_COUNT], entries[: page[DECODED_SIZE]]
+        index_size, chunk_levels = ONE if entry_count <= 256 else 4 * ONE, levels[row_count:]
+        output = values[value_count * value_size :]
+        index_count, count = decode_pages(
+            data,
+            chunk,
+            zstd_context,
+            scratch,
+            dictionary,
+            indices,
+            index_size,
+            output,
+            value_size,
+            chunk_levels,
+            label_slots,
+            label_text,
+        )
+        if count < 0:
+            return -1
+        if len(label_slots):
+            body, dictionary = dictionary, codes[: 4 * entry_count]
+            size = encode_labels(body, label_slots, label_text, dictionary.view(np.uint32))
+            if size != len(body):
+                return -1
+        if len(dictionary) != entry_count * value_size:
+            return -1
+        if not _look_up(dictionary, indices, index_size, output, value_size, index_count):
+            return -1
+        if count == chunk_row_count and value_count < row_count:
+            chunk_levels[:count].fill(1)
+        elif count < chunk_row_count and value_count == row_count:
+            levels[:row_count].fill(1)
+        row_count += chunk_row_count
+        value_count += count
+    return value_count
+
+
+@compile_function
+def _look_up(
+    entries: Bytes, indices: Bytes, index_size: int, output: Bytes, value_size: int, count: int
+) -> bool:
+    """Write the entries of `count` indices, and return whether each index was valid."""
+    indices, output = indices[: count * index_size], output[: count * value_size]
+    if value_size == 4:
+        return _gather_checked(entries.view(np.uint32), indices, index_size, output.view(np.uint32))
+    return _gather_checked(entries.view(np.uint64), indices, index_size, output.view(np.uint64))
+
+
+@compile_function
+def _gather_checked(
+    entries: NDArray[Any], indices: Bytes, index_size: int, output: NDArray[Any]
+) -> bool:
+    wide_indices = indices[: len(indices) & -4].view(np.uint32)
+    for row in range(len(output)):
+        index = wide_indices[row] if index_size == 4 else indices[row]
+        if index >= len(entries):
+            return False
+        output[row] = entries[index]
+    return True
 
 
 @compile_function

@@ -27,7 +27,7 @@ class PieceLabel(Struct, frozen=True):
     checksum: _Hash = "0" * _HASH_LENGTH  # of every other byte of the file; the last field
 
 
-def seal_piece(path: Path, label: PieceLabel) -> None:
+def write_checksum(path: Path, label: PieceLabel) -> None:
     """Replace the placeholder checksum in the file at `path`, which was written with `label`."""
     with open_regular_file(path) as descriptor:
         size = os.fstat(descriptor).st_size

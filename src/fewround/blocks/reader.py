@@ -18,7 +18,7 @@ from fewround.blocks.checksums import (
     open_regular_file,
 )
 from fewround.blocks.columns import slice_column
-from fewround.blocks.decoder import FileDecoder
+from fewround.blocks.decoder import FileDecoder, decode_small_files
 from fewround.blocks.inventory import Scanner, describe_content_error
 from fewround.blocks.memory import HUGE_PAGE_BYTES, POOL, REGION_BYTES
 from fewround.blocks.partitions import check_stored_partition, create_partition_column
@@ -101,6 +101,28 @@ class BlockReader:
                     if get_signature(os.stat(path)) == file.signature:  # noqa: PTH116
                         return file
         return None
+
+    def decode_files(
+        self, dataset: str, files: Sequence[BlockFile], column_names: Sequence[str]
+    ) -> dict[str, Column]:
+        """Return those columns of small `files` that can be decoded together. None is cached.
+
+        A failure only omits columns: `iterate_batches` reports it, or turns to another copy.
+        """
+
+        def open_files() -> Iterator[tuple[VerifiedFile, int]]:
+            for file in files:
+                path = f"{self._scanner.data_directory}/{dataset}/{file.path}"
+                with open_regular_file(path) as descriptor:
+                    row_count = file.stop - file.start
+                    yield VerifiedFile(descriptor, file.size, file.checksums), row_count
+
+        partition_names = {name for file in files for name, _ in file.partitions}
+        names = [name for name in column_names if name not in partition_names]
+        try:
+            return decode_small_files(open_files(), names) if names else {}
+        except (FileChangedError, OSError, ValueError, pa.ArrowException):
+            return {}
 
     def _find_file(
         self, dataset: str, block_id: str, row: int, failures: dict[BlockFile, str]

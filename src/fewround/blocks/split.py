@@ -13,7 +13,7 @@ from msgspec import Struct
 from fewround.blocks.checksums import FileChangedError, VerifiedFile, open_regular_file
 from fewround.blocks.columns import check_dictionary_indices
 from fewround.blocks.decoder import ArrowCursor, open_arrow_reader
-from fewround.blocks.pieces import LABEL_KEY, PieceLabel, seal_piece
+from fewround.blocks.pieces import LABEL_KEY, PieceLabel, write_checksum
 from fewround.blocks.records import BlockFile, inspect_file, read_footer
 from fewround.files import sync_directory
 from fewround.protocol.datasets import Piece
@@ -118,4 +118,4 @@ def _write_piece(
         for table in tables:
             writer.write_table(table)
         writer.add_key_value_metadata({LABEL_KEY: msgspec.json.encode(label)})
-    seal_piece(path, label)
+    write_checksum(path, label)

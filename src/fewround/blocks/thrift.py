@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.blocks.bit_packing import Bytes, compile_function, read_varint
+from fewround.blocks.bit_packing import Bytes, compile_function, read_varint, read_word
 
 Fields = NDArray[np.int64]
 
@@ -68,7 +68,8 @@ def read_list_header(data: Bytes, position: int) -> tuple[int, int, int]:
     """Return a list's length, its element type and the next position, which is -1 on failure."""
     if not 0 <= position < len(data):
         return 0, 0, -1
-    count, element_type = data[position] >> 4, data[position] & 15
+    header = read_word(data, position)
+    count, element_type = header >> 4 & 15, header & 15
     position += 1
     if count == 15:
         count, position = read_varint(data, position)

@@ -23,7 +23,7 @@ logger = structlog.get_logger()
 
 
 @dataclass(slots=True)
-class _DatasetState:
+class _ScanState:
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)  # keeps the order of the replies
     inventory: Inventory | None = None
     version: str = ""
@@ -39,7 +39,7 @@ class InventoryService:
     def __init__(self, scanner: Scanner, reader: BlockReader) -> None:
         self._scanner = scanner
         self._reader = reader
-        self._states: defaultdict[str, _DatasetState] = defaultdict(_DatasetState)
+        self._states: defaultdict[str, _ScanState] = defaultdict(_ScanState)
         self._sequence = itertools.count()
         self._reservation: asyncio.Task[object] | None = None
 
@@ -67,12 +67,12 @@ class InventoryService:
             scan.scan_id, scan.dataset, scan.job_id, received_at, state.version, changed
         )
 
-    def _count_idle_checks(self, dataset: str, state: _DatasetState) -> None:
+    def _count_idle_checks(self, dataset: str, state: _ScanState) -> None:
         step_count = self._scanner.get_step_count(dataset)
         state.idle_check_count = state.idle_check_count + 1 if step_count == state.step_count else 0
         state.step_count = step_count
 
-    def _report_stall(self, dataset: str, state: _DatasetState) -> None:
+    def _report_stall(self, dataset: str, state: _ScanState) -> None:
         if state.inventory and state.inventory.stall_reason:
             return
         logger.error("scan_stalled", dataset=dataset)
@@ -82,7 +82,7 @@ class InventoryService:
         )
         state.inventory, state.version = Inventory(stall_reason=reason), secrets.token_hex(8)
 
-    async def _refresh_state(self, dataset: str, state: _DatasetState, sequence: int) -> None:
+    async def _refresh_state(self, dataset: str, state: _ScanState, sequence: int) -> None:
         try:
             inventory = await asyncio.to_thread(self._scanner.scan, dataset)
         except Exception as error:  # without a reply, the worker would count as silent
