@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 import pyarrow.compute as pc
+import pyarrow.parquet as pq
 from support import generate_data
 
 from fewround.synthetic.generator import generate_table
@@ -26,6 +27,7 @@ class Case:
     parameter_count: int = 60
     data: dict = field(default_factory=dict)  # options of `synth`
     row_filter: pc.Expression | None = None
+    writer: dict = field(default_factory=dict)  # options with which the files are written again
 
     def prepare_data(self, directory, row_count, worker_count, seed):
         """Return a data root with the rows of this case."""
@@ -35,7 +37,19 @@ class Case:
         options |= self.data
         if file_count := options.pop("file_count", None):
             options["file_rows"] = -(-row_count // file_count)
-        return generate_data(directory, rows=row_count, workers=worker_count, **options)[0]
+        data_root, _ = generate_data(directory, rows=row_count, workers=worker_count, **options)
+        return rewrite_files(data_root, self.writer) if self.writer else data_root
+
+
+def rewrite_files(source_root, options):
+    suffix = "".join(f"_{name}={value}" for name, value in options.items())
+    data_root = source_root.with_name(source_root.name + suffix)
+    if not data_root.exists():
+        for source in source_root.rglob("*.parquet"):
+            path = data_root / source.relative_to(source_root)
+            path.parent.mkdir(parents=True, exist_ok=True)
+            pq.write_table(pq.ParquetFile(source).read(), path, **{"compression": "zstd"} | options)
+    return data_root
 
 
 def write_numeric_data(directory, row_count, worker_count, options):
@@ -123,5 +137,8 @@ CASES = {
     "region": Case(data={"layout": "region"}),
     "hive": Case(data={"layout": "hive"}),
     "4000_files": Case(data={"file_count": 4000}),
+    "small_row_groups": Case(writer={"row_group_size": 10_000}),
+    "no_dictionaries": Case(writer={"use_dictionary": False}),
+    "gzip": Case(writer={"compression": "gzip"}),
     "skewed": Case(data={"size_skew": 1}),
 }

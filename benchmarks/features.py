@@ -4,6 +4,7 @@ Times are seconds, as median (worst). Each timed fit has its terms in a new orde
 """
 
 import contextlib
+import itertools
 import json
 import math
 import random
@@ -12,6 +13,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -38,14 +40,20 @@ from fewround.cluster.state import load_cluster
 from fewround.synthetic.pooled import fit_pooled, read_pooled_rows
 
 CONCURRENT_CASES = ("poisson", "gaussian", "binomial", "tweedie", "where")
+MEMORY_CASES = ("poisson", "tweedie", "where")
+LARGE_FEATURES = ("concurrency", "streaming", "memory")
+COLD_CASES = ("poisson", "4000_files", "small_row_groups", "no_dictionaries", "gzip")
 DECODED_ROW_BYTES = 32  # 11 factor codes, 5 float32 columns and a count
 
 
 class FeatureBenchmark:
     """The features at one input size."""
 
-    def __init__(self, arguments, directory, row_count):
-        self.repeat_count = arguments.repeats
+    def __init__(self, arguments, directory, row_count, repeat_count):
+        self.repeat_count = repeat_count
+        self.large_row_count = arguments.large_rows
+        self.targets = []
+        self.round_seconds = {}  # by case
         self.row_count = row_count
         self.generator = random.Random(arguments.seed)
         self.prepare_data = lambda case, worker_count=arguments.workers, row_count=row_count: (
@@ -55,26 +63,39 @@ class FeatureBenchmark:
     def run_fit(self, cluster, case, interface=fit_with_client, **options):
         return interface(cluster, shuffle_terms(case.formula, self.generator), case.model | options)
 
+    def record_target(self, name, values, unit=""):
+        """Lower values are better, except for percentages."""
+        worst = min(values) if unit == "%" else max(values)
+        self.targets.append(f"{name}: {statistics.median(values):,.2f} ({worst:,.2f}) {unit}")
+
     def measure_fits(self, name):
         case = CASES[name]
         data_root = self.prepare_data(case)
-        with start_cluster(data_root) as cluster:
-            cold, cold_seconds = self.run_fit(cluster, case, FIT_INTERFACES["CLI"])
-            runs = {interface: [] for interface in FIT_INTERFACES}
-            for _ in range(self.repeat_count):
+        commits, runs = [], {"cold": [], **{interface: [] for interface in FIT_INTERFACES}}
+        for _ in range(self.repeat_count):
+            with start_cluster(data_root) as cluster:
+                commits.append(cluster.commit_seconds)
+                runs["cold"].append(self.run_fit(cluster, case, FIT_INTERFACES["CLI"]))
                 for interface, function in FIT_INTERFACES.items():
                     runs[interface].append(self.run_fit(cluster, case, function))
-        documents = [cold, *(document for results in runs.values() for document, _ in results)]
+        documents = [document for results in runs.values() for document, _ in results]
         drift = check_case(case, data_root, documents)
-        manifest = documents[-1]["manifest"]
-        workers = {worker for block in manifest["blocks"] for worker in block["workers"]}
+        kilobytes = list(map(compute_worker_kilobytes, documents))
         print(
-            f"{name}: commit {cluster.commit_seconds:.3f}, cold {cold_seconds:.3f}, "
-            f"{describe_runs(runs)}; {len(manifest['rounds'])} rounds, "
-            f"{manifest['diagnostics']['network_bytes'] / len(workers) / 1000:,.0f} KB per worker, "
-            f"drift {drift:.0e}\n    cold:   {describe_exchanges(cold)}"
+            f"{name}: commit {describe_times(commits)}, {describe_runs(runs)}; "
+            f"{len(documents[-1]['manifest']['rounds'])} rounds, {max(kilobytes):,.0f} KB per "
+            f"worker, drift {drift:.0e}\n    cold:   {describe_exchanges(documents[0])}"
             f"\n    loaded: {describe_exchanges(documents[-1])}"
         )
+        if name in COLD_CASES:
+            self.record_target(f"cold fit, {name}", [seconds for _, seconds in runs["cold"]], "s")
+        self.round_seconds[name] = list(map(compute_round_seconds, documents))
+        if name == "poisson":
+            self.record_target("network per worker and fit, at most 200 KB", kilobytes, "KB")
+        if name == "500_parameters" and "poisson" in self.round_seconds:
+            reference = statistics.median(self.round_seconds["poisson"])
+            ratios = [seconds / reference for seconds in self.round_seconds[name]]
+            self.record_target("a round with 500 parameters, at most 3 times 60", ratios, "times")
 
     def measure_review(self):
         case = CASES["poisson"]
@@ -108,54 +129,96 @@ class FeatureBenchmark:
     def measure_concurrency(self):
         """Run five models serially, at once, and with the first at high priority among the rest."""
         cases = [CASES[name] for name in CONCURRENT_CASES]
-        data_root = self.prepare_data(cases[0])
+        data_root = self.prepare_data(cases[0], row_count=self.large_row_count)
+        documents = [[] for _ in cases]
         seconds = {"serial": [], "concurrent": [], "alone": [], "at high priority": []}
+
+        def time_fit(index, **options):
+            document, fit_seconds = self.run_fit(cluster, cases[index], **options)
+            documents[index].append(document)
+            return fit_seconds
+
+        def repeat_fit(index, is_finished):
+            while not is_finished.is_set():
+                time_fit(index)
+
         with start_cluster(data_root) as cluster, ThreadPoolExecutor(len(cases)) as executor:
-            batches = [[self.run_fit(cluster, case) for case in cases]]  # loads the columns
-            for _ in range(self.repeat_count):
+            list(map(time_fit, range(len(cases))))  # loads the columns
+            for _ in range(3 * self.repeat_count):
                 for name, map_function in (("serial", map), ("concurrent", executor.map)):
                     started_at = time.perf_counter()
-                    batches.append(list(map_function(self.run_fit, [cluster] * len(cases), cases)))
+                    list(map_function(time_fit, range(len(cases))))
                     seconds[name].append(time.perf_counter() - started_at)
-                seconds["alone"].append(batches[-2][0][1])
-                others = [executor.submit(self.run_fit, cluster, case) for case in cases[1:]]
-                time.sleep(seconds["alone"][-1])  # the others are now in their passes
-                urgent = self.run_fit(cluster, cases[0], priority=100)
-                seconds["at high priority"].append(urgent[1])
-                batches.append([urgent, *(future.result() for future in others)])
-        for index, case in enumerate(cases):
-            check_case(case, data_root, [batch[index][0] for batch in batches])
-        serial, concurrent, alone, urgent = map(statistics.median, seconds.values())
+                seconds["alone"].append(time_fit(0))
+                is_finished = threading.Event()
+                others = [executor.submit(repeat_fit, n, is_finished) for n in range(1, len(cases))]
+                try:  # the urgent job arrives in any phase of the others
+                    time.sleep(self.generator.uniform(0.2, 1) * seconds["serial"][-1])
+                    seconds["at high priority"].append(time_fit(0, priority=100))
+                finally:
+                    is_finished.set()
+                for future in others:
+                    future.result()
+        for case, case_documents in zip(cases, documents, strict=True):
+            check_case(case, data_root, case_documents)
         times = ", ".join(f"{name} {describe_times(values)}" for name, values in seconds.items())
-        print(
-            f"concurrency: {times}; throughput {serial / concurrent:.0%} of serial, "
-            f"high priority {urgent / alone:.2f} times alone"
-        )
+        print(f"concurrency, {self.large_row_count:,} rows: {times}")
+        serial, _, alone, _ = map(statistics.median, seconds.values())
+        shares = [100 * serial / value for value in seconds["concurrent"]]
+        self.record_target("five clients, at least 90% of the serial throughput", shares, "%")
+        ratios = [value / alone for value in seconds["at high priority"]]
+        self.record_target("high priority, at most 1.3 times its time alone", ratios, "times")
 
     def measure_streaming(self):
         """Fit five and ten times the cache on one worker, which has all the cores."""
         case = CASES["poisson"]
-        cache_bytes = self.row_count * DECODED_ROW_BYTES // 10
-        for row_count in (self.row_count // 2, self.row_count):
+        cache_bytes = self.large_row_count * DECODED_ROW_BYTES // 10
+        row_seconds = []
+        for row_count in (self.large_row_count // 2, self.large_row_count):
             data_root = self.prepare_data(case, 1, row_count)
-            with start_limited_worker(data_root, cache_bytes) as (cluster, pid):
+            with start_limited_worker(data_root, cache_bytes=cache_bytes) as (cluster, _):
                 runs = [self.run_fit(cluster, case) for _ in range(1 + self.repeat_count)]
-                peak = int(
-                    re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]
-                )
             check_case(case, data_root, [document for document, _ in runs])
             times = [seconds for _, seconds in runs[1:]]
+            row_seconds.append([seconds / row_count for seconds in times])
             print(
                 f"streaming {row_count:,} rows, cache {cache_bytes / 2**20:.0f} MiB: "
                 f"cold {runs[0][1]:.3f}, then {describe_times(times)}, "
-                f"{statistics.median(times) / row_count * 1e9:.0f} ns per row, "
-                f"peak memory {peak / 1024:.0f} MiB\n    {describe_exchanges(runs[-1][0])}"
+                f"{statistics.median(row_seconds[-1]) * 1e9:.0f} ns per row"
+                f"\n    {describe_exchanges(runs[-1][0])}"
             )
+        # The cached share halves, so linear time gives at most 0.9 / 0.8 times the time per row.
+        ratios = [value / statistics.median(row_seconds[0]) for value in row_seconds[1]]
+        self.record_target("time per row at ten times the cache against five", ratios, "times")
+
+    def measure_memory(self):
+        """Measure one worker's peak beside a full cache, while three models are fitted at once."""
+        cases = [CASES[name] for name in MEMORY_CASES]
+        data_root = self.prepare_data(cases[0], 1, self.large_row_count)
+        batches, peaks = [], []
+        for thread_count, share in itertools.product((8, 64), (0.1, 1)):
+            cache_bytes = int(self.large_row_count * (DECODED_ROW_BYTES + 8) * share)
+            settings = {"cache_bytes": cache_bytes, "thread_count": thread_count}
+            with (
+                start_limited_worker(data_root, **settings) as (cluster, pid),
+                ThreadPoolExecutor(len(cases)) as executor,
+            ):
+                batches.append(list(executor.map(self.run_fit, [cluster] * len(cases), cases)))
+                status = Path(f"/proc/{pid}/status").read_text()
+            peak_bytes = 1024 * int(re.findall(r"VmHWM:\s*(\d+)", status)[0])
+            peaks.append((peak_bytes - cache_bytes) / 2**20)
+            print(
+                f"memory, {thread_count} threads: {peaks[-1]:,.0f} MiB beside a cache of "
+                f"{cache_bytes / 2**20:,.0f} MiB, {max(run[1] for run in batches[-1]):.2f} s"
+            )
+        for index, case in enumerate(cases):
+            check_case(case, data_root, [batch[index][0] for batch in batches])
+        self.record_target("worker memory beside the cache, at most 1,024 MiB", peaks, "MiB")
 
 
 @contextlib.contextmanager
-def start_limited_worker(data_root, cache_bytes):
-    """Yield a cluster whose only worker with data has this cache size, and that worker's pid."""
+def start_limited_worker(data_root, **options):
+    """Yield a cluster whose only worker with data has these settings, and that worker's pid."""
     with tempfile.TemporaryDirectory(dir=data_root.parent) as directory:
         Path(directory, "data", "idle").mkdir(parents=True)
         with start_cluster(Path(directory, "data")) as cluster:
@@ -166,7 +229,7 @@ def start_limited_worker(data_root, cache_bytes):
                 "token": layout.worker_token,
                 "data_directory": str(next(data_root.glob(f"*/{DATASET}")).parent),
                 "state_directory": "state",
-                "cache_bytes": cache_bytes,
+                **options,
             }
             path = Path(directory, "worker.toml")
             path.write_bytes(format_toml(settings))
@@ -195,6 +258,16 @@ def check_case(case, data_root, documents):
     return max(compare_fit(document, pooled, case.parameter_count) for document in documents)
 
 
+def compute_worker_kilobytes(document):
+    manifest = document["manifest"]
+    workers = {worker for block in manifest["blocks"] for worker in block["workers"]}
+    return manifest["diagnostics"]["network_bytes"] / len(workers) / 1000
+
+
+def compute_round_seconds(document):
+    return statistics.mean(step["seconds"] for step in document["manifest"]["rounds"])
+
+
 def describe_times(values):
     return f"{statistics.median(values):.3f} ({max(values):.3f})"
 
@@ -207,22 +280,29 @@ def describe_runs(runs):
 
 
 def main():
-    features = [*CASES, "review", "concurrency", "streaming"]
+    features = [*CASES, "review", *LARGE_FEATURES]
     parser = create_parser(__doc__, 8_000_000)
     parser.add_argument("--small-rows", type=int, default=100_000, help="0 omits the small inputs")
+    parser.add_argument(
+        "--large-rows", type=int, default=20_000_000, help=f"for {', '.join(LARGE_FEATURES)}"
+    )
     parser.add_argument("--features", nargs="+", choices=features, default=features, metavar="NAME")
     parser.set_defaults(repeats=3)
     arguments = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)
+    small_features = [name for name in arguments.features if name not in LARGE_FEATURES]
+    sizes = [(arguments.small_rows, 1, small_features)] if arguments.small_rows else []
+    sizes.append((arguments.rows, arguments.repeats, arguments.features))
     with prepare_machine(arguments) as directory:
-        for row_count in filter(None, (arguments.small_rows, arguments.rows)):
+        for row_count, repeat_count, names in sizes:
             print(f"\n{row_count:,} rows on {arguments.workers} workers")
-            benchmark = FeatureBenchmark(arguments, directory, row_count)
-            for name in arguments.features:
+            benchmark = FeatureBenchmark(arguments, directory, row_count, repeat_count)
+            for name in names:
                 if name in CASES:
                     benchmark.measure_fits(name)
                 else:
                     getattr(benchmark, f"measure_{name}")()
+    print("\nTargets, as median (worst)", *benchmark.targets, sep="\n")
 
 
 if __name__ == "__main__":

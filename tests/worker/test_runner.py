@@ -33,17 +33,17 @@ def test_parts_have_every_row_once_and_are_balanced(row_counts, part_count):
 
 def test_higher_priority_pauses_a_running_task_until_it_ends():
     queue = CoreQueue(1)
-    ordinary = queue.create_ticket((0, 1.0))
+    ordinary = queue.add_entry((0, 1.0))
     queue.wait_for_core(ordinary)
-    urgent = queue.create_ticket((-1, 2.0))
+    urgent = queue.add_entry((-1, 2.0))
     with ThreadPoolExecutor(1) as executor:
         waiting = executor.submit(queue.wait_for_core, ordinary)
         queue.wait_for_core(urgent)
         with pytest.raises(TimeoutError):
             waiting.result(timeout=0.05)
-        queue.release_ticket(urgent)
+        queue.release_entry(urgent)
         waiting.result()
-    queue.release_ticket(ordinary)
+    queue.release_entry(ordinary)
     with pytest.raises(TaskCancelledError):
         queue.wait_for_core(ordinary)
 

@@ -13,7 +13,7 @@ class TaskCancelledError(BaseException):
 
 
 @dataclass(order=True, slots=True)
-class Ticket:
+class QueueEntry:
     """One thread's position in the queue."""
 
     rank: tuple[int, float]
@@ -25,51 +25,51 @@ class Ticket:
 
 
 class CoreQueue:
-    """Lets the `core_count` lowest tickets run. The others pause at their next batch."""
+    """Lets the `core_count` lowest entries run. The others pause at their next batch."""
 
     def __init__(self, core_count: int) -> None:
         self._core_count = core_count
         self._lock = threading.Lock()
-        self._tickets: list[Ticket] = []
+        self._entries: list[QueueEntry] = []
         self._sequence = itertools.count()
 
-    def create_ticket(self, rank: tuple[int, float]) -> Ticket:
-        ticket = Ticket(rank, next(self._sequence))
+    def add_entry(self, rank: tuple[int, float]) -> QueueEntry:
+        entry = QueueEntry(rank, next(self._sequence))
         with self._lock:
-            insort(self._tickets, ticket)
+            insort(self._entries, entry)
             self._grant_cores()
-        return ticket
+        return entry
 
-    def release_ticket(self, ticket: Ticket) -> None:
-        """Free the ticket's core, and cancel its thread if that is still computing."""
+    def release_entry(self, entry: QueueEntry) -> None:
+        """Free the entry's core, and cancel its thread if that is still computing."""
         with self._lock:
-            if not ticket.is_cancelled:
-                ticket.is_cancelled = True
-                ticket.may_proceed.set()
-                del self._tickets[bisect_left(self._tickets, ticket)]
+            if not entry.is_cancelled:
+                entry.is_cancelled = True
+                entry.may_proceed.set()
+                del self._entries[bisect_left(self._entries, entry)]
                 self._grant_cores()
 
-    def park_ticket(self, ticket: Ticket) -> None:
-        """Keep a finished thread's core from tickets of lower priority, until it is released."""
+    def park_entry(self, entry: QueueEntry) -> None:
+        """Keep a finished thread's core from entries of lower priority, until it is released."""
         with self._lock:
-            if not ticket.is_cancelled:
-                del self._tickets[bisect_left(self._tickets, ticket)]
-                ticket.rank = (ticket.rank[0], math.inf)
-                insort(self._tickets, ticket)
+            if not entry.is_cancelled:
+                del self._entries[bisect_left(self._entries, entry)]
+                entry.rank = (entry.rank[0], math.inf)
+                insort(self._entries, entry)
                 self._grant_cores()
 
-    def wait_for_core(self, ticket: Ticket) -> None:
-        if not ticket.may_proceed.is_set():
+    def wait_for_core(self, entry: QueueEntry) -> None:
+        if not entry.may_proceed.is_set():
             start_time = time.perf_counter()
-            ticket.may_proceed.wait()
-            ticket.waited_seconds += time.perf_counter() - start_time
-        if ticket.is_cancelled:
+            entry.may_proceed.wait()
+            entry.waited_seconds += time.perf_counter() - start_time
+        if entry.is_cancelled:
             raise TaskCancelledError
 
     def _grant_cores(self) -> None:
-        """One insertion or removal moves at most one ticket past the last core."""
-        for index, ticket in enumerate(self._tickets[: self._core_count + 1]):
+        """One insertion or removal moves at most one entry past the last core."""
+        for index, entry in enumerate(self._entries[: self._core_count + 1]):
             if index < self._core_count:
-                ticket.may_proceed.set()
+                entry.may_proceed.set()
             else:
-                ticket.may_proceed.clear()
+                entry.may_proceed.clear()

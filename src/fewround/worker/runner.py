@@ -22,7 +22,7 @@ from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
 from fewround.protocol.rows import MERGED_ID_PREFIX, Batch
 from fewround.request_types import decode_request
-from fewround.worker.priority import CoreQueue, Ticket
+from fewround.worker.priority import CoreQueue, QueueEntry
 
 # Below this many rows, a thread's fixed cost per pass outweighs its share of the work.
 _MINIMUM_PART_ROWS = 250_000
@@ -49,19 +49,19 @@ class _TaskRows:
     ranges: Sequence[RowRange]
     row_count: int
     memo: dict[Any, Any]
-    ticket: Ticket
+    entry: QueueEntry
     check_interrupt: Callable[[], None]
     merges_blocks: bool = True
 
     def iterate_batches(self, column_names: Sequence[str]) -> Iterator[Batch]:
-        self.ticket.reading_since = time.monotonic()
+        self.entry.reading_since = time.monotonic()
         iterate = iterate_merged_batches if self.merges_blocks else iterate_block_batches
         for batch in iterate(self.reader, self.dataset, self.ranges, column_names):
-            self.ticket.reading_since = math.inf
+            self.entry.reading_since = math.inf
             yield batch
             self.check_interrupt()
-            self.ticket.reading_since = time.monotonic()
-        self.ticket.reading_since = math.inf
+            self.entry.reading_since = time.monotonic()
+        self.entry.reading_since = math.inf
 
 
 class TaskRunner:
@@ -69,32 +69,32 @@ class TaskRunner:
         self._reader = reader
         self._core_count = core_count
         self._queue = CoreQueue(core_count)
-        # Paused tasks keep their threads, so with a limit the first ticket could have none.
+        # Paused tasks keep their threads, so with a limit the first entry could have none.
         self._executor = ThreadPoolExecutor(sys.maxsize)
         # By job id and row ranges.
         self._memos: defaultdict[str, dict[tuple[RowRange, ...], dict[Any, Any]]] = defaultdict(
             dict
         )
-        self._parked_tickets: dict[str, list[Ticket]] = {}  # by job id
+        self._parked_entries: dict[str, list[QueueEntry]] = {}  # by job id
 
     def retain_jobs(self, job_ids: Set[str]) -> None:
         """Free the state of every other job."""
         for job_id in self._memos.keys() - job_ids:
             del self._memos[job_id]
-        for job_id in self._parked_tickets.keys() - job_ids:
-            self._release_tickets(self._parked_tickets.pop(job_id))
+        for job_id in self._parked_entries.keys() - job_ids:
+            self._release_entries(self._parked_entries.pop(job_id))
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
         row_count = count_rows(task.ranges)
         part_count = max(min(self._core_count, row_count // _MINIMUM_PART_ROWS), 1)
         parts = divide_ranges(task.ranges, part_count)
-        tickets = [self._queue.create_ticket(task.rank) for _ in parts]
-        self._release_tickets(self._parked_tickets.pop(task.token.job_id, []))
+        entries = [self._queue.add_entry(task.rank) for _ in parts]
+        self._release_entries(self._parked_entries.pop(task.token.job_id, []))
         start_time, aggregates = time.perf_counter(), None
         try:
             request = decode_request(task.request)
-            futures = map(partial(self._run_part, task, request), parts, tickets)
-            aggregates = await _wait_for_parts(asyncio.gather(*futures), tickets)
+            futures = map(partial(self._run_part, task, request), parts, entries)
+            aggregates = await _wait_for_parts(asyncio.gather(*futures), entries)
             if aggregates is None:
                 logger.error("read_timed_out", job_id=task.token.job_id)
                 message = f"a read took more than {_READ_TIMEOUT_SECONDS:.0f} s; check its disk"
@@ -110,23 +110,23 @@ class TaskRunner:
             return TaskFailure(task.token, task.index, None, message)
         finally:
             if aggregates is None:
-                self._release_tickets(tickets)
+                self._release_entries(entries)
             else:
-                self._parked_tickets.setdefault(task.token.job_id, []).extend(tickets)
+                self._parked_entries.setdefault(task.token.job_id, []).extend(entries)
                 loop = asyncio.get_running_loop()
-                loop.call_later(_PARKING_SECONDS, self._release_tickets, tickets)
+                loop.call_later(_PARKING_SECONDS, self._release_entries, entries)
         if aggregate.errors or not _is_finite(aggregate):
             aggregate = Aggregate(errors=aggregate.errors or [_OVERFLOW])
-        waited_seconds = max(ticket.waited_seconds for ticket in tickets)
+        waited_seconds = max(entry.waited_seconds for entry in entries)
         seconds = time.perf_counter() - start_time - waited_seconds
         return Contribution(task.token, task.index, row_count, seconds, aggregate)
 
-    def _release_tickets(self, tickets: Sequence[Ticket]) -> None:
-        for ticket in tickets:
-            self._queue.release_ticket(ticket)
+    def _release_entries(self, entries: Sequence[QueueEntry]) -> None:
+        for entry in entries:
+            self._queue.release_entry(entry)
 
     def _run_part(
-        self, task: Task, request: Request, ranges: tuple[RowRange, ...], ticket: Ticket
+        self, task: Task, request: Request, ranges: tuple[RowRange, ...], entry: QueueEntry
     ) -> asyncio.Future[Aggregate]:
         rows = _TaskRows(
             self._reader,
@@ -134,12 +134,12 @@ class TaskRunner:
             ranges,
             count_rows(ranges),
             self._memos[task.token.job_id].setdefault(ranges, {}),
-            ticket,
-            partial(self._queue.wait_for_core, ticket),
+            entry,
+            partial(self._queue.wait_for_core, entry),
         )
-        return asyncio.wrap_future(self._executor.submit(self._compute, request, rows, ticket))
+        return asyncio.wrap_future(self._executor.submit(self._compute, request, rows, entry))
 
-    def _compute(self, request: Request, rows: _TaskRows, ticket: Ticket) -> Aggregate:
+    def _compute(self, request: Request, rows: _TaskRows, entry: QueueEntry) -> Aggregate:
         try:
             rows.check_interrupt()
             aggregate = request.compute(rows)
@@ -151,16 +151,16 @@ class TaskRunner:
             errors = [DataError(reason.code, term, reason.message) for term in reason.terms or [""]]
             return Aggregate(errors=errors)
         finally:
-            self._queue.park_ticket(ticket)
+            self._queue.park_entry(entry)
 
 
 async def _wait_for_parts(
-    parts: asyncio.Future[list[Aggregate]], tickets: Sequence[Ticket]
+    parts: asyncio.Future[list[Aggregate]], entries: Sequence[QueueEntry]
 ) -> list[Aggregate] | None:
-    """Return None if the thread of one of `tickets` exceeds the timeout of a read."""
+    """Return None if the thread of one of `entries` exceeds the timeout of a read."""
     try:
         while not (await asyncio.wait([parts], timeout=_READ_TIMEOUT_SECONDS / 10))[0]:
-            oldest_read = min(ticket.reading_since for ticket in tickets)
+            oldest_read = min(entry.reading_since for entry in entries)
             if time.monotonic() - oldest_read > _READ_TIMEOUT_SECONDS:
                 return None
         return parts.result()
