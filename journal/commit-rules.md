@@ -98,3 +98,12 @@ timings vary by about a third.
 The last step is within the noise. Of 0.33 s, merging 80,000 entries takes 0.13 and comparing them
 with the snapshot 0.09. Turning off the garbage collector gave 0.30, so it stays on. Going well below
 this needs workers to report differences instead of inventories. The first commit takes 1.3 to 1.5 s.
+
+## An empty disk must stay a last holder
+
+The history checker doubled a block (5,800,121 to 6,300,132 rows) in four steps: a holder's disk was
+emptied; a commit without options dropped it from the last holders, since an empty disk explains the
+loss; a rewrite reached that worker and missed the other holder; and the next commit saw an append.
+A member that lost an under-replicated file now stays a last holder until a commit states its result.
+Refusing every append while a file of that directory lacks a replica would also cover a rewrite after
+such a commit, but one lost machine would then block every night's ordinary commit.

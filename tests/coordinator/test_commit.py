@@ -598,3 +598,11 @@ def test_random_histories_keep_the_invariants(worker_local_paths, monkeypatch):
             repeated = plan_commit(record, blocks, committed_ids, retry, inventories)
             assert repeated.outcome.status == "unchanged", repeated.outcome
     assert accepted_count > 1000
+
+
+def test_commit_during_an_empty_disk_does_not_hide_a_later_rewrite(dataset):
+    dataset.create_and_commit({"a": [X, Y], "b": [Y], "c": [X]}, replica_count=2)
+    dataset.commit({"a": [X, Y], "b": [], "c": [X]}, "unchanged")
+    rewritten = create_file("rewritten", row_count=11)
+    disks = {"a": [X, Y], "b": [rewritten], "c": [X, rewritten]}
+    assert dataset.expect_refusal("incomplete_rewrite", disks).paths == ("y",)

@@ -128,7 +128,7 @@ class Selection:
         """Return the workers that stay last holders, since a rewrite may add its files later."""
         deletion = self.deletions.get(key)
         is_result_stated = self.request.expect_rows is not None or self.files is not None
-        if deletion is None or deletion.is_explained or is_result_stated:
+        if deletion is None or is_result_stated:
             return frozenset()
         return deletion.workers if deletion.is_under_replicated else frozenset()
 
