@@ -50,6 +50,25 @@ class Producer:
         """Commit an unfinished delivery. `check_snapshots` reports it if that is accepted."""
         self.workload.retry_call(self.client, "commit_dataset")
 
+    def record_holders(self, block):
+        """Return once a commit has seen `block` on both holders, as the rewrite rule requires."""
+        disks = self.disks
+        files = {entry.path: entry.id for entry in disks.versions[-1]}
+
+        def is_replicated():
+            copies = [disks.files[worker].get(block.path) for worker in disks.get_holders(block)]
+            return copies == [create_file(block)] * len(copies)
+
+        while True:
+            was_replicated = is_replicated()
+            outcome = self.workload.retry_call(self.client, "commit_dataset", files=files)
+            is_recorded = (
+                outcome and outcome["status"] != "refused" and not outcome["silent_workers"]
+            )
+            if was_replicated and is_recorded and is_replicated():
+                return
+            time.sleep(0.2)
+
     def deliver_restatement(self, blocks):
         index = self.generator.randrange(len(blocks))
         block = blocks[index] = replace(blocks[index], version=blocks[index].version + 1)
@@ -79,6 +98,7 @@ class Producer:
         disks, index = self.disks, self.generator.randrange(len(blocks))
         old = blocks[index]
         new = replace(old, version=old.version + 1, name_version=old.name_version + 1)
+        self.record_holders(old)
         blocks[index], file = new, create_file(new)
         with disks.lock:
             stale_holder, holder = self.generator.sample(disks.get_holders(old), 2)

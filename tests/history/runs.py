@@ -33,12 +33,19 @@ def commit_initial_blocks(workload, blocks):
 
 
 def inject_faults(injector, workload, seconds):
-    """Run episodes for `seconds`, or on a slow machine until MINIMUM_FIT_COUNT fits complete."""
+    """Run episodes for `seconds`, or on a slow machine until MINIMUM_FIT_COUNT fits complete.
+
+    A short run draws only a few faults, so those of the leader always come first.
+    """
+    injector.run_episode([injector.inject_worker_stalls, injector.inject_leader_pause])
+    injector.run_episode([injector.inject_leader_kill])
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline or len(workload.complete_job_ids) < MINIMUM_FIT_COUNT:
         if time.monotonic() > deadline + RECOVERY_TIMEOUT:
             raise TimeoutError(f"Fewer than {MINIMUM_FIT_COUNT} fits were completed")
         injector.run_episode(injector.draw_faults())
+        if time.monotonic() > deadline:
+            time.sleep(3)  # a slow machine completes few fits while episodes are consecutive
 
 
 def run_local(output_directory, seed, seconds, coordinator_count, worker_count, base_row_count):

@@ -18,3 +18,4 @@ def test_promises_hold_under_faults(tmp_path, coordinator_count, seed):
     assert summary["checked_fits"] >= MINIMUM_FIT_COUNT
     assert summary["fits_during_a_fault"] > 0
     assert summary["snapshots"] > 1
+    assert summary["leader_epochs"] > 1
