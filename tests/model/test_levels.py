@@ -10,7 +10,7 @@ import pytest
 from fewround.errors import RefusalError
 from fewround.model.binding import bind_design, rebind_design
 from fewround.model.columns import get_values
-from fewround.model.encoding import create_scoring_design, encode_batch
+from fewround.model.encoding import Encoder, create_scoring_design
 from fewround.model.requests import LevelsRequest
 from fewround.protocol.specification import ModelSpecification
 from tests.support.designs import bind_tables, create_table, encode_tables, get_refusal
@@ -29,7 +29,7 @@ def get_labels(design, table, factor_index=0):
 
 def score_table(design, table):
     (batch,) = create_source(table).iterate_batches(table.column_names)
-    return encode_batch(create_scoring_design(design), batch)
+    return Encoder(create_scoring_design(design)).encode(batch)
 
 
 @pytest.mark.parametrize(

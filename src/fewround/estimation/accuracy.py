@@ -123,8 +123,8 @@ def _bound_residual_change(
 ) -> float:
     """Bound the norm of the change of the means, in Pearson units, up to the pooled estimate."""
     step_norm = math.sqrt(max(float(step @ sums.expected_hessian @ step), 0.0))
-    stretch = math.sqrt(max(np.sum(root * (sums.expected_hessian @ root)), 0.0))
-    return math.exp(certificate.log_weight_change) * (step_norm + stretch * certificate.distance)
+    norm_ratio = math.sqrt(max(np.sum(root * (sums.expected_hessian @ root)), 0.0))
+    return math.exp(certificate.log_weight_change) * (step_norm + norm_ratio * certificate.distance)
 
 
 def _bound_log_ratio(error: float, value: float) -> float:

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fewround.estimation.matrices import get_triangle_shape, pack_triangle, unpack_triangle
-from fewround.estimation.passes import DesignRequest, are_finite
+from fewround.estimation.passes import DesignRequest, replace_overflow
 from fewround.estimation.problem import Problem
 from fewround.estimation.sampling import discard_sample
 from fewround.estimation.steps import get_variance_power, solve_shift
@@ -75,13 +75,9 @@ class RoundRequest(DesignRequest, frozen=True):
             "gradient": result.gradient,
             "hessians": np.array([pack_triangle(matrix) for matrix in matrices]),
             "statistics": np.array([result.deviance, result.pearson]),
-            "overflow_count": np.zeros(1),
         }
-        if not are_finite(sums.values()):
-            sums = {name: np.zeros_like(array) for name, array in sums.items()}
-            sums["overflow_count"] += 1
-        sums["null"] = np.array(result.null or (0.0, 0.0, 0.0))
-        return Aggregate(sums=sums)
+        null = np.array(result.null or (0.0, 0.0, 0.0))
+        return Aggregate(sums=replace_overflow(sums) | {"null": null})
 
 
 def evaluate_estimate(

@@ -13,7 +13,7 @@ from fewround.estimation.inference import (
     compute_term_tests,
     describe_coefficients,
 )
-from fewround.estimation.intervals import choose_sampling, revise_interval
+from fewround.estimation.intervals import choose_sampling, revise_interval, should_sample_hessian
 from fewround.estimation.likelihood import compute_log_likelihood
 from fewround.estimation.pilot import run_pilot
 from fewround.estimation.problem import Problem, define_problem
@@ -55,7 +55,10 @@ def fit_model(
     else:
         estimate = convert_start(problem, start)
         pilot = {"method": "start", "order": None, "start": start.get("job_id")}
-    convergence = yield from run_rounds(problem, estimate, options.tolerance)
+    hessian_sampling = None
+    if pilot.get("is_first_hessian_sampled"):
+        hessian_sampling = structs.replace(problem.sampling, interval=pilot["sampling_interval"])
+    convergence = yield from run_rounds(problem, estimate, options.tolerance, hessian_sampling)
     log_likelihood = yield from compute_log_likelihood(problem, convergence.solution)
     return {
         "model": msgspec.to_builtins(specification),
@@ -90,6 +93,8 @@ def find_pilot(
         "local_fit_count": pilot.local_fit_count,
         "unconverged_fit_count": pilot.unconverged_fit_count,
         "refinement_count": pilot.refinement_count,
+        "is_first_hessian_sampled": not pilot.is_biased
+        and should_sample_hessian(problem, sampling.interval, pilot.estimate, tolerance),
     }
 
 

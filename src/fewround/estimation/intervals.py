@@ -9,6 +9,7 @@ from fewround.estimation.certificate import certify_step
 from fewround.estimation.problem import Problem
 from fewround.estimation.sampling import Sampling
 from fewround.estimation.settings import Settings
+from fewround.protocol.aggregate import FloatArray
 
 # Drawing and fitting a sample costs about this many passes over it, so a sample denser than one
 # row in this many costs more than the second round that it can save.
@@ -18,7 +19,14 @@ _MAXIMUM_INTERVAL = 128
 _TWO_ROUND_SAMPLE_ROW_COUNT = 200_000
 # The variance of an unsampled pilot around the pooled estimate, in squared standard errors.
 _PILOT_VARIANCE = 0.02
+# Its value if every worker has few claims per parameter.
+_LARGEST_PILOT_VARIANCE = 0.2
+# The mean square of a row's information over its squared mean, in a typical frequency model.
+_INFORMATION_SPREAD = 1.3
 _SAFETY_FACTOR = 0.8
+# A third round costs several times what a sampled Hessian saves, so its error needs a margin.
+_HESSIAN_ERROR_MARGIN = 2.0
+_CELL_ERROR_DEVIATIONS = 1.5
 _DRAW_COUNT = 3
 
 
@@ -38,7 +46,7 @@ def _choose_initial_interval(row_count: int) -> int:
     The bound after one round is proportional to interval / sqrt(row_count). The constant is that
     of a typical frequency model, for which `revise_interval` then keeps the summary's sample.
     """
-    one_round_interval = math.sqrt(row_count) / 4000
+    one_round_interval = math.sqrt(row_count) / 4500
     if one_round_interval >= 2 * _BREAK_EVEN_INTERVAL:
         return min(round(one_round_interval), _MAXIMUM_INTERVAL)
     return min(max(row_count // _TWO_ROUND_SAMPLE_ROW_COUNT, 1), _MAXIMUM_INTERVAL)
@@ -50,7 +58,7 @@ def revise_interval(problem: Problem, interval: int, tolerance: float) -> int:
     Return `interval` if no affordable one is.
     """
     smallest = max(_BREAK_EVEN_INTERVAL, problem.summary.minimum_interval)
-    if problem.family.curvature_rate == 0 or not problem.claim_decomposition.is_well_conditioned:
+    if not _is_predictable(problem):
         return interval
     if interval <= smallest or not _predict_one_round(problem, smallest, tolerance):
         return interval
@@ -61,20 +69,94 @@ def revise_interval(problem: Problem, interval: int, tolerance: float) -> int:
 
 def _predict_one_round(problem: Problem, interval: int, tolerance: float) -> bool:
     """Certify random steps of the size that the sampling error of the pilot would have."""
-    summary = problem.summary
-    claim_count = min(summary.side_counts)
-    claim_share = claim_count / summary.informative_row_count
-    variance = _PILOT_VARIANCE + (interval - 1) * min(1.3 * claim_share, 1.0)
-    hessian = summary.side_grams[summary.side_counts.index(claim_count)]
-    root = problem.claim_decomposition.inverse_root
-    generator = np.random.default_rng(0)
+    errors = _SamplingErrors(problem, interval, _INFORMATION_SPREAD)
+    steps = (errors.draw_first_step(_PILOT_VARIANCE) for _ in range(_DRAW_COUNT))
+    return all(_is_certified(problem, step, tolerance) for step in steps)
+
+
+def should_sample_hessian(
+    problem: Problem, interval: int, estimate: FloatArray, tolerance: float
+) -> bool:
+    """Return whether the first round, at the pilot's `estimate`, should sum the score alone.
+
+    It should if it is not expected to earn a certificate, and if the step that it takes with the
+    sample's Hessian is expected to be accurate enough for the second round to earn one.
+    """
+    summary, geometry = problem.summary, problem.geometry
+    if interval < _BREAK_EVEN_INTERVAL or not _is_predictable(problem) or not geometry.has_constant:
+        return False
+    scores = summary.gram @ estimate / summary.weight_total
+    predictor_variance = float(estimate @ scores - (geometry.constant @ scores) ** 2)
+    spread = _INFORMATION_SPREAD * math.exp(min(predictor_variance, 20.0))
+    errors = _SamplingErrors(problem, interval, spread)
     for _ in range(_DRAW_COUNT):
-        step = root @ generator.normal(0.0, math.sqrt(variance), len(root))
-        certificate = certify_step(problem.geometry, hessian, root, step)
-        if (
-            certificate is None
-            or certificate.distance > _SAFETY_FACTOR * tolerance
-            or certificate.log_weight_change / 2 > MAXIMUM_LOG_ERROR
-        ):
+        step = errors.draw_second_step()
+        if not _is_certified(problem, _HESSIAN_ERROR_MARGIN * step, tolerance):
             return False
-    return True
+    errors = _SamplingErrors(problem, interval, _INFORMATION_SPREAD)
+    return not _is_certified(problem, errors.draw_first_step(0.0), 2 * tolerance)
+
+
+def _is_predictable(problem: Problem) -> bool:
+    return problem.family.curvature_rate != 0 and problem.claim_decomposition.is_well_conditioned
+
+
+def _is_certified(problem: Problem, step: FloatArray, tolerance: float) -> bool:
+    """Certify `step` against the claims' cross products, which stand for the information."""
+    if problem.geometry.bound_magnitude(step) / 2 > MAXIMUM_LOG_ERROR:
+        return False
+    root = problem.claim_decomposition.inverse_root
+    certificate = certify_step(problem.geometry, problem.summary.claim_gram, root, step)
+    return (
+        certificate is not None
+        and certificate.distance <= _SAFETY_FACTOR * tolerance
+        and certificate.log_weight_change / 2 <= MAXIMUM_LOG_ERROR
+    )
+
+
+class _SamplingErrors:
+    """Random Newton steps with the distribution that a sample at `interval` should cause."""
+
+    def __init__(self, problem: Problem, interval: int, information_spread: float) -> None:
+        summary, geometry = problem.summary, problem.geometry
+        self._problem = problem
+        self._generator = np.random.default_rng(0)
+        claim_share = min(summary.side_counts) / summary.informative_row_count
+        self._score_variance = (interval - 1) * min(information_spread * claim_share, 1.0)
+        # The relative variance of the sample's total information.
+        self._total_variance = (interval - 1) * information_spread / summary.informative_row_count
+        weights = geometry.sum_cells(summary.gram @ geometry.constant) / summary.weight_total
+        self._cell_shares = np.maximum(weights, 1 / summary.informative_row_count)
+        # The deviation of a cell's sampling error, relative to that at `interval`: 0 if kept whole.
+        intervals = geometry.sum_cells(summary.interval_sums) / summary.weight_total
+        ratios = np.clip(intervals / self._cell_shares / (interval - 1), 0.0, 1.0)
+        self._cell_scales = np.sqrt(ratios)
+
+    def draw_first_step(self, pilot_variance: float) -> FloatArray:
+        """Return the error of a pilot, which has `pilot_variance` even without sampling."""
+        return self._draw_step(pilot_variance) + self._draw_sampled_step(self._score_variance)
+
+    def draw_second_step(self) -> FloatArray:
+        """Return the error that remains if the first step is taken with the sample's Hessian.
+
+        A cell's own error is its first step times the relative error of its information. That
+        product has a long tail, which few draws would miss, so only its sign is random.
+        """
+        geometry, gram = self._problem.geometry, self._problem.summary.claim_gram
+        claim_counts = np.maximum(geometry.sum_cells(gram @ geometry.constant), 1.0)
+        variance = (_LARGEST_PILOT_VARIANCE + self._score_variance) * self._total_variance
+        deviations = np.sqrt(variance / (claim_counts * self._cell_shares))
+        signs = np.sign(self._generator.standard_normal(len(deviations)))
+        cell_errors = _CELL_ERROR_DEVIATIONS * signs * self._cell_scales * deviations
+        step = self._draw_sampled_step(len(gram) * variance)
+        return step + geometry.combine_cells(geometry.center_cells(cell_errors, self._cell_shares))
+
+    def _draw_step(self, variance: float) -> FloatArray:
+        root = self._problem.claim_decomposition.inverse_root
+        return root @ self._generator.normal(0.0, math.sqrt(max(variance, 0.0)), len(root))
+
+    def _draw_sampled_step(self, variance: float) -> FloatArray:
+        step = self._draw_step(variance)
+        geometry = self._problem.geometry
+        shifts = geometry.center_cells(geometry.gather_cells(step), self._cell_shares)
+        return step + geometry.combine_cells(shifts * (self._cell_scales - 1))

@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
-from fewround.kernels.sums import Sums, compute_sums
+from fewround.kernels.sums import Sums, compute_gradient, compute_sums
 from fewround.model.columns import get_values
 from fewround.model.design import Design, EncodedBatch, Term
 from fewround.model.encoding import iterate_encoded_batches
@@ -103,6 +103,23 @@ def compute_cross_products(
     return compute_sums(design, FAMILIES_BY_NAME["gaussian"], estimate, batches)
 
 
+def compute_column_sums(design: Design, batch: EncodedBatch, values: FloatArray) -> FloatArray:
+    """Return X'`values`."""
+    rows = replace(
+        batch, response=Column("float", values), weights=None, exposure=None, offset=None
+    )
+    estimate = np.zeros(len(design.parameter_names))
+    return compute_gradient(design, FAMILIES_BY_NAME["gaussian"], estimate, [rows])
+
+
 def are_finite(arrays: Iterable[FloatArray]) -> bool:
     """Return whether `arrays` are small enough that a sum over all workers is finite."""
     return all(array.min() > -1e300 and array.max() < 1e300 for array in arrays)
+
+
+def replace_overflow(sums: dict[str, FloatArray]) -> dict[str, FloatArray]:
+    """Return `sums` with an "overflow_count" of 0, or zeros with a count of 1."""
+    if are_finite(sums.values()):
+        return sums | {"overflow_count": np.zeros(1)}
+    zeros = {name: np.zeros_like(array) for name, array in sums.items()}
+    return zeros | {"overflow_count": np.ones(1)}

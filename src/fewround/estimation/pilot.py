@@ -39,6 +39,7 @@ class PairSolution:
 @dataclass(frozen=True, slots=True)
 class Pilot:
     estimate: FloatArray
+    is_biased: bool
     pairs: Pairs  # which pairs it solves
     local_fit_count: int
     unconverged_fit_count: int
@@ -65,7 +66,14 @@ def run_pilot(
         solution, count = solve_pairs(problem, request.anchor, sums, 0), count + 1
         evaluated_count += round(sums["counts"][3])
     return Pilot(
-        solution.estimate, pairs, fit_count, unconverged_count, row_count, evaluated_count, count
+        solution.estimate,
+        solution.bias >= _BIAS_LIMIT,
+        pairs,
+        fit_count,
+        unconverged_count,
+        row_count,
+        evaluated_count,
+        count,
     )
 
 

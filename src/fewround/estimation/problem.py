@@ -73,11 +73,13 @@ def define_problem(design: Design, sampling: Sampling) -> Generator[Exchange, Ag
         summary = yield from summarize_rows(design, sampling)
     decompositions = [Decomposition(gram) for gram in summary.side_grams]
     family = get_family(design.specification)
-    is_suspect = not all(decomposition.is_well_conditioned for decomposition in decompositions)
+    has_singular_gram = not all(
+        decomposition.is_well_conditioned for decomposition in decompositions
+    )
     # A uniform sample often lacks a rare level. Without a boundary there is no separation, and
     # the rounds reveal aliasing, so the diagnosis can wait until they fail.
-    is_deferred = is_suspect and family.lower_boundary is None and sampling.interval > 1
-    if is_suspect and not is_deferred:
+    is_deferred = has_singular_gram and family.lower_boundary is None and sampling.interval > 1
+    if has_singular_gram and not is_deferred:
         yield from diagnose_design(design)
     if min(summary.side_counts) == 0:
         raise RefusalError(

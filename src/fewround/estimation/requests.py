@@ -4,6 +4,7 @@ from fewround.estimation.diagnosis import DiagnosisRequest
 from fewround.estimation.evaluation import RoundRequest
 from fewround.estimation.likelihood import LikelihoodRequest
 from fewround.estimation.local_fits import PilotRequest
+from fewround.estimation.score_round import ScoreRequest
 from fewround.estimation.summary import SummaryRequest
 
 __all__ = [
@@ -11,5 +12,6 @@ __all__ = [
     "LikelihoodRequest",
     "PilotRequest",
     "RoundRequest",
+    "ScoreRequest",
     "SummaryRequest",
 ]

@@ -17,6 +17,8 @@ from fewround.estimation.evaluation import Evaluation, correct_intercept, evalua
 from fewround.estimation.matrices import Decomposition
 from fewround.estimation.null_model import NullFit, complete_null_fit, update_null_fit
 from fewround.estimation.problem import Problem
+from fewround.estimation.sampling import Sampling
+from fewround.estimation.score_round import run_score_round
 from fewround.estimation.steps import adjust_step, shorten_step
 from fewround.limits import MAXIMUM_ROUND_COUNT
 from fewround.protocol.aggregate import Aggregate, FloatArray
@@ -65,19 +67,25 @@ class _NewtonStep:
 
 
 def run_rounds(
-    problem: Problem, estimate: FloatArray, tolerance: float
+    problem: Problem, estimate: FloatArray, tolerance: float, sampling: Sampling | None = None
 ) -> Generator[Exchange, Aggregate, Convergence]:
-    """Iterate from any `estimate`, in working parameters, to a certified solution."""
+    """Iterate from any `estimate`, in working parameters, to a certified solution.
+
+    With `sampling`, the first round takes its Hessian from that sample.
+    """
     null_fit = NullFit(compute_null_intercept(problem), math.inf, is_accurate=False)
     newton: _NewtonStep | None = None
     rounds: list[RoundOutcome] = []
+    if sampling is not None:
+        estimate = yield from run_score_round(problem, sampling, estimate)
+        rounds.append(RoundOutcome(problem.transform @ estimate, None))
     while len(rounds) < MAXIMUM_ROUND_COUNT:
         null_intercept = None if null_fit.is_accurate else null_fit.intercept
         sums, null_sums = yield from evaluate_estimate(problem, estimate, null_intercept)
         if null_sums is not None:
             null_fit = update_null_fit(problem, null_fit, null_sums)
         sums = sums and correct_intercept(problem, sums)
-        origin, deviance_limit = _get_retreat_origin(problem, newton, null_fit)
+        origin, deviance_limit = _get_backtrack_origin(problem, newton, null_fit)
         if sums is None or _is_overshoot(problem, sums, origin, deviance_limit):
             estimate = origin + shorten_step(problem.geometry, origin, estimate - origin)
             rounds.append(RoundOutcome(problem.transform @ estimate, None))
@@ -106,7 +114,7 @@ def _compute_newton_step(problem: Problem, sums: Evaluation) -> _NewtonStep:
     return _NewtonStep(problem, sums, decomposition, step, solution)
 
 
-def _get_retreat_origin(
+def _get_backtrack_origin(
     problem: Problem, newton: _NewtonStep | None, null_fit: NullFit
 ) -> tuple[FloatArray, float]:
     """Return the last good estimate, and the deviance above which a move from it is undone."""

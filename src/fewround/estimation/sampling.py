@@ -9,12 +9,14 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
-from fewround.estimation.geometry import IndexArray
-from fewround.kernels.selection import concatenate_batches, find_nonzero_rows, select_rows
+from fewround.estimation.rare_levels import RareRowFinder
+from fewround.kernels.selection import RowIndices, concatenate_batches, mark_other_rows, select_rows
 from fewround.model.columns import get_values
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.families import Family, get_family
+from fewround.model.row_loops import find_true_indices, gather_entries
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column, RowSource
 
@@ -32,6 +34,12 @@ class Sampling(Struct, frozen=True, kw_only=True):
     pooled_row_count: int  # the selected rows of all workers
     minimum_row_count: int
     leaf_count: int  # rows are assigned at random to this many sub-blocks
+
+
+@dataclass(frozen=True, slots=True)
+class _Stratum:
+    indices: RowIndices  # of the sampled rows in their batch
+    interval: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -89,69 +97,81 @@ def draw_sample(
     discard_sample(source)
     interval, claim_share, claim_allowance = plan_task_sample(design, sampling, source)
     family, generator = get_family(design.specification), np.random.default_rng(source.row_count)
-    parts = []
+    parts: list[list[Leaf]] = [[] for _ in range(sampling.leaf_count)]
+    finder = RareRowFinder(design, interval)
     for batch in batches:
-        if interval == 1 or family.lower_boundary is None:
-            rows = select_rows(batch, _draw_indices(batch.row_count, interval, generator))
-            parts.append(Leaf(rows, np.full(rows.row_count, float(interval))))
-        else:
-            allowance = max(claim_allowance, int(claim_share * batch.row_count))
-            part, claim_count = _draw_strata(family, batch, interval, allowance, generator)
-            parts.append(part)
-            claim_allowance -= claim_count
-    leaves = _divide_parts(parts, sampling.leaf_count, generator)
-    return store_sample(source, Sample(sampling, leaves))
+        allowance = max(claim_allowance, int(claim_share * batch.row_count))
+        is_claim = _mark_claims(family, batch) if interval > 1 else np.zeros(batch.row_count, bool)
+        strata = _draw_strata(is_claim, finder.find_rows(batch), interval, allowance, generator)
+        claim_allowance -= len(strata[-1].indices)
+        _divide_strata(batch, strata, parts, generator)
+    return store_sample(source, Sample(sampling, list(map(_join_parts, parts))))
 
 
-def _draw_indices(count: int, interval: int, generator: np.random.Generator) -> IndexArray:
+def _draw_indices(count: int, interval: int, generator: np.random.Generator) -> RowIndices:
     """Draw one index from each run of `interval`; a fixed stride could follow a period."""
-    indices = np.arange(0, count, interval)
+    indices = np.arange(0, count, interval, dtype=np.uint32)
     indices += generator.integers(interval, size=len(indices), dtype=np.uint32)
     return indices if indices[-1] < count else indices[:-1]
 
 
+def _mark_claims(family: Family, batch: EncodedBatch) -> NDArray[np.bool_]:
+    """Where most binomial responses are not 0, the rows below 1 take the role of the claims."""
+    if family.lower_boundary is None:
+        return np.zeros(batch.row_count, np.bool_)
+    is_claim = mark_other_rows(batch.response, 0)
+    if family.upper_boundary is not None and 2 * np.count_nonzero(is_claim) > batch.row_count:
+        return mark_other_rows(batch.response, family.upper_boundary)
+    return is_claim
+
+
 def _draw_strata(
-    family: Family,
-    batch: EncodedBatch,
+    is_claim: NDArray[np.bool_],
+    rare_rows: RowIndices,
     interval: int,
     allowance: int,
     generator: np.random.Generator,
-) -> tuple[Leaf, int]:
-    """Sample the rows without a claim, and keep those with one if there are at most `allowance`.
+) -> list[_Stratum]:
+    """Return a sample of the common rows, `rare_rows`, and the other claims.
 
-    Where most binomial responses are not 0, the rows below 1 take the role of the claims. Return
-    the rows in their order, in which memory is read fastest, and the number of claims among them.
+    The claims are sampled too if there are more than `allowance`. `is_claim` is overwritten.
     """
-    claims, common_response, claim_interval = find_nonzero_rows(batch.response), 0.0, 1
-    if family.upper_boundary is not None and 2 * len(claims) > batch.row_count:
-        common_response = family.upper_boundary
-        claims = np.flatnonzero(get_values(batch.response) != common_response)
+    is_claim[rare_rows] = False
+    claims, claim_interval = find_true_indices(is_claim), 1
     if len(claims) > allowance:
-        claim_interval = math.ceil(len(claims) * interval / batch.row_count)
+        claim_interval = math.ceil(len(claims) * interval / len(is_claim))
         claims = claims[_draw_indices(len(claims), claim_interval, generator)]
-    indices = _draw_indices(batch.row_count, interval, generator)
-    responses = get_values(replace(batch.response, values=batch.response.values[indices]))
-    indices = np.concatenate([indices[responses == common_response], claims])
-    rows = select_rows(batch, np.sort(indices, kind="stable"))
-    is_common = get_values(rows.response) == common_response
-    return Leaf(rows, np.where(is_common, float(interval), float(claim_interval))), len(claims)
+    is_claim[rare_rows] = True
+    indices = _draw_indices(len(is_claim), interval, generator)
+    indices = gather_entries(indices, find_true_indices(~gather_entries(is_claim, indices)))
+    return [_Stratum(indices, interval), _Stratum(rare_rows, 1), _Stratum(claims, claim_interval)]
 
 
-def _divide_parts(
-    parts: list[Leaf], leaf_count: int, generator: np.random.Generator
-) -> list[Leaf | None]:
-    """Assign the rows of `parts` to leaves at random. `parts` is emptied to free its memory."""
-    leaves: list[Leaf | None] = [None] * leaf_count
+def _divide_strata(
+    batch: EncodedBatch,
+    strata: list[_Stratum],
+    parts: list[list[Leaf]],
+    generator: np.random.Generator,
+) -> None:
+    """Assign the sampled rows to leaves at random, and append them to each leaf's `parts`."""
+    indices = np.concatenate([stratum.indices for stratum in strata])
+    stops = np.cumsum([len(stratum.indices) for stratum in strata])
+    labels = generator.integers(len(parts), size=len(indices), dtype=np.uint8)
+    for label, leaf_parts in enumerate(parts):
+        positions = find_true_indices(labels == label)
+        if len(positions):
+            counts = np.diff([0, *positions.searchsorted(stops.astype(np.uint32))])
+            intervals = np.repeat([float(stratum.interval) for stratum in strata], counts)
+            rows = select_rows(batch, gather_entries(indices, positions))
+            leaf_parts.append(Leaf(rows, intervals))
+
+
+def _join_parts(parts: list[Leaf]) -> Leaf | None:
+    """Return the weighted rows of `parts`, which is emptied to free its memory."""
     if not parts:
-        return leaves
-    rows = concatenate_batches([part.batch for part in parts])
-    all_intervals = np.concatenate([part.intervals for part in parts])
+        return None
+    batch = concatenate_batches([part.batch for part in parts])
+    intervals = np.concatenate([part.intervals for part in parts])
     parts.clear()
-    labels = generator.integers(leaf_count, size=rows.row_count, dtype=np.uint8)
-    for label in range(leaf_count):
-        indices = np.flatnonzero(labels == label)
-        if len(indices):
-            batch, intervals = select_rows(rows, indices), all_intervals[indices]
-            weights = intervals * (get_values(batch.weights) if batch.weights else 1.0)
-            leaves[label] = Leaf(replace(batch, weights=Column("float", weights)), intervals)
-    return leaves
+    weights = intervals * get_values(batch.weights) if batch.weights else intervals
+    return Leaf(replace(batch, weights=Column("float", weights)), intervals)

@@ -16,7 +16,7 @@ from fewround.protocol.aggregate import FloatArray
 _CELL_STEP_LIMIT = 5.0
 _MEAN_STEP_LIMIT = 2.0
 # After a step that raised the deviance: the limit on the growth of the predictor's range.
-_RETREAT_LIMIT = 2.0
+_BACKTRACK_LIMIT = 2.0
 _MINIMUM_RATIO = 1e-11
 
 
@@ -107,11 +107,11 @@ def shorten_step(geometry: Geometry, estimate: FloatArray, step: FloatArray) -> 
         )
 
     safe, unsafe = 0.0, 0.5
-    if compute_growth(unsafe) <= _RETREAT_LIMIT:
+    if compute_growth(unsafe) <= _BACKTRACK_LIMIT:
         return step * unsafe
     for _ in range(60):
         middle = (safe + unsafe) / 2
         safe, unsafe = (
-            (middle, unsafe) if compute_growth(middle) <= _RETREAT_LIMIT else (safe, middle)
+            (middle, unsafe) if compute_growth(middle) <= _BACKTRACK_LIMIT else (safe, middle)
         )
     return step * safe

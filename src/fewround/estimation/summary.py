@@ -8,6 +8,7 @@ import numpy as np
 from fewround.estimation.matrices import get_triangle_shape, pack_triangle, unpack_triangle
 from fewround.estimation.passes import (
     DesignRequest,
+    compute_column_sums,
     compute_cross_products,
     count_informative_rows,
     count_observations,
@@ -23,12 +24,13 @@ from fewround.estimation.sampling import (
 )
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.kernels.selection import select_rows
-from fewround.model.columns import get_values
+from fewround.model.columns import get_float_values
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.families import Family, get_family
+from fewround.model.row_loops import find_true_indices
 from fewround.protocol.aggregate import Aggregate, FloatArray, merge_aggregates
 from fewround.protocol.exchange import Exchange
-from fewround.protocol.rows import Column, RowSource
+from fewround.protocol.rows import RowSource
 
 # exp(offset - offset_center) is formed only within this range, where its products are finite.
 _OFFSET_LIMIT = 200.0
@@ -49,6 +51,7 @@ class Summary:
     gram: FloatArray  # X'WX
     response_sums: FloatArray  # X'Wy
     offset_sums: FloatArray  # X'W(offset + log(exposure)); zero with a log link
+    interval_sums: FloatArray  # X'W(k - 1), where a sampled row stands for k rows
     weight_total: float
     response_total: float
     offset_total: float
@@ -57,6 +60,11 @@ class Summary:
     side_grams: tuple[FloatArray, ...]
     side_counts: tuple[float, ...]
     minimum_interval: int  # the densest sample that fits in every worker's memory
+
+    @property
+    def claim_gram(self) -> FloatArray:
+        """The entry of `side_grams` for the side with fewer rows."""
+        return self.side_grams[self.side_counts.index(min(self.side_counts))]
 
 
 class SummaryRequest(DesignRequest, frozen=True):
@@ -69,7 +77,7 @@ class SummaryRequest(DesignRequest, frozen=True):
         return {
             "exact": (3,),
             "gram": get_triangle_shape(size),
-            "vectors": (2, size),
+            "vectors": (3, size),
             "totals": (4,),
             "side_grams": (side_count, *get_triangle_shape(size)),
             "side_counts": (side_count,),
@@ -96,34 +104,35 @@ class SummaryRequest(DesignRequest, frozen=True):
         family, parts = get_family(self.design.specification), []
         for leaf in filter(None, sample.leaves):
             source.check_interrupt()
-            parts += [self._sum_responses(family, leaf.batch), self._sum_sides(family, leaf)]
+            parts += [self._sum_responses(family, leaf), self._sum_sides(family, leaf)]
         return merge_aggregates(parts)
 
-    def _sum_responses(self, family: Family, batch: EncodedBatch) -> Aggregate:
-        response, offset, exposure, weights = (
-            _decode_floats(column, default, batch.row_count)
-            for column, default in (
-                (batch.response, 0.0),
-                (batch.offset, 0.0),
-                (batch.exposure, 1.0),
-                (batch.weights, 1.0),
-            )
+    def _sum_responses(self, family: Family, leaf: Leaf) -> Aggregate:
+        batch = leaf.batch
+        response = get_float_values(batch.response)
+        offset = None if batch.offset is None else get_float_values(batch.offset)
+        base, weights = (
+            np.ones(batch.row_count) if column is None else get_float_values(column)
+            for column in (batch.exposure, batch.weights)
         )
-        prior_weights = weights = weights * (exposure > 0)
-        exposure = np.where(exposure > 0, exposure, 1.0)
-        maxima = {}
+        if not base.all():
+            weights, base = weights * (base > 0), np.where(base > 0, base, 1.0)
+        prior_weight_total, maxima = weights.sum(), {}
         if family.link == "log":
-            maxima["offset"] = float(offset.max())
-            offset = np.clip(offset - self.offset_center, -_OFFSET_LIMIT, _OFFSET_LIMIT)
-            base = exposure * np.exp(offset)
-            response, weights, offset = response / base, weights * base, offset * 0.0
-        else:
-            offset = offset + np.log(exposure)
+            if offset is not None:
+                maxima["offset"] = float(offset.max())
+                offset = np.clip(offset - self.offset_center, -_OFFSET_LIMIT, _OFFSET_LIMIT)
+                base = base * np.exp(offset)
+            response, weights, offset = response / base, weights * base, None
+        elif batch.exposure is not None:
+            offset = np.log(base) + (0.0 if offset is None else offset)
         sums = compute_cross_products(self.design, batch, weights, response)
-        vectors = np.array([sums.gradient, sums.gradient * 0.0])
-        if offset.any():
-            vectors[1] = compute_cross_products(self.design, batch, weights, offset).gradient
-        totals = [weights.sum(), weights @ response, weights @ offset, prior_weights.sum()]
+        interval_sums = compute_column_sums(self.design, batch, weights * (leaf.intervals - 1))
+        vectors = np.array([sums.gradient, sums.gradient * 0.0, interval_sums])
+        totals = [weights.sum(), weights @ response, 0.0, prior_weight_total]
+        if offset is not None:
+            vectors[1] = compute_column_sums(self.design, batch, weights * offset)
+            totals[2] = weights @ offset
         return Aggregate(
             sums={
                 "gram": pack_triangle(sums.hessian),
@@ -136,18 +145,12 @@ class SummaryRequest(DesignRequest, frozen=True):
     def _sum_sides(self, family: Family, leaf: Leaf) -> Aggregate:
         grams, counts = [], []
         for is_on_side in find_sides(family, leaf.batch):
-            indices = np.flatnonzero(is_on_side)
+            indices = find_true_indices(is_on_side)
             rows, weights = select_rows(leaf.batch, indices), leaf.intervals[indices]
             sums = compute_cross_products(self.design, rows, weights, weights)
             grams.append(pack_triangle(sums.hessian))
             counts.append(weights.sum())
         return Aggregate(sums={"side_grams": np.array(grams), "side_counts": np.array(counts)})
-
-
-def _decode_floats(column: Column | None, default: float, row_count: int) -> FloatArray:
-    if column is None:
-        return np.full(row_count, default)
-    return get_values(column).astype(np.float64, copy=False)
 
 
 def summarize_rows(design: Design, sampling: Sampling) -> Generator[Exchange, Aggregate, Summary]:
@@ -166,6 +169,7 @@ def summarize_rows(design: Design, sampling: Sampling) -> Generator[Exchange, Ag
         gram=unpack_triangle(sums["gram"]),
         response_sums=sums["vectors"][0],
         offset_sums=sums["vectors"][1],
+        interval_sums=sums["vectors"][2],
         weight_total=weight_total,
         response_total=response_total,
         offset_total=offset_total,

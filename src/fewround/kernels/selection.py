@@ -9,17 +9,25 @@ from numpy.typing import NDArray
 
 from fewround.model import columns
 from fewround.model.design import EncodedBatch
+from fewround.model.row_loops import find_true_indices, gather_entries
 from fewround.protocol.rows import Column
 
+RowIndices = NDArray[np.uint32]
 
-def find_nonzero_rows(column: Column) -> NDArray[np.intp]:
-    """Return the ascending indices of the rows whose value is not zero."""
+
+def mark_other_rows(column: Column, value: float) -> NDArray[np.bool_]:
+    """Return which rows do not equal `value`."""
     if column.dictionary is None:
-        return np.flatnonzero(column.values != 0)
-    zeros = np.flatnonzero(column.dictionary == 0).tolist()
-    if len(zeros) == 1:
-        return np.flatnonzero(column.values != zeros[0])
-    return np.flatnonzero((column.dictionary != 0).take(column.values))
+        return np.asarray(column.values != value)
+    matches = np.flatnonzero(column.dictionary == value).tolist()
+    if len(matches) == 1:
+        return np.asarray(column.values != matches[0])
+    return gather_entries(column.dictionary != value, column.values)
+
+
+def find_nonzero_rows(column: Column) -> RowIndices:
+    """Return the ascending indices of the rows whose value is not zero."""
+    return find_true_indices(mark_other_rows(column, 0))
 
 
 def select_rows(batch: EncodedBatch, indices: NDArray[Any]) -> EncodedBatch:

@@ -137,16 +137,6 @@ class _FactorEncoder:
             selection.add_error("invalid_value", self._factor.name, problem, row_count)
 
 
-def list_design_columns(design: Design) -> list[str]:
-    """Return the names of the columns that encoding reads."""
-    return Encoder(design).column_names
-
-
-def encode_batch(design: Design, batch: Batch) -> tuple[EncodedBatch, list[DataError]]:
-    """Select, validate and encode any rows. With errors, the encoded batch has no rows."""
-    return Encoder(design).encode(batch)
-
-
 def create_scoring_design(design: Design) -> Design:
     """Return `design` for rows to be scored: all are selected, and their response is zero."""
     return replace(design, roles=replace(design.roles, response=None, weights=None, where=None))

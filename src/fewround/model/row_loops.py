@@ -3,11 +3,17 @@
 from typing import Any
 
 import numpy as np
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.extending import intrinsic
 from numpy.typing import NDArray
 
 from fewround.compilation import compile_loop
 
 _TILE_ROW_COUNT = 2048
+_SPARSE_INTERVAL = 16  # hardware prefetchers do not follow indices that are further apart
+_PREFETCH_DISTANCE = 64  # in indices
 
 
 def _view_bits(array: NDArray[Any]) -> NDArray[Any]:
@@ -20,8 +26,17 @@ def _view_bits(array: NDArray[Any]) -> NDArray[Any]:
 def gather_entries(entries: NDArray[Any], indices: NDArray[Any]) -> NDArray[Any]:
     """Return `entries[indices]` for numeric `entries` and valid, unsigned `indices`."""
     output = np.empty(len(indices), entries.dtype)
-    _gather(_view_bits(entries), _view_bits(indices), output.view(f"u{entries.itemsize}"))
+    is_sparse = indices.itemsize == 4 and len(entries) > _SPARSE_INTERVAL * len(indices)
+    gather = _gather_sparse if is_sparse else _gather
+    gather(_view_bits(entries), _view_bits(indices), output.view(f"u{entries.itemsize}"))
     return output
+
+
+def find_true_indices(mask: NDArray[np.bool_]) -> NDArray[np.uint32]:
+    """Return `np.flatnonzero(mask)` for a contiguous `mask` of fewer than 2**32 entries."""
+    indices = np.empty(np.count_nonzero(mask) + 1, np.uint32)
+    _list_true_indices(_view_bits(mask), _view_bits(mask[: len(mask) & -8].view("u8")), indices)
+    return indices[:-1]
 
 
 def find_used_entries(indices: NDArray[Any], entry_count: int) -> NDArray[np.bool_]:
@@ -58,7 +73,9 @@ def compile_row_loops() -> None:
         indices = np.zeros(1, index_type)
         find_used_entries(indices, 1)
         for entry_type in (np.uint8, np.uint16, np.uint32, np.uint64):
-            gather_entries(np.zeros(1, entry_type), indices)
+            for entry_count in (1, 2 * _SPARSE_INTERVAL):
+                gather_entries(np.zeros(entry_count, entry_type), indices)
+    find_true_indices(np.zeros(1, np.bool_))
     compute_hashes(np.zeros(1, np.uint64), 0)
 
 
@@ -66,6 +83,50 @@ def compile_row_loops() -> None:
 def _gather(entries: NDArray[Any], indices: NDArray[Any], output: NDArray[Any]) -> None:
     for row in range(len(indices)):
         output[row] = entries[indices[row]]
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def _prefetch_entry(_: Any, entries: Any, _index: Any) -> Any:
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> None:
+        data = context.make_array(entries)(context, builder, arguments[0]).data
+        address = builder.bitcast(builder.gep(data, [arguments[1]]), cgutils.voidptr_t)
+        operands = [address, *map(cgutils.int32_t, (0, 3, 1))]  # read, all cache levels, data
+        function_type = ir.FunctionType(ir.VoidType(), [operand.type for operand in operands])
+        function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
+        builder.call(function, operands)
+
+    return types.void(entries, types.intp), generate
+
+
+@compile_loop
+def _gather_sparse(entries: NDArray[Any], indices: NDArray[Any], output: NDArray[Any]) -> None:
+    for row in range(len(indices)):
+        _prefetch_entry(entries, indices[min(row + _PREFETCH_DISTANCE, len(indices) - 1)])
+        output[row] = entries[indices[row]]
+
+
+@compile_loop
+def _list_true_indices(
+    mask: NDArray[np.uint8], words: NDArray[np.uint64], indices: NDArray[np.uint32]
+) -> None:
+    """No branch depends on `mask`: a candidate is always written, and kept if it is true.
+
+    `words` is `mask` in groups of 8, and `indices` has one spare entry.
+    """
+    candidates, count = np.empty(_TILE_ROW_COUNT, np.uint32), np.uint32(0)
+    for start in range(0, len(words), _TILE_ROW_COUNT):
+        candidate_count = np.uint32(0)
+        for offset, word in enumerate(words[start : start + _TILE_ROW_COUNT]):
+            candidates[candidate_count] = 8 * (start + offset)
+            candidate_count += np.uint32(word != 0)
+        for first in candidates[:candidate_count]:
+            for offset in range(8):
+                index = first + np.uint32(offset)
+                indices[count] = index
+                count += np.uint32(mask[index] != 0)
+    for row in range(8 * len(words), len(mask)):
+        indices[count] = row
+        count += np.uint32(mask[row] != 0)
 
 
 @compile_loop

@@ -24,6 +24,7 @@ from fewround.model.evaluation import evaluate_expression
 from fewround.model.expressions import Expression, get_column_note, list_columns
 from fewround.model.families import Family
 from fewround.model.operands import KIND_NAMES, EvaluationError
+from fewround.model.row_loops import find_true_indices
 from fewround.protocol.aggregate import DataError
 from fewround.protocol.rows import Batch, Column
 
@@ -84,7 +85,7 @@ class Selection:
         row_indices = None
         if plan.roles.where is not None:
             is_selected = self._select_rows(batch, plan, {} if memo is None else memo)
-            row_indices = np.flatnonzero(is_selected).astype(np.uint32)
+            row_indices = find_true_indices(is_selected)
             self.row_count = len(row_indices)
         if self.row_count:  # excluded rows may even lack a column
             self._columns = self._read_columns(batch, plan, plan.value_names)

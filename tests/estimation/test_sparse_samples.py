@@ -1,0 +1,136 @@
+"""The rare levels of a sparse sample, and the first round that takes its Hessian from it."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from fewround.estimation.fit import fit_model
+from fewround.estimation.intervals import choose_sampling
+from fewround.estimation.problem import define_problem
+from fewround.estimation.rounds import run_rounds
+from fewround.estimation.sampling import draw_sample
+from fewround.estimation.score_round import ScoreRequest, run_score_round
+from fewround.estimation.settings import Settings
+from fewround.model.encoding import iterate_encoded_batches
+from fewround.model.row_loops import find_true_indices, gather_entries
+from fewround.protocol.specification import FitOptions, ModelSpecification
+from tests.support.designs import bind_tables
+from tests.support.oracle import fit_dense
+from tests.support.portfolios import (
+    FAMILY_FIELDS,
+    FORMULA,
+    check_against_oracle,
+    create_frame,
+    get_round_count,
+    split_rows,
+)
+from tests.support.rows import create_source, run_program
+
+SPARSE = Settings(sampling_interval=20, minimum_sample_row_count=1)
+CLAIMS_FORMULA = "y ~ C(a) + x"
+
+
+def create_claims(shares, row_count=400_000):
+    generator = np.random.default_rng(0)
+    levels = generator.choice(len(shares), row_count, p=np.array(shares) / sum(shares))
+    x = generator.random(row_count)
+    counts = generator.poisson(0.03 * np.exp(0.2 * (levels % 3) + 0.4 * x))
+    return pd.DataFrame({"a": levels, "x": x, "y": counts})
+
+
+def draw_levels(frame, family="poisson"):
+    """Return the level index and the weight of each sampled row."""
+    design = bind_tables(CLAIMS_FORMULA, frame, family=family).design
+    source = create_source(frame, batch_row_count=40_000)
+    sampling, batches = choose_sampling(SPARSE, len(frame)), iterate_encoded_batches(design, source)
+    leaves = draw_sample(design, sampling, source, batches).leaves
+    levels = np.concatenate([leaf.batch.factors[0].values for leaf in leaves])
+    return levels, np.concatenate([leaf.batch.weights.values for leaf in leaves])
+
+
+def fit_claims(frame, exchanges):
+    specification = ModelSpecification(formula=CLAIMS_FORMULA)
+    sources = [create_source(block) for block in split_rows(frame, [1, 2])]
+    return run_program(fit_model(specification, FitOptions(), settings=SPARSE), sources, exchanges)
+
+
+def create_sampled_problem(family):
+    frame = create_frame(family, 20_000)
+    design = bind_tables(FORMULA, frame, family=family, **FAMILY_FIELDS[family]).design
+    sources = [create_source(block) for block in split_rows(frame, [1, 2])]
+    problem = run_program(define_problem(design, choose_sampling(SPARSE, len(frame))), sources)
+    return problem, sources, fit_dense(frame, FORMULA, family, **FAMILY_FIELDS[family])
+
+
+@pytest.mark.parametrize("share", [0, 0.005, 0.5, 1])
+@pytest.mark.parametrize("size", [0, 1, 7, 8, 9, 16_384, 40_003])
+def test_true_indices_equal_those_of_numpy(size, share):
+    mask = (np.random.default_rng(0).random(size + 1) < share)[1:]  # not aligned
+    assert np.array_equal(find_true_indices(mask), np.flatnonzero(mask))
+
+
+@pytest.mark.parametrize("dtype", [np.uint8, np.int16, np.float32, np.float64])
+@pytest.mark.parametrize("index_count", [0, 1, 100])
+def test_sparse_gather_equals_indexing(dtype, index_count):
+    generator = np.random.default_rng(0)
+    entries = generator.integers(100, size=10_000).astype(dtype)
+    indices = generator.integers(len(entries), size=index_count, dtype=np.uint32)
+    assert np.array_equal(gather_entries(entries, indices), entries[indices])
+
+
+@pytest.mark.parametrize("family", ["poisson", "gaussian"])
+@pytest.mark.parametrize("shares", [[1, 600, 399], [1, 600, 2, 397]])
+def test_sample_has_each_row_of_a_rare_level_once(shares, family):
+    frame = create_claims(shares)
+    levels, weights = draw_levels(frame, family)
+    for level in np.flatnonzero(np.array(shares) < 10):
+        assert weights[levels == level].tolist() == [1.0] * (frame.a == level).sum()
+    assert np.bincount(levels, weights) == pytest.approx(np.bincount(frame.a), rel=0.03)
+
+
+@pytest.mark.parametrize("shares", [[1] * 10, [300] + [1] * 300])
+def test_sorted_or_numerous_levels_do_not_enlarge_the_sample(shares):
+    frame = create_claims(shares).sort_values("a")
+    levels, weights = draw_levels(frame)
+    assert len(levels) < (frame.y > 0).sum() + 1.1 * len(frame) / SPARSE.sampling_interval
+    assert weights.sum() == pytest.approx(len(frame), rel=0.01)
+
+
+def test_fit_with_a_sampled_first_hessian_is_certified_in_two_rounds():
+    frame, exchanges = create_claims([2, 600, 398]), []
+    result = fit_claims(frame, exchanges)
+    check_against_oracle(result, fit_dense(frame, CLAIMS_FORMULA))
+    assert result["manifest"]["pilot"]["is_first_hessian_sampled"]
+    assert [type(exchange.request) for exchange in exchanges].count(ScoreRequest) == 1
+    assert get_round_count(result) == [exchange.name for exchange in exchanges].count("round") == 2
+    assert result["manifest"]["diagnostics"]["round_drift_bounds"][0] is None
+
+
+def test_first_hessian_is_exact_if_the_sample_has_few_rows_per_level():
+    result = fit_claims(create_claims([1] * 100), [])
+    assert not result["manifest"]["pilot"]["is_first_hessian_sampled"]
+
+
+@pytest.mark.parametrize("family", FAMILY_FIELDS)
+def test_score_round_approaches_the_estimate_with_or_without_the_sample(family):
+    problem, sources, expected = create_sampled_problem(family)
+    root = np.linalg.cholesky(expected.covariance)
+    start = np.linalg.solve(problem.transform, expected.estimates + root.sum(axis=1))
+
+    def measure_remaining_share():
+        estimate = run_program(run_score_round(problem, problem.sampling, start), sources)
+        errors = np.linalg.solve(root, problem.transform @ estimate - expected.estimates)
+        return np.sqrt(np.mean(errors**2))
+
+    sampled_share = measure_remaining_share()
+    for source in sources:
+        source.memo.clear()
+    assert measure_remaining_share() < sampled_share < 0.5
+
+
+def test_rounds_recover_from_a_score_round_that_overflows():
+    problem, sources, expected = create_sampled_problem("poisson")
+    start = 800.0 * problem.geometry.constant
+    convergence = run_program(run_rounds(problem, start, 0.01, problem.sampling), sources)
+    errors = problem.transform @ convergence.solution.estimate - expected.estimates
+    assert np.abs(errors / expected.standard_errors).max() <= 0.01
