@@ -35,6 +35,14 @@ def test_slow_worker_gives_up_rows():
     assert count_rows(assign_ranges(candidates, {"w0": 0.25}, owners)["w0"]) < 20 * ROW_COUNT
 
 
+def test_moderate_differences_in_speed_move_few_cached_rows():
+    candidates, owners = create_candidates(20, 50), {}
+    before = assign_ranges(candidates, {}, owners)
+    speeds = {f"w{index}": 1.8 for index in range(0, 20, 4)}
+    after = assign_ranges(candidates, speeds, owners)
+    assert max(len(set(after[name]) - set(before[name])) for name in after) == 1
+
+
 def test_large_block_is_divided_among_its_holders():
     assigned = assign_ranges([(("a", 0, 3 * ROW_COUNT), ["x", "y", "z"])], {}, {})
     assert sorted(rows for ranges in assigned.values() for rows in ranges) == [

@@ -78,6 +78,7 @@ class ExchangeRun:
         self._exclusions: dict[tuple[str, str | None], float] = {}
         self._failure_counts: Counter[str] = Counter()
         self._has_hedges = False
+        self._repeated_task_count = 0  # the other tasks' times include decoding
         # The roster version that the tasks reflect; None once they need another review.
         self._scheduled_version: int | None = None
 
@@ -88,6 +89,7 @@ class ExchangeRun:
             for entry in plan
             if self._roster.get_liveness(entry.worker) is Liveness.READY
         ]
+        self._repeated_task_count = len(instructions)
         if (
             sum(entry.row_count for entry in self.outstanding.values())
             < self._job.snapshot.row_count
@@ -120,7 +122,7 @@ class ExchangeRun:
         self.covered_row_count += assignment.row_count
         elapsed = self._roster.now - assignment.assigned_at
         self._seconds_per_row.append(elapsed / assignment.row_count)
-        if message.seconds > _MINIMUM_TIMED_SECONDS:
+        if message.index < self._repeated_task_count and message.seconds > _MINIMUM_TIMED_SECONDS:
             self.rows_per_second.setdefault(worker, assignment.row_count / message.seconds)
         if self.unreachable or self._has_hedges:
             self._scheduled_version = None

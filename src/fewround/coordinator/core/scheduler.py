@@ -1,5 +1,6 @@
 """Assignment of row ranges to their holders."""
 
+import statistics
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 
@@ -9,6 +10,10 @@ from fewround.protocol.messages import RowRange
 _MINIMUM_PART_ROWS = 100_000
 # A range leaves the worker that has it cached only for one with less than this share of its time.
 _REBALANCE_RATIO = 0.75
+# Decoding a moved row costs more than a fit's passes over it, so a worker stops receiving at
+# this share of the median load, except from a straggler. See journal/assignment.md.
+_MOVE_SHARE = 0.01
+_STRAGGLER_RATIO = 1.5  # to the median load
 
 Candidate = tuple[RowRange, Sequence[str]]  # a range and the workers that may take it
 Owners = dict[tuple[str, int], str]  # by block id and start row, the worker that has it cached
@@ -45,11 +50,16 @@ def assign_ranges(
         loads[owner] += row_count * row_costs[owner]
 
     overload = min(loads.values(), default=0.0) / _REBALANCE_RATIO
+    median_load = statistics.median(loads.values() or [0.0])
+    straggler_load = _STRAGGLER_RATIO * median_load
+    move_limits = {name: load + _MOVE_SHARE * median_load for name, load in loads.items()}
     for row_range, holders, owner in owned:
         row_count = row_range[2] - row_range[1]
         for name in holders if loads[owner] > overload else ():
-            if loads[name] < _REBALANCE_RATIO * loads[owner] and (
-                loads[name] + row_count * row_costs[name] < loads[owner]
+            if (
+                loads[name] < _REBALANCE_RATIO * loads[owner]
+                and loads[name] + row_count * row_costs[name] < loads[owner]
+                and (loads[name] < move_limits[name] or loads[owner] > straggler_load)
             ):
                 loads[owner] -= row_count * row_costs[owner]
                 loads[name] += row_count * row_costs[name]
