@@ -1,0 +1,41 @@
+# Moving cached rows to faster workers
+
+## Problem
+
+On 12 one-core virtual machines with 50 million rows each and two replicas, loaded fits decoded
+files although every block was cached on some holder: their first exchange took 0.03 to 0.39 s, and
+0.4 to 1.0 s after a series of faults. The kernel alone ran at 11 to 20 ns per row on these
+machines, and one machine's figure changed from minute to minute.
+
+The scheduler balanced rows by each worker's speed, which it took from every exchange. In the first
+exchange only the workers that had just received files took long enough to be timed, so they looked
+slow, lost rows in the next fit, and their neighbours decoded in turn.
+
+## Costs
+
+Decoding a row takes 60 to 80 ns there, and it happens while all other workers wait. A fit's passes
+over that row take 30 to 50. So a move never pays within one fit, unless its source is far slower
+than the rest.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Never move a cached row | Not built. A machine that stays slow would set the time of every fit |
+| Move only at a ratio of 2 in place of 1.33 | Not built. It leaves the usual difference between processor generations unbalanced for good |
+| Report computation without decoding | Not built. A worker whose cache is too small is really slower, and should lose rows |
+| Time only tasks that repeat the previous exchange; smooth by 0.25, not 0.5; let a worker receive 1% of the median load per fit, except from a straggler | Chosen. The three parts were measured only together |
+
+The same machines, files and fault schedule, one series each. In the fault series one worker of the
+12 is killed or paused during each fit, and returns before the next.
+
+| Seconds, median and worst | Before | After |
+|---|---|---|
+| First exchange of 5 loaded fits | 0.19, 0.39 | 0.12, 0.16 |
+| 5 loaded fits | 2.99, 3.40 | 3.03, 3.21 |
+| 8 fits with a fault | 5.89, 7.96 | 4.45, 7.88 |
+
+The worst run after the change had one round of 5.1 s, whose cause was not found.
+
+The same series showed that a full cache decoded each moved block twice, because it admitted a
+column only at its second offer. `column-cache.md` has that change.
