@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from fewround.coordinator.core import events
+from fewround.coordinator.core import events, exchange
 from fewround.coordinator.core.machine import MAXIMUM_RUNNING_JOB_COUNT, Core
-from fewround.protocol.aggregate import Aggregate
+from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from fewround.protocol.datasets import Block, FileEntry, FileProblem, Inventory, Piece, Snapshot
 from fewround.protocol.messages import (
     Cancellation,
@@ -15,6 +15,7 @@ from fewround.protocol.messages import (
     ScanReply,
     Task,
     TaskFailure,
+    TaskRequest,
     count_rows,
 )
 
@@ -108,7 +109,7 @@ def test_duplicate_is_counted_once():
 def test_paused_worker_is_hedged_on_all_other_holders():
     scenario = Scenario(first="ab", second="cda", third="cdb")
     scenario.open_job()
-    scenario.core._owners.update({("a", 0): "first", ("b", 0): "first"})
+    scenario.core._planner.owners.update({("a", 0): "first", ("b", 0): "first"})
     scenario.core.roster.speeds["first"] = 2.0
     scenario.start_exchange()
     assert count_rows(scenario.tasks["first"][0].ranges) == 2 * ROW_COUNT
@@ -243,6 +244,57 @@ def test_worker_with_a_stalled_scan_counts_as_silent():
     assert scenario.outputs == [events.StartProgram("job", ["first"])]
 
 
+def test_later_job_reuses_the_assignment_until_the_holdings_change():
+    scenario = Scenario(first="ab", second="cd")
+    scenario.start_exchange(job_id="1")
+    scenario.paused = {"first", "second"}  # no scan replaces their inventories
+    scenario.open_job("2", committed_ids=None)
+    scenario.start_exchange(job_id="2")
+    assert scenario.tasks["first"][0].ranges is scenario.tasks["first"][1].ranges
+    scenario.paused.clear()
+    scenario.inventories = {"first": create_inventory("a"), "second": create_inventory("bcd")}
+    scenario.start_exchange(job_id="3")
+    assert scenario.tasks["first"][2].ranges == (("a", 0, ROW_COUNT),)
+
+
+def test_file_that_arrives_after_a_clean_scan_refuses_the_next_job():
+    scenario = Scenario(only="abcd")
+    scenario.open_job("1")
+    scenario.inventories["only"] = create_inventory("abcdn")
+    scenario.open_job("2")
+    assert scenario.outputs[-1].reason.terms == ("n.pq",)
+
+
+def test_task_is_repeated_only_for_its_own_worker():
+    scenario = Scenario(first="ab", second="cd")
+    scenario.start_exchange()
+    [task] = scenario.tasks["first"]
+    for worker in ("first", "second"):
+        scenario.handle_event(events.MessageReceived(worker, TaskRequest(task.token, task.index)))
+    assert (scenario.tasks["first"], len(scenario.tasks["second"])) == ([task, task], 1)
+
+
+def test_sums_beyond_the_memory_limit_are_added_on_arrival(monkeypatch):
+    monkeypatch.setattr(exchange, "_MAXIMUM_HELD_BYTES", 16)
+    scenario = Scenario(w="a", x="b", y="c", z="d")
+    scenario.start_exchange()
+    for index, worker in enumerate("zxwy"):
+        scenario.complete_task(worker, total=10.0**index)
+    aggregates = [entry.aggregate for entry in scenario.outputs[0].contributions]
+    assert sum(bool(aggregate.sums) for aggregate in aggregates) == 2
+    assert merge_aggregates(aggregates).sums == {"total": 1111}
+
+
+def test_slow_worker_with_fewer_rows_is_not_hedged_while_it_is_on_time():
+    scenario = Scenario(first="abcd", second="abcd")
+    scenario.core.roster.speeds["first"] = 1 / 3
+    scenario.start_exchange()
+    scenario.advance_time(6)
+    scenario.complete_task("second")
+    scenario.advance_time(1)
+    assert [count_rows(task.ranges) for task in scenario.tasks["second"]] == [3 * ROW_COUNT]
+
+
 def test_high_priority_job_starts_before_queued_jobs():
     scenario = Scenario(only="abcd")
     for index in range(MAXIMUM_RUNNING_JOB_COUNT + 1):
@@ -317,4 +369,4 @@ def test_state_of_replaced_blocks_is_freed():
         core.handle_event(events.WorkerConnected("only", block_ids))
         core.handle_event(events.MessageReceived("only", reply))
     assert core._holdings["claims"]._whole.keys() == set(block_ids)
-    assert core._owners.keys() == {(block_id, 0) for block_id in block_ids}
+    assert core._planner.owners.keys() == {(block_id, 0) for block_id in block_ids}

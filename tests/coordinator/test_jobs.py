@@ -106,7 +106,7 @@ async def test_refusal_that_names_40000_paths_fits_in_etcd(tmp_path):
 
 @run_in_event_loop
 async def test_request_above_the_message_limit_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr(execution, "_MAXIMUM_REQUEST_BYTES", 10)
+    monkeypatch.setattr(execution, "_MAXIMUM_TASK_REQUEST_BYTES", 10)
     async with run_leader(SqliteStore(tmp_path)) as (leader, connection):
         job_id = (await leader.jobs.submit_job(SUBMISSION)).job_id
         answer_scan(leader, connection, await connection.scans.get(), "a")

@@ -1,9 +1,13 @@
 import random
 
-from fewround.coordinator.core.scheduler import assign_ranges
+from fewround.coordinator.core.scheduler import Schedule
 from fewround.protocol.messages import count_rows
 
 ROW_COUNT = 10**6
+
+
+def assign_ranges(candidates, speeds, owners):
+    return dict(Schedule(candidates, speeds, owners).list_parts())
 
 
 def create_candidates(worker_count, files_per_worker):
@@ -49,3 +53,14 @@ def test_large_block_is_divided_among_its_holders():
         ("a", index * ROW_COUNT, (index + 1) * ROW_COUNT) for index in range(3)
     ]
     assert len(assigned) == 3
+
+
+def test_rebalancing_keeps_every_range_and_the_parts_of_unaffected_workers():
+    candidates, owners = create_candidates(100, 50), {}
+    schedule = Schedule(candidates, {}, owners)
+    before = dict(schedule.list_parts())
+    schedule.rebalance_rows({"w0": 0.5}, owners)
+    after = dict(schedule.list_parts())
+    assert after["w0"].row_count < 0.8 * before["w0"].row_count
+    assert sum(after[name] is before[name] for name in after) > 80
+    assert sorted(rows for part in after.values() for rows in part) == sorted(dict(candidates))

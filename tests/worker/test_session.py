@@ -1,15 +1,25 @@
 import asyncio
 import subprocess
 import sys
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import numpy as np
 import pytest
 
 from fewround.protocol.aggregate import Aggregate
-from fewround.protocol.datasets import FileEntry, Inventory, StoreMark
-from fewround.protocol.messages import Contribution, Scan, ScanReply, Token, decode_worker_message
+from fewround.protocol.codec import encode_value
+from fewround.protocol.datasets import FileEntry, Inventory, Piece, StoreMark
+from fewround.protocol.messages import (
+    Contribution,
+    Scan,
+    ScanReply,
+    Task,
+    TaskRequest,
+    Token,
+    decode_worker_message,
+)
+from fewround.protocol.packing import pack_ranges, unpack_ranges
 from fewround.request_types import PROTOCOL_VERSION, compute_protocol_version
 from fewround.store.marks import MarkFile
 from fewround.worker import session
@@ -35,6 +45,27 @@ async def test_scan_that_raises_is_reported_as_a_problem():
     service = InventoryService(Mock(**{"scan.side_effect": MemoryError}), Mock())
     reply = await service.answer_scan(Scan(1, "claims", None, None))
     assert "MemoryError" in reply.inventory.problems[0].message
+
+
+def test_packed_ranges_take_one_bit_per_file_and_name_each_row_once():
+    files = [FileEntry(str(index), f"{index:032x}", 10) for index in range(4000)]
+    files += [FileEntry("copy", files[0].block_id, 10), FileEntry("p", "p", 5, 0, Piece(9, 2, 7))]
+    ranges = [(file.block_id, 0, 10) for file in files[:4000:2]]
+    ranges += [("p", 2, 7), (files[1].block_id, 3, 10)]
+    packed = pack_ranges(ranges, Inventory(tuple(files)), "version")
+    assert sorted(unpack_ranges(packed, Inventory(tuple(files)))) == sorted(ranges)
+    assert len(encode_value(packed)) < 600
+
+
+@run_in_event_loop
+async def test_task_packed_for_an_earlier_inventory_is_requested_again():
+    service = InventoryService(Mock(**{"scan.side_effect": lambda _: Inventory()}), Mock())
+    first = await service.answer_scan(Scan(1, "claims", None, None))
+    await service.answer_scan(Scan(2, "claims", None, None))
+    token, socket = Token(1, "job", 0, ""), AsyncMock()
+    task = Task(token, 3, (0, 0), "claims", (), b"", pack_ranges([], Inventory(), first.version))
+    await session.Session(Mock(inventories=service), socket)._handle_message(task)
+    assert decode_worker_message(socket.send_bytes.call_args.args[0]) == TaskRequest(token, 3)
 
 
 def test_oversized_reply_is_replaced_by_its_reason(monkeypatch):

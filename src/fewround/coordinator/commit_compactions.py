@@ -132,7 +132,6 @@ async def run_fingerprint_job(leader: Leader, snapshot: Snapshot) -> Mapping[str
         committed_ids=None,
         priority=_PRIORITY,
         submitted_at=time.time(),
-        age=0.0,
         delay_timeout=_DELAY_TIMEOUT_SECONDS,
     )
     task = asyncio.create_task(Execution(leader.driver, job, _request_fingerprints(), set()).run())

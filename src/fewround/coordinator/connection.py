@@ -1,20 +1,19 @@
 """The coordinator's end of one worker's WebSocket."""
 
-import asyncio
+import struct
 import time
-from collections.abc import AsyncIterator
-from contextlib import suppress
+from collections.abc import Callable
 
 import msgspec
 import structlog
 from aiohttp import WSMsgType, web
 
-from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
+from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import CoordinatorMessage, WorkerMessage, decode_worker_message
 
 # A worker that reconnects may get a task and a scan for every job at once.
-_MAXIMUM_QUEUED_MESSAGE_COUNT = 4 * MAXIMUM_UNFINISHED_JOB_COUNT
+_MAXIMUM_BUFFERED_BYTES = 8 * MAXIMUM_MESSAGE_BYTES
 
 logger = structlog.get_logger()
 
@@ -30,36 +29,52 @@ class WorkerConnection:
         self.heard_at = time.monotonic()
         self._socket = socket
         self._transport = request.transport
-        self._queue: asyncio.Queue[bytes] = asyncio.Queue()
-        self._writer = asyncio.create_task(self._write_messages())
 
     def send_message(self, message: CoordinatorMessage) -> int:
-        """Queue `message` and return its size in bytes."""
-        content = encode_value(message)
-        self._queue.put_nowait(content)
-        if self._queue.qsize() > _MAXIMUM_QUEUED_MESSAGE_COUNT:
-            self.close()
+        """Buffer `message` and return its size in bytes.
+
+        The frame is written here, since aiohttp's coroutine would need a task and a queue.
+        """
+        content, transport = encode_value(message), self._transport
+        if transport and not transport.is_closing():
+            transport.write(_create_frame_header(len(content)) + content)
+            if transport.get_write_buffer_size() > _MAXIMUM_BUFFERED_BYTES:
+                self.close()
         return len(content)
 
-    async def iterate_messages(self) -> AsyncIterator[tuple[WorkerMessage, int]]:
-        """Yield each message with its size, until the connection closes or one is malformed."""
-        async for frame in self._socket:
+    async def receive_messages(self, handle_message: Callable[[WorkerMessage, int], None]) -> None:
+        """Pass on each message and its size, until the connection closes or one is malformed."""
+        while True:
+            try:
+                frame = await self._socket.receive()
+            except ConnectionError:  # from the reply to a ping
+                return
+            if frame.type is not WSMsgType.BINARY:
+                if frame.type in (WSMsgType.ERROR, WSMsgType.TEXT):
+                    cause = self._socket.exception() or frame.data
+                    is_lost = isinstance(cause, OSError)
+                    event = "connection_lost" if is_lost else "invalid_message"
+                    logger.warning(
+                        event, worker=self.name, error=f"{frame.type.name}: {cause!s:.200}"
+                    )
+                return
             self.heard_at = time.monotonic()
             try:
-                if frame.type is not WSMsgType.BINARY:
-                    raise ValueError(f"{frame.type.name} frame: {self._socket.exception()}")
                 message = decode_worker_message(frame.data)
             except (msgspec.DecodeError, ValueError, RecursionError) as error:
                 logger.warning("invalid_message", worker=self.name, error=str(error))
                 return
-            yield message, len(frame.data)
+            handle_message(message, len(frame.data))
 
     def close(self) -> None:
-        self._writer.cancel()
         if self._transport:
             self._transport.abort()
 
-    async def _write_messages(self) -> None:
-        with suppress(ConnectionError):
-            while True:
-                await self._socket.send_bytes(await self._queue.get())
+
+def _create_frame_header(length: int) -> bytes:
+    """Return the header of a final, binary, unmasked frame (RFC 6455, section 5.2)."""
+    if length < 126:
+        return struct.pack("!BB", 0x82, length)
+    if length < 2**16:
+        return struct.pack("!BBH", 0x82, 126, length)
+    return struct.pack("!BBQ", 0x82, 127, length)

@@ -39,7 +39,7 @@ class _ManifestBlock(Struct, gc=False):
     id: str
     path: str
     row_count: int
-    workers: list[str]
+    workers: tuple[str, ...]
 
 
 @dataclass(frozen=True, slots=True)
@@ -112,24 +112,20 @@ def insert_blocks(stored: bytes, snapshot: Snapshot) -> bytes:
     entries = msgspec.json.decode(manifest["rounds"], type=list[Raw]) or msgspec.json.decode(
         manifest["exchanges"], type=list[Raw]
     )
-    blocks = [
-        _ManifestBlock(block.id, block.path, block.row_count, []) for block in snapshot.blocks
-    ]
+    workers: list[tuple[str, ...]] = [()] * len(snapshot.blocks)
     for coverage in msgspec.json.decode(entries[-1], type=_Entry).contributions:
-        for index in (*coverage.blocks, *(index for index, _, _ in coverage.ranges)):
-            if coverage.worker not in blocks[index].workers:
-                blocks[index].workers.append(coverage.worker)
+        worker = (coverage.worker,)
+        for index in coverage.blocks:
+            workers[index] = worker
+        for index, _, _ in coverage.ranges:
+            if coverage.worker not in workers[index]:
+                workers[index] += worker
+    blocks = list(map(_ManifestBlock, *snapshot.block_columns, workers))
     document["manifest"] = manifest | {"blocks": blocks}
     return _encode_json(document)
 
 
 def _describe_coverage(accepted: AcceptedContribution, snapshot: Snapshot) -> _Coverage:
-    coverage = _Coverage(accepted.worker, str(accepted.token), [], [])
-    for block_id, start, stop in accepted.ranges:
-        index = snapshot.block_indices[block_id]
-        if stop - start == snapshot.blocks[index].row_count:
-            coverage.blocks.append(index)
-        else:
-            coverage.ranges.append((index, start, stop))
-    coverage.blocks.sort()
-    return coverage
+    return _Coverage(
+        accepted.worker, str(accepted.token), *accepted.ranges.compute_coverage(snapshot)
+    )

@@ -6,6 +6,8 @@ from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
+from msgspec.structs import replace
+
 from fewround.coordinator.core.events import (
     Event,
     ExchangeRequested,
@@ -43,7 +45,9 @@ class Driver:
     def handle_event(self, event: Event) -> None:
         for instruction in self.core.handle_event(event):
             match instruction:
-                case Send(worker, message):
+                case Send(worker, message, packed_ranges):
+                    if packed_ranges:
+                        message = replace(message, ranges=(), packed_ranges=packed_ranges)
                     byte_count = self._send_message(worker, message)
                     self._count_bytes(message, byte_count)
                 case ReportInventories(request_id):

@@ -21,7 +21,7 @@ from fewround.protocol.codec import encode_value
 from fewround.protocol.exchange import Exchange, Program
 from fewround.protocol.tokens import compute_estimate_digest
 
-_MAXIMUM_REQUEST_BYTES = MAXIMUM_MESSAGE_BYTES * 7 // 8  # the rest of a task is its row ranges
+_MAXIMUM_TASK_REQUEST_BYTES = MAXIMUM_MESSAGE_BYTES * 7 // 8  # the rest is for row ranges
 
 
 class Execution:
@@ -105,10 +105,10 @@ class Execution:
         self._round_count += exchange.name == ROUND_NAME
         start_time, start_bytes = time.perf_counter(), self._driver.byte_counts[job_id]
         request = encode_value(exchange.request)
-        if len(request) > _MAXIMUM_REQUEST_BYTES:
+        if len(request) > _MAXIMUM_TASK_REQUEST_BYTES:
             message = (
                 f"The request of the exchange {exchange.name!r} has {len(request):,} bytes, and "
-                f"the limit is {_MAXIMUM_REQUEST_BYTES:,}. Use fewer levels or shorter labels."
+                f"the limit is {_MAXIMUM_TASK_REQUEST_BYTES:,}. Use fewer levels or shorter labels."
             )
             raise RefusalError("limit_exceeded", message)
         estimate = exchange.details.get("estimate", ())

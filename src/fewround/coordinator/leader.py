@@ -8,6 +8,7 @@ from enum import IntEnum, auto
 from typing import Literal
 
 import structlog
+from msgspec.structs import replace
 
 from fewround import __version__
 from fewround.coordinator.connection import WorkerConnection
@@ -25,9 +26,10 @@ from fewround.protocol.api import FINAL_STATES, ClusterStatus, WorkerStatus
 from fewround.protocol.datasets import StoreMark
 from fewround.protocol.messages import (
     MAXIMUM_RECONNECT_SECONDS,
-    Bulletin,
+    Announcement,
     CoordinatorMessage,
     Hello,
+    Scan,
     Welcome,
     WorkerMessage,
 )
@@ -38,7 +40,7 @@ _TICK_SECONDS = 0.025
 # The core's clock advances by at most this much per tick, so that a busy or paused coordinator
 # does not mistake its own delay for the silence of its workers.
 _MAXIMUM_TICK_SECONDS = 0.1
-_BUSY_BULLETIN_SECONDS = 1.0
+_ANNOUNCEMENT_BATCH_SIZE = 32
 RECONNECT_GRACE_SECONDS = 2 * MAXIMUM_RECONNECT_SECONDS
 
 logger = structlog.get_logger()
@@ -77,8 +79,8 @@ class Leader:
         self._has_later_mark = False  # either the store is old or this term has ended
         self._access = Access.NONE
         self._is_ended = False
-        self._bulletin: Bulletin | None = None
-        self._bulletin_time = 0.0
+        self._announcement: Announcement | None = None
+        self._uninformed: set[str] = set()  # the admitted workers that lack the announcement
 
     async def run(self) -> None:
         """Serve until the store fails or the task is cancelled."""
@@ -123,17 +125,17 @@ class Leader:
     def drop_connection(self, connection: WorkerConnection) -> None:
         if self._admitted.get(connection.name) is connection:
             del self._admitted[connection.name]
+            self._uninformed.discard(connection.name)
             self.driver.handle_event(WorkerDisconnected(connection.name))
 
     def broadcast_bulletin(self) -> None:
-        """Tell the workers of a change in the store's position or in the active jobs."""
-        self._bulletin_time = time.monotonic()
-        bulletin = self._create_bulletin()
-        if bulletin != self._bulletin and self._is_confirmed and not self._has_later_mark:
-            self._bulletin = bulletin
-            self._marks.record_mark(bulletin.mark)
-            for connection in self._admitted.values():
-                connection.send_message(bulletin)
+        """Start to tell the workers of a change in the store's position or in the active jobs.
+
+        One batch is sent now and one in each tick, so that no request waits for all of them.
+        """
+        if announcement := self._update_announcement():
+            for _ in range(min(len(self._uninformed), _ANNOUNCEMENT_BATCH_SIZE)):
+                self._admitted[self._uninformed.pop()].send_message(announcement)
 
     def describe_cluster(self) -> ClusterStatus:
         core = self.driver.core
@@ -172,15 +174,13 @@ class Leader:
             self.driver.handle_event(TimeElapsed(min(elapsed, _MAXIMUM_TICK_SECONDS)))
             if not self._is_confirmed:
                 self._update_access()
-            if tick_time - self._bulletin_time > _BUSY_BULLETIN_SECONDS or not self.jobs.active:
-                self.broadcast_bulletin()
+            self.broadcast_bulletin()
 
     def _admit_worker(self, connection: WorkerConnection, hello: Hello) -> None:
         self._check_mark(hello.mark, f"worker {connection.name}")
         if not self._has_later_mark:
             self._admitted[connection.name] = connection
-            if self._is_confirmed:
-                connection.send_message(self._create_bulletin())
+            self._uninformed.add(connection.name)
             self.driver.handle_event(WorkerConnected(connection.name, hello.cached_block_ids))
 
     def _check_mark(self, mark: StoreMark | None, node: str) -> None:
@@ -206,7 +206,6 @@ class Leader:
             self._access = Access.CURRENT
             logger.info("serving", worker_count=len(self._admitted))
             self.jobs.resume_jobs()
-            self.broadcast_bulletin()
 
     def _has_heard_running_workers(self) -> bool:
         members = self.list_members()
@@ -217,10 +216,23 @@ class Leader:
             has_all_replies or self.driver.core.roster.now > LATE_SECONDS
         )
 
-    def _create_bulletin(self) -> Bulletin:
-        return Bulletin(self.repository.mark, frozenset(self.jobs.active))
+    def _update_announcement(self) -> Announcement | None:
+        """Return None unless the store is known to be current."""
+        if not self._is_confirmed or self._has_later_mark:
+            return None
+        mark, job_ids, known = self.repository.mark, self.jobs.active.keys(), self._announcement
+        if known is None or known.mark != mark or job_ids != known.active_job_ids:
+            self._announcement = Announcement(mark, frozenset(job_ids))
+            self._uninformed = set(self._admitted)
+            self._marks.record_mark(mark)
+        return self._announcement
 
     def _send_message(self, worker: str, message: CoordinatorMessage) -> int:
+        if isinstance(message, Scan):
+            announcement = self._update_announcement()
+            if announcement and worker in self._uninformed:
+                self._uninformed.remove(worker)
+                message = replace(message, announcement=announcement)
         return self._admitted[worker].send_message(message)
 
 

@@ -14,7 +14,7 @@ from fewround.coordinator.core.roster import SILENT_SECONDS
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import RECONNECT_GRACE_SECONDS, Access, Leader
 from fewround.node import sleep_before_retry
-from fewround.protocol.messages import Probe, Welcome
+from fewround.protocol.messages import Probe, Welcome, WorkerMessage
 from fewround.store.interface import (
     LeadershipLostError,
     Store,
@@ -75,10 +75,13 @@ class Coordinator:
         logger.info("worker_connected", worker=connection.name)
         if self.leader:
             connection.send_message(Welcome())
+
+        def handle_message(message: WorkerMessage, byte_count: int) -> None:
+            if self.leader and self._connections.get(connection.name) is connection:
+                self.leader.handle_message(connection, message, byte_count)
+
         try:
-            async for message, byte_count in connection.iterate_messages():
-                if self.leader and self._connections.get(connection.name) is connection:
-                    self.leader.handle_message(connection, message, byte_count)
+            await connection.receive_messages(handle_message)
         finally:
             self._drop_connection(connection)
 

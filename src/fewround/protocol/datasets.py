@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 DatasetName = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z")]
 BlockId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 RowCount = Annotated[int, Meta(ge=0, le=2**53)]
+RowRange = tuple[str, int, int]  # block id, start, stop
 
 
 class Piece(Struct, frozen=True, array_like=True, gc=False):
@@ -71,7 +72,13 @@ class Snapshot(Struct, frozen=True, dict=True):
         return {block.id: index for index, block in enumerate(self.blocks)}
 
     @cached_property
-    def ranges_by_block(self) -> dict[str, tuple[tuple[str, int, int], ...]]:
+    def block_columns(self) -> tuple[list[str], list[str], list[int]]:
+        """The ids, the paths and the row counts."""
+        blocks = self.blocks
+        return [b.id for b in blocks], [b.path for b in blocks], [b.row_count for b in blocks]
+
+    @cached_property
+    def ranges_by_block(self) -> dict[str, tuple[RowRange, ...]]:
         """The row range of each block that has rows. It must not be modified."""
         return {each.id: ((each.id, 0, each.row_count),) for each in self.blocks if each.row_count}
 

@@ -8,6 +8,8 @@ from msgspec import Raw, Struct
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import create_decoder
 from fewround.protocol.datasets import DatasetName, Inventory, StoreMark
+from fewround.protocol.datasets import RowRange as RowRange
+from fewround.protocol.packing import PackedRanges
 
 CONNECT_PATH = "/v1/workers/connect"
 # A ping is sent after this many idle seconds; a connection without a reply is closed.
@@ -15,8 +17,6 @@ PING_SECONDS = 10.0
 MAXIMUM_RECONNECT_SECONDS = 0.75
 BUSY_HEARTBEAT_SECONDS = 0.15
 IDLE_HEARTBEAT_SECONDS = 1.0
-
-RowRange = tuple[str, int, int]  # block id, start, stop
 
 
 class Token(Struct, frozen=True, array_like=True, gc=False):
@@ -43,7 +43,7 @@ class Probe(_Message, frozen=True):
     """A standby's test of the connection. The worker replies with `Heartbeat`."""
 
 
-class Bulletin(_Message, frozen=True):
+class Announcement(_Message, frozen=True):
     """The store's position, and the jobs whose state a worker should keep."""
 
     mark: StoreMark
@@ -58,6 +58,7 @@ class Scan(_Message, frozen=True):
     known_version: str | None
     job_id: str | None
     needs_first_inventory: bool = False
+    announcement: Announcement | None = None  # saves a message
 
 
 class Task(_Message, frozen=True):
@@ -67,6 +68,7 @@ class Task(_Message, frozen=True):
     dataset: DatasetName
     ranges: tuple[RowRange, ...]
     request: Raw
+    packed_ranges: PackedRanges | None = None  # replaces `ranges` on the wire
 
 
 class Cancellation(_Message, frozen=True):
@@ -114,8 +116,15 @@ class TaskFailure(_Message, frozen=True):
     message: str
 
 
-CoordinatorMessage = Welcome | Probe | Bulletin | Scan | Task | Cancellation
-WorkerMessage = Hello | Heartbeat | ScanReply | Contribution | TaskFailure
+class TaskRequest(_Message, frozen=True):
+    """Asks for a task with explicit ranges, because the worker's inventory has changed."""
+
+    token: Token
+    index: int
+
+
+CoordinatorMessage = Welcome | Probe | Announcement | Scan | Task | Cancellation
+WorkerMessage = Hello | Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest
 
 decode_coordinator_message = create_decoder(CoordinatorMessage).decode
 decode_worker_message = create_decoder(WorkerMessage).decode

@@ -48,7 +48,10 @@ def _serialize_write(method: _Method[_Parameters, _Result]) -> _Method[_Paramete
             async with self._write_lock:
                 return await method(self, *arguments, **keywords)
 
-        return await asyncio.shield(run_locked())
+        write = asyncio.create_task(run_locked())
+        # After a cancellation nobody else retrieves an error, which asyncio would then print.
+        write.add_done_callback(lambda _: write.cancelled() or write.exception())
+        return await asyncio.shield(write)
 
     return run_shielded
 

@@ -5,6 +5,7 @@ import itertools
 import secrets
 import time
 from collections import defaultdict
+from collections.abc import Set
 from dataclasses import dataclass, field
 
 import structlog
@@ -40,6 +41,7 @@ class InventoryService:
         self._scanner = scanner
         self._reader = reader
         self._states: defaultdict[str, _ScanState] = defaultdict(_ScanState)
+        self._first_inventories: dict[str, Inventory] = {}  # by job id
         self._sequence = itertools.count()
         self._reservation: asyncio.Task[object] | None = None
 
@@ -63,9 +65,22 @@ class InventoryService:
                 # A fit that follows a commit at once would otherwise compete with the reservation.
                 await asyncio.shield(self._reservation)
         changed = None if state.version == scan.known_version else state.inventory
+        first = state.inventory
+        if scan.job_id and first and not first.stall_reason:
+            first = self._first_inventories.setdefault(scan.job_id, first)
+        earlier = first if scan.needs_first_inventory and first is not state.inventory else None
         return ScanReply(
-            scan.scan_id, scan.dataset, scan.job_id, received_at, state.version, changed
+            scan.scan_id, scan.dataset, scan.job_id, received_at, state.version, changed, earlier
         )
+
+    def get_inventory(self, dataset: str, version: str) -> Inventory | None:
+        """Return None unless `version` is the latest."""
+        state = self._states[dataset]
+        return state.inventory if state.version == version else None
+
+    def retain_jobs(self, job_ids: Set[str]) -> None:
+        for job_id in self._first_inventories.keys() - job_ids:
+            del self._first_inventories[job_id]
 
     def _count_idle_checks(self, dataset: str, state: _ScanState) -> None:
         step_count = self._scanner.get_step_count(dataset)

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Coroutine
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 
 import aiohttp
@@ -18,7 +18,7 @@ from fewround.protocol.datasets import FileProblem, Inventory
 from fewround.protocol.messages import (
     BUSY_HEARTBEAT_SECONDS,
     IDLE_HEARTBEAT_SECONDS,
-    Bulletin,
+    Announcement,
     Cancellation,
     Contribution,
     CoordinatorMessage,
@@ -28,10 +28,12 @@ from fewround.protocol.messages import (
     Scan,
     ScanReply,
     Task,
+    TaskRequest,
     Welcome,
     WorkerMessage,
     decode_coordinator_message,
 )
+from fewround.protocol.packing import unpack_ranges
 from fewround.store.marks import MarkFile
 from fewround.worker.inventories import InventoryService
 from fewround.worker.runner import TaskRunner
@@ -46,7 +48,6 @@ class Worker:
     runner: TaskRunner
     marks: MarkFile
     leader_session: "Session | None" = None
-    first_scans: dict[str, ScanReply] = field(default_factory=dict)  # by job id
 
 
 class Session:
@@ -75,26 +76,40 @@ class Session:
         worker = self._worker
         match message:
             case Task():
-                self._start_request((message.token, message.index), self._run_task(message))
+                await self._start_task(message)
             case Scan():
+                if message.announcement:
+                    self._record_announcement(message.announcement)
                 self._start_request(message.scan_id, self._run_scan(message))
             case Cancellation(token, index) if (token, index) in self._requests:
                 self._requests[token, index].cancel()
-            case Bulletin(mark, active_job_ids):
-                if not worker.marks.record_mark(mark):
-                    raise ConnectionError("a later leader has replaced this coordinator")
-                if worker.leader_session and worker.leader_session is not self:
-                    worker.leader_session.cancel_requests()
-                worker.leader_session = self
-                worker.runner.retain_jobs(active_job_ids)
-                for job_id in worker.first_scans.keys() - active_job_ids:
-                    del worker.first_scans[job_id]
+            case Announcement():
+                self._record_announcement(message)
             case Probe():
                 await self._send_message(Heartbeat())
             case Welcome():
                 cached_block_ids = tuple(worker.reader.list_cached_blocks())
                 await self._send_message(Hello(worker.marks.mark, cached_block_ids))
                 self._group.create_task(self._send_heartbeats())
+
+    def _record_announcement(self, announcement: Announcement) -> None:
+        worker = self._worker
+        if not worker.marks.record_mark(announcement.mark):
+            raise ConnectionError("a later leader has replaced this coordinator")
+        if worker.leader_session and worker.leader_session is not self:
+            worker.leader_session.cancel_requests()
+        worker.leader_session = self
+        worker.runner.retain_jobs(announcement.active_job_ids)
+        worker.inventories.retain_jobs(announcement.active_job_ids)
+
+    async def _start_task(self, task: Task) -> None:
+        if packed := task.packed_ranges:
+            inventory = self._worker.inventories.get_inventory(task.dataset, packed.version)
+            if inventory is None:
+                await self._send_message(TaskRequest(task.token, task.index))
+                return
+            task = replace(task, ranges=unpack_ranges(packed, inventory))
+        self._start_request((task.token, task.index), self._run_task(task))
 
     def _start_request(self, key: object, coroutine: Coroutine[Any, Any, None]) -> None:
         if key in self._requests:  # a retransmission
@@ -108,15 +123,7 @@ class Session:
         await self._send_message(await self._worker.runner.run_task(task))
 
     async def _run_scan(self, scan: Scan) -> None:
-        reply = await self._worker.inventories.answer_scan(replace(scan, known_version=None))
-        first = reply
-        if scan.job_id and reply.inventory and not reply.inventory.stall_reason:
-            first = self._worker.first_scans.setdefault(scan.job_id, reply)
-        if scan.needs_first_inventory and first.version != reply.version:
-            reply = replace(reply, first_inventory=first.inventory)
-        if reply.version == scan.known_version:
-            reply = replace(reply, inventory=None)
-        await self._send_message(reply)
+        await self._send_message(await self._worker.inventories.answer_scan(scan))
 
     async def _send_heartbeats(self) -> None:
         while True:

@@ -4,6 +4,7 @@ from collections.abc import Container, Mapping
 
 from msgspec import Struct
 
+from fewround.coordinator.core.parts import Part
 from fewround.errors import Reason
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.datasets import Inventory, Snapshot
@@ -11,13 +12,14 @@ from fewround.protocol.messages import (
     Cancellation,
     Contribution,
     Heartbeat,
-    RowRange,
     Scan,
     ScanReply,
     Task,
     TaskFailure,
+    TaskRequest,
     Token,
 )
+from fewround.protocol.packing import PackedRanges
 
 
 class WorkerConnected(Struct, frozen=True):
@@ -31,7 +33,7 @@ class WorkerDisconnected(Struct, frozen=True):
 
 class MessageReceived(Struct, frozen=True):
     worker: str
-    message: Heartbeat | ScanReply | Contribution | TaskFailure
+    message: Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest
 
 
 class TimeElapsed(Struct, frozen=True):
@@ -44,7 +46,6 @@ class JobOpened(Struct, frozen=True, kw_only=True):
     committed_ids: Container[str] | None  # any other file refuses the job; None ignores them
     priority: int
     submitted_at: float
-    age: float = 0.0
     delay_timeout: float
 
 
@@ -82,12 +83,13 @@ Event = (
 class Send(Struct, frozen=True):
     worker: str
     message: Scan | Task | Cancellation
+    packed_ranges: PackedRanges | None = None  # a shorter form of a task's ranges
 
 
 class AcceptedContribution(Struct, frozen=True):
     worker: str
     token: Token  # as the worker sent it
-    ranges: tuple[RowRange, ...]
+    ranges: Part
     row_count: int
     aggregate: Aggregate
 

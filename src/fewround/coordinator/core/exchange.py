@@ -16,16 +16,18 @@ from fewround.coordinator.core.events import (
 )
 from fewround.coordinator.core.holdings import Holdings
 from fewround.coordinator.core.ledger import Discard, Ledger
+from fewround.coordinator.core.parts import Part
 from fewround.coordinator.core.roster import Liveness, Roster
-from fewround.coordinator.core.scheduler import Candidate, Owners, assign_ranges
+from fewround.coordinator.core.scheduler import Candidate, Schedule
 from fewround.coordinator.core.survey import RETRANSMISSION_SECONDS
+from fewround.protocol.aggregate import Aggregate, FloatArray
 from fewround.protocol.messages import (
     Cancellation,
     Contribution,
     RowRange,
     Task,
     TaskFailure,
-    count_rows,
+    TaskRequest,
 )
 
 _QUORUM_SHARE = 0.75
@@ -35,6 +37,8 @@ _SLOW_FACTOR = 2.0
 _SLOW_SLACK_SECONDS = 0.5
 _RETRY_SECONDS = 1.0
 _MAXIMUM_FAILURE_COUNT = 3  # of one worker in one exchange, without unreadable blocks
+# Beyond this size, sums are added as they arrive, so their last bits depend on that order.
+_MAXIMUM_HELD_BYTES = 2**28
 _MINIMUM_TIMED_SECONDS = 0.05  # shorter tasks measure overhead, not speed
 
 
@@ -42,7 +46,7 @@ _MINIMUM_TIMED_SECONDS = 0.05  # shorter tasks measure overhead, not speed
 class _Assignment:
     worker: str
     task: Task
-    row_count: int
+    part: Part
     assigned_at: float
     sent_at: float
     is_slow: bool = False
@@ -79,22 +83,22 @@ class ExchangeRun:
         self._failure_counts: Counter[str] = Counter()
         self._has_hedges = False
         self._repeated_task_count = 0  # the other tasks' times include decoding
+        self._reply_bytes = 8 * sum(map(math.prod, request.sum_shapes.values()))
+        self._held_sums: list[dict[str, FloatArray]] = []
         # The roster version that the tasks reflect; None once they need another review.
         self._scheduled_version: int | None = None
 
-    def start_tasks(self, plan: Iterable[AcceptedContribution], owners: Owners) -> list[Send]:
-        """Repeat the previous exchange's assignment where possible, since it is cached."""
+    def start_tasks(self, parts: Iterable[tuple[str, Part]]) -> list[Send]:
+        """Give each of `parts` to its worker if that is ready, and schedule the other rows."""
         instructions = [
-            self._create_task(entry.worker, entry.ranges, entry.row_count)
-            for entry in plan
-            if self._roster.get_liveness(entry.worker) is Liveness.READY
+            self._create_task(worker, part)
+            for worker, part in parts
+            if self._roster.get_liveness(worker) is Liveness.READY
         ]
-        self._repeated_task_count = len(instructions)
-        if (
-            sum(entry.row_count for entry in self.outstanding.values())
-            < self._job.snapshot.row_count
-        ):
-            return instructions + self._schedule_rows(owners)
+        self._repeated_task_count = len(instructions) if self.ledger.token.exchange_index else 0
+        row_count = sum(entry.part.row_count for entry in self.outstanding.values())
+        if row_count < self._job.snapshot.row_count:
+            return instructions + self._schedule_rows()
         self._scheduled_version = self._roster.version
         return instructions
 
@@ -107,23 +111,24 @@ class ExchangeRun:
         assignment = self._assignments[message.index]
         shapes = {name: array.shape for name, array in message.aggregate.sums.items()}
         if not message.aggregate.errors and (
-            message.row_count != assignment.row_count or shapes != self._request.sum_shapes
+            message.row_count != assignment.part.row_count or shapes != self._request.sum_shapes
         ):
             problem = "its reply does not have the requested rows and arrays"
             self.record_failure(worker, TaskFailure(message.token, message.index, None, problem))
             return None
         self.outstanding.pop(message.index, None)
-        if not self.ledger.accept(assignment.task.ranges):
+        if not self.ledger.accept(assignment.part):
             self._scheduled_version = None
             return Discard.OVERLAP
         self.accepted[message.index] = AcceptedContribution(
-            worker, message.token, assignment.task.ranges, assignment.row_count, message.aggregate
+            worker, message.token, assignment.part, assignment.part.row_count, message.aggregate
         )
-        self.covered_row_count += assignment.row_count
+        self._limit_held_sums(message.aggregate)
+        self.covered_row_count += assignment.part.row_count
         elapsed = self._roster.now - assignment.assigned_at
-        self._seconds_per_row.append(elapsed / assignment.row_count)
+        self._seconds_per_row.append(elapsed / assignment.part.row_count)
         if message.index < self._repeated_task_count and message.seconds > _MINIMUM_TIMED_SECONDS:
-            self.rows_per_second.setdefault(worker, assignment.row_count / message.seconds)
+            self.rows_per_second.setdefault(worker, assignment.part.row_count / message.seconds)
         if self.unreachable or self._has_hedges:
             self._scheduled_version = None
         return None
@@ -139,6 +144,11 @@ class ExchangeRun:
             else:
                 self._exclusions[worker, None] = math.inf
             self._scheduled_version = None
+
+    def repeat_task(self, worker: str, message: TaskRequest) -> list[Send]:
+        entry = self.outstanding.get(message.index)
+        is_running = entry and entry.worker == worker and self.ledger.is_current(message.token)
+        return [Send(worker, entry.task)] if entry and is_running else []
 
     def drop_worker(self, worker: str) -> None:
         """Forget the tasks of a closed connection; the worker cancels them itself."""
@@ -159,7 +169,9 @@ class ExchangeRun:
                 entry.sent_at = now
                 instructions.append(Send(entry.worker, entry.task))
             if seconds_per_row is not None and not entry.is_slow:
-                timeout = seconds_per_row * entry.row_count + _SLOW_SLACK_SECONDS
+                # A worker that is known to be slow has fewer rows, and needs as long as the others.
+                row_count = max(entry.part.row_count, self.covered_row_count / len(self.accepted))
+                timeout = seconds_per_row * row_count + _SLOW_SLACK_SECONDS
                 if now - entry.assigned_at > timeout:
                     entry.is_slow = True
                     self._scheduled_version = None
@@ -167,7 +179,7 @@ class ExchangeRun:
             self._exclusions = {key: at for key, at in self._exclusions.items() if at > now}
             self._scheduled_version = None
         if self._scheduled_version != self._roster.version:
-            instructions += self._cancel_overlapping_tasks() + self._schedule_rows({})
+            instructions += self._cancel_overlapping_tasks() + self._schedule_rows()
         return instructions
 
     def has_quorum(self) -> bool:
@@ -185,6 +197,15 @@ class ExchangeRun:
             for index in list(indices)
         ]
 
+    def _limit_held_sums(self, aggregate: Aggregate) -> None:
+        if aggregate.errors:
+            return
+        if len(self._held_sums) * self._reply_bytes < _MAXIMUM_HELD_BYTES:
+            self._held_sums.append(aggregate.sums)
+            return
+        for name, total in self._held_sums[-1].items():
+            total += aggregate.sums.pop(name)
+
     def _is_assigned(self, worker: str, message: Contribution | TaskFailure) -> bool:
         is_known = 0 <= message.index < len(self._assignments)
         return is_known and self._assignments[message.index].worker == worker
@@ -193,22 +214,26 @@ class ExchangeRun:
         return self.cancel_tasks(
             index
             for index, entry in self.outstanding.items()
-            if not self.ledger.is_disjoint(entry.task.ranges)
+            if not self.ledger.is_disjoint(entry.part)
         )
 
-    def _schedule_rows(self, owners: Owners) -> list[Send]:
+    def _schedule_rows(self) -> list[Send]:
         self._scheduled_version = self._roster.version
         ready = set(self._roster.list_workers(Liveness.READY))
-        pending = self.ledger.get_uncovered_rows().copy()
+        relied_on: dict[int, Part] = {}  # by id
         running: set[tuple[str, str]] = set()  # workers and blocks of the hedged tasks
         for entry in self.outstanding.values():
             entry.is_hedged = entry.worker not in ready or (
                 entry.is_slow and self._has_other_holders(entry, ready)
             )
             if entry.is_hedged:
-                running.update((entry.worker, block_id) for block_id, _, _ in entry.task.ranges)
+                running.update((entry.worker, block_id) for block_id, _, _ in entry.part)
             else:
-                pending.remove(entry.task.ranges)
+                relied_on[id(entry.part)] = entry.part
+        pending = self.ledger.get_uncovered_rows(relied_on).copy()
+        for part in relied_on.values():
+            if not self.ledger.has_part(part):
+                pending.remove(part)
 
         self._has_hedges |= bool(running)
         self.unreachable, self.error = [], None
@@ -219,10 +244,8 @@ class ExchangeRun:
                 candidate = self._narrow_holders(*candidate, ready, running)
             if candidate[1]:
                 candidates.append(candidate)
-        return [
-            self._create_task(worker, tuple(ranges), count_rows(ranges))
-            for worker, ranges in assign_ranges(candidates, self._roster.speeds, owners).items()
-        ]
+        parts = Schedule(candidates, self._roster.speeds, {}).list_parts()
+        return [self._create_task(worker, part) for worker, part in parts]
 
     def _narrow_holders(
         self,
@@ -248,7 +271,7 @@ class ExchangeRun:
         """A partial hedge would invalidate the slow task without replacing all of it."""
         return all(
             any(name != entry.worker and name in ready for name in holders)
-            for _, holders in self._holdings.find_holders(entry.task.ranges)
+            for _, holders in self._holdings.find_holders(entry.part)
         )
 
     def _is_reachable(self, worker: str) -> bool:
@@ -257,17 +280,18 @@ class ExchangeRun:
     def _is_excluded(self, worker: str, row_range: RowRange) -> bool:
         return (worker, None) in self._exclusions or (worker, row_range[0]) in self._exclusions
 
-    def _create_task(self, worker: str, ranges: tuple[RowRange, ...], row_count: int) -> Send:
+    def _create_task(self, worker: str, part: Part) -> Send:
         task = Task(
             self.ledger.token,
             len(self._assignments),
             (-self._job.priority, self._job.submitted_at),
             self._job.snapshot.dataset,
-            ranges,
+            part,
             Raw(self._request.request),
         )
         now = self._roster.now
-        assignment = _Assignment(worker, task, row_count, now, now)
+        assignment = _Assignment(worker, task, part, now, now)
         self._assignments.append(assignment)
         self.outstanding[task.index] = assignment
-        return Send(worker, task)
+        inventory, version = self._holdings.inventories[worker], self._holdings.versions[worker]
+        return Send(worker, task, part.pack_ranges(inventory, version))

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 
-from fewround.protocol.datasets import Inventory
+from fewround.protocol.datasets import Inventory, Snapshot
 from fewround.protocol.messages import RowRange, ScanReply
 
 
@@ -15,6 +15,9 @@ class Holdings:
         self.versions: dict[str, str] = {}
         self.dropped_ids: set[str] = set()  # blocks whose last copy has left an inventory
         self.rescanned_at = 0.0  # one rescan serves all the delayed jobs of the dataset
+        self.change_count = 0
+        self._covering_snapshots: dict[str, str] = {}  # by worker, one that has all of its files
+        self._copies: dict[str, tuple[set[str], set[RowRange]]] = {}  # a worker's blocks and pieces
         self._scan_ids: dict[str, int] = {}
         self._whole: dict[str, tuple[str, ...]] = {}
         self._pieces: dict[str, list[tuple[str, int, int]]] = {}
@@ -24,26 +27,36 @@ class Holdings:
         if reply.scan_id < self._scan_ids.get(worker, 0) or reply.inventory is None:
             return False
         self._scan_ids[worker] = reply.scan_id
-        previous_files = self.inventories.get(worker, Inventory()).files
-        for file in previous_files:
-            if file.piece:
-                self._pieces[file.block_id].remove((worker, file.piece.start, file.piece.stop))
-            else:
-                holders = self._whole[file.block_id]
-                self._whole[file.block_id] = tuple(name for name in holders if name != worker)
-        for file in reply.inventory.files:
-            if file.piece:
-                piece = (worker, file.piece.start, file.piece.stop)
-                self._pieces.setdefault(file.block_id, []).append(piece)
-            elif worker not in (holders := self._whole.get(file.block_id, ())):
-                self._whole[file.block_id] = (*holders, worker)
-        for file in previous_files:
-            if not (self._whole.get(file.block_id) or self._pieces.get(file.block_id)):
-                self._whole.pop(file.block_id, None)
-                self._pieces.pop(file.block_id, None)
-                self.dropped_ids.add(file.block_id)
+        old_ids, old_pieces = self._copies.get(worker, (set(), set()))
+        files = reply.inventory.files
+        new_ids = {file.block_id for file in files if not file.piece}
+        new_pieces = {(f.block_id, f.piece.start, f.piece.stop) for f in files if f.piece}
+        for block_id in new_ids - old_ids:
+            self._whole[block_id] = (*self._whole.get(block_id, ()), worker)
+        for block_id, start, stop in sorted(new_pieces - old_pieces):
+            self._pieces.setdefault(block_id, []).append((worker, start, stop))
+        for block_id in old_ids - new_ids:
+            self._whole[block_id] = tuple(name for name in self._whole[block_id] if name != worker)
+            self._drop_unheld_block(block_id)
+        for block_id, start, stop in old_pieces - new_pieces:
+            self._pieces[block_id].remove((worker, start, stop))
+            self._drop_unheld_block(block_id)
+        self._copies[worker] = new_ids, new_pieces
+        self._covering_snapshots.pop(worker, None)
+        self.change_count += 1
         self.inventories[worker] = reply.inventory
         self.versions[worker] = reply.version
+        return True
+
+    def has_only_blocks_of(self, worker: str, snapshot: Snapshot) -> bool:
+        """Return True only if every file of the worker is a whole block of `snapshot`."""
+        if self._covering_snapshots.get(worker) != snapshot.id:
+            block_ids, pieces = self._copies[worker]
+            if pieces or self.inventories[worker].problems:
+                return False
+            if not all(map(snapshot.block_indices.__contains__, block_ids)):
+                return False
+            self._covering_snapshots[worker] = snapshot.id
         return True
 
     def find_holders(self, ranges: Iterable[RowRange]) -> Iterator[tuple[RowRange, Sequence[str]]]:
@@ -59,3 +72,9 @@ class Holdings:
             for low, high in pairwise([start, *sorted(inner), stop]):
                 partial = [name for name, first, last in pieces if first <= low and high <= last]
                 yield (block_id, low, high), tuple(dict.fromkeys((*whole, *partial)))
+
+    def _drop_unheld_block(self, block_id: str) -> None:
+        if not (self._whole.get(block_id) or self._pieces.get(block_id)):
+            self._whole.pop(block_id, None)
+            self._pieces.pop(block_id, None)
+            self.dropped_ids.add(block_id)

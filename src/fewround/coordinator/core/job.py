@@ -4,7 +4,6 @@ import math
 from collections import Counter
 
 from fewround.coordinator.core.events import (
-    AcceptedContribution,
     ExchangeRequested,
     FailJob,
     Instruction,
@@ -16,7 +15,8 @@ from fewround.coordinator.core.events import (
 )
 from fewround.coordinator.core.exchange import ExchangeRun
 from fewround.coordinator.core.holdings import Holdings
-from fewround.coordinator.core.ledger import Discard, Ledger, RowSet
+from fewround.coordinator.core.ledger import Discard, Ledger
+from fewround.coordinator.core.planner import Plan, Planner
 from fewround.coordinator.core.reasons import (
     describe_pending_scans,
     describe_uncommitted_paths,
@@ -24,7 +24,6 @@ from fewround.coordinator.core.reasons import (
     find_uncommitted_paths,
 )
 from fewround.coordinator.core.roster import LATE_SECONDS, SILENT_SECONDS, Liveness, Roster
-from fewround.coordinator.core.scheduler import Owners
 from fewround.coordinator.core.survey import Survey
 from fewround.errors import Reason
 from fewround.protocol.messages import Contribution, ScanReply, TaskFailure, Token
@@ -47,18 +46,19 @@ class JobRun:
         self._delayed_seconds = 0.0
         self._described_ranges: object = None
         self._exchange_count = 0
-        # The previous exchange's contributions, and the rows that they left uncovered.
-        self._plan: list[AcceptedContribution] = []
-        self._unplanned_rows = RowSet(job.snapshot.ranges_by_block)
+        self._plan: Plan | None = None  # the assignment that closed the previous exchange
         self._discarded: Counter[Discard] = Counter()
         self._uncommitted_paths: dict[str, list[str]] = {}
 
-    def start_exchange(self, request: ExchangeRequested, epoch: int, owners: Owners) -> list[Send]:
+    def start_exchange(
+        self, request: ExchangeRequested, epoch: int, planner: Planner
+    ) -> list[Send]:
         token = Token(epoch, self.job.job_id, self._exchange_count, request.digest)
         self._exchange_count += 1
-        ledger = Ledger(token, self._unplanned_rows, (entry.ranges for entry in self._plan))
+        plan = self._plan or planner.create_plan(self.job.snapshot, self._holdings)
+        ledger = Ledger(token, plan.unassigned_rows, (part for _, part in plan.parts))
         self.exchange = ExchangeRun(self.job, request, ledger, self._roster, self._holdings)
-        return self.exchange.start_tasks(self._plan, owners)
+        return self.exchange.start_tasks(plan.parts)
 
     def record_scan(self, worker: str, reply: ScanReply) -> None:
         """Check a worker's first scan for the files that were uncommitted at submission.
@@ -74,6 +74,8 @@ class JobRun:
         inventory = self._holdings.inventories[worker]
         if reply.first_inventory and reply.job_id == self.job.job_id:
             inventory = reply.first_inventory
+        elif self._holdings.has_only_blocks_of(worker, self.job.snapshot):
+            return
         paths = find_uncommitted_paths(inventory, self.job.snapshot, self.job.committed_ids, cutoff)
         if paths:
             self._uncommitted_paths[worker] = paths
@@ -162,15 +164,16 @@ class JobRun:
 
     def _close_exchange(self, exchange: ExchangeRun) -> list[Instruction]:
         cancellations = self.cancel_tasks()
-        self._plan = sorted(exchange.accepted.values(), key=lambda entry: entry.ranges[0])
+        accepted = sorted(exchange.accepted.values(), key=lambda entry: entry.ranges[0])
         self._roster.record_speeds(exchange.rows_per_second)
         discarded = {discard.value: self._discarded.pop(discard, 0) for discard in Discard}
         ledger = exchange.ledger
-        self._unplanned_rows = ledger.get_uncovered_rows()
+        parts = [(entry.worker, entry.ranges) for entry in accepted]
+        self._plan = Plan(parts, ledger.get_uncovered_rows())
         self.exchange, self.delay_reason, self._delayed_seconds = None, None, 0.0
         return [
             *cancellations,
             ResumeProgram(
-                self.job.job_id, ledger.token, self._plan, exchange.covered_row_count, discarded
+                self.job.job_id, ledger.token, accepted, exchange.covered_row_count, discarded
             ),
         ]

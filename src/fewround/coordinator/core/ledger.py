@@ -1,7 +1,8 @@
 """The record of which rows an exchange has counted."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from enum import StrEnum
+from itertools import chain
 
 from fewround.protocol.messages import RowRange, Token
 
@@ -16,8 +17,7 @@ class RowSet:
         return bool(self._ranges)
 
     def __iter__(self) -> Iterator[RowRange]:
-        for ranges in self._ranges.values():
-            yield from ranges
+        return chain.from_iterable(self._ranges.values())
 
     def copy(self) -> "RowSet":
         return RowSet(self._ranges.copy())
@@ -78,18 +78,21 @@ class Ledger:
         self._rows = rows.copy()
         self._parts = {id(part): part for part in parts}
 
-    def get_uncovered_rows(self) -> RowSet:
-        for part in self._parts.values():
-            self._rows.add(part)
-        self._parts.clear()
+    def get_uncovered_rows(self, omitted_part_ids: Container[int] = ()) -> RowSet:
+        """Dissolve the parts into the returned set, except those whose `id` is omitted."""
+        for key in [key for key in self._parts if key not in omitted_part_ids]:
+            self._rows.add(self._parts.pop(key))
         return self._rows
+
+    def has_part(self, ranges: Sequence[RowRange]) -> bool:
+        return id(ranges) in self._parts
 
     def is_current(self, token: Token) -> bool:
         return token == self.token
 
     def is_disjoint(self, ranges: Sequence[RowRange]) -> bool:
-        """Return whether no row of `ranges` is counted yet."""
-        return id(ranges) in self._parts or self.get_uncovered_rows().contains(ranges)
+        """Return whether `ranges` are uncounted: a part, or rows outside the parts."""
+        return self.has_part(ranges) or self._rows.contains(ranges)
 
     def is_tiled(self) -> bool:
         """Return whether the accepted ranges cover every row of the snapshot."""

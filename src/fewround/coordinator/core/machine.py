@@ -20,10 +20,10 @@ from fewround.coordinator.core.events import (
 )
 from fewround.coordinator.core.holdings import Holdings
 from fewround.coordinator.core.job import JobRun
+from fewround.coordinator.core.planner import Planner
 from fewround.coordinator.core.roster import Liveness, Roster
-from fewround.coordinator.core.scheduler import Owners
 from fewround.coordinator.core.survey import Survey
-from fewround.protocol.messages import Contribution, Heartbeat, ScanReply, TaskFailure
+from fewround.protocol.messages import Contribution, Heartbeat, ScanReply, TaskFailure, TaskRequest
 
 # A job waits while this many jobs of at least its priority run. Several jobs keep the workers busy
 # during each other's fan-in; the limit bounds the memory of the workers' samples.
@@ -39,7 +39,7 @@ class Core:
         self.jobs: dict[str, JobRun] = {}
         self._holdings: defaultdict[str, Holdings] = defaultdict(Holdings)
         self._surveys: dict[str, Survey] = {}  # those that no job owns, by request id
-        self._owners: Owners = {}
+        self._planner = Planner(self.roster)
         self._scan_ids = itertools.count(1)
 
     def handle_event(self, event: Event) -> list[Instruction]:
@@ -59,7 +59,7 @@ class Core:
             case WorkerConnected(worker, cached_block_ids):
                 self.roster.add_worker(worker)
                 for block_id in cached_block_ids:
-                    self._owners.setdefault((block_id, 0), worker)
+                    self._planner.owners.setdefault((block_id, 0), worker)
                 for survey in self._list_surveys():
                     survey.expect_reply(worker)
                 by_dataset = {survey.dataset: survey for survey in self._list_surveys()}
@@ -79,7 +79,7 @@ class Core:
                 instructions += survey.request_all_scans()
             case ExchangeRequested() if event.job_id in self.jobs:
                 run = self.jobs[event.job_id]
-                instructions += run.start_exchange(event, self.epoch, self._owners)
+                instructions += run.start_exchange(event, self.epoch, self._planner)
             case JobClosed(job_id) if job_id in self.jobs:
                 instructions += self.jobs.pop(job_id).cancel_tasks()
             case InventoriesRequested(request_id, dataset):
@@ -103,24 +103,19 @@ class Core:
                     run.record_contribution(worker, message)
             case TaskFailure() if message.token.job_id in self.jobs:
                 return [*self.jobs[message.token.job_id].record_failure(worker, message)]
+            case TaskRequest(token) if token.job_id in self.jobs:
+                exchange = self.jobs[token.job_id].exchange
+                return [*exchange.repeat_task(worker, message)] if exchange else []
             case ScanReply() if message.dataset in self._holdings:
                 holdings = self._holdings[message.dataset]
                 self.roster.version += holdings.record_scan(worker, message)
-                self._prune_owners(holdings.dropped_ids)
+                self._planner.prune_owners(holdings.dropped_ids)
                 if worker in holdings.inventories:
                     for survey in self._surveys.values():
                         survey.record_reply(worker, message)
                     for run in self.jobs.values():
                         run.record_scan(worker, message)
         return []
-
-    def _prune_owners(self, dropped_ids: set[str]) -> None:
-        """Empty `dropped_ids` once it is large enough to pay for a pass over the owners."""
-        if 4 * len(dropped_ids) > len(self._owners):
-            self._owners = {
-                key: owner for key, owner in self._owners.items() if key[0] not in dropped_ids
-            }
-            dropped_ids.clear()
 
     def _advance_jobs(self) -> list[Instruction]:
         instructions: list[Instruction] = []

@@ -3,13 +3,18 @@
 import statistics
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
+from itertools import chain
+from operator import itemgetter
 
+from fewround.coordinator.core.parts import Part
 from fewround.protocol.messages import RowRange
 
 # Below this size, a second holder's cost of opening the file outweighs the shorter range.
 _MINIMUM_PART_ROWS = 100_000
-# A range leaves the worker that has it cached only for one with less than this share of its time.
+# A range leaves the worker that has it cached only for one with less than this share of its time,
 _REBALANCE_RATIO = 0.75
+# and only if that time exceeds the mean by this factor, since the others delay no exchange.
+_OVERLOAD_RATIO = 1.1
 # Decoding a moved row costs more than a fit's passes over it, so a worker stops receiving at
 # this share of the median load, except from a straggler. See journal/assignment.md.
 _MOVE_SHARE = 0.01
@@ -19,66 +24,94 @@ Candidate = tuple[RowRange, Sequence[str]]  # a range and the workers that may t
 Owners = dict[tuple[str, int], str]  # by block id and start row, the worker that has it cached
 
 
-def assign_ranges(
-    candidates: Sequence[Candidate], speeds: Mapping[str, float], owners: Owners
-) -> dict[str, list[RowRange]]:
-    """Balance rows per unit of speed, prefer `owners`, and record the choice in `owners`."""
-    assigned: defaultdict[str, list[RowRange]] = defaultdict(list)
-    workers = {worker for _, holders in candidates for worker in holders}
-    row_costs = {worker: 1 / speeds.get(worker, 1.0) for worker in workers}
-    loads = dict.fromkeys(workers, 0.0)
-    owned: list[tuple[RowRange, Sequence[str], str]] = []
-    unowned: list[Candidate] = []
+class Schedule:
+    """Balances rows per unit of speed, prefers `owners`, and records its choices in `owners`."""
 
-    for row_range, holders in _split_large_ranges(candidates, len(workers)):
-        block_id, start, stop = row_range
-        if len(holders) == 1:
-            assigned[holders[0]].append(row_range)
-            loads[holders[0]] += (stop - start) * row_costs[holders[0]]
-        elif (owner := owners.get((block_id, start), "")) in holders:
-            owned.append((row_range, holders, owner))
-            loads[owner] += (stop - start) * row_costs[owner]
-        else:
-            unowned.append((row_range, holders))
+    def __init__(
+        self, candidates: Sequence[Candidate], speeds: Mapping[str, float], owners: Owners
+    ) -> None:
+        workers = set(chain.from_iterable(map(itemgetter(1), candidates)))
+        self._assigned: defaultdict[str, list[Candidate]] = defaultdict(list)
+        self._row_counts = dict.fromkeys(sorted(workers), 0)
+        self._parts: dict[str, Part] = {}
+        unowned = self._assign_to_owners(_split_large_ranges(candidates, len(workers)), owners)
+        unowned.sort(key=lambda candidate: candidate[0][1] - candidate[0][2])  # largest first
+        for candidate in unowned:
+            (block_id, start, stop), holders = candidate
+            _, owner = min(
+                ((self._row_counts[name] + stop - start) / speeds.get(name, 1.0), name)
+                for name in holders
+            )
+            owners[block_id, start] = owner
+            self._assigned[owner].append(candidate)
+            self._row_counts[owner] += stop - start
+        self.rebalance_rows(speeds, owners)
 
-    unowned.sort(key=lambda candidate: candidate[0][1] - candidate[0][2])  # largest first
-    for row_range, holders in unowned:
-        row_count = row_range[2] - row_range[1]
-        _, owner = min((loads[name] + row_count * row_costs[name], name) for name in holders)
-        owners[row_range[:2]] = owner
-        owned.append((row_range, holders, owner))
-        loads[owner] += row_count * row_costs[owner]
+    def rebalance_rows(self, speeds: Mapping[str, float], owners: Owners) -> None:
+        """Relieve the overloaded workers. The ranges of the others are not visited."""
+        loads = {name: count / speeds.get(name, 1.0) for name, count in self._row_counts.items()}
+        if not loads:
+            return
+        overload = max(
+            min(loads.values()) / _REBALANCE_RATIO,
+            statistics.fmean(loads.values()) * _OVERLOAD_RATIO,
+        )
+        median_load = statistics.median(loads.values())
+        move_limits = {name: load + _MOVE_SHARE * median_load for name, load in loads.items()}
+        for owner in sorted(loads, key=loads.__getitem__, reverse=True):
+            if loads[owner] <= overload:
+                continue
+            kept = []
+            for candidate in self._assigned[owner]:
+                (block_id, start, stop), holders = candidate
+                target = min(holders, key=loads.__getitem__)
+                target_load = loads[target] + (stop - start) / speeds.get(target, 1.0)
+                threshold = max(overload, loads[target] / _REBALANCE_RATIO, target_load)
+                if loads[target] >= move_limits[target]:
+                    threshold = max(threshold, _STRAGGLER_RATIO * median_load)
+                if loads[owner] <= threshold:
+                    kept.append(candidate)
+                    continue
+                owners[block_id, start] = target
+                self._assigned[target].append(candidate)
+                for name, change in ((owner, start - stop), (target, stop - start)):
+                    self._row_counts[name] += change
+                    loads[name] += change / speeds.get(name, 1.0)
+                    self._parts.pop(name, None)
+            self._assigned[owner] = kept
 
-    overload = min(loads.values(), default=0.0) / _REBALANCE_RATIO
-    median_load = statistics.median(loads.values() or [0.0])
-    straggler_load = _STRAGGLER_RATIO * median_load
-    move_limits = {name: load + _MOVE_SHARE * median_load for name, load in loads.items()}
-    for row_range, holders, owner in owned:
-        row_count = row_range[2] - row_range[1]
-        for name in holders if loads[owner] > overload else ():
-            if (
-                loads[name] < _REBALANCE_RATIO * loads[owner]
-                and loads[name] + row_count * row_costs[name] < loads[owner]
-                and (loads[name] < move_limits[name] or loads[owner] > straggler_load)
-            ):
-                loads[owner] -= row_count * row_costs[owner]
-                loads[name] += row_count * row_costs[name]
-                owners[row_range[:2]] = owner = name
-        assigned[owner].append(row_range)
-    return assigned
+    def list_parts(self) -> list[tuple[str, Part]]:
+        """Return each worker's rows: the same object for as long as they do not change."""
+        for name, candidates in self._assigned.items():
+            if candidates and name not in self._parts:
+                self._parts[name] = Part(map(itemgetter(0), candidates))
+        return list(self._parts.items())
+
+    def _assign_to_owners(self, candidates: Iterator[Candidate], owners: Owners) -> list[Candidate]:
+        """Return the candidates that have several holders and no owner among them."""
+        assigned, row_counts, unowned = self._assigned, self._row_counts, []
+        for candidate in candidates:
+            (block_id, start, stop), holders = candidate
+            owner = holders[0] if len(holders) == 1 else owners.get((block_id, start), "")
+            if owner in holders:
+                assigned[owner].append(candidate)
+                row_counts[owner] += stop - start
+            else:
+                unowned.append(candidate)
+        return unowned
 
 
 def _split_large_ranges(candidates: Sequence[Candidate], worker_count: int) -> Iterator[Candidate]:
     """Divide each range that exceeds one worker's share equally among its holders."""
-    row_count = sum([stop - start for (_, start, stop), _ in candidates])
-    share = max(row_count / max(worker_count, 1), 2 * _MINIMUM_PART_ROWS)
-    for candidate in candidates:
-        (block_id, start, stop), holders = candidate
-        if stop - start <= share:
+    row_counts = [stop - start for (_, start, stop), _ in candidates]
+    share = max(sum(row_counts) / max(worker_count, 1), 2 * _MINIMUM_PART_ROWS)
+    for candidate, row_count in zip(candidates, row_counts, strict=True):
+        if row_count <= share:
             yield candidate
             continue
-        part_count = min(len(holders), (stop - start) // _MINIMUM_PART_ROWS)
+        (block_id, start, _), holders = candidate
+        part_count = min(len(holders), row_count // _MINIMUM_PART_ROWS)
         for index in range(part_count):
-            low = start + (stop - start) * index // part_count
-            high = start + (stop - start) * (index + 1) // part_count
+            low = start + row_count * index // part_count
+            high = start + row_count * (index + 1) // part_count
             yield (block_id, low, high), holders
