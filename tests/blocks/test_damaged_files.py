@@ -76,9 +76,10 @@ def test_damaged_text_pages_give_valid_columns_or_are_reported(data, compression
     original = file.read_bytes()
     page_bytes = pq.read_metadata(file).row_group(0).column(0).total_compressed_size
     reported_count = 0
-    for _ in range(scale_count(100)):
+    # Without repetition, because a scan omits a file whose bytes have already failed.
+    for change in random.choice(256 * page_bytes, scale_count(100), replace=False).tolist():
         damaged = bytearray(original)
-        damaged[4 + random.integers(page_bytes)] = random.integers(256)
+        damaged[4 + change // 256] = change % 256
         file.write_bytes(damaged)
         try:
             for entry in data.scan_files().values():  # none if the same damage was reported before

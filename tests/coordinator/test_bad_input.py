@@ -159,5 +159,19 @@ def test_invalid_request_is_rejected(cluster, path, body):
     assert read_error_code(cluster, path, body) == "invalid_request"
 
 
+def test_body_of_nested_lists_is_rejected_within_the_memory_cap(cluster):
+    body = b'{"model":[' + b"[[[]]]," * (limits.MAXIMUM_REQUEST_BYTES // 7 - 10) + b"0]}"
+    assert read_error_code(cluster, "/v1/jobs", body) == "invalid_request"
+
+
+@run_in_event_loop
+async def test_body_that_contradicts_its_encoding_is_rejected(cluster):
+    layout = cluster.local.layout
+    headers = {"Authorization": f"Bearer {layout.client_token}", "Content-Encoding": "gzip"}
+    url = f"{layout.coordinator_urls[0]}/v1/jobs"
+    async with aiohttp.request("POST", url, data=b"not gzip", headers=headers) as response:
+        assert (await response.json())["error"]["code"] == "invalid_request"
+
+
 def test_body_past_the_limit_is_rejected(cluster):
     assert send_request(cluster, "/v1/jobs", b" " * (limits.MAXIMUM_REQUEST_BYTES + 1))[0] == 413

@@ -141,7 +141,8 @@ def _read_query(request: web.Request) -> _Query:
 
 async def _read_body(request: web.Request, body_type: Any, defaults: dict[str, str]) -> Any:
     try:
-        fields = msgspec.json.decode(await request.read() or b"{}", type=dict[str, Any])
-        return msgspec.convert(defaults | fields, body_type)
+        # Untyped, a body of nested lists would take 40 times its size before it is rejected.
+        fields = msgspec.json.decode(await request.read() or b"{}", type=dict[str, msgspec.Raw])
+        return msgspec.json.decode(msgspec.json.encode(defaults | fields), type=body_type)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise ApiError("invalid_request", f"Invalid request body: {error}") from None

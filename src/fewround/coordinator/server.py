@@ -54,7 +54,12 @@ async def _serve(configuration: CoordinatorConfiguration) -> None:
             web.get("/metrics", _export_metrics),
         ]
     )
-    runner = web.AppRunner(application, access_log=None, shutdown_timeout=_SHUTDOWN_SECONDS)
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        shutdown_timeout=_SHUTDOWN_SECONDS,
+        auto_decompress=False,  # aiohttp would inflate even the body of an unauthorized request
+    )
     await runner.setup()
     try:
         await web.TCPSite(
