@@ -1,5 +1,7 @@
 """Merged batches have the rows of their files, and are served only while those files exist."""
 
+import os
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -166,3 +168,13 @@ def test_cached_batch_is_not_served_after_one_of_its_files_is_deleted(data):
     with pytest.raises(BlockUnavailableError) as raised:
         read_batches(data, ranges, ["x"])
     assert raised.value.block_id == ranges[1][0]
+
+
+def test_next_file_is_prefetched_only_if_most_of_its_columns_will_be_decoded(data, monkeypatch):
+    for index in range(3):
+        data.write_file(str(index), {name: np.full(40_000, index) for name in "abc"})
+    ranges, inodes = list_ranges(data), []
+    monkeypatch.setattr(os, "posix_fadvise", lambda file, *_: inodes.append(os.fstat(file).st_ino))
+    for names in ("c", "ab", "abc"):
+        read_batches(data, ranges, list(names))
+    assert inodes == [(data.directory / name).stat().st_ino for name in "12"]

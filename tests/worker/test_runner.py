@@ -2,17 +2,19 @@ import asyncio
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fewround.blocks.cache import ColumnCache
 from fewround.model.binding import bind_design
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import Task, Token, count_rows
 from fewround.protocol.specification import ModelSpecification
 from fewround.worker import runner
-from fewround.worker.priority import CoreQueue, TaskCancelledError
+from fewround.worker.priority import MAXIMUM_STREAMING_THREAD_COUNT, CoreQueue, TaskCancelledError
 from fewround.worker.runner import TaskRunner, divide_ranges
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.stores import run_in_event_loop
@@ -48,11 +50,33 @@ def test_higher_priority_pauses_a_running_task_until_it_ends():
         queue.wait_for_core(ordinary)
 
 
+def test_streaming_threads_are_limited_and_paused_only_by_a_higher_priority():
+    queue, limit = CoreQueue(64), MAXIMUM_STREAMING_THREAD_COUNT
+
+    def add_entries(rank, is_streaming=True):
+        return [queue.add_entry(rank, is_streaming) for _ in range(limit)]
+
+    def count_running(*groups):
+        return [sum(entry.may_proceed.is_set() for entry in group) for group in groups]
+
+    started, older, cached = add_entries((0, 2)), add_entries((0, 1)), add_entries((0, 3), False)
+    assert count_running(started, older, cached) == [limit, 0, limit]
+    urgent = add_entries((-1, 4))
+    assert count_running(started, older, urgent) == [0, 0, limit]
+    for entry in (*urgent, started.pop()):
+        queue.release_entry(entry)
+    assert count_running(started, older) == [limit - 1, 1]
+
+
 class BlockingReader:
     """A read of the block "blocked" returns only after `is_released` is set."""
 
     def __init__(self):
         self.is_released = threading.Event()
+        self.cache = ColumnCache(0)
+
+    def exceeds_cache(self, row_count):
+        return False
 
     def iterate_batches(self, dataset, block_id, start, stop, column_names):
         if block_id == "blocked":
@@ -132,3 +156,26 @@ async def test_core_stays_reserved_between_the_tasks_of_a_job_of_higher_priority
         assert not (await asyncio.wait([ordinary], timeout=0.05))[0]
         task_runner.retain_jobs({"job"})
     assert (await asyncio.wait_for(ordinary, 30)).row_count == 1
+
+
+@run_in_event_loop
+async def test_full_cache_at_once_replaces_only_blocks_that_no_active_job_reads(tmp_path):
+    data = DataDirectory(tmp_path, cache_bytes=3 * 82_000)
+    for index in range(5):
+        data.write_file(str(index), {"y": np.random.default_rng(index).random(10_000)})
+    block_ids = [entry.block_id for entry in data.scan_files().values()]
+    request = encode_value(next(bind_design(ModelSpecification(formula="y ~ 1"), None)).request)
+    task_runner = TaskRunner(data.reader, core_count=1)
+
+    async def read_blocks(job_id, *indices):
+        for index in indices:
+            ranges = ((block_ids[index], 0, 10_000),)
+            await task_runner.run_task(
+                Task(Token(1, job_id, 0, ""), 0, (0, 0), DATASET, ranges, request)
+            )
+        return {block_ids.index(block_id) for block_id in data.reader.list_cached_blocks()}
+
+    assert await read_blocks("active", 0, 1) == {0, 1}
+    assert await read_blocks("finished", 2) == {0, 1, 2}
+    task_runner.retain_jobs({"active"})
+    assert await read_blocks("new", 3, 4) == {0, 1, 3}

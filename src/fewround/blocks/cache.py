@@ -2,6 +2,7 @@
 
 import threading
 from collections import OrderedDict
+from collections.abc import Set
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -29,9 +30,10 @@ class _Entry:
 class ColumnCache:
     """Thread-safe, and resistant to repeated scans of more data than it holds.
 
-    When the cache is full, a column replaces only entries that have not been used since that
-    column was last offered. A repeated scan uses every entry in between, so the cached share
-    stays; a new working set takes over in its second pass. See journal/column-cache.md.
+    When the cache is full, a column replaces entries of blocks that no active job reads, and then
+    only entries that have not been used since that column was last offered. A repeated scan uses
+    every entry in between, so the cached share stays; other columns of the same blocks take over
+    in their second pass. See journal/column-cache.md.
     """
 
     def __init__(self, capacity_bytes: int) -> None:
@@ -41,6 +43,15 @@ class ColumnCache:
         self._clock = 0
         self._entries: OrderedDict[CacheKey, _Entry] = OrderedDict()  # least recently used first
         self._rejected_at: OrderedDict[int, int] = OrderedDict()  # by the hash of the key
+        self._active_block_ids: Set[str] | None = None  # None counts every block as active
+        self._inactive_keys: list[CacheKey] | None = None  # most recently used first, once listed
+
+    def __contains__(self, key: CacheKey) -> bool:
+        return key in self._entries
+
+    def set_active_blocks(self, block_ids: Set[str]) -> None:
+        with self._lock:
+            self._active_block_ids, self._inactive_keys = block_ids, None
 
     def get_column(self, key: CacheKey) -> Column | None:
         with self._lock:
@@ -76,14 +87,24 @@ class ColumnCache:
             return {key[0] for key in self._entries}
 
     def _evict_entries(self, byte_count: int, unused_since: int) -> bool:
-        """Free `byte_count` bytes from entries last used before `unused_since`, if possible."""
+        """Free `byte_count` bytes of inactive entries or those last used before `unused_since`."""
         while self.used_bytes + byte_count > self.capacity_bytes:
-            key, entry = next(iter(self._entries.items()))
-            if entry.used_at > unused_since:
-                return False
-            del self._entries[key]
-            self.used_bytes -= entry.byte_count
+            if self._inactive_keys is None:
+                self._inactive_keys = self._list_inactive_keys()
+            if self._inactive_keys:
+                key = self._inactive_keys.pop()
+            else:
+                key = next(iter(self._entries))
+                if self._entries[key].used_at > unused_since:
+                    return False
+            if entry := self._entries.pop(key, None):  # its block may have been removed
+                self.used_bytes -= entry.byte_count
         return True
+
+    def _list_inactive_keys(self) -> list[CacheKey]:
+        if self._active_block_ids is None:
+            return []
+        return [key for key in reversed(self._entries) if key[0] not in self._active_block_ids]
 
 
 def compute_default_capacity() -> int:

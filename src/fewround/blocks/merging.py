@@ -33,7 +33,7 @@ def iterate_merged_batches(
     """Yield the same rows, with adjacent small files merged if their columns have one type."""
     group: list[BlockFile] = []
     row_count = 0
-    for block_id, start, stop in ranges:
+    for index, (block_id, start, stop) in enumerate(ranges):
         is_small = len(ranges) > 1 and stop - start < MINIMUM_SEGMENT_ROWS
         file = reader.find_unchanged_file(dataset, block_id, start, stop) if is_small else None
         is_full = row_count >= _MAXIMUM_ROW_COUNT or len(group) == _MAXIMUM_FILE_COUNT
@@ -41,6 +41,8 @@ def iterate_merged_batches(
             yield from _merge_files(reader, dataset, group, column_names)
             group, row_count = [], 0
         if file is None:
+            for next_range in ranges[index + 1 : index + 2]:
+                reader.prefetch_rows(dataset, *next_range, column_names)
             yield from reader.iterate_batches(dataset, block_id, start, stop, column_names)
         else:
             group.append(file)

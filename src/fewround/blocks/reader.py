@@ -28,6 +28,8 @@ from fewround.protocol.rows import Batch, Column
 _RESERVED_BYTES_PER_ROW = 40  # the columns of a typical model, however wide the table is
 # Python dominates the decoding of a small segment, so threads would only contend for the GIL.
 _SMALL_SEGMENT_LOCK = threading.Lock()
+_MAXIMUM_PREFETCH_BYTES = 2**26
+_PREFETCH_STEP_BYTES = 2**20  # Linux truncates a request to about the device's largest transfer
 
 
 class BlockUnavailableError(Exception):
@@ -68,6 +70,31 @@ class BlockReader:
                 if memory.available < memory.total // 4:
                     return
                 POOL.reserve_region(size)
+
+    def exceeds_cache(self, row_count: int) -> bool:
+        """Return whether each pass over this many rows will probably decode some of them again."""
+        return row_count * _RESERVED_BYTES_PER_ROW > self.cache.capacity_bytes
+
+    def prefetch_rows(
+        self, dataset: str, block_id: str, start: int, stop: int, column_names: Sequence[str]
+    ) -> None:
+        """Have the kernel read a file in the background, if much of it will be decoded."""
+        for file in self._scanner.find_files(dataset, block_id)[:1]:
+            names = set(column_names).intersection(file.column_names)
+            if 2 * len(names) < len(file.column_names) or not file.start <= start < file.stop:
+                return
+            index = bisect_right(file.segment_boundaries, start)
+            segment_start, segment_stop = file.segment_boundaries[index - 1 : index + 1]
+            name, part_stop = min(names, default=""), min(stop, segment_stop)
+            keys = (block_id, segment_start, segment_stop, name), (block_id, start, part_stop, name)
+            if file.size > _MAXIMUM_PREFETCH_BYTES or any(key in self.cache for key in keys):
+                return
+            path = self._scanner.data_directory / dataset / file.path
+            with suppress(OSError), open_regular_file(path) as descriptor:
+                for offset in range(0, file.size, _PREFETCH_STEP_BYTES):
+                    os.posix_fadvise(
+                        descriptor, offset, _PREFETCH_STEP_BYTES, os.POSIX_FADV_WILLNEED
+                    )
 
     def iterate_batches(
         self, dataset: str, block_id: str, start: int, stop: int, column_names: Sequence[str]

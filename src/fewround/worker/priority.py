@@ -7,6 +7,9 @@ import time
 from bisect import bisect_left, insort
 from dataclasses import dataclass, field
 
+# Threads that hold batches outside the cache, for each priority. Each needs about 70 MiB.
+MAXIMUM_STREAMING_THREAD_COUNT = 6
+
 
 class TaskCancelledError(BaseException):
     """Ends a computation whose result is no longer needed."""
@@ -18,6 +21,7 @@ class QueueEntry:
 
     rank: tuple[int, float]
     sequence: int
+    is_streaming: bool = field(compare=False)
     waited_seconds: float = field(default=0.0, compare=False)
     reading_since: float = field(default=math.inf, compare=False)  # monotonic; inf between reads
     is_cancelled: bool = field(default=False, compare=False)
@@ -33,8 +37,8 @@ class CoreQueue:
         self._entries: list[QueueEntry] = []
         self._sequence = itertools.count()
 
-    def add_entry(self, rank: tuple[int, float]) -> QueueEntry:
-        entry = QueueEntry(rank, next(self._sequence))
+    def add_entry(self, rank: tuple[int, float], is_streaming: bool = False) -> QueueEntry:
+        entry = QueueEntry(rank, next(self._sequence), is_streaming)
         with self._lock:
             insort(self._entries, entry)
             self._grant_cores()
@@ -54,7 +58,7 @@ class CoreQueue:
         with self._lock:
             if not entry.is_cancelled:
                 del self._entries[bisect_left(self._entries, entry)]
-                entry.rank = (entry.rank[0], math.inf)
+                entry.rank, entry.is_streaming = (entry.rank[0], math.inf), False
                 insort(self._entries, entry)
                 self._grant_cores()
 
@@ -67,9 +71,17 @@ class CoreQueue:
             raise TaskCancelledError
 
     def _grant_cores(self) -> None:
-        """One insertion or removal moves at most one entry past the last core."""
-        for index, entry in enumerate(self._entries[: self._core_count + 1]):
-            if index < self._core_count:
+        running_count = streaming_count = 0
+        for entry in self._entries:
+            may_stream = streaming_count < MAXIMUM_STREAMING_THREAD_COUNT
+            if running_count < self._core_count and (may_stream or not entry.is_streaming):
+                running_count += 1
                 entry.may_proceed.set()
-            else:
+                if entry.is_streaming:
+                    # A paused thread keeps its batch, so only a higher priority may pause it.
+                    entry.rank = (entry.rank[0], -math.inf)
+                    streaming_count += 1
+            elif entry.may_proceed.is_set():
                 entry.may_proceed.clear()
+        if streaming_count:
+            self._entries.sort()

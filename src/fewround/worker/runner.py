@@ -22,7 +22,7 @@ from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
 from fewround.protocol.rows import MERGED_ID_PREFIX, Batch
 from fewround.request_types import decode_request
-from fewround.worker.priority import CoreQueue, QueueEntry
+from fewround.worker.priority import MAXIMUM_STREAMING_THREAD_COUNT, CoreQueue, QueueEntry
 
 # Below this many rows, a thread's fixed cost per pass outweighs its share of the work.
 _MINIMUM_PART_ROWS = 250_000
@@ -76,19 +76,27 @@ class TaskRunner:
             dict
         )
         self._parked_entries: dict[str, list[QueueEntry]] = {}  # by job id
+        self._block_ids: defaultdict[str, set[str]] = defaultdict(set)  # by job id
 
     def retain_jobs(self, job_ids: Set[str]) -> None:
         """Free the state of every other job."""
         for job_id in self._memos.keys() - job_ids:
             del self._memos[job_id]
+        for job_id in self._block_ids.keys() - job_ids:
+            del self._block_ids[job_id]
         for job_id in self._parked_entries.keys() - job_ids:
             self._release_entries(self._parked_entries.pop(job_id))
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
         row_count = count_rows(task.ranges)
         part_count = max(min(self._core_count, row_count // _MINIMUM_PART_ROWS), 1)
+        if is_streaming := self._reader.exceeds_cache(row_count):
+            part_count = min(part_count, MAXIMUM_STREAMING_THREAD_COUNT)
         parts = divide_ranges(task.ranges, part_count)
-        entries = [self._queue.add_entry(task.rank) for _ in parts]
+        self._activate_blocks(task)
+        # With one core, at most one batch for each job is in memory.
+        is_limited = is_streaming and self._core_count > 1
+        entries = [self._queue.add_entry(task.rank, is_limited) for _ in parts]
         self._release_entries(self._parked_entries.pop(task.token.job_id, []))
         start_time, aggregates = time.perf_counter(), None
         try:
@@ -120,6 +128,10 @@ class TaskRunner:
         waited_seconds = max(entry.waited_seconds for entry in entries)
         seconds = time.perf_counter() - start_time - waited_seconds
         return Contribution(task.token, task.index, row_count, seconds, aggregate)
+
+    def _activate_blocks(self, task: Task) -> None:
+        self._block_ids[task.token.job_id].update(block_id for block_id, _, _ in task.ranges)
+        self._reader.cache.set_active_blocks(set().union(*self._block_ids.values()))
 
     def _release_entries(self, entries: Sequence[QueueEntry]) -> None:
         for entry in entries:

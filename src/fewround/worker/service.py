@@ -4,6 +4,7 @@ import asyncio
 import os
 import random
 import secrets
+import threading
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -25,6 +26,7 @@ from fewround.worker.runner import TaskRunner
 from fewround.worker.session import Session, Worker
 
 _MINIMUM_RECONNECT_SECONDS = 0.05
+_RESERVATION_TIMEOUT_SECONDS = 1.0  # the rest of the memory is reserved while the worker serves
 # Attempts during a partition end quickly, so that the next one follows soon after it heals.
 _TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=5)
 
@@ -40,7 +42,9 @@ def run_worker(configuration: WorkerConfiguration) -> None:
     for dataset in scanner.list_datasets():
         scanner.scan(dataset)
     reader = BlockReader(scanner, configuration.cache_bytes)
-    reader.reserve_memory()
+    reservation = threading.Thread(target=reader.reserve_memory, daemon=True)
+    reservation.start()
+    reservation.join(_RESERVATION_TIMEOUT_SECONDS)
     run_node(configuration.name, _serve(configuration, scanner, reader))
 
 
