@@ -1,6 +1,7 @@
 """`cluster up` and `cluster down`."""
 
 import json
+import os
 import shutil
 import socket
 import subprocess
@@ -13,6 +14,7 @@ import msgspec
 import psutil
 import pytest
 
+from fewround.cluster.launcher import select_worker_cores
 from fewround.cluster.local import create_layout, stop_cluster
 from fewround.cluster.ports import bind_free_port, reserve_ports
 from fewround.tls import create_client_context
@@ -54,12 +56,23 @@ def is_alive(pid):
     return psutil.pid_exists(pid) and psutil.Process(pid).status() != "zombie"
 
 
+@pytest.mark.parametrize(
+    ("worker_count", "expected"),
+    [(1, [[0, 1, 4, 5]]), (2, [[0, 1], [4, 5]]), (3, [[0, 1, 4, 5]] * 3), (5, [[0, 1, 4, 5]] * 5)],
+)
+def test_workers_get_their_own_cores_only_if_the_shares_are_equal(worker_count, expected):
+    shares = [select_worker_cores([0, 1, 4, 5], worker_count, i) for i in range(worker_count)]
+    assert shares == expected
+
+
 def test_up_starts_only_stopped_nodes_and_down_stops_paused_ones(tmp_path, state):
     write_blocks(TABLE, tmp_path / "data", replicas=2)
     assert run_cluster_up(state, "--replicas", 2)["commits"]["claims"]["row_count"] == len(TABLE)
     cluster, pids = RunningCluster(state), read_pids(state)
     assert set(pids) == {("coordinator", "coordinator-1"), *(("worker", f"w{i}") for i in range(3))}
     assert all(path.stat().st_mode & 0o077 == 0 for path in [state, *state.rglob("*")])
+    cores = sorted(os.sched_getaffinity(0))
+    assert os.sched_getaffinity(pids["worker", "w1"]) == set(select_worker_cores(cores, 3, 1))
     document = cluster.run_json(*FIT)
 
     cluster.kill("w0")

@@ -45,6 +45,7 @@ def launch_workers(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
     gc.enable()
     worker_count = len(cluster.layout.worker_names)
     cache_share = compute_default_capacity() // worker_count
+    cores = sorted(os.sched_getaffinity(0))
     for node in nodes:
         configuration = WorkerConfiguration(
             name=node.name,
@@ -53,9 +54,20 @@ def launch_workers(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
             data_directory=str(Path(cluster.layout.data_root) / node.name),
             state_directory=str(node.state_directory),
             cache_bytes=max(cache_share - PROCESS_BYTES, cache_share // 4),
-            thread_count=math.ceil(len(os.sched_getaffinity(0)) / worker_count),
+            thread_count=math.ceil(len(cores) / worker_count),
         )
+        index = cluster.layout.worker_names.index(node.name)
+        os.sched_setaffinity(0, select_worker_cores(cores, worker_count, index))  # inherited
         fork_node(node, partial(run_worker, configuration))
+
+
+def select_worker_cores(cores: list[int], worker_count: int, index: int) -> list[int]:
+    """Return a share of `cores` for one worker, or all of them if shares would be unequal.
+
+    Otherwise the scheduler often wakes two workers on one core, and an exchange waits for both.
+    """
+    share, remainder = divmod(len(cores), worker_count)
+    return cores if remainder else cores[index * share : (index + 1) * share]
 
 
 def fork_node(node: LocalNode, run_node: Callable[[], None]) -> None:
