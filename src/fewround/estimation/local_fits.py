@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from scipy.linalg.lapack import dposv, dpotrs
 
 from fewround.estimation.geometry import Geometry, create_geometry
 from fewround.estimation.matrices import get_triangle_shape, pack_triangle
@@ -82,13 +83,18 @@ class LocalFitter:
         penalty = max(ridge, _MINIMUM_RIDGE) * self.claim_information
         # A Gaussian score is linear, so its pair is exact at any point.
         is_converged, pass_count = self.family.curvature_rate == 0, 1
+        limit, factor = self.settings.decrement_limit * self.claim_information, None
         while not is_converged and pass_count < self.settings.pass_limit:
             gradient = fit.gradients.sum(axis=0) - penalty * (fit.estimate - self.anchor)
+            # The last step's factor is accurate enough to show that a further step is small.
+            if factor is not None and gradient @ dpotrs(factor, gradient, lower=True)[0] < limit:
+                is_converged = True
+                break
             hessian = fit.hessians.sum(axis=0)
             np.fill_diagonal(hessian, hessian.diagonal() * (1 + 1e-12) + penalty)
-            step = np.linalg.solve(hessian, gradient)
-            is_converged = gradient @ step < self.settings.decrement_limit * self.claim_information
-            if is_converged:
+            factor, step, error_code = dposv(hessian.T, gradient, lower=True, overwrite_a=True)
+            is_converged = not error_code and gradient @ step < limit
+            if is_converged or error_code:
                 break
             following = self.evaluate_leaves(leaves, fit.estimate + self._limit_step(step))
             if following is None:

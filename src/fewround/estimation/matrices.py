@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.linalg.lapack import dtrtri
+from scipy.linalg.lapack import dpotrf, dtrtri
 
 from fewround.protocol.aggregate import FloatArray
 
@@ -82,11 +82,11 @@ class Decomposition:
 
 def _invert_cholesky_factor(matrix: FloatArray) -> FloatArray | None:
     """Return R such that R Rᵀ is the inverse of `matrix`, or None if it has no Cholesky factor."""
-    try:
-        inverse, error_code = dtrtri(np.linalg.cholesky(matrix).T, overwrite_c=True)
-    except np.linalg.LinAlgError:
+    factor, error_code = dpotrf(matrix.T, lower=True)  # LAPACK reads columns
+    if error_code:
         return None
-    return None if error_code else np.asarray(inverse)
+    inverse, error_code = dtrtri(factor, lower=True, overwrite_c=True)
+    return None if error_code else np.asarray(inverse.T)
 
 
 def _divide_extremes(eigenvalues: NDArray[Any]) -> float:

@@ -88,9 +88,16 @@ def find_sides(family: Family, batch: EncodedBatch) -> list[NDArray[np.bool_]]:
 
 
 def compute_cross_products(
-    design: Design, batch: EncodedBatch, weights: FloatArray, response: FloatArray
+    design: Design,
+    batch: EncodedBatch,
+    weights: FloatArray,
+    response: FloatArray,
+    row_count: int | None = None,
 ) -> Sums:
-    """Return X'WX as `hessian` and X'Wy as `gradient`, for the given weights and response."""
+    """Return X'WX as `hessian` and X'Wy as `gradient`, for the given weights and response.
+
+    `row_count` selects the kernel's layout. Reusing that of another pass saves planning one.
+    """
     rows = replace(
         batch,
         response=Column("float", response),
@@ -99,8 +106,10 @@ def compute_cross_products(
         offset=None,
     )
     estimate = np.zeros(len(design.parameter_names))
-    batches = [rows] if rows.row_count else []
-    return compute_sums(design, FAMILIES_BY_NAME["gaussian"], estimate, batches)
+    batches, row_count = iter([rows] if rows.row_count else []), row_count or rows.row_count
+    return compute_sums(
+        design, FAMILIES_BY_NAME["gaussian"], estimate, batches, row_count=row_count
+    )
 
 
 def compute_column_sums(design: Design, batch: EncodedBatch, values: FloatArray) -> FloatArray:

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.kernels.selection import RowIndices
+from fewround.model.columns import get_values
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.row_loops import find_true_indices, gather_entries
 from fewround.protocol.rows import Column
@@ -16,7 +17,8 @@ _MINIMUM_INTERVAL = 16
 # The most rare rows per sampled row: in one factor, and in all factors.
 _FACTOR_LIMIT = 1 / 3
 _TOTAL_LIMIT = 2 / 3
-_COUNTED_ROW_COUNT = 8192
+# Levels are counted in this many runs of adjacent rows, which share a cache line.
+_RUN_COUNT, _RUN_LENGTH = 2048, 4
 _NO_INDICES = np.zeros(0, np.uint32)
 
 
@@ -42,10 +44,13 @@ class RareRowFinder:
         return indices if len(indices) <= limit else _NO_INDICES
 
     def _find_rare_levels(self, batch: EncodedBatch) -> dict[int, NDArray[np.bool_]]:
-        rare_levels, stride = {}, batch.row_count // _COUNTED_ROW_COUNT | 1
+        rare_levels, run_count = {}, batch.row_count // _RUN_LENGTH
         for index, column in enumerate(batch.factors):
-            values = column.values[::stride]
-            levels = values if column.dictionary is None else column.dictionary.take(values)
+            runs = column.values[: run_count * _RUN_LENGTH].view(
+                f"V{_RUN_LENGTH * column.values.itemsize}"
+            )
+            values = runs[:: run_count // _RUN_COUNT | 1].copy().view(column.values.dtype)
+            levels = get_values(Column(column.kind, values, column.dictionary))
             counts = np.bincount(levels, minlength=self._level_counts[index])
             limit = _FACTOR_LIMIT * len(values) / self._interval
             is_rare = counts <= limit

@@ -147,7 +147,7 @@ class SummaryRequest(DesignRequest, frozen=True):
         for is_on_side in find_sides(family, leaf.batch):
             indices = find_true_indices(is_on_side)
             rows, weights = select_rows(leaf.batch, indices), leaf.intervals[indices]
-            sums = compute_cross_products(self.design, rows, weights, weights)
+            sums = compute_cross_products(self.design, rows, weights, weights, len(is_on_side))
             grams.append(pack_triangle(sums.hessian))
             counts.append(weights.sum())
         return Aggregate(sums={"side_grams": np.array(grams), "side_counts": np.array(counts)})
