@@ -4,9 +4,10 @@ import math
 
 from fewround.kernels.intrinsics import Pointer, advance_pointer
 from fewround.kernels.jit import define_inline
-from fewround.kernels.layout import FIRST_LANE, FIRST_TABLE, SECOND_LANE, TABLE_COUNT, Plan
-from fewround.kernels.predictor import locate_run
-from fewround.kernels.prefetching import Queue
+from fewround.kernels.layout import FIRST_LANE, FIRST_TABLE, SECOND_LANE, Plan
+from fewround.kernels.predictor import count_predictor_steps, get_run, locate_run
+from fewround.kernels.prefetching import Queue, prefetch_lines
+from fewround.kernels.runs import Run, add_lane_vectors, add_pair_weights, add_scores
 from fewround.kernels.tile import (
     CONSTANT_LANE,
     OBSERVED,
@@ -15,19 +16,14 @@ from fewround.kernels.tile import (
     TILE_ROW_COUNT,
     get_column,
     get_lane_column,
-    get_offsets,
 )
 from fewround.kernels.vector_ir import LANE_COUNT
 from fewround.kernels.vectors import (
     BLOCK_SIZE,
-    STEP_ROW_COUNT,
     add_block_products,
-    add_lane_vectors,
     add_score_products,
     add_triangle_products,
-    add_weights,
     multiply_columns,
-    prefetch_lines,
 )
 
 
@@ -52,8 +48,7 @@ def accumulate_cell_scores(
     """Add the score of each cell in the tables of lanes to `output`, indexed like its effect."""
     for run in range(plan.lane_run_count):
         scores = _multiply_by_lanes(plan, run, tile, count, get_column(tile, SCORE))
-        offsets = get_offsets(tile, plan.first_offset_column + plan.runs[run, FIRST_TABLE])
-        queue = _add_run_weights(output, offsets, plan.runs[run, TABLE_COUNT], count, scores, queue)
+        queue = add_scores(output, _get_lane_run(plan, run, tile), count, queue, scores)
 
 
 @define_inline
@@ -84,22 +79,12 @@ def accumulate_lane_tables(
     """Add the score, and the other lanes weighted by `information`, to the tables of lanes."""
     for run in range(plan.lane_run_count):
         weights = _multiply_by_lanes(plan, run, tile, count, information)
-        offsets = get_offsets(tile, plan.first_offset_column + plan.runs[run, FIRST_TABLE])
-        table_count = plan.runs[run, TABLE_COUNT]
+        cells = _get_lane_run(plan, run, tile)
         first_weights = get_lane_column(tile, plan.runs[run, FIRST_LANE])  # those of the score
         for index in range(plan.lane_count // LANE_COUNT):
             plane = advance_pointer(tables, plan.lane_count**2 + index * plan.plane_size)
             lanes = get_lane_column(tile, index * LANE_COUNT)
-            for row in range(0, count, STEP_ROW_COUNT):
-                add_lane_vectors(
-                    plane,
-                    advance_pointer(offsets, row),
-                    table_count,
-                    advance_pointer(lanes, row),
-                    advance_pointer(first_weights, row),
-                    advance_pointer(weights, row),
-                )
-                queue = prefetch_lines(queue)
+            queue = add_lane_vectors(plane, cells, count, queue, lanes, first_weights, weights)
             first_weights = weights
     return queue
 
@@ -115,14 +100,12 @@ def accumulate_pair_tables(
     queue: Queue,
 ) -> None:
     """Add the observed information to the tables of pairs, and the expected to a second copy."""
-    offsets = get_offsets(tile, plan.first_scratch_column)
     for run in range(plan.lane_run_count, len(plan.runs)):
-        locate_run(plan, run, tile, count, plan.first_scratch_column)
-        table_count = plan.runs[run, TABLE_COUNT]
+        cells = locate_run(plan, run, tile, count, plan.first_scratch_column)
         for copy in range(copy_count):
             weights = _multiply_by_lanes(plan, run, tile, count, get_column(tile, OBSERVED + copy))
             output = advance_pointer(tables, copy * table_size)
-            queue = _add_run_weights(output, offsets, table_count, count, weights, queue)
+            queue = add_pair_weights(output, cells, count, queue, weights)
 
 
 @define_inline
@@ -140,22 +123,15 @@ def _multiply_by_lanes(
 
 
 @define_inline
-def _add_run_weights(
-    tables: Pointer, offsets: Pointer, table_count: int, count: int, weights: Pointer, queue: Queue
-) -> Queue:
-    for row in range(0, count, STEP_ROW_COUNT):
-        add_weights(
-            tables, advance_pointer(offsets, row), table_count, advance_pointer(weights, row)
-        )
-        queue = prefetch_lines(queue)
-    return queue
+def _get_lane_run(plan: Plan, run: int, tile: Pointer) -> Run:
+    return get_run(plan, run, tile, plan.first_offset_column + plan.runs[run, FIRST_TABLE])
 
 
 def count_steps(plan: Plan, copy_count: int) -> int:
-    """Return how many times a whole tile calls `prefetch_lines`, with the predictor's calls."""
-    run_step_count = TILE_ROW_COUNT // STEP_ROW_COUNT
+    """Return how many steps of its queue a whole tile prefetches, with the predictor's steps."""
+    run_step_count = TILE_ROW_COUNT // LANE_COUNT
     block_count = len(range(CONSTANT_LANE, plan.lane_stop, BLOCK_SIZE))
-    common_count = block_count + plan.lane_run_count * run_step_count
+    common_count = block_count + count_predictor_steps(plan)
     if not copy_count:
         return common_count + plan.lane_run_count * run_step_count
     loop_count = len(plan.runs) + plan.lane_run_count * (plan.lane_count // LANE_COUNT - 1)

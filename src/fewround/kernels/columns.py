@@ -179,6 +179,7 @@ def _emit_reader(
     values = builder.inttoptr(load_scalar(builder, descriptor, VALUES), item.as_pointer())
     dictionary = builder.inttoptr(load_scalar(builder, descriptor, _DICTIONARY), entry.as_pointer())
     table = builder.gep(descriptor, [cgutils.intp_t(_BYTE_TABLE)])
+    table = load_vector(builder, table, ir.IntType(8), _STEP_ROW_COUNT)
     output = builder.bitcast(output, entry.as_pointer())
     if form.is_factor:
         multiplier = builder.fptoui(multiplier, entry)
@@ -187,8 +188,8 @@ def _emit_reader(
     def emit_rows(row: Any, width: int) -> None:
         source, target = builder.gep(values, [builder.add(start, row)]), builder.gep(output, [row])
         if is_permuted and width > 1:
-            entries = (load_vector(builder, pointer, item, width) for pointer in (table, source))
-            vector = _convert_vector(builder, permute_bytes(builder, *entries), "u", entry)
+            levels = permute_bytes(builder, table, load_vector(builder, source, item, width))
+            vector = _convert_vector(builder, levels, "u", entry)
         elif form.has_dictionary:
             vector = gather_vector(builder, dictionary, source, width)
         else:

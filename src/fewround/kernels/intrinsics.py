@@ -3,6 +3,7 @@
 Pointers have no reference counts, bounds checks or negative wraparound.
 """
 
+import functools
 from collections.abc import Callable
 from typing import Any
 
@@ -14,6 +15,21 @@ from numba.extending import intrinsic
 Pointer = Any
 
 define_intrinsic: Callable[..., Callable[..., Any]] = intrinsic
+
+
+def define_operation(signature: Any) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
+    """Turn `emit(builder, *arguments)` into a function of `signature` that kernels call."""
+
+    def define(emit: Callable[..., Any]) -> Callable[..., Any]:
+        def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+            result = emit(builder, *arguments)
+            if isinstance(result, list):
+                return context.make_tuple(builder, signature.return_type, result)
+            return result
+
+        return define_intrinsic(functools.wraps(emit)(lambda *_: (signature, generate)))
+
+    return define
 
 
 @define_intrinsic

@@ -11,9 +11,8 @@ feature and a column per earlier feature, and turns those into the Hessian.
 """
 
 import functools
-import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -28,22 +27,20 @@ from fewround.kernels.grouping import (
     choose_pair_tables,
     merge_groups,
 )
+from fewround.kernels.runs import OFFSET_LIMIT, RUN_LIMIT
 from fewround.kernels.tile import CONSTANT_LANE, SCORE
 from fewround.kernels.vector_ir import LANE_COUNT
-from fewround.kernels.vectors import BLOCK_SIZE, RUN_LIMIT
+from fewround.kernels.vectors import BLOCK_SIZE
 from fewround.model.design import Design, Term
 
 MAXIMUM_FEATURE_COUNT = 2**16  # a cell's code is a uint16
-_MAXIMUM_TABLE_SIZE = 2**29  # a cell's offset, 8 times its index, is a uint32
 
 # The fields of `Plan.groups`. The group's factors end at `INPUT_STOP` in `Plan.inputs`.
 FIRST_FEATURE, CELL_COUNT, GROUP_LANE, MARGIN_START, INPUT_STOP = range(5)
 # The fields of `Plan.inputs`. A variable has its center and 1 / scale. A factor's multiplier is its
 # level count, or 0 if it is the first of its group.
 CENTER, MULTIPLIER = range(2)
-# The fields of `Plan.tables`: the offset of its first cell, and its range of `Plan.members`.
-TABLE_START, MEMBER_START, MEMBER_COUNT = range(3)
-# The fields of `Plan.runs`. A run is up to `RUN_LIMIT` consecutive tables with the same `lanes`.
+# The fields of `Plan.runs`. A run is some consecutive tables with the same `lanes`.
 FIRST_TABLE, TABLE_COUNT, FIRST_LANE, SECOND_LANE = range(4)
 
 
@@ -52,7 +49,9 @@ class Plan(NamedTuple):
 
     inputs: NDArray[np.float64]  # the factors of each group, then the variables
     groups: NDArray[np.intp]
-    tables: NDArray[np.intp]  # those of lanes, then those of pairs
+    table_starts: NDArray[np.intp]  # those of lanes, then those of pairs
+    # Table i has `members[member_starts[i] : member_starts[i + 1]]`.
+    member_starts: NDArray[np.intp]
     members: NDArray[np.intp]  # a group's index, and the stride of its cells in the table
     runs: NDArray[np.intp]
     lane_run_count: int
@@ -132,23 +131,21 @@ def _create_layout(
     lane_tables = list(choose_lane_tables(groups, cell_limit**2))
     pair_tables = list(choose_pair_tables(groups, lane_tables, cell_limit**3))
     storage = _Storage(records, lane_tables, pair_tables, lane_count)
-    if storage.size > _MAXIMUM_TABLE_SIZE:
-        raise _create_refusal(groups)
     inputs = [
         (0.0, count if position else 0.0)
         for group in groups
         for position, count in enumerate(group.level_counts.values())
     ]
     inputs += [(scalings[i][0], 1.0 / scalings[i][1]) for i in variable_indices]
-    lane_runs = list(_list_runs(lane_tables, 0))
     first_code_column = SCORE + lane_count
     plan = Plan(
         np.array(inputs, np.float64).reshape(-1, 2),
         _create_records(records, 5),
-        _create_records(storage.tables, 3),
+        np.array(storage.starts, np.intp),
+        np.array(storage.member_starts, np.intp),
         _create_records(storage.members, 2),
-        _create_records([*lane_runs, *_list_runs(pair_tables, len(lane_tables))], 4),
-        len(lane_runs),
+        _create_records(storage.runs, 4),
+        storage.lane_run_count,
         len(lanes) + 1,
         lane_count,
         storage.plane_size,
@@ -203,21 +200,16 @@ def _allocate_margins(groups: list[Group], lane_count: int) -> tuple[list[tuple[
         size += cell_count * feature_count
         feature_count += cell_count
         if feature_count > MAXIMUM_FEATURE_COUNT:
-            raise _create_refusal([group])
+            message = "The interactions have too many cells. Group levels, or remove a term."
+            raise RefusalError("limit_exceeded", message, [term.name for term in group.terms])
     return records, size
 
 
-def _create_refusal(groups: list[Group]) -> RefusalError:
-    message = "The interactions have too many cells. Group levels, or remove a term."
-    names = [term.name for group in groups for term in group.terms]
-    return RefusalError("limit_exceeded", message, names)
-
-
 class _Storage:
-    """The offsets of the tables in one array, and the reductions that read them.
+    """The positions of the tables in one array, and the reductions that read them.
 
-    A cell's offset is 8 times an index. In a table of pairs that is its index in the array. In a
-    table of lanes it is the index of its effect, and of its vector after the products of lanes.
+    The start of a table of pairs is an index in that array. The start of a table of lanes is the
+    index of its first effect, and of its first vector in a plane.
     """
 
     def __init__(
@@ -228,11 +220,14 @@ class _Storage:
         lane_count: int,
     ) -> None:
         self.groups = groups
-        self.tables: list[tuple[int, ...]] = []
+        self.starts: list[int] = []
+        self.runs: list[list[int]] = []
+        self.member_starts = [0]
         self.members: list[tuple[int, ...]] = []
         self.reductions: list[tuple[int, ...]] = []
         self.size = lane_count  # counts effects until the tables of lanes are complete
-        indices = [self._add_table(table) for table in lane_tables]
+        indices = self._add_tables(lane_tables, 8)
+        self.lane_run_count = len(self.runs)
         self.plane_size = self.size * LANE_COUNT
         self.size = lane_count**2 + lane_count * self.size
         for table, index in zip(lane_tables, indices, strict=True):
@@ -240,19 +235,31 @@ class _Storage:
             self._add_lane_reductions(table, planes)
             plane, lane = divmod(table.lanes[0], LANE_COUNT)
             self._add_pair_reductions(table, planes[plane] + lane, LANE_COUNT)
-        for table in pair_tables:
-            self._add_pair_reductions(table, self._add_table(table), 1)
+        for table, start in zip(pair_tables, self._add_tables(pair_tables, 1), strict=True):
+            self._add_pair_reductions(table, start, 1)
 
     def _get_shape(self, table: Table) -> list[int]:
         return [self.groups[index][CELL_COUNT] for index in table.members]
 
-    def _add_table(self, table: Table) -> int:
-        start, shape = self.size, self._get_shape(table)
-        self.tables.append((8 * start, len(self.members), len(shape)))
-        for axis, index in enumerate(table.members):
-            self.members.append((index, 8 * math.prod(shape[axis + 1 :])))
-        self.size += math.prod(shape)
-        return start
+    def _add_tables(self, tables: list[Table], cell_offset: int) -> list[int]:
+        """Allocate tables whose offsets grow by `cell_offset` per cell. Return their starts."""
+        first_index = len(self.starts)
+        open_lanes = None  # of the last run, if it accepts another table
+        for table in tables:
+            shape = self._get_shape(table)
+            is_small = cell_offset * math.prod(shape) < OFFSET_LIMIT
+            if not is_small or table.lanes != open_lanes:
+                self.runs.append([len(self.starts), 0, *table.lanes])
+            self.runs[-1][TABLE_COUNT] += 1
+            open_lanes = (
+                table.lanes if is_small and self.runs[-1][TABLE_COUNT] < RUN_LIMIT else None
+            )
+            for axis, index in enumerate(table.members):
+                self.members.append((index, cell_offset * math.prod(shape[axis + 1 :])))
+            self.member_starts.append(len(self.members))
+            self.starts.append(self.size)
+            self.size += math.prod(shape)
+        return self.starts[first_index:]
 
     def _add_lane_reductions(self, table: Table, planes: range) -> None:
         shape = [*self._get_shape(table), LANE_COUNT]
@@ -280,15 +287,7 @@ def _collapse_shape(shape: list[int], first: int, second: int) -> tuple[int, ...
     return math.prod(before), shape[first], math.prod(between), shape[second], math.prod(after)
 
 
-def _list_runs(tables: list[Table], first_index: int) -> Iterator[tuple[int, ...]]:
-    for lanes, run in itertools.groupby(tables, lambda table: table.lanes):
-        stop = first_index + len(list(run))
-        for index in range(first_index, stop, RUN_LIMIT):
-            yield index, min(RUN_LIMIT, stop - index), *lanes
-        first_index = stop
-
-
-def _create_records(rows: list[tuple[int, ...]], field_count: int) -> NDArray[np.intp]:
+def _create_records(rows: Sequence[Sequence[int]], field_count: int) -> NDArray[np.intp]:
     return np.array(rows, np.intp).reshape(-1, field_count)
 
 

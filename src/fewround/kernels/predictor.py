@@ -20,16 +20,14 @@ from fewround.kernels.layout import (
     FIRST_LANE,
     FIRST_TABLE,
     INPUT_STOP,
-    MEMBER_COUNT,
-    MEMBER_START,
     MULTIPLIER,
     TABLE_COUNT,
-    TABLE_START,
     Layout,
     Plan,
     get_layout,
 )
-from fewround.kernels.prefetching import Queue
+from fewround.kernels.prefetching import Queue, advance_queue, allocate_queue, fill_queue
+from fewround.kernels.runs import Run, locate_cells, sum_effects
 from fewround.kernels.tile import (
     CONSTANT_LANE,
     FIRST_VARIABLE_LANE,
@@ -42,16 +40,12 @@ from fewround.kernels.tile import (
     get_codes,
     get_column,
     get_lane_column,
-    get_offsets,
 )
+from fewround.kernels.vector_ir import LANE_COUNT
 from fewround.kernels.vectors import (
-    STEP_ROW_COUNT,
     add_column_products,
     check_codes,
     combine_columns,
-    locate_cells,
-    prefetch_lines,
-    sum_effects,
 )
 from fewround.model.columns import get_values
 from fewround.model.design import Design, EncodedBatch
@@ -72,8 +66,9 @@ def compute_predictor(design: Design, estimate: FloatArray, batch: EncodedBatch)
         predictor += get_values(batch.offset)
     descriptors, _arrays = describe_batch(layout, batch, ())
     effects, tile = compute_effects(layout, estimate), create_tile(layout.column_count)
-    reader_address = compile_reader().address
-    if not _predict_batch(layout.plan, reader_address, descriptors, effects, tile, predictor):
+    queue = allocate_queue(len(descriptors), count_predictor_steps(layout.plan))
+    address = compile_reader().address
+    if not _predict_batch(layout.plan, address, descriptors, effects, tile, queue, predictor):
         raise ValueError(INVALID_LEVEL_MESSAGE)
     return predictor
 
@@ -103,15 +98,19 @@ def _predict_batch(
     descriptors: NDArray[np.int64],
     effects: FloatArray,
     tile_array: FloatArray,
+    queue_array: NDArray[np.int64],
     predictor: FloatArray,
 ) -> bool:
     tile = get_pointer(tile_array)
     resolve_descriptors(get_pointer(descriptors), len(descriptors))
+    step_count = count_predictor_steps(plan)
+    queue = fill_queue(queue_array, get_pointer(descriptors), len(descriptors), step_count)
     for start in range(0, len(predictor), TILE_ROW_COUNT):
         count = min(TILE_ROW_COUNT, len(predictor) - start)
         if not load_features(plan, reader_address, get_pointer(descriptors), start, count, tile):
             return False
-        evaluate_predictor(plan, get_pointer(effects), tile, count, (get_pointer(descriptors), 0))
+        evaluate_predictor(plan, get_pointer(effects), tile, count, queue)
+        advance_queue(queue_array, queue, step_count)
         output = advance_pointer(get_pointer(predictor), start)
         for row in range(count):
             output[row] += get_column(tile, PREDICTOR)[row]
@@ -145,16 +144,22 @@ def load_features(
 
 
 @define_inline
-def locate_run(plan: Plan, run: int, tile: Pointer, count: int, first_column: int) -> None:
+def locate_run(plan: Plan, run: int, tile: Pointer, count: int, first_column: int) -> Run:
     """Fill a column of offsets for each table of a run."""
-    codes = get_codes(tile, plan.first_code_column)
-    for position in range(plan.runs[run, TABLE_COUNT]):
+    codes, table_count = get_column(tile, plan.first_code_column), plan.runs[run, TABLE_COUNT]
+    for position in range(table_count):
         table = plan.runs[run, FIRST_TABLE] + position
-        start, member_count = plan.tables[table, TABLE_START], plan.tables[table, MEMBER_COUNT]
-        members = advance_pointer(get_pointer(plan.members), 2 * plan.tables[table, MEMBER_START])
-        locate_cells(
-            get_offsets(tile, first_column + position), count, start, codes, members, member_count
-        )
+        start, stop = plan.member_starts[table], plan.member_starts[table + 1]
+        members = advance_pointer(get_pointer(plan.members), 2 * start)
+        output = get_column(tile, first_column + position)
+        locate_cells(output, count, table_count, codes, members, stop - start)
+    return get_run(plan, run, tile, first_column)
+
+
+@define_inline
+def get_run(plan: Plan, run: int, tile: Pointer, first_column: int) -> Run:
+    starts = advance_pointer(get_pointer(plan.table_starts), plan.runs[run, FIRST_TABLE])
+    return plan.runs[run, TABLE_COUNT], starts, get_column(tile, first_column)
 
 
 @define_inline
@@ -167,11 +172,13 @@ def evaluate_predictor(
     combine_columns(output, count, addends, get_column(tile, ONES), slopes, slope_count)
     for run in range(plan.lane_run_count):
         column = plan.first_offset_column + plan.runs[run, FIRST_TABLE]
-        locate_run(plan, run, tile, count, column)
-        sums, table_count = get_column(tile, SCORE), plan.runs[run, TABLE_COUNT]
-        for row in range(0, count, STEP_ROW_COUNT):
-            offsets = advance_pointer(get_offsets(tile, column), row)
-            sum_effects(effects, offsets, table_count, advance_pointer(sums, row))
-            queue = prefetch_lines(queue)
+        sums = get_column(tile, SCORE)
+        queue = sum_effects(effects, locate_run(plan, run, tile, count, column), count, queue, sums)
         add_column_products(output, count, sums, get_lane_column(tile, plan.runs[run, FIRST_LANE]))
     return queue
+
+
+@define_inline
+def count_predictor_steps(plan: Plan) -> int:
+    """Return how many steps of its queue `evaluate_predictor` prefetches for a whole tile."""
+    return plan.lane_run_count * TILE_ROW_COUNT // LANE_COUNT

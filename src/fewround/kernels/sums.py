@@ -39,7 +39,7 @@ from fewround.kernels.predictor import (
     evaluate_predictor,
     load_features,
 )
-from fewround.kernels.prefetching import Queue, allocate_queue, fill_queue
+from fewround.kernels.prefetching import Queue, advance_queue, allocate_queue, fill_queue
 from fewround.kernels.tile import (
     EXPOSURE,
     OBSERVED,
@@ -53,7 +53,8 @@ from fewround.kernels.tile import (
     create_tile,
     get_column,
 )
-from fewround.kernels.vectors import STEP_ROW_COUNT, combine_columns, fill_column
+from fewround.kernels.tracing import TRACED_LANE_COUNT
+from fewround.kernels.vectors import combine_columns, fill_column
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.families import Family
 from fewround.protocol.aggregate import FloatArray
@@ -203,7 +204,7 @@ def _accumulate_batch(
             descriptor = get_descriptor(descriptors, len(plan.inputs) + column)
             output = get_column(tile, column)
             call_address(state.reader_address, (descriptor, start, count, output, 0.0, 1.0))
-        for row in range(count, min(count + STEP_ROW_COUNT, TILE_ROW_COUNT)):
+        for row in range(count, min(count + TRACED_LANE_COUNT, TILE_ROW_COUNT)):
             get_column(tile, WEIGHTS)[row] = 0.0  # so that whole vectors can be processed
         if len(state.null_estimate):
             has_offset = get_descriptor(descriptors, len(plan.inputs) + OFFSET)[VALUES] != 0
@@ -211,6 +212,7 @@ def _accumulate_batch(
         queue = evaluate_predictor(plan, get_pointer(state.effects), tile, count, first_step)
         _evaluate_loss(state, ALL_TERMS if state.copy_count else SCORE_ONLY, tile, count, 0)
         _accumulate_tile(plan, state, tile, count, queue)
+        advance_queue(state.queue, first_step, state.step_count)
     return True
 
 

@@ -1,15 +1,20 @@
 """The scratch memory of a pass: columns of `TILE_ROW_COUNT` rows that stay in the CPU's cache."""
 
+from typing import Any
+
 import numpy as np
+from numba import types
 
 from fewround.kernels.intrinsics import Pointer, advance_pointer, cast_pointer
 from fewround.kernels.jit import define_inline
-from fewround.kernels.vector_ir import LANE_COUNT
+from fewround.kernels.vector_ir import LANE_COUNT, emit_loop, load_vector
 from fewround.protocol.aggregate import FloatArray
 
-TILE_ROW_COUNT = 256
+TILE_ROW_COUNT = 512
 # One extra cache line keeps the same row of different columns out of the same cache set.
 COLUMN_STRIDE = TILE_ROW_COUNT + LANE_COUNT
+LOOP_WIDTH = 4 * LANE_COUNT  # the rows of one iteration of a short loop
+COLUMN = types.CPointer(types.float64)
 
 # The indices of the columns that every design has. `Layout` numbers the others.
 ROLE_COUNT = 4
@@ -48,7 +53,15 @@ def get_codes(tile: Pointer, index: int) -> Pointer:
     return cast_pointer(get_column(tile, index), np.uint16)
 
 
-@define_inline
-def get_offsets(tile: Pointer, index: int) -> Pointer:
-    """Return a column that holds the offset of each row's cell in a table."""
-    return cast_pointer(get_column(tile, index), np.uint32)
+def iterate_rows(builder: Any, count: Any, width: int) -> Any:
+    return emit_loop(builder, count.type(0), count, width)
+
+
+def load_rows(builder: Any, column: Any, row: Any, width: int = LOOP_WIDTH) -> Any:
+    return load_vector(builder, builder.gep(column, [row]), column.type.pointee, width)
+
+
+def load_columns(builder: Any, first: Any, row: Any, column_count: int, width: int) -> list[Any]:
+    """Load `width` rows from `row` on, of each of `column_count` consecutive columns."""
+    offsets = (builder.add(row, row.type(index * COLUMN_STRIDE)) for index in range(column_count))
+    return [load_rows(builder, first, offset, width) for offset in offsets]

@@ -23,6 +23,9 @@ def has_cpu_feature(name: str) -> bool:
     return f"+{name}" in features.split(",")
 
 
+REGISTER_WIDTH = 8 if has_cpu_feature("avx512f") else 4  # in float64 values
+
+
 @contextmanager
 def emit_loop(builder: Any, start: Any, stop: Any, step: int) -> Iterator[Any]:
     """Yield the index of a loop that LLVM neither unrolls nor vectorizes again."""
