@@ -7,7 +7,9 @@ ROW_COUNT = 10**6
 
 
 def assign_ranges(candidates, speeds, owners):
-    return dict(Schedule(candidates, speeds, owners).list_parts())
+    schedule = Schedule()
+    schedule.add_rows(candidates, speeds, owners)
+    return dict(schedule.list_parts())
 
 
 def create_candidates(worker_count, files_per_worker):
@@ -57,7 +59,8 @@ def test_large_block_is_divided_among_its_holders():
 
 def test_rebalancing_keeps_every_range_and_the_parts_of_unaffected_workers():
     candidates, owners = create_candidates(100, 50), {}
-    schedule = Schedule(candidates, {}, owners)
+    schedule = Schedule()
+    schedule.add_rows(candidates, {}, owners)
     before = dict(schedule.list_parts())
     schedule.rebalance_rows({"w0": 0.5}, owners)
     after = dict(schedule.list_parts())

@@ -19,7 +19,13 @@ from fewround.protocol.messages import (
     Token,
     decode_worker_message,
 )
-from fewround.protocol.packing import pack_ranges, unpack_ranges
+from fewround.protocol.packing import (
+    pack_ranges,
+    pack_shapes,
+    pack_sums,
+    unpack_ranges,
+    unpack_sums,
+)
 from fewround.request_types import PROTOCOL_VERSION, compute_protocol_version
 from fewround.store.marks import MarkFile
 from fewround.worker import session
@@ -66,6 +72,15 @@ async def test_task_packed_for_an_earlier_inventory_is_requested_again():
     task = Task(token, 3, (0, 0), "claims", (), b"", pack_ranges([], Inventory(), first.version))
     await session.Session(Mock(inventories=service), socket)._handle_message(task)
     assert decode_worker_message(socket.send_bytes.call_args.args[0]) == TaskRequest(token, 3)
+
+
+def test_packed_sums_keep_their_values_and_reveal_another_shape():
+    sums = {"b": np.arange(6.0).reshape(3, 2).T, "a": np.array(7.0), "c": np.zeros((0, 2))}
+    shapes = {name: array.shape for name, array in sums.items()}
+    packed = pack_sums(sums)
+    np.testing.assert_equal(unpack_sums(packed, shapes), sums)
+    assert {name: array.shape for name, array in packed.items()} == pack_shapes(shapes)
+    assert pack_shapes(shapes | {"b": (3, 2)}) != pack_shapes(shapes)
 
 
 def test_oversized_reply_is_replaced_by_its_reason(monkeypatch):

@@ -7,9 +7,8 @@ candidates reads no row. journal/commit-rules.md has the alternatives.
 import asyncio
 import secrets
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
-from itertools import groupby
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -46,43 +45,49 @@ def find_candidates(previous: BlockTable, blocks: BlockTable) -> set[Candidate]:
     if not new:
         return set()
     kept = [block for key, block in blocks.items() if key in previous and block.row_count]
-    directories = {_get_directory(block) for block in new}
-    kept_groups = _group_blocks(block for block in kept if _get_directory(block) in directories)
-    pairs = [(kept_groups[scope], outputs) for scope, outputs in _group_blocks(new).items()]
+    pairs = [(kept, new)]
+    kept_by_directory = _group_by_directory(kept)
+    for directory, outputs in _group_by_directory(new).items():
+        committed = kept_by_directory[directory]
+        if len(committed) < len(kept) or len(outputs) < len(new):
+            pairs.append((committed, outputs))
+        by_holder = _group_by_holder(committed)
+        pairs += [(by_holder[name], held) for name, held in _group_by_holder(outputs).items()]
     return {
         Candidate(inputs, tuple(outputs))
-        for committed, outputs in [(kept, new), *pairs]
+        for committed, outputs in pairs
         if (inputs := _select_inputs(committed, outputs))
     }
 
 
-def _get_directory(block: HeldBlock) -> str:
-    return block.path.rpartition("/")[0]
-
-
-def _group_blocks(blocks: Iterable[HeldBlock]) -> defaultdict[tuple[str, str], list[HeldBlock]]:
-    """Group by directory and holder. The empty name stands for all workers."""
-    groups: defaultdict[tuple[str, str], list[HeldBlock]] = defaultdict(list)
+def _group_by_directory(blocks: Iterable[HeldBlock]) -> defaultdict[str, list[HeldBlock]]:
+    groups: defaultdict[str, list[HeldBlock]] = defaultdict(list)
     for block in blocks:
-        for worker in ("", *block.holders):
-            groups[_get_directory(block), worker].append(block)
+        groups[block.path.rpartition("/")[0]].append(block)
+    return groups
+
+
+def _group_by_holder(blocks: Iterable[HeldBlock]) -> defaultdict[str, list[HeldBlock]]:
+    groups: defaultdict[str, list[HeldBlock]] = defaultdict(list)
+    for block in blocks:
+        for worker in block.holders:
+            groups[worker].append(block)
     return groups
 
 
 def _select_inputs(blocks: list[HeldBlock], outputs: list[HeldBlock]) -> tuple[HeldBlock, ...]:
     """Return `blocks`, or all those up to some size, if they have as many rows as `outputs`."""
-    remaining_row_count = sum(block.row_count for block in outputs)
-    selected: list[HeldBlock] = []
     get_row_count = attrgetter("row_count")
-    for row_count, group in groupby(sorted(blocks, key=get_row_count), key=get_row_count):
-        equal_blocks = list(group)
-        selected += equal_blocks
-        remaining_row_count -= row_count * len(equal_blocks)
+    remaining_row_count, selected_count = sum(map(get_row_count, outputs)), 0
+    for row_count, block_count in sorted(Counter(map(get_row_count, blocks)).items()):
+        selected_count += block_count
+        remaining_row_count -= row_count * block_count
         if remaining_row_count <= 0:
             break
     # Small files are compacted into fewer files, unlike an append that is as large as the last.
-    is_plausible = len(selected) == len(blocks) or len(selected) > len(outputs)
-    return tuple(selected) if is_plausible and not remaining_row_count else ()
+    if remaining_row_count or not (selected_count == len(blocks) or selected_count > len(outputs)):
+        return ()
+    return tuple(sorted(blocks, key=get_row_count)[:selected_count])
 
 
 async def check_candidates(

@@ -10,6 +10,7 @@ from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates
 from fewround.protocol.api import AnySubmission, EvaluationSubmission, FitSubmission
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange, Program
+from fewround.protocol.packing import Shapes, unpack_sums
 from fewround.review.evaluation import evaluate_fit
 from fewround.review.recomputation import recompute_fit
 
@@ -40,15 +41,17 @@ def create_program(submission: AnySubmission, fits: Mapping[str, Document]) -> P
 
 
 def advance_program(
-    program: Program, aggregates: Sequence[Aggregate] | None, snapshot: Snapshot
+    program: Program, aggregates: Sequence[Aggregate] | None, shapes: Shapes, snapshot: Snapshot
 ) -> Exchange | Document:
-    """Resume `program` with the sum of `aggregates`, or start it if they are None."""
+    """Resume `program` with the sum of the packed `aggregates`, or start it if they are None."""
     try:
         if aggregates is None:
             return next(program)
         if errors := [error for aggregate in aggregates for error in aggregate.errors]:
             raise _describe_data_errors(errors, snapshot)
-        return program.send(merge_aggregates(aggregates))
+        merged = merge_aggregates(aggregates)
+        merged.sums = unpack_sums(merged.sums, shapes)
+        return program.send(merged)
     except StopIteration as stop:
         document: Document = stop.value
         return document

@@ -39,6 +39,7 @@ class Aggregate(Struct, kw_only=True):
 def merge_aggregates(aggregates: Sequence[Aggregate]) -> Aggregate:
     """Return the aggregate of the union of disjoint row sets, adding in the order given."""
     merged = Aggregate()
+    minima, maxima = merged.minima, merged.maxima
     for aggregate in aggregates:
         for name, array in aggregate.sums.items():
             if name in merged.sums:
@@ -46,10 +47,13 @@ def merge_aggregates(aggregates: Sequence[Aggregate]) -> Aggregate:
             else:
                 merged.sums[name] = np.array(array, dtype=np.float64)
         for name, value in aggregate.minima.items():
-            merged.minima[name] = min(value, merged.minima.get(name, value))
+            if value < minima.setdefault(name, value):
+                minima[name] = value
         for name, value in aggregate.maxima.items():
-            merged.maxima[name] = max(value, merged.maxima.get(name, value))
-        for name, labels in aggregate.labels.items():
-            merged.labels.setdefault(name, set()).update(labels)
+            if value > maxima.setdefault(name, value):
+                maxima[name] = value
+        if aggregate.labels != merged.labels:  # most workers have seen the same ones
+            for name, labels in aggregate.labels.items():
+                merged.labels.setdefault(name, set()).update(labels)
         merged.errors += aggregate.errors
     return merged

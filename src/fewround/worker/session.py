@@ -33,7 +33,7 @@ from fewround.protocol.messages import (
     WorkerMessage,
     decode_coordinator_message,
 )
-from fewround.protocol.packing import unpack_ranges
+from fewround.protocol.packing import pack_sums, unpack_ranges
 from fewround.store.marks import MarkFile
 from fewround.worker.inventories import InventoryService
 from fewround.worker.runner import TaskRunner
@@ -120,7 +120,11 @@ class Session:
         self._has_work.set()
 
     async def _run_task(self, task: Task) -> None:
-        await self._send_message(await self._worker.runner.run_task(task))
+        reply = await self._worker.runner.run_task(task)
+        if isinstance(reply, Contribution):
+            aggregate = replace(reply.aggregate, sums=pack_sums(reply.aggregate.sums))
+            reply = replace(reply, aggregate=aggregate)
+        await self._send_message(reply)
 
     async def _run_scan(self, scan: Scan) -> None:
         await self._send_message(await self._worker.inventories.answer_scan(scan))

@@ -244,8 +244,9 @@ class ExchangeRun:
                 candidate = self._narrow_holders(*candidate, ready, running)
             if candidate[1]:
                 candidates.append(candidate)
-        parts = Schedule(candidates, self._roster.speeds, {}).list_parts()
-        return [self._create_task(worker, part) for worker, part in parts]
+        schedule = Schedule()
+        schedule.add_rows(candidates, self._roster.speeds, {})
+        return [self._create_task(worker, part) for worker, part in schedule.list_parts()]
 
     def _narrow_holders(
         self,

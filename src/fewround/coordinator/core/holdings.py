@@ -1,10 +1,13 @@
 """Which workers have which rows of a dataset."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence, Set
 from itertools import pairwise
 
 from fewround.protocol.datasets import Inventory, Snapshot
 from fewround.protocol.messages import RowRange, ScanReply
+
+Copies = tuple[Set[str], Set[RowRange]]  # a worker's whole blocks and its pieces
+NO_COPIES: Copies = frozenset(), frozenset()
 
 
 class Holdings:
@@ -13,11 +16,10 @@ class Holdings:
     def __init__(self) -> None:
         self.inventories: dict[str, Inventory] = {}
         self.versions: dict[str, str] = {}
+        self.copies: dict[str, Copies] = {}  # by worker; replaced, never modified
         self.dropped_ids: set[str] = set()  # blocks whose last copy has left an inventory
         self.rescanned_at = 0.0  # one rescan serves all the delayed jobs of the dataset
-        self.change_count = 0
         self._covering_snapshots: dict[str, str] = {}  # by worker, one that has all of its files
-        self._copies: dict[str, tuple[set[str], set[RowRange]]] = {}  # a worker's blocks and pieces
         self._scan_ids: dict[str, int] = {}
         self._whole: dict[str, tuple[str, ...]] = {}
         self._pieces: dict[str, list[tuple[str, int, int]]] = {}
@@ -27,7 +29,7 @@ class Holdings:
         if reply.scan_id < self._scan_ids.get(worker, 0) or reply.inventory is None:
             return False
         self._scan_ids[worker] = reply.scan_id
-        old_ids, old_pieces = self._copies.get(worker, (set(), set()))
+        old_ids, old_pieces = self.copies.get(worker, NO_COPIES)
         files = reply.inventory.files
         new_ids = {file.block_id for file in files if not file.piece}
         new_pieces = {(f.block_id, f.piece.start, f.piece.stop) for f in files if f.piece}
@@ -41,9 +43,8 @@ class Holdings:
         for block_id, start, stop in old_pieces - new_pieces:
             self._pieces[block_id].remove((worker, start, stop))
             self._drop_unheld_block(block_id)
-        self._copies[worker] = new_ids, new_pieces
+        self.copies[worker] = new_ids, new_pieces
         self._covering_snapshots.pop(worker, None)
-        self.change_count += 1
         self.inventories[worker] = reply.inventory
         self.versions[worker] = reply.version
         return True
@@ -51,7 +52,7 @@ class Holdings:
     def has_only_blocks_of(self, worker: str, snapshot: Snapshot) -> bool:
         """Return True only if every file of the worker is a whole block of `snapshot`."""
         if self._covering_snapshots.get(worker) != snapshot.id:
-            block_ids, pieces = self._copies[worker]
+            block_ids, pieces = self.copies[worker]
             if pieces or self.inventories[worker].problems:
                 return False
             if not all(map(snapshot.block_indices.__contains__, block_ids)):

@@ -10,13 +10,13 @@ Coverage = tuple[list[int], list[tuple[int, int, int]]]  # whole blocks and rang
 
 
 class Part(tuple[RowRange, ...]):
-    """Rows of one snapshot for one worker.
+    """Rows for one worker.
 
     Exchanges and jobs share a part, so the work for each of its blocks is done once.
     """
 
     _packed: PackedRanges | None = None
-    _coverage: Coverage | None = None
+    _coverage: tuple[str, Coverage] | None = None  # with the id of its snapshot
 
     @cached_property
     def row_count(self) -> int:
@@ -28,7 +28,7 @@ class Part(tuple[RowRange, ...]):
         return self._packed
 
     def compute_coverage(self, snapshot: Snapshot) -> Coverage:
-        if self._coverage is None:
+        if self._coverage is None or self._coverage[0] != snapshot.id:
             whole, partial = [], []
             indices, blocks = snapshot.block_indices, snapshot.blocks
             for block_id, start, stop in self:
@@ -37,5 +37,5 @@ class Part(tuple[RowRange, ...]):
                     whole.append(index)
                 else:
                     partial.append((index, start, stop))
-            self._coverage = sorted(whole), partial
-        return self._coverage
+            self._coverage = snapshot.id, (sorted(whole), partial)
+        return self._coverage[1]

@@ -1,8 +1,9 @@
-"""The assignment of a job's first exchange, which later jobs on the same rows reuse."""
+"""The assignment of a job's first exchange, updated for what has changed since the last job."""
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 
-from fewround.coordinator.core.holdings import Holdings
+from fewround.coordinator.core.holdings import NO_COPIES, Copies, Holdings
 from fewround.coordinator.core.ledger import RowSet
 from fewround.coordinator.core.parts import Part
 from fewround.coordinator.core.roster import Liveness, Roster
@@ -19,34 +20,36 @@ class Plan:
     unassigned_rows: RowSet
 
 
-@dataclass(frozen=True, slots=True)
-class _SavedSchedule:
-    inputs: tuple[str, int, set[str]]  # the snapshot, the holdings' change count, the ready workers
-    schedule: Schedule
-    unassigned_rows: RowSet
+@dataclass(slots=True)
+class _DatasetSchedule:
+    snapshot: Snapshot
+    copies: dict[str, Copies] = field(default_factory=dict)  # of the workers that were ready
+    schedule: Schedule = field(default_factory=Schedule)
+    unassigned_rows: RowSet = field(default_factory=lambda: RowSet({}))
 
 
 class Planner:
     def __init__(self, roster: Roster) -> None:
         self.owners: Owners = {}
         self._roster = roster
-        self._saved: dict[str, _SavedSchedule] = {}  # by dataset
+        self._schedules: dict[str, _DatasetSchedule] = {}  # by dataset
 
     def create_plan(self, snapshot: Snapshot, holdings: Holdings) -> Plan:
         """Assign the rows that have a ready holder."""
-        ready = set(self._roster.list_workers(Liveness.READY))
-        inputs = (snapshot.id, holdings.change_count, ready)
-        saved = self._saved.get(snapshot.dataset)
-        if saved and saved.inputs == inputs:
+        ready = self._roster.list_workers(Liveness.READY)
+        copies = {name: holdings.copies[name] for name in ready if name in holdings.copies}
+        empty = Snapshot(snapshot.dataset, "", ())
+        saved = self._schedules.pop(snapshot.dataset, None) or _DatasetSchedule(empty)
+        if saved.snapshot is snapshot and saved.copies == copies:
             saved.schedule.rebalance_rows(self._roster.speeds, self.owners)
         else:
-            saved = _SavedSchedule(inputs, *self._schedule_rows(snapshot, holdings, ready))
-            self._saved[snapshot.dataset] = saved
+            self._update_schedule(saved, snapshot, holdings, copies)
         parts = saved.schedule.list_parts()
         # The unassigned rows are those that no part has, so an overlap would exceed the total.
         row_count = sum(part.row_count for _, part in parts) + count_rows(saved.unassigned_rows)
         if row_count != snapshot.row_count:
             raise AssertionError(f"a plan has {row_count} of {snapshot.row_count} rows")
+        self._schedules[snapshot.dataset] = saved
         return Plan(parts, saved.unassigned_rows)
 
     def prune_owners(self, dropped_ids: set[str]) -> None:
@@ -57,20 +60,36 @@ class Planner:
             }
             dropped_ids.clear()
 
-    def _schedule_rows(
-        self, snapshot: Snapshot, holdings: Holdings, ready: set[str]
-    ) -> tuple[Schedule, RowSet]:
-        rows = RowSet(snapshot.ranges_by_block).copy()
+    def _update_schedule(
+        self,
+        saved: _DatasetSchedule,
+        snapshot: Snapshot,
+        holdings: Holdings,
+        copies: dict[str, Copies],
+    ) -> None:
+        ranges, ready = snapshot.ranges_by_block, set(copies)
+        changed_ids = _find_changed_blocks(saved.copies, copies)
+        if saved.snapshot is not snapshot:
+            changed_ids |= saved.snapshot.ranges_by_block.keys() ^ ranges.keys()
+        saved.schedule.remove_rows(changed_ids, saved.copies.keys() - ready)
+        changed_rows = RowSet({key: ranges[key] for key in ranges if key in changed_ids})
         candidates = [
             (row_range, holders)
-            for row_range, all_holders in holdings.find_holders(rows)
-            if (
-                holders := all_holders
-                if ready.issuperset(all_holders)
-                else [name for name in all_holders if name in ready]
-            )
+            for row_range, all_holders in holdings.find_holders(changed_rows)
+            if (holders := [name for name in all_holders if name in ready])
         ]
-        schedule = Schedule(candidates, self._roster.speeds, self.owners)
-        for _, part in schedule.list_parts():
+        saved.schedule.add_rows(candidates, self._roster.speeds, self.owners)
+        rows = RowSet(ranges).copy()
+        for _, part in saved.schedule.list_parts():
             rows.remove(part)
-        return schedule, rows.copy()  # the copy has no space for the removed rows
+        saved.snapshot, saved.copies, saved.unassigned_rows = snapshot, copies, rows.copy()
+
+
+def _find_changed_blocks(old: Mapping[str, Copies], new: Mapping[str, Copies]) -> set[str]:
+    """Return the blocks of which some worker has gained or lost a copy."""
+    block_ids: set[str] = set()
+    for name in old.keys() | new.keys():
+        before, after = old.get(name, NO_COPIES), new.get(name, NO_COPIES)
+        if before is not after:
+            block_ids.update(before[0] ^ after[0], (key for key, _, _ in before[1] ^ after[1]))
+    return block_ids

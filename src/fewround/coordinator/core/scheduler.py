@@ -2,12 +2,12 @@
 
 import statistics
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from itertools import chain
 from operator import itemgetter
 
 from fewround.coordinator.core.parts import Part
-from fewround.protocol.messages import RowRange
+from fewround.protocol.messages import RowRange, count_rows
 
 # Below this size, a second holder's cost of opening the file outweighs the shorter range.
 _MINIMUM_PART_ROWS = 100_000
@@ -27,14 +27,29 @@ Owners = dict[tuple[str, int], str]  # by block id and start row, the worker tha
 class Schedule:
     """Balances rows per unit of speed, prefers `owners`, and records its choices in `owners`."""
 
-    def __init__(
+    def __init__(self) -> None:
+        self._assigned: defaultdict[str, list[Candidate]] = defaultdict(list)
+        self._row_counts: dict[str, int] = {}  # also of the holders that have no rows
+        self._parts: dict[str, Part] = {}
+
+    def remove_rows(self, block_ids: Set[str], workers: Iterable[str]) -> None:
+        """`block_ids` must have every block that one of `workers` holds."""
+        for name, candidates in self._assigned.items():
+            part = self._parts.get(name) or [row_range for row_range, _ in candidates]
+            if not block_ids.isdisjoint(map(itemgetter(0), part)):
+                candidates[:] = [each for each in candidates if each[0][0] not in block_ids]
+                self._row_counts[name] -= count_rows(each for each in part if each[0] in block_ids)
+                self._parts.pop(name, None)
+        for name in workers:
+            self._row_counts.pop(name, None)
+
+    def add_rows(
         self, candidates: Sequence[Candidate], speeds: Mapping[str, float], owners: Owners
     ) -> None:
-        workers = set(chain.from_iterable(map(itemgetter(1), candidates)))
-        self._assigned: defaultdict[str, list[Candidate]] = defaultdict(list)
-        self._row_counts = dict.fromkeys(sorted(workers), 0)
-        self._parts: dict[str, Part] = {}
-        unowned = self._assign_to_owners(_split_large_ranges(candidates, len(workers)), owners)
+        for name in sorted(set(chain.from_iterable(map(itemgetter(1), candidates)))):
+            self._row_counts.setdefault(name, 0)
+            self._parts.pop(name, None)
+        unowned = self._assign_to_owners(_split_large_ranges(candidates, self._row_counts), owners)
         unowned.sort(key=lambda candidate: candidate[0][1] - candidate[0][2])  # largest first
         for candidate in unowned:
             (block_id, start, stop), holders = candidate
@@ -101,10 +116,13 @@ class Schedule:
         return unowned
 
 
-def _split_large_ranges(candidates: Sequence[Candidate], worker_count: int) -> Iterator[Candidate]:
+def _split_large_ranges(
+    candidates: Sequence[Candidate], assigned_counts: Mapping[str, int]
+) -> Iterator[Candidate]:
     """Divide each range that exceeds one worker's share equally among its holders."""
     row_counts = [stop - start for (_, start, stop), _ in candidates]
-    share = max(sum(row_counts) / max(worker_count, 1), 2 * _MINIMUM_PART_ROWS)
+    total_row_count = sum(row_counts) + sum(assigned_counts.values())
+    share = max(total_row_count / max(len(assigned_counts), 1), 2 * _MINIMUM_PART_ROWS)
     for candidate, row_count in zip(candidates, row_counts, strict=True):
         if row_count <= share:
             yield candidate

@@ -1,0 +1,65 @@
+"""A plan that is updated through changes of files, snapshots and workers still tiles its rows."""
+
+import random
+
+import pytest
+
+from fewround.coordinator.core.holdings import Holdings
+from fewround.coordinator.core.planner import Planner
+from fewround.coordinator.core.roster import Roster
+from fewround.protocol.datasets import Block, FileEntry, Inventory, Piece, Snapshot
+from fewround.protocol.messages import ScanReply
+
+ROW_COUNT = 10**6
+WORKERS = ["v", "w", "x", "y", "z"]
+BLOCKS = [Block(str(index), f"{index}.pq", ROW_COUNT) for index in range(12)]
+PIECES = [None, None, Piece(ROW_COUNT, 0, 600_000), Piece(ROW_COUNT, 300_000, ROW_COUNT)]
+
+
+def has_row(files, block_id, row):
+    return any(
+        file.block_id == block_id and (not file.piece or file.piece.start <= row < file.piece.stop)
+        for file in files
+    )
+
+
+def check_plan(plan, snapshot, files_by_worker):
+    """`files_by_worker` has the connected workers."""
+    entries = [(rows, worker) for worker, part in plan.parts for rows in part]
+    entries += [(rows, None) for rows in plan.unassigned_rows]
+    stops = {block.id: 0 for block in snapshot.blocks}
+    for (block_id, start, stop), worker in sorted(entries):
+        assert start == stops[block_id]
+        stops[block_id] = stop
+        for row in (start, stop - 1):
+            holders = [n for n, files in files_by_worker.items() if has_row(files, block_id, row)]
+            assert worker in holders if worker else not holders
+    assert set(stops.values()) == {ROW_COUNT}
+    for _, part in plan.parts:
+        whole, partial = part.compute_coverage(snapshot)
+        described = [(index, 0, ROW_COUNT) for index in whole] + partial
+        assert {(snapshot.blocks[index].id, *rows) for index, *rows in described} == set(part)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_updated_plan_gives_each_row_to_one_ready_holder(seed):
+    generator, roster, holdings = random.Random(seed), Roster(), Holdings()
+    planner, snapshot = Planner(roster), Snapshot("claims", "first", tuple(BLOCKS))
+    for step in range(200):
+        worker = generator.choice(WORKERS)
+        match generator.choice(["files", "connection", "snapshot", "speed"]):
+            case "files":
+                blocks = generator.choices(BLOCKS, k=generator.randint(0, 10))
+                files = [FileEntry(b.path, b.id, 0, 0, generator.choice(PIECES)) for b in blocks]
+                reply = ScanReply(step, "claims", None, 0, str(step), Inventory(tuple(files)))
+                holdings.record_scan(worker, reply)
+            case "connection":
+                (roster.remove_worker if roster.get_liveness(worker) else roster.add_worker)(worker)
+            case "snapshot":
+                blocks = generator.sample(BLOCKS, generator.randint(1, 12))
+                snapshot = Snapshot("claims", str(step), tuple(blocks))
+            case "speed":
+                roster.speeds[worker] = generator.uniform(0.1, 3)
+        connected = filter(roster.get_liveness, holdings.inventories)
+        files_by_worker = {name: holdings.inventories[name].files for name in connected}
+        check_plan(planner.create_plan(snapshot, holdings), snapshot, files_by_worker)
