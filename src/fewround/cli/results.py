@@ -21,20 +21,25 @@ if TYPE_CHECKING:
     from argparse import Namespace
     from typing import Any
 
+_HEADER_BYTES = 128  # a stored result starts with its version, job id, kind and status
+
 
 def print_result(content: bytes, arguments: Namespace) -> int:
     """Write the stored bytes to `arguments.output`, print the result, and return the exit code."""
-    document = parse_result(content)
     if arguments.output is not None:
         try:
             write_output(arguments.output, content)
         except OSError as error:
-            error.add_note(f"`fewround show {document['job_id']} --output FILE` writes it again.")
+            job_id = parse_result(content)["job_id"]
+            error.add_note(f"`fewround show {job_id} --output FILE` writes it again.")
             raise
+    if arguments.json and not sys.stdout.isatty():
+        sys.stdout.buffer.write(content + b"\n")
+        if b'"status":"complete"' in content[:_HEADER_BYTES]:
+            return 0  # parsing takes 60 ms at 500 parameters
+    document = parse_result(content)
     if arguments.json and sys.stdout.isatty():
         print_json(document)  # escapes the control characters that JSON allows
-    elif arguments.json:
-        sys.stdout.buffer.write(content + b"\n")
     if document["status"] != "complete":
         print_notice(describe_unsuccessful_job(document))
         return EXIT_REFUSED if document["status"] == "refused" else EXIT_FAILURE

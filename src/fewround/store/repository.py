@@ -229,7 +229,9 @@ class Repository:
         job_id = status.job_id
         if self._is_final(job_id):
             raise ConflictError(f"Job {job_id} is already {self._jobs[job_id].status}.")
-        blobs = {f"{RESULT_PREFIX}{job_id}/": await compress_blob(result)}
+        # A result this large is mostly covariance digits, for which level 1 is faster and smaller.
+        level = 1 if len(result) > 2**21 else 3
+        blobs = {f"{RESULT_PREFIX}{job_id}/": await compress_blob(result, level)}
         await self._save_status(status, blobs, f"{SUBMISSION_PREFIX}{job_id}/")
 
     async def load_result(self, job_id: str) -> bytes:

@@ -170,9 +170,13 @@ def group_entries(
     yield group
 
 
-async def compress_blob(content: bytes) -> bytes:
+async def compress_blob(content: bytes, level: int = 3) -> bytes:
     parameters = zstandard.ZstdCompressionParameters.from_level(
-        3, source_size=len(content), window_log=_WINDOW_LOG, enable_ldm=True, write_checksum=True
+        level,
+        source_size=len(content),
+        window_log=_WINDOW_LOG,
+        enable_ldm=True,
+        write_checksum=True,
     )
     compressor = zstandard.ZstdCompressor(compression_params=parameters)
     return await asyncio.to_thread(compressor.compress, content)
