@@ -24,8 +24,9 @@ from fewround.protocol.rows import MERGED_ID_PREFIX, Batch
 from fewround.request_types import decode_request
 from fewround.worker.priority import MAXIMUM_STREAMING_THREAD_COUNT, CoreQueue, QueueEntry
 
-# Below this many rows, a thread's fixed cost per pass outweighs its share of the work.
-_MINIMUM_PART_ROWS = 250_000
+# A thread's fixed cost, which holds the GIL, equals that of this many rows. So the fastest number
+# of threads is the square root of a task's rows in this unit. See journal/priority.md.
+_THREAD_COST_ROWS = 500_000
 _READ_TIMEOUT_SECONDS = 120.0  # for one batch; heartbeats continue while a disk hangs
 # A job's cores stay idle this long for its next task, if only jobs of lower priority wait. A batch
 # of theirs cannot be interrupted, so it would delay every exchange. See journal/priority.md.
@@ -89,7 +90,7 @@ class TaskRunner:
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
         row_count = count_rows(task.ranges)
-        part_count = max(min(self._core_count, row_count // _MINIMUM_PART_ROWS), 1)
+        part_count = max(min(self._core_count, math.isqrt(row_count // _THREAD_COST_ROWS)), 1)
         if is_streaming := self._reader.exceeds_cache(row_count):
             part_count = min(part_count, MAXIMUM_STREAMING_THREAD_COUNT)
         parts = divide_ranges(task.ranges, part_count)
