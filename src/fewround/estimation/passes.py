@@ -7,6 +7,7 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
+from fewround.kernels.selection import can_be_zero
 from fewround.kernels.sums import Sums, compute_gradient, compute_sums
 from fewround.model.columns import get_values
 from fewround.model.design import Design, EncodedBatch, Term
@@ -52,23 +53,16 @@ def find_informative_rows(batch: EncodedBatch) -> NDArray[np.bool_]:
 
 
 def count_informative_rows(batch: EncodedBatch) -> int:
-    if _can_be_zero(batch.weights):
+    if can_be_zero(batch.weights):
         return int(np.count_nonzero(find_informative_rows(batch)))
     return count_observations(batch)
 
 
 def count_observations(batch: EncodedBatch) -> int:
     """Return the number of rows without a zero exposure. As in statsmodels, zero weights count."""
-    if batch.exposure is not None and _can_be_zero(batch.exposure):
+    if batch.exposure is not None and can_be_zero(batch.exposure):
         return int(np.count_nonzero(get_values(batch.exposure)))
     return batch.row_count
-
-
-def _can_be_zero(column: Column | None) -> bool:
-    if column is None:
-        return False
-    values = column.values if column.dictionary is None else column.dictionary
-    return bool((column.bounds[0] if column.bounds else values.min()) <= 0)
 
 
 def count_sides(family: Family) -> int:

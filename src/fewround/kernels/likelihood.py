@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from fewround.kernels.selection import find_nonzero_rows
+from fewround.kernels.selection import can_be_zero, find_nonzero_rows
 from fewround.model.columns import get_float_values, select_rows
 from fewround.model.design import EncodedBatch
 from fewround.model.families import Family
@@ -27,9 +27,16 @@ def _sum_batch(family: Family, dispersion: float, batch: EncodedBatch) -> float:
     def read_rows(column: Column) -> FloatArray:
         return get_float_values(column if rows is None else select_rows(column, rows))
 
+    dictionary, has_zero_exposure = batch.response.dictionary, can_be_zero(batch.exposure)
+    if dictionary is not None and batch.weights is None and not has_zero_exposure:
+        indices = batch.response.values if rows is None else batch.response.values.take(rows)
+        counts = np.bincount(indices, minlength=len(dictionary))
+        response = dictionary[counts > 0].astype(np.float64)
+        terms = family.saturated_function(response, 1.0, dispersion, family.parameter)
+        return float(counts[counts > 0] @ terms)
     response = read_rows(batch.response)
     is_counted = np.ones(len(response), np.bool_)
-    if batch.exposure is not None:
+    if batch.exposure is not None and has_zero_exposure:
         is_counted &= read_rows(batch.exposure) > 0
     weights: Any = 1.0
     if batch.weights is not None:

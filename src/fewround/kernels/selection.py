@@ -15,6 +15,15 @@ from fewround.protocol.rows import Column
 RowIndices = NDArray[np.uint32]
 
 
+def can_be_zero(column: Column | None) -> bool:
+    """Return False if `column`, which has no negative value, is absent or has no zero."""
+    if column is None:
+        return False
+    values = column.values if column.dictionary is None else column.dictionary
+    # An entry that no row uses may be NaN, which makes the minimum NaN.
+    return not (column.bounds[0] if column.bounds else values.min()) > 0
+
+
 def mark_other_rows(column: Column, value: float) -> NDArray[np.bool_]:
     """Return which rows do not equal `value`."""
     if column.dictionary is None:
