@@ -49,8 +49,9 @@ DECODED_ROW_BYTES = 32  # 11 factor codes, 5 float32 columns and a count
 class FeatureBenchmark:
     """The features at one input size."""
 
-    def __init__(self, arguments, directory, row_count, repeat_count):
-        self.repeat_count = repeat_count
+    def __init__(self, arguments, directory, row_count, cluster_count):
+        self.repeat_count = arguments.repeats
+        self.cluster_count = cluster_count  # for each of COLD_CASES
         self.large_row_count = arguments.large_rows
         self.targets = []
         self.round_seconds = {}  # by case
@@ -72,12 +73,13 @@ class FeatureBenchmark:
         case = CASES[name]
         data_root = self.prepare_data(case)
         commits, runs = [], {"cold": [], **{interface: [] for interface in FIT_INTERFACES}}
-        for _ in range(self.repeat_count):
+        cluster_count = self.cluster_count if name in COLD_CASES else 1
+        for _ in range(cluster_count):
             with start_cluster(data_root) as cluster:
                 commits.append(cluster.commit_seconds)
                 runs["cold"].append(self.run_fit(cluster, case, FIT_INTERFACES["CLI"]))
-                for interface, function in FIT_INTERFACES.items():
-                    runs[interface].append(self.run_fit(cluster, case, function))
+                for interface in [*FIT_INTERFACES] * math.ceil(self.repeat_count / cluster_count):
+                    runs[interface].append(self.run_fit(cluster, case, FIT_INTERFACES[interface]))
         documents = [document for results in runs.values() for document, _ in results]
         drift = check_case(case, data_root, documents)
         kilobytes = list(map(compute_worker_kilobytes, documents))
@@ -294,9 +296,9 @@ def main():
     sizes = [(arguments.small_rows, 1, small_features)] if arguments.small_rows else []
     sizes.append((arguments.rows, arguments.repeats, arguments.features))
     with prepare_machine(arguments) as directory:
-        for row_count, repeat_count, names in sizes:
+        for row_count, cluster_count, names in sizes:
             print(f"\n{row_count:,} rows on {arguments.workers} workers")
-            benchmark = FeatureBenchmark(arguments, directory, row_count, repeat_count)
+            benchmark = FeatureBenchmark(arguments, directory, row_count, cluster_count)
             for name in names:
                 if name in CASES:
                     benchmark.measure_fits(name)

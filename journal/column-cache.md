@@ -85,3 +85,29 @@ allocations no longer map the first region. Main job, 20 million rows, seconds t
 A fit that starts at once still shares its core with the reservation, whose cost probably depends on
 whether the host must supply the pages. Making allocations wait for the reservation gave 0.53, 0.47
 and 0.44 s, but 0.61 and 0.72 against 0.41 and 0.82 when run alternately, so it was not adopted.
+
+## The reservation belongs to the commit
+
+The reply to a scan without a job, such as a commit's, now waits up to 5 s for the reservation. A
+fit's own scan does not wait. Main job on shared cores, three clusters each, not alternately:
+
+| Seconds | Cold fit | Its first exchange | Loaded fit | Commit |
+|---|---|---|---|---|
+| The fit races the reservation | 1.01, 0.94, 1.67 | 0.64, 0.58, 1.01 | 0.35 | 0.13 |
+| The commit waits | 0.60, 0.58, 0.58 | 0.25, 0.26, 0.23 | 0.36 | 0.07 |
+
+The commit's time depends on whether the host must supply the pages; in the second run it evidently did
+not. Reserving the whole cache at start-up, before any data is known, was rejected: it would take half
+of a machine's memory for a dataset of any size.
+
+The opposite mistake was at start-up. On one-core machines with 4 GiB, a restarted worker took 8–15 s to
+connect, and reserved 2 GiB first. It now waits 1 s and reserves the rest while it serves.
+
+## Eviction after a takeover
+
+On those machines the cache holds 64 million rows, and a worker has 50 million of its own. Once earlier
+takeovers had filled the cache, each moved block was decoded twice (1.9 s in each of two exchanges),
+because a column was admitted only at its second offer. The runner now tells the cache which blocks
+the active jobs read, and the others are evicted at once. The rule above still applies among active
+blocks, so a repeated scan keeps its share. A larger default capacity was rejected: only 1 GB of page
+cache is left already.

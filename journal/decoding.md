@@ -122,3 +122,33 @@ bytes). About 17% of single damaged bytes change a value to another valid one in
 checksums, and no reader can tell. Two detectable cases remain, both refused only by chance: an
 `int8` or `int16` outside its range, which Arrow truncates, and an index beyond the dictionary page
 of a text chunk that continues with PLAIN pages.
+
+## Gzip, and text without a dictionary
+
+Best of three in ns per row, on a loaded machine, with pyarrow's `read_dictionary` of the same run in
+parentheses.
+
+| Change | Before | After |
+|---|---|---|
+| Gzip pages are inflated by `zlib` and then enter the page loop, as Snappy pages do | 228 (154) | 127 (129) |
+| PLAIN strings get codes from a compiled hash table, with loops over their words | 356 (289) | 369 (290) |
+| The first 16 bytes of a length and its label are hashed and compared without a loop | 369 (290) | 186 (272) |
+
+The first hash table gained nothing: it spent about 25 ns per value on labels of a few bytes. In its
+profile Zstandard took 29%, or about 105 ns per row, which is the limit for such files. Gzip is bound
+by `zlib`; ISA-L or libdeflate would need another dependency and were not tried. The new loops lengthen
+the first compilation, which now takes 14 s on a loaded core.
+
+## Reading ahead
+
+Replica files are not in the page cache when a worker takes them over. Before a task decodes a file, it
+asks the kernel for the next one, in steps of 1 MiB because Linux truncates a larger request. With
+evicted files on a fast disk whose own read-ahead is 8 MiB, four alternate runs, in ns per row:
+
+| | Wall time | Of which waiting |
+|---|---|---|
+| Without | 65, 56, 61, 60 | 5, 4, 4, 3 |
+| With | 66, 56, 58, 70 | 2, 1, 2, 1 |
+
+So it removes most of the waiting and gains nothing here. It was kept for slower disks, on which it
+has not been measured.

@@ -46,3 +46,23 @@ through the CLI against 0.17 s with large files, and cold 2.4 s against 0.47 s.
 We expected the second change to halve the time. Cold small files remain a miss, at 1.3 to 2.4 ms
 per file. Under the profiler, the compiled page loop is 4% of that, and the footer and schema 13%. The
 rest is spread over Python for each column chunk, which only one compiled call per file would remove.
+
+## One compiled call per column
+
+The call turned out to be per column and *group of files*, not per file. Column chunks are sequences
+of self-describing pages, so the chunks of up to 128 files, or of the row groups of a segment, are
+copied end to end and decoded by one call (`ChunkSeries`). It replaces indices with their entries, and
+a hash table gives the labels of all dictionaries common codes. pyarrow parses a footer only if its
+schema bytes differ from the previous file's. Any failure omits the column, and the path for single
+files then decodes it or names the file.
+
+This reverses the choice above: only the merged form is cached, since decoding a file again now costs
+less than merging it did. `benchmarks/decoding.py --rows 2000000`, best of three, on a loaded machine:
+
+| ns per row | Before | After | pyarrow's `read_dictionary`, in the same two runs |
+|---|---|---|---|
+| Files of 2,000 rows, merged | 1,264 | 147 | 552, 367 |
+| Row groups of 10,000 rows | 305 | 98 | 162, 133 |
+| Cached bytes per row of small files | 73 | 32 | |
+
+A file now costs 0.3 ms, of which a third is Python and a sixth is Zstandard.
