@@ -65,7 +65,11 @@ among the assumptions in `docs/guarantees.md`. I narrowed each delivery to the d
   delivery now merges the two smallest files.
 - A holder's disk was emptied, and an unchanged commit recorded the file with one holder. A rewrite
   then missed that holder, so no member had lost the file (etcd, seed 26). The delivery now waits
-  until a commit has recorded both holders.
+  until a commit has recorded both holders. Since e7d5115 a commit without options keeps the lost
+  holder; one with `--expect-rows` or `--files`, as in that history, still resets it.
+
+A second reader approved both narrowings and the quorum of a refinement. The first runs, before this
+review, had 2,070 fits without a violation (seeds 6 to 10); `docs/guarantees.md` has the later ones.
 
 **Remaining limits.** The checker trusts the manifest's `silent_workers` when it looks for a forgotten
 commit. In 365 fits no fault-free worker was listed, but a check would depend on timing. It tests a
