@@ -43,6 +43,8 @@ DESIGNS = {
     "territory": create_design([400, 7, 6], 1, [((1, 2), None), ((0,), 0)]),
     "slopes": create_design([4, 3, 2], 9, [((0,), 0), ((1,), 0), ((0,), 8), ((2, 1, 0), 3)]),
     "binary factors": create_design([2] * 70, 0),
+    "many large tables": create_design([25] * 14, 1),
+    "tables with wide offsets": create_design([3] * 9 + [300, 4], 1, [(range(9), None)]),
     "parameter limit": create_design([1000, 997], 3),
 }
 INTEGER_DTYPES = ["u1", "u2", "u4", "u8", "i1", "i2", "i4", "i8", "?"]
@@ -114,6 +116,14 @@ def test_sums_match_for_random_designs(design, batch_row_count, row_count):
         assert_matches_oracle(design, create_family("tweedie"), estimate, [batch], row_count)
         expected = build_matrix(design, batch) @ estimate + np.log(read_column(batch.exposure))
         assert_close(compute_predictor(design, estimate, batch), expected)
+
+
+@pytest.mark.parametrize("name", ["main", "variables and factors"])
+def test_a_short_batch_ignores_the_rows_that_a_long_one_left_in_the_tile(generator, name):
+    design = DESIGNS[name]
+    batches = [draw_batch(generator, design, count) for count in (2 * TILE_ROW_COUNT, 1, 130, 63)]
+    batches[1] = add_offset_and_weights(generator, batches[1])
+    assert_matches_oracle(design, POISSON, draw_estimate(generator, design), batches)
 
 
 def test_sums_match_for_every_remainder_of_a_tile(generator):
@@ -270,6 +280,8 @@ def test_inconsistent_arguments_raise_instead_of_corrupting_memory(generator):
         compute_sums(design, POISSON, estimate, [invalid])
     with pytest.raises(ValueError, match="level index"):
         compute_predictor(design, estimate, invalid)
+    with pytest.raises(ValueError, match="level index"):
+        compute_gradient(design, POISSON, estimate, [invalid])
     with pytest.raises(ValueError, match="40 values for row_count=41"):
         compute_sums(design, POISSON, estimate, [replace(batch, row_count=41)])
     with pytest.raises(ValueError, match="for 3 parameters"):
@@ -289,11 +301,13 @@ def test_no_design_needs_its_own_compilation(generator):
         family = create_family("tweedie")
         compute_sums(design, family, estimate, [batch], with_expected=True, null_intercept=1)
         compute_predictor(design, estimate, batch)
+        compute_gradient(design, family, estimate, [batch])
     assert len(sums._accumulate_batch.signatures) == len(predictor._predict_batch.signatures) == 1
 
 
 def test_sums_match_without_the_vector_extensions_of_this_machine(tmp_path):
     environment = {"NUMBA_CPU_NAME": "generic", "NUMBA_CACHE_DIR": str(tmp_path)}
-    command = [sys.executable, "-m", "pytest", "-q", __file__, "-k", "every_family or dictionary"]
+    selection = "every_family or dictionary or (None and (variables or slopes or territory))"
+    command = [sys.executable, "-m", "pytest", "-q", __file__, "-k", selection]
     result = subprocess.run(command, env=os.environ | environment, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout

@@ -6,69 +6,58 @@ from fewround.kernels.intrinsics import Pointer, advance_pointer
 from fewround.kernels.jit import define_inline
 from fewround.kernels.layout import FIRST_LANE, FIRST_TABLE, SECOND_LANE, Plan
 from fewround.kernels.predictor import count_predictor_steps, get_run, locate_run
-from fewround.kernels.prefetching import Queue, prefetch_lines
+from fewround.kernels.prefetching import Queue
+from fewround.kernels.products import (
+    BLOCK_SIZE,
+    STEP_ROW_COUNT,
+    add_block_products,
+    add_score_products,
+    add_triangle_products,
+)
 from fewround.kernels.runs import Run, add_lane_vectors, add_pair_weights, add_scores
 from fewround.kernels.tile import (
     CONSTANT_LANE,
     OBSERVED,
     PREDICTOR,
     SCORE,
-    TILE_ROW_COUNT,
     get_column,
     get_lane_column,
 )
 from fewround.kernels.vector_ir import LANE_COUNT
-from fewround.kernels.vectors import (
-    BLOCK_SIZE,
-    add_block_products,
-    add_score_products,
-    add_triangle_products,
-    multiply_columns,
-)
+from fewround.kernels.vectors import multiply_columns
 
 
 @define_inline
-def accumulate_lane_scores(
-    plan: Plan, tile: Pointer, count: int, output: Pointer, queue: Queue
-) -> Queue:
-    """Add the product of each lane with the score to `output[lane]`."""
+def accumulate_scores(plan: Plan, tile: Pointer, count: int, sums: Pointer, queue: Queue) -> None:
+    """Add the score times each lane, and by cell of the tables of lanes, indexed like effects."""
+    scores = get_column(tile, SCORE)
     for lane in range(CONSTANT_LANE, plan.lane_stop, BLOCK_SIZE):
-        size, left = min(BLOCK_SIZE, plan.lane_stop - lane), get_lane_column(tile, lane)
-        add_score_products(
-            advance_pointer(output, lane), count, left, size, get_column(tile, SCORE)
-        )
-        queue = prefetch_lines(queue)
-    return queue
-
-
-@define_inline
-def accumulate_cell_scores(
-    plan: Plan, tile: Pointer, count: int, output: Pointer, queue: Queue
-) -> None:
-    """Add the score of each cell in the tables of lanes to `output`, indexed like its effect."""
+        block = (get_lane_column(tile, lane), min(BLOCK_SIZE, plan.lane_stop - lane), count, queue)
+        queue = add_score_products(block, scores, advance_pointer(sums, lane))
     for run in range(plan.lane_run_count):
-        scores = _multiply_by_lanes(plan, run, tile, count, get_column(tile, SCORE))
-        queue = add_scores(output, _get_lane_run(plan, run, tile), count, queue, scores)
+        products = _multiply_by_lanes(plan, run, tile, count, scores)
+        queue = add_scores(sums, _get_lane_run(plan, run, tile), count, queue, products)
 
 
 @define_inline
 def accumulate_lane_products(
     plan: Plan, tile: Pointer, count: int, information: Pointer, products: Pointer, queue: Queue
 ) -> Queue:
-    """Add the lower triangle of the products of lanes, weighted by `information`."""
+    """Add the products with the score to row 0, and the lower triangle times `information`."""
     stride, weighted = plan.lane_count, get_column(tile, plan.first_scratch_column)
     for first in range(CONSTANT_LANE, plan.lane_stop, BLOCK_SIZE):
         size, left = min(BLOCK_SIZE, plan.lane_stop - first), get_lane_column(tile, first)
         rows = advance_pointer(products, first * stride)
-        add_triangle_products(advance_pointer(rows, first), stride, count, left, size, information)
+        score_sums, output = advance_pointer(products, first), advance_pointer(rows, first)
+        block, scores = (left, size, count, queue), get_column(tile, SCORE)
+        queue = add_triangle_products(block, scores, score_sums, information, output, stride)
         for index in range(size if first > CONSTANT_LANE else 0):
             multiply_columns(
                 get_column(weighted, index), count, information, get_column(left, index)
             )
         for second in range(CONSTANT_LANE, first, BLOCK_SIZE):
             output, right = advance_pointer(rows, second), get_lane_column(tile, second)
-            add_block_products(output, stride, count, weighted, size, right)
-            queue = prefetch_lines(queue)
+            queue = add_block_products((weighted, size, count, queue), right, output, stride)
     return queue
 
 
@@ -129,10 +118,9 @@ def _get_lane_run(plan: Plan, run: int, tile: Pointer) -> Run:
 
 def count_steps(plan: Plan, copy_count: int) -> int:
     """Return how many steps of its queue a whole tile prefetches, with the predictor's steps."""
-    run_step_count = TILE_ROW_COUNT // LANE_COUNT
     block_count = len(range(CONSTANT_LANE, plan.lane_stop, BLOCK_SIZE))
-    common_count = block_count + count_predictor_steps(plan)
-    if not copy_count:
-        return common_count + plan.lane_run_count * run_step_count
     loop_count = len(plan.runs) + plan.lane_run_count * (plan.lane_count // LANE_COUNT - 1)
-    return common_count + copy_count * (math.comb(block_count, 2) + loop_count * run_step_count)
+    run_count = copy_count * loop_count if copy_count else plan.lane_run_count
+    product_count = copy_count * math.comb(block_count + 1, 2) if copy_count else block_count
+    run_step_count = count_predictor_steps(plan) + run_count * plan.tile_row_count // LANE_COUNT
+    return run_step_count + product_count * plan.tile_row_count // STEP_ROW_COUNT

@@ -13,6 +13,9 @@ from typing import NamedTuple
 from fewround.kernels.tile import CONSTANT_LANE
 from fewround.model.design import Term
 
+# Beyond this total, more and smaller tables of pairs are faster (journal/kernel.md).
+_CACHED_CELL_COUNT = 2**19
+
 Pair = tuple[int, int]  # two group indices, the larger first
 
 
@@ -78,8 +81,20 @@ def choose_lane_tables(groups: Sequence[Group], cell_limit: int) -> Iterator[Tab
 
 def choose_pair_tables(
     groups: Sequence[Group], lane_tables: Sequence[Table], cell_limit: int
-) -> Iterator[Table]:
+) -> list[Table]:
     """Cover each pair of groups that no table of `lane_tables` has, exactly once."""
+    tables, cell_count = [], 0
+    for table in _cover_pairs(groups, lane_tables, cell_limit):
+        tables.append(table)
+        cell_count += math.prod(groups[index].count_cells() for index in table.members)
+        if cell_count > _CACHED_CELL_COUNT:
+            return list(_cover_pairs(groups, lane_tables, cell_limit // 4))
+    return tables
+
+
+def _cover_pairs(
+    groups: Sequence[Group], lane_tables: Sequence[Table], cell_limit: int
+) -> Iterator[Table]:
     sizes = [group.count_cells() for group in groups]
     covered = {pair for table in lane_tables for pair in table.pairs}
     pairs_by_lanes: dict[tuple[int, int], list[Pair]] = {}

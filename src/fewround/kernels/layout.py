@@ -27,10 +27,10 @@ from fewround.kernels.grouping import (
     choose_pair_tables,
     merge_groups,
 )
+from fewround.kernels.products import BLOCK_SIZE
 from fewround.kernels.runs import OFFSET_LIMIT, RUN_LIMIT
-from fewround.kernels.tile import CONSTANT_LANE, SCORE
+from fewround.kernels.tile import CONSTANT_LANE, SCORE, TILE_ROW_COUNT
 from fewround.kernels.vector_ir import LANE_COUNT
-from fewround.kernels.vectors import BLOCK_SIZE
 from fewround.model.design import Design, Term
 
 MAXIMUM_FEATURE_COUNT = 2**16  # a cell's code is a uint16
@@ -58,6 +58,7 @@ class Plan(NamedTuple):
     lane_stop: int  # the number of variables plus 2
     lane_count: int  # also the row stride of the products of lanes, which precede the tables
     plane_size: int  # the distance between a cell's consecutive vectors of lanes
+    tile_row_count: int
     first_code_column: int  # in the tile
     first_offset_column: int
     first_scratch_column: int  # of `BLOCK_SIZE` or `RUN_LIMIT` columns
@@ -97,11 +98,9 @@ class Layout:
 def choose_cell_limit(row_count: int | None) -> int:
     """Return the largest size of a merged group. Large tables repay their cost on many rows.
 
-    Beyond 28 cells the tables of pairs outgrow the second-level cache (journal/kernel.md).
+    A table of pairs has up to the cube of this size, and must stay in the second-level cache.
     """
-    if row_count is None or row_count >= 10_000:
-        return 28
-    return 14 if row_count >= 1_000 else 8
+    return 28 if row_count is None or row_count >= 6_000 else 8
 
 
 def get_layout(design: Design, row_count: int | None) -> Layout:
@@ -129,7 +128,7 @@ def _create_layout(
     groups = _group_terms(terms, level_counts, lanes, cell_limit)
     records, margin_size = _allocate_margins(groups, lane_count)
     lane_tables = list(choose_lane_tables(groups, cell_limit**2))
-    pair_tables = list(choose_pair_tables(groups, lane_tables, cell_limit**3))
+    pair_tables = choose_pair_tables(groups, lane_tables, cell_limit**3)
     storage = _Storage(records, lane_tables, pair_tables, lane_count)
     inputs = [
         (0.0, count if position else 0.0)
@@ -149,6 +148,7 @@ def _create_layout(
         len(lanes) + 1,
         lane_count,
         storage.plane_size,
+        TILE_ROW_COUNT if lane_count <= 16 else TILE_ROW_COUNT // 4,  # to fit the L1 cache
         first_code_column,
         first_code_column + len(groups),
         first_code_column + len(groups) + len(lane_tables),

@@ -35,7 +35,6 @@ from fewround.kernels.tile import (
     ONES,
     PREDICTOR,
     SCORE,
-    TILE_ROW_COUNT,
     create_tile,
     get_codes,
     get_column,
@@ -104,9 +103,11 @@ def _predict_batch(
     tile = get_pointer(tile_array)
     resolve_descriptors(get_pointer(descriptors), len(descriptors))
     step_count = count_predictor_steps(plan)
-    queue = fill_queue(queue_array, get_pointer(descriptors), len(descriptors), step_count)
-    for start in range(0, len(predictor), TILE_ROW_COUNT):
-        count = min(TILE_ROW_COUNT, len(predictor) - start)
+    queue = fill_queue(
+        queue_array, get_pointer(descriptors), len(descriptors), plan.tile_row_count, step_count
+    )
+    for start in range(0, len(predictor), plan.tile_row_count):
+        count = min(plan.tile_row_count, len(predictor) - start)
         if not load_features(plan, reader_address, get_pointer(descriptors), start, count, tile):
             return False
         evaluate_predictor(plan, get_pointer(effects), tile, count, queue)
@@ -181,4 +182,4 @@ def evaluate_predictor(
 @define_inline
 def count_predictor_steps(plan: Plan) -> int:
     """Return how many steps of its queue `evaluate_predictor` prefetches for a whole tile."""
-    return plan.lane_run_count * TILE_ROW_COUNT // LANE_COUNT
+    return plan.lane_run_count * plan.tile_row_count // LANE_COUNT

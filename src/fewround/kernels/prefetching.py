@@ -8,11 +8,10 @@ from typing import Any
 
 import numpy as np
 from numba import types
-from numba.core import cgutils
 from numpy.typing import NDArray
 
 from fewround.kernels.columns import ITEM_SIZE, VALUES, get_descriptor
-from fewround.kernels.intrinsics import Pointer, advance_pointer, define_operation, get_pointer
+from fewround.kernels.intrinsics import Pointer, advance_pointer, get_pointer
 from fewround.kernels.jit import define_inline
 from fewround.kernels.tile import TILE_ROW_COUNT
 from fewround.kernels.vector_ir import load_scalar, prefetch_address
@@ -22,8 +21,6 @@ QUEUE = types.Tuple((types.CPointer(types.int64), types.intp))
 
 _LINE_BYTES = 64
 _UNROLL_COUNT = 2  # a step has a positive multiple of this many addresses
-# A column that does not start on a cache line ends each tile in the first line of the next one.
-_DISTANCE = TILE_ROW_COUNT + _LINE_BYTES
 
 
 def allocate_queue(column_count: int, step_count: int) -> NDArray[np.int64]:
@@ -34,14 +31,18 @@ def allocate_queue(column_count: int, step_count: int) -> NDArray[np.int64]:
 
 @define_inline
 def fill_queue(
-    queue: NDArray[np.int64], descriptors: Pointer, column_count: int, step_count: int
+    queue: NDArray[np.int64],
+    descriptors: Pointer,
+    column_count: int,
+    row_count: int,
+    step_count: int,
 ) -> Queue:
-    """List the cache lines of a tile, in equal shares for `step_count` steps."""
+    """List the cache lines of `row_count` rows, in equal shares for `step_count` steps."""
     if not step_count:
         return get_pointer(queue), 0
     line_count = 0
     for index in range(column_count):
-        line_count += get_descriptor(descriptors, index)[ITEM_SIZE] * TILE_ROW_COUNT // _LINE_BYTES
+        line_count += get_descriptor(descriptors, index)[ITEM_SIZE] * row_count // _LINE_BYTES
     share = -(-line_count // (_UNROLL_COUNT * step_count)) * _UNROLL_COUNT
     for slot in range(share * step_count):  # a spare slot has a line that is always loaded
         queue[0, slot], queue[1, slot] = queue.ctypes.data, 0
@@ -49,9 +50,11 @@ def fill_queue(
     for index in range(column_count):
         descriptor = get_descriptor(descriptors, index)
         size = descriptor[ITEM_SIZE]
-        for offset in range(0, size * TILE_ROW_COUNT, _LINE_BYTES):
-            queue[0, int(position)] = descriptor[VALUES] + size * _DISTANCE + offset
-            queue[1, int(position)] = size * TILE_ROW_COUNT
+        # Two tiles ahead: an unaligned column ends a tile in the first line of the next one.
+        first_line = descriptor[VALUES] + 2 * size * row_count
+        for offset in range(0, size * row_count, _LINE_BYTES):
+            queue[0, int(position)] = first_line + offset
+            queue[1, int(position)] = size * row_count
             position += spacing
     return get_pointer(queue), share
 
@@ -80,10 +83,3 @@ def emit_prefetches(builder: Any, addresses: Any, share: Any) -> Any:
     builder.cbranch(builder.icmp_unsigned("<", following, stop), body, end)
     builder.position_at_end(end)
     return stop
-
-
-@define_operation(QUEUE(QUEUE))
-def prefetch_lines(builder: Any, queue: Any) -> list[Any]:
-    """Prefetch one step of a queue, and return the rest of it."""
-    addresses, share = cgutils.unpack_tuple(builder, queue)
-    return [emit_prefetches(builder, addresses, share), share]

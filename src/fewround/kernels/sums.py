@@ -8,11 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.kernels.accumulation import (
-    accumulate_cell_scores,
     accumulate_lane_products,
-    accumulate_lane_scores,
     accumulate_lane_tables,
     accumulate_pair_tables,
+    accumulate_scores,
     count_steps,
 )
 from fewround.kernels.columns import (
@@ -47,7 +46,6 @@ from fewround.kernels.tile import (
     ONES,
     PREDICTOR,
     ROLE_COUNT,
-    TILE_ROW_COUNT,
     WEIGHTS,
     allocate_aligned,
     create_tile,
@@ -193,18 +191,20 @@ def _accumulate_batch(
     """Add a batch to `state`. Return False if it has an invalid level index."""
     descriptors, tile = get_pointer(descriptor_array), get_pointer(state.tile)
     resolve_descriptors(descriptors, len(descriptor_array))
-    first_step = fill_queue(state.queue, descriptors, len(descriptor_array), state.step_count)
+    first_step = fill_queue(
+        state.queue, descriptors, len(descriptor_array), plan.tile_row_count, state.step_count
+    )
     for column in range(EXPOSURE, ROLE_COUNT):  # a batch may lack these columns
-        fill_column(get_column(tile, column), TILE_ROW_COUNT, 0.0 if column == OFFSET else 1.0)
-    for start in range(0, row_count, TILE_ROW_COUNT):
-        count = min(TILE_ROW_COUNT, row_count - start)
+        fill_column(get_column(tile, column), plan.tile_row_count, 0.0 if column == OFFSET else 1.0)
+    for start in range(0, row_count, plan.tile_row_count):
+        count = min(plan.tile_row_count, row_count - start)
         if not load_features(plan, state.reader_address, descriptors, start, count, tile):
             return False
         for column in range(ROLE_COUNT):
             descriptor = get_descriptor(descriptors, len(plan.inputs) + column)
             output = get_column(tile, column)
             call_address(state.reader_address, (descriptor, start, count, output, 0.0, 1.0))
-        for row in range(count, min(count + TRACED_LANE_COUNT, TILE_ROW_COUNT)):
+        for row in range(count, min(count + TRACED_LANE_COUNT, plan.tile_row_count)):
             get_column(tile, WEIGHTS)[row] = 0.0  # so that whole vectors can be processed
         if len(state.null_estimate):
             has_offset = get_descriptor(descriptors, len(plan.inputs) + OFFSET)[VALUES] != 0
@@ -237,9 +237,8 @@ def _evaluate_loss(state: _Pass, mode: int, tile: Pointer, count: int, first_tot
 @define_inline
 def _accumulate_tile(plan: Plan, state: _Pass, tile: Pointer, count: int, queue: Queue) -> None:
     tables, table_size = get_pointer(state.tables), state.tables.shape[1]
-    queue = accumulate_lane_scores(plan, tile, count, tables, queue)
     if not state.copy_count:
-        accumulate_cell_scores(plan, tile, count, tables, queue)
+        accumulate_scores(plan, tile, count, tables, queue)
         return
     for copy in range(state.copy_count):
         information = get_column(tile, OBSERVED + copy)

@@ -10,7 +10,7 @@ from fewround.kernels.jit import define_inline
 from fewround.kernels.vector_ir import LANE_COUNT, emit_loop, load_vector
 from fewround.protocol.aggregate import FloatArray
 
-TILE_ROW_COUNT = 512
+TILE_ROW_COUNT = 512  # a design with many variables uses fewer
 # One extra cache line keeps the same row of different columns out of the same cache set.
 COLUMN_STRIDE = TILE_ROW_COUNT + LANE_COUNT
 LOOP_WIDTH = 4 * LANE_COUNT  # the rows of one iteration of a short loop

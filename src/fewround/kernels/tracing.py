@@ -83,10 +83,12 @@ def _trace_lazy_product(factor: Traced, compute: Callable[[], Any]) -> Traced:
 
 
 def _evaluate_polynomial(coefficients: Sequence[float], x: Traced) -> Any:
-    total: Any = coefficients[-1]
-    for coefficient in coefficients[-2::-1]:
-        total = total * x + coefficient
-    return total
+    """Estrin's scheme: its chain of dependent instructions is logarithmic in the degree."""
+    terms: list[Any] = list(coefficients)
+    while len(terms) > 1:
+        pairs = [low + high * x for low, high in zip(terms[::2], terms[1::2], strict=False)]
+        terms, x = pairs + terms[2 * len(pairs) :], x * x
+    return terms[0]
 
 
 def _trace_exp(argument: Traced) -> Any:
