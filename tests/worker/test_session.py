@@ -1,4 +1,5 @@
 import asyncio
+import random
 import subprocess
 import sys
 from unittest.mock import AsyncMock, Mock
@@ -10,6 +11,7 @@ import pytest
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileEntry, Inventory, Piece, StoreMark
+from fewround.protocol.inventory_deltas import InventoryDeltas
 from fewround.protocol.messages import (
     Contribution,
     Scan,
@@ -81,6 +83,24 @@ def test_packed_sums_keep_their_values_and_reveal_another_shape():
     np.testing.assert_equal(unpack_sums(packed, shapes), sums)
     assert {name: array.shape for name, array in packed.items()} == pack_shapes(shapes)
     assert pack_shapes(shapes | {"b": (3, 2)}) != pack_shapes(shapes)
+
+
+def test_inventories_arrive_intact_and_cost_only_their_changes():
+    generator, sender, receiver = random.Random(0), InventoryDeltas(), InventoryDeltas()
+    files = {f"{index:04d}": FileEntry(f"{index:04d}", f"{index:032x}", 1) for index in range(900)}
+    sizes = []
+    for step in range(20):
+        path = f"{generator.randrange(1000):04d}"
+        files[path] = FileEntry(path, f"{generator.getrandbits(128):032x}", step)
+        del files[generator.choice(list(files))]
+        inventory = Inventory(tuple(files[path] for path in sorted(files, reverse=step == 10)))
+        reply = ScanReply(step, "claims", None, 0.0, str(step), inventory)
+        content = session.encode_message(sender.pack_reply(reply))
+        assert receiver.unpack_reply(decode_worker_message(content)) == reply
+        sizes.append(len(content))
+    assert [step for step, size in enumerate(sizes) if size > 300] == [0, 10]
+    with pytest.raises(ValueError, match="unknown inventory"):
+        InventoryDeltas().unpack_reply(decode_worker_message(content))
 
 
 def test_oversized_reply_is_replaced_by_its_reason(monkeypatch):

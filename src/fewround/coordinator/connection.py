@@ -10,7 +10,13 @@ from aiohttp import WSMsgType, web
 
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.protocol.codec import encode_value
-from fewround.protocol.messages import CoordinatorMessage, WorkerMessage, decode_worker_message
+from fewround.protocol.inventory_deltas import InventoryDeltas
+from fewround.protocol.messages import (
+    CoordinatorMessage,
+    ScanReply,
+    WorkerMessage,
+    decode_worker_message,
+)
 
 # A worker that reconnects may get a task and a scan for every job at once.
 _MAXIMUM_BUFFERED_BYTES = 8 * MAXIMUM_MESSAGE_BYTES
@@ -28,6 +34,7 @@ class WorkerConnection:
         self.instance_id = instance_id  # differs between processes that use one name
         self.heard_at = time.monotonic()
         self._socket = socket
+        self._deltas = InventoryDeltas()
         self._transport = request.transport
 
     def send_message(self, message: CoordinatorMessage) -> int:
@@ -61,6 +68,8 @@ class WorkerConnection:
             self.heard_at = time.monotonic()
             try:
                 message = decode_worker_message(frame.data)
+                if isinstance(message, ScanReply):
+                    message = self._deltas.unpack_reply(message)
             except (msgspec.DecodeError, ValueError, RecursionError) as error:
                 logger.warning("invalid_message", worker=self.name, error=str(error))
                 return

@@ -96,7 +96,7 @@ async def _commit_dataset(request: web.Request, leader: Leader) -> web.Response:
         outcome = await commit_dataset(
             leader.repository, name, commit, inventories, partial(run_fingerprint_job, leader)
         )
-    leader.broadcast_bulletin()
+    leader.broadcast_announcement()
     return create_json_response(outcome)
 
 

@@ -128,7 +128,7 @@ class Leader:
             self._uninformed.discard(connection.name)
             self.driver.handle_event(WorkerDisconnected(connection.name))
 
-    def broadcast_bulletin(self) -> None:
+    def broadcast_announcement(self) -> None:
         """Start to tell the workers of a change in the store's position or in the active jobs.
 
         One batch is sent now and one in each tick, so that no request waits for all of them.
@@ -174,7 +174,7 @@ class Leader:
             self.driver.handle_event(TimeElapsed(min(elapsed, _MAXIMUM_TICK_SECONDS)))
             if not self._is_confirmed:
                 self._update_access()
-            self.broadcast_bulletin()
+            self.broadcast_announcement()
 
     def _admit_worker(self, connection: WorkerConnection, hello: Hello) -> None:
         self._check_mark(hello.mark, f"worker {connection.name}")

@@ -94,6 +94,8 @@ class ScanReply(_Message, frozen=True):
     inventory: Inventory | None  # None if `version` is the scan's `known_version`
     # On request: what the job's first scan found, under any leader, unless that is still current.
     first_inventory: Inventory | None = None
+    # On the wire: the version of an earlier inventory, and its files that `inventory` leaves out.
+    unchanged_files: tuple[str, bytes] | None = None
 
 
 class Contribution(_Message, frozen=True):

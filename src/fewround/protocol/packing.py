@@ -1,8 +1,9 @@
-"""Forms for the wire: a task's ranges as one bit for each file, and a reply's sums as one array."""
+"""Short forms for the wire: one bit for each file that both sides know, and sums as one array."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import compress
+from typing import TypeVar
 
 import numpy as np
 from msgspec import Struct
@@ -10,6 +11,7 @@ from msgspec import Struct
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.datasets import Inventory, RowRange
 
+_Item = TypeVar("_Item")
 Shapes = Mapping[str, tuple[int, ...]]
 
 
@@ -20,16 +22,12 @@ class PackedRanges(Struct, frozen=True, array_like=True):
 
 
 def pack_ranges(ranges: Sequence[RowRange], inventory: Inventory, version: str) -> PackedRanges:
-    remaining = dict.fromkeys(ranges, True)  # a second copy of a file finds its range gone
-    is_selected = bytes([remaining.pop(each, False) for each in _list_file_ranges(inventory)])
-    file_bits = np.packbits(np.frombuffer(is_selected, np.uint8)).tobytes()
-    return PackedRanges(version, file_bits, tuple(remaining))
+    return PackedRanges(version, *pack_items(ranges, _list_file_ranges(inventory)))
 
 
 def unpack_ranges(packed: PackedRanges, inventory: Inventory) -> tuple[RowRange, ...]:
     """`inventory` must have the version that `packed` names."""
-    is_selected = np.unpackbits(np.frombuffer(packed.file_bits, np.uint8)).tolist()
-    return (*compress(_list_file_ranges(inventory), is_selected), *packed.other_ranges)
+    return (*select_items(packed.file_bits, _list_file_ranges(inventory)), *packed.other_ranges)
 
 
 def pack_shapes(shapes: Shapes) -> dict[str, tuple[int, ...]]:
@@ -54,6 +52,17 @@ def unpack_sums(packed: Mapping[str, FloatArray], shapes: Shapes) -> dict[str, F
             start, stop = stop, stop + math.prod(shapes[name])
             sums[name] = array[start:stop].reshape(shapes[name])
     return {name: sums[name] for name in shapes}
+
+
+def pack_items(items: Iterable[_Item], known: Iterable[_Item]) -> tuple[bytes, tuple[_Item, ...]]:
+    """Return a bit for each of `known`, set if it is one of `items`, and the other items."""
+    remaining = dict.fromkeys(items, True)  # a repetition in `known` finds its item gone
+    is_selected = bytes([remaining.pop(item, False) for item in known])
+    return np.packbits(np.frombuffer(is_selected, np.uint8)).tobytes(), tuple(remaining)
+
+
+def select_items(bits: bytes, known: Iterable[_Item]) -> Iterator[_Item]:
+    return compress(known, np.unpackbits(np.frombuffer(bits, np.uint8)).tobytes())
 
 
 def _list_file_ranges(inventory: Inventory) -> list[RowRange]:

@@ -15,6 +15,7 @@ from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.protocol.aggregate import Aggregate, DataError
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileProblem, Inventory
+from fewround.protocol.inventory_deltas import InventoryDeltas
 from fewround.protocol.messages import (
     BUSY_HEARTBEAT_SECONDS,
     IDLE_HEARTBEAT_SECONDS,
@@ -58,6 +59,7 @@ class Session:
         self._requests: dict[object, asyncio.Task[None]] = {}  # the scans and tasks in progress
         self._has_work = asyncio.Event()
         self._sent_at = 0.0
+        self._deltas = InventoryDeltas()
 
     async def run(self) -> None:
         """Serve until the connection fails, which raises an `ExceptionGroup`."""
@@ -127,7 +129,8 @@ class Session:
         await self._send_message(reply)
 
     async def _run_scan(self, scan: Scan) -> None:
-        await self._send_message(await self._worker.inventories.answer_scan(scan))
+        reply = await self._worker.inventories.answer_scan(scan)
+        await self._send_message(self._deltas.pack_reply(reply))
 
     async def _send_heartbeats(self) -> None:
         while True:
@@ -158,7 +161,12 @@ def encode_message(message: WorkerMessage) -> bytes:
             message = replace(message, aggregate=Aggregate(errors=[error]))
         case ScanReply():
             problems = (FileProblem(".", f"{problem} Compact the dataset into fewer files."),)
-            message = replace(message, inventory=Inventory(problems=problems), first_inventory=None)
+            message = replace(
+                message,
+                inventory=Inventory(problems=problems),
+                first_inventory=None,
+                unchanged_files=None,
+            )
         case Hello():
             message = replace(message, cached_block_ids=())
     return encode_value(message)
