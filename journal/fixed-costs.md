@@ -27,6 +27,31 @@ At 50 million rows on one core, the summary is 3 to 5 ns per row, the pilot 1 an
 | Rounds omit the null model once it is accurate | 12.7 → 10.8 ns per row in rounds after the first (medians of four alternate passes) |
 | A compiled search for claims, and fused minimum and maximum | Not built: the profile gives each about 1% of a fit |
 
+### A second pass over these costs
+
+Commit 5142cca against the changes below and the kernel's, on two clusters with alternating commands;
+medians of 20, in ms.
+
+| | Start | Submission, holders, levels | Summary | Pilot | Round 1 | Round 2 | Program | Saving and exit | Command (best, worst) |
+|---|---|---|---|---|---|---|---|---|---|
+| Before | 39 | 17 | 24 | 12 | 60 | 56 | 13 | 14 | 239 (206, 269) |
+| After | 42 | 18 | 23 | 11 | 26 | 47 | 13 | 11 | 188 (171, 212) |
+
+| Change | Gain |
+|---|---|
+| The first round sums only the score (`sampling-and-round-count.md`) | 21 ms |
+| One gather per leaf with software prefetching, a search for claims without branches, no sort | Summary in one process: 15.0 → 12.7 ms at 2.5 million rows, and 233 → 169 ms at 30 million. Prefetching alone: 3.2 → 2.0 ns per row at interval 32, and 1.5 → 1.3 at 100 |
+| Keeping rare levels, and a denser sample for one round | A loss that takes back most of the previous gain |
+| One layout for all passes of the summary; the saturated likelihood by dictionary entry | About 2 ms and 1 ms in the profile; not timed alone |
+| `cluster up` pins each worker to its cores | 249 → 235 and 292 → 266 ms. Workers had waited up to 16 ms for a core while another was idle. It costs time if another process occupies one of the cores |
+| Moving the thread to its core at each task, then unpinning it | 292 → 274 ms. Not adopted |
+| `SCHED_BATCH` for the workers' threads | 292 → 279 ms. Not adopted |
+
+The same pass takes 28 to 50 ms on different virtual cores at one moment, and an exchange waits for
+the slowest. Parsing an unseen formula is 5 to 7 ms of `holders`, about half of it in `formulaic`.
+A looser limit on the local fits would save two of their five passes, but what remains in a rare level
+has the same sign on every worker, which 800 workers would turn into a bias. It was not tried.
+
 ## 500 parameters
 
 | Change | Gain |
@@ -37,9 +62,14 @@ At 50 million rows on one core, the summary is 3 to 5 ns per row, the pilot 1 an
 
 At 4 million rows on 4 workers, the command takes 0.55 s against 0.17 s for 60 parameters: 3.3 times.
 A round takes 1.7 times as long, so the ratio should fall with more rows. What remains is the workers'
-local fits (105 ms, in LU solves and copies of matrices) and the 5.8 MB result. Not adopted: `dposv` in
-the local fits (1.5 against 3.7 ms per step), and Zstandard level 1 for results (23 against 54 ms, and
-8% smaller for this one), which needs the store's capacity to be measured again.
+local fits (105 ms, in LU solves and copies of matrices) and the 5.8 MB result. Later changes:
+
+| Change | Gain |
+|---|---|
+| `dposv` in the local fits, and the last factor for the test of convergence | 3.4 → 1.8 ms per step, and a third fewer steps |
+| `dpotrf` in place of `numpy.linalg.cholesky` | 5.0 → 1.8 ms, five times per fit |
+| Zstandard level 1 for results over 2 MiB | 53 → 22 ms, and 9% smaller. For the manifest of 800 workers it would be 32% larger, hence the limit |
+| `--json` does not parse a complete result | With the previous change, 247 → 137 ms from the result to the exit |
 
 ## Worker memory
 

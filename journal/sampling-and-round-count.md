@@ -46,6 +46,50 @@ scaled up, the predicted largest interval for one round at 0.01 is 11 to 19 at 4
 to 65 at 40 billion. The measured 0.22 (50 million rows, interval 50) projects to 0.008 at 40 billion.
 These are projections: no fit of that size ran here.
 
+## One round at 40 billion rows
+
+The projection above was too optimistic. `benchmarks/one_round.py` runs the real samples and local fits
+of 800 workers with 50 million rows each, and resamples the workers for other outcomes.
+
+| Version | Bound: median | 99th percentile | One round |
+|---|---|---|---|
+| Interval 50 | 0.0072 | 0.028 | 77% of 400 |
+| ... with the steps of the two rare levels set to zero | 0.0051 | 0.0077 | |
+| Interval 44, all rows of rare levels kept (chosen) | 0.0045 | 0.0070 | 1,000 of 1,000 |
+
+Two levels with 0.01% of the rows caused the whole tail: their steps of 0.65 standard errors enter
+the bound squared. Options, of which only the last was built:
+
+- **A denser sample.** The bound is proportional to the interval, so 32 would still fail in about 7%
+  of fits, at 1.5 times the cost of the summary and the pilot.
+- **A tighter certificate** that treats rows in two rare levels separately. Our first guess was that
+  the bound was loose, but the true error of one rare level exceeds 0.01 in about 2% of fits.
+- **Runs of adjacent rows**, which would make a denser sample cheap. Policy-month rows are often sorted
+  by policy, and a run would then be worth one row.
+- **Keeping rare levels whole.** Their step falls to 0.12 standard errors. A task counts levels in 8,192
+  rows of its first batch, and counts again if a batch has too many rare rows, as sorted data does.
+  It costs about 0.5 ns per row. With a limit of a quarter of the sample, one of 24 workers missed a
+  0.1% level by chance, so the limit is a third.
+
+## A first round without the Hessian
+
+Keeping rare levels removed the objection to this option, above. It also missed that the sample's
+Hessian need not give the standard errors: it only has to bring the second round within its
+certificate. The limit that binds there is the 1% on standard errors, and the main job uses 0.2%.
+
+| Option | Outcome |
+|---|---|
+| Exact Hessian first, then the score alone | Not built: the first step moves a rare level's information by about 8%, so standard errors have no proof |
+| The sample's Hessian, corrected by exact totals per level | Not built: blocks from two sources are inconsistent for nested factors |
+| The sample's Hessian, always | 12 of 12 fits with a 400-level factor took a third round |
+| ... if three random errors, doubled, are certified | One third round in 168 fits. A level's error is a product of two normal errors, and three draws miss its tail |
+| ... with that error fixed at 1.5 deviations (chosen) | See below |
+
+`python -m benchmarks.study.sampled_hessian` covers the study's eight variants at 4 to 20 million
+rows. Of 240 Poisson fits, 165 sampled the Hessian, and all of those took two rounds. Of 64 fits of
+four other families, 42 did, and one negative binomial fit took a third round that it would not have
+needed. The first round of the main job takes 26 ms against 47 for the second.
+
 ## The summary reads only the sample
 
 No guarantee rests on it. The certificate proves that the estimate exists, and a singular sample

@@ -17,6 +17,7 @@ from fewround.estimation.sampling import (
     plan_task_sample,
     store_sample,
 )
+from fewround.estimation.score_round import ScoreRequest
 from fewround.estimation.summary import SummaryRequest
 from fewround.kernels.selection import select_rows
 from fewround.model.columns import get_values
@@ -139,7 +140,7 @@ class Driver:
             block.memo.clear()
 
     def _compute_replies(self, request, cost):
-        if isinstance(request, SummaryRequest | PilotRequest):
+        if isinstance(request, SummaryRequest | PilotRequest | ScoreRequest):
             for block in self.blocks:
                 block.read_row_count = 0
             replies = [block.compute(request) for block in self.blocks]
