@@ -10,7 +10,7 @@ import argparse
 import json
 import statistics
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -20,7 +20,7 @@ from threadpoolctl import threadpool_limits
 
 from fewround.kernels.compilation import compile_kernels
 from fewround.kernels.selection import select_rows
-from fewround.kernels.sums import compute_sums
+from fewround.kernels.sums import compute_gradient, compute_sums
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.encoding import iterate_encoded_batches
 from fewround.model.families import Family, get_family
@@ -40,6 +40,8 @@ class Case:
     family: Family
     batches: list[EncodedBatch]
     with_expected: bool
+    null_intercept: float | None = None
+    with_hessian: bool = True
 
 
 def create_case(table, formula, batch_row_count=2**20, with_expected=False, **options):
@@ -88,6 +90,8 @@ def list_case_factories():
         "small_batches": lambda table: create_case(table, MAIN_FORMULA, 1000, exposure="exposure"),
         "numeric_40": create_numeric_case,
     }
+    factories["main+null"] = lambda table: replace(factories["main"](table), null_intercept=-2.0)
+    factories["gradient"] = lambda table: replace(factories["main"](table), with_hessian=False)
     if DATA_DIRECTORY.exists():
         factories["freMTPL2freq"] = lambda _: create_french_case()
     for name in list(FAMILY_OPTIONS)[1:]:
@@ -106,17 +110,25 @@ def iterate_chunks(batches):
             yield select_rows(batch, np.arange(start, stop))
 
 
+def run_pass(case, estimate):
+    """Return the sums that the case computes, in the order of the oracle's."""
+    arguments = (case.design, case.family, estimate, case.batches)
+    if not case.with_hessian:
+        return compute_gradient(*arguments), None, None, None, None
+    sums = compute_sums(
+        *arguments, with_expected=case.with_expected, null_intercept=case.null_intercept
+    )
+    return sums.gradient, sums.hessian, sums.expected_hessian, sums.deviance, sums.pearson
+
+
 def time_pass(case, estimate, expected):
     start = time.thread_time()
-    sums = compute_sums(
-        case.design, case.family, estimate, case.batches, with_expected=case.with_expected
-    )
+    actual = run_pass(case, estimate)
     seconds = time.thread_time() - start
-    actual = (sums.gradient, sums.hessian, sums.expected_hessian, sums.deviance, sums.pearson)
     for value, expected_value in zip(actual, expected, strict=True):
         if value is not None:
             np.testing.assert_allclose(value, expected_value, atol=1e-10 * np.abs(value).max())
-    return seconds / sums.row_count * 1e9
+    return seconds / sum(batch.row_count for batch in case.batches) * 1e9
 
 
 def main():
