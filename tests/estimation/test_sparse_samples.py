@@ -134,3 +134,11 @@ def test_rounds_recover_from_a_score_round_that_overflows():
     convergence = run_program(run_rounds(problem, start, 0.01, problem.sampling), sources)
     errors = problem.transform @ convergence.solution.estimate - expected.estimates
     assert np.abs(errors / expected.standard_errors).max() <= 0.01
+
+
+@pytest.mark.parametrize("batch_row_count", [1, 3, 5, 70])
+def test_sparse_sample_of_tiny_batches_gives_the_pooled_fit(batch_row_count):
+    frame = create_frame("poisson", 700)
+    program = fit_model(ModelSpecification(formula=FORMULA), FitOptions(), settings=SPARSE)
+    result = run_program(program, [create_source(frame, batch_row_count=batch_row_count)])
+    check_against_oracle(result, fit_dense(frame, FORMULA))
