@@ -3,10 +3,9 @@
     python experiments/kernel_updates.py
 
 Addresses are precomputed and nothing else runs, so this is the floor of a pass that makes one
-vector update per group and one scalar update per pair of groups. See journal/kernel.md.
+update per table. See journal/kernel.md.
 """
 
-import itertools
 import math
 import time
 
@@ -19,10 +18,14 @@ from fewround.kernels.tile import allocate_aligned
 from fewround.kernels.vector_ir import load_index, load_vector, store_vector
 
 ROW_COUNT = 25_600
-GROUPINGS = (
-    ((12, 8, 5), (10, 7, 6), (5, 4, 4, 3, 2)),
-    ((12, 8), (10, 5, 2), (7, 4, 4), (6, 5, 3)),
-    ((12, 3), (10, 4), (8, 5), (7, 6), (5, 4, 2)),
+FOUR_GROUPS = ((12, 8), (10, 5, 2), (7, 4, 4), (6, 5, 3))
+# For each design: the level counts of its groups, and the groups of each vector and scalar table.
+DESIGNS = (
+    (((12, 8, 5), (10, 7, 6), (5, 4, 4, 3, 2)), "0 1 2", "01 02 12"),
+    (FOUR_GROUPS, "0 1 2 3", "01 02 03 12 13 23"),
+    (((12, 3), (10, 4), (8, 5), (7, 6), (5, 4, 2)), "0 1 2 3 4", "01 02 03 04 12 13 14 23 24 34"),
+    (FOUR_GROUPS, "01 23", "02 03 12 13"),
+    (((12,), (7, 4), (10, 2), (5, 5), (8, 3), (6, 4)), "01 23 45", "024 035 125 134"),
 )
 
 
@@ -46,29 +49,34 @@ def compile_updates(vector_count, scalar_count):
     return update_rows
 
 
-def draw_offsets(grouping):
+def draw_offsets(grouping, vector_tables, scalar_tables):
     """Return each row's offset in every table, for Zipf levels, and the tables' total size."""
     generator, groups = np.random.default_rng(0), []
     for shape in grouping:
         shares = [generator.permutation(1 / np.arange(1, count + 1)) for count in shape]
         levels = [generator.choice(len(p), ROW_COUNT, p=p / p.sum()) for p in shares]
         groups.append((np.ravel_multi_index(levels, shape), math.prod(shape)))
-    tables = [(8 * codes, 8 * size) for codes, size in groups]
-    tables += [(a * n + b, m * n) for (a, m), (b, n) in itertools.combinations(groups, 2)]
+    tables = []
+    for width, names in ((8, vector_tables), (1, scalar_tables)):
+        for name in names:
+            codes, shape = zip(*(groups[int(digit)] for digit in name), strict=True)
+            tables.append((width * np.ravel_multi_index(codes, shape), width * math.prod(shape)))
     starts = np.cumsum([0, *(size for _, size in tables)])
     return (np.column_stack([codes for codes, _ in tables]) + starts[:-1]).astype("u4"), starts[-1]
 
 
 def main():
-    for grouping in GROUPINGS:
-        offsets, size = draw_offsets(grouping)
-        update_rows = compile_updates(len(grouping), math.comb(len(grouping), 2))
+    for grouping, *names in DESIGNS:
+        vector_tables, scalar_tables = (text.split() for text in names)
+        offsets, size = draw_offsets(grouping, vector_tables, scalar_tables)
+        update_rows = compile_updates(len(vector_tables), len(scalar_tables))
         table, times = allocate_aligned(size), []
         for _ in range(500):
             start = time.thread_time()
             update_rows(table, offsets)
             times.append((time.thread_time() - start) / ROW_COUNT * 1e9)
-        print(f"{len(grouping)} groups: {min(times):.1f} ns/row, median {np.median(times):.1f}")
+        label = f"{len(vector_tables)} vector and {len(scalar_tables)} scalar updates"
+        print(f"{label}: {min(times):.1f} ns/row, median {np.median(times):.1f}")
 
 
 if __name__ == "__main__":
