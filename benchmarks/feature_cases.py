@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -44,11 +45,15 @@ class Case:
 def rewrite_files(source_root, options):
     suffix = "".join(f"_{name}={value}" for name, value in options.items())
     data_root = source_root.with_name(source_root.name + suffix)
+
+    def rewrite_file(source):
+        path = data_root / source.relative_to(source_root)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        pq.write_table(pq.ParquetFile(source).read(), path, **{"compression": "zstd"} | options)
+
     if not data_root.exists():
-        for source in source_root.rglob("*.parquet"):
-            path = data_root / source.relative_to(source_root)
-            path.parent.mkdir(parents=True, exist_ok=True)
-            pq.write_table(pq.ParquetFile(source).read(), path, **{"compression": "zstd"} | options)
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(rewrite_file, source_root.rglob("*.parquet")))
     return data_root
 
 
@@ -139,6 +144,6 @@ CASES = {
     "4000_files": Case(data={"file_count": 4000}),
     "small_row_groups": Case(writer={"row_group_size": 10_000}),
     "no_dictionaries": Case(writer={"use_dictionary": False}),
-    "gzip": Case(writer={"compression": "gzip"}),
+    "gzip": Case(writer={"compression": "gzip", "compression_level": 6}),
     "skewed": Case(data={"size_skew": 1}),
 }

@@ -41,6 +41,7 @@ from fewround.synthetic.pooled import fit_pooled, read_pooled_rows
 
 CONCURRENT_CASES = ("poisson", "gaussian", "binomial", "tweedie", "where")
 MEMORY_CASES = ("poisson", "tweedie", "where")
+SMALL_FEATURES = ("poisson", "tweedie", "500_parameters", "4000_files", "review")
 LARGE_FEATURES = ("concurrency", "streaming", "memory")
 COLD_CASES = ("poisson", "4000_files", "small_row_groups", "no_dictionaries", "gzip")
 DECODED_ROW_BYTES = 32  # 11 factor codes, 5 float32 columns and a count
@@ -146,7 +147,7 @@ class FeatureBenchmark:
 
         with start_cluster(data_root) as cluster, ThreadPoolExecutor(len(cases)) as executor:
             list(map(time_fit, range(len(cases))))  # loads the columns
-            for _ in range(3 * self.repeat_count):
+            for _ in range(2 * self.repeat_count):
                 for name, map_function in (("serial", map), ("concurrent", executor.map)):
                     started_at = time.perf_counter()
                     list(map_function(time_fit, range(len(cases))))
@@ -292,7 +293,7 @@ def main():
     parser.set_defaults(repeats=3)
     arguments = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)
-    small_features = [name for name in arguments.features if name not in LARGE_FEATURES]
+    small_features = [name for name in arguments.features if name in SMALL_FEATURES]
     sizes = [(arguments.small_rows, 1, small_features)] if arguments.small_rows else []
     sizes.append((arguments.rows, arguments.repeats, arguments.features))
     with prepare_machine(arguments) as directory:

@@ -34,11 +34,16 @@ def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
         logger_factory=structlog.WriteLoggerFactory(sys.stderr),
     )
     limit_library_threads()
-    for option, value in _MALLOC_OPTIONS.items():
-        ctypes.CDLL(None).mallopt(option, value)
+    configure_allocator()
     gc.freeze()
     gc.set_threshold(_ALLOCATIONS_PER_COLLECTION)
     uvloop.run(_run_until_signal(main))
+
+
+def configure_allocator() -> None:
+    """Call it before the first thread starts: an arena that a thread has created stays in use."""
+    for option, value in _MALLOC_OPTIONS.items():
+        ctypes.CDLL(None).mallopt(option, value)
 
 
 @functools.cache  # the search for libraries is slow, and a forked process inherits its effect

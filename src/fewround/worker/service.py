@@ -15,7 +15,7 @@ from fewround.blocks.inventory import Scanner
 from fewround.blocks.reader import BlockReader
 from fewround.configuration import WorkerConfiguration
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
-from fewround.node import run_node, sleep_before_retry
+from fewround.node import configure_allocator, run_node, sleep_before_retry
 from fewround.protocol.messages import CONNECT_PATH, MAXIMUM_RECONNECT_SECONDS, PING_SECONDS
 from fewround.request_types import PROTOCOL_VERSION
 from fewround.store.marks import MARK_FILE_NAME, MarkFile
@@ -35,6 +35,7 @@ logger = structlog.get_logger()
 
 def run_worker(configuration: WorkerConfiguration) -> None:
     """Serve until SIGTERM. Compilation and hashing precede the first connection."""
+    configure_allocator()
     compile_kernels()
     state_directory = Path(configuration.state_directory)
     state_directory.mkdir(parents=True, exist_ok=True)
