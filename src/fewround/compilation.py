@@ -5,7 +5,8 @@ from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
 import numba
-from numba.core import caching
+from llvmlite import ir
+from numba.core import caching, cgutils
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
@@ -37,3 +38,11 @@ def compile_with_cache(
 def compile_loop(function: Function) -> Function:
     """Compile a function that neither raises nor needs the GIL, on first use."""
     return cast(Function, compile_with_cache(function, numba.njit, nogil=True, error_model="numpy"))
+
+
+def prefetch_address(builder: Any, address: Any) -> None:
+    """Start loading a cache line. Any address is allowed."""
+    function_type = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, *[cgutils.int32_t] * 3])
+    function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
+    pointer = builder.inttoptr(address, cgutils.voidptr_t)
+    builder.call(function, [pointer, cgutils.int32_t(0), cgutils.int32_t(3), cgutils.int32_t(1)])

@@ -10,11 +10,12 @@ import numpy as np
 from numba import types
 from numpy.typing import NDArray
 
+from fewround.compilation import prefetch_address
 from fewround.kernels.columns import ITEM_SIZE, VALUES, get_descriptor
 from fewround.kernels.intrinsics import Pointer, advance_pointer, get_pointer
 from fewround.kernels.jit import define_inline
 from fewround.kernels.tile import TILE_ROW_COUNT
-from fewround.kernels.vector_ir import load_scalar, prefetch_address
+from fewround.kernels.vector_ir import load_scalar
 
 Queue = tuple[Pointer, int]  # the addresses of the next step, and how many each step has
 QUEUE = types.Tuple((types.CPointer(types.int64), types.intp))

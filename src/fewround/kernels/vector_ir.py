@@ -142,11 +142,3 @@ def transpose_vectors(builder: Any, vectors: Sequence[Any]) -> Sequence[Any]:
             for i in lanes
         ]
     return vectors
-
-
-def prefetch_address(builder: Any, address: Any) -> None:
-    """Start loading a cache line. Any address is allowed."""
-    function_type = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, *[_INT32] * 3])
-    function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
-    pointer = builder.inttoptr(address, cgutils.voidptr_t)
-    builder.call(function, [pointer, _INT32(0), _INT32(3), _INT32(1)])

@@ -3,13 +3,12 @@
 from typing import Any
 
 import numpy as np
-from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
-from fewround.compilation import compile_loop
+from fewround.compilation import compile_loop, prefetch_address
 
 _TILE_ROW_COUNT = 2048
 _SPARSE_INTERVAL = 16  # hardware prefetchers do not follow indices that are further apart
@@ -89,11 +88,8 @@ def _gather(entries: NDArray[Any], indices: NDArray[Any], output: NDArray[Any]) 
 def _prefetch_entry(_: Any, entries: Any, _index: Any) -> Any:
     def generate(context: Any, builder: Any, _: Any, arguments: Any) -> None:
         data = context.make_array(entries)(context, builder, arguments[0]).data
-        address = builder.bitcast(builder.gep(data, [arguments[1]]), cgutils.voidptr_t)
-        operands = [address, *map(cgutils.int32_t, (0, 3, 1))]  # read, all cache levels, data
-        function_type = ir.FunctionType(ir.VoidType(), [operand.type for operand in operands])
-        function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
-        builder.call(function, operands)
+        address = builder.ptrtoint(builder.gep(data, [arguments[1]]), cgutils.intp_t)
+        prefetch_address(builder, address)
 
     return types.void(entries, types.intp), generate
 
