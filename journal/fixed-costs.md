@@ -43,7 +43,7 @@ medians of 20, in ms.
 | One gather per leaf with software prefetching, a search for claims without branches, no sort | Summary in one process: 15.0 → 12.7 ms at 2.5 million rows, and 233 → 169 ms at 30 million. Prefetching alone: 3.2 → 2.0 ns per row at interval 32, and 1.5 → 1.3 at 100 |
 | Keeping rare levels, and a denser sample for one round | A loss that takes back most of the previous gain |
 | One layout for all passes of the summary; the saturated likelihood by dictionary entry | About 2 ms and 1 ms in the profile; not timed alone |
-| `cluster up` pins each worker to its cores | 249 → 235 and 292 → 266 ms. Workers had waited up to 16 ms for a core while another was idle. It costs time if another process occupies one of the cores |
+| `cluster up` pins each worker to its cores | 249 → 235 and 292 → 266 ms. Workers had waited up to 16 ms for a core. It costs time if another process occupies one of the cores |
 | Moving the thread to its core at each task, then unpinning it | 292 → 274 ms. Not adopted |
 | `SCHED_BATCH` for the workers' threads | 292 → 279 ms. Not adopted |
 
@@ -70,6 +70,11 @@ local fits (105 ms, in LU solves and copies of matrices) and the 5.8 MB result. 
 | `dpotrf` in place of `numpy.linalg.cholesky` | 5.0 → 1.8 ms, five times per fit |
 | Zstandard level 1 for results over 2 MiB | 53 → 22 ms, and 9% smaller. For the manifest of 800 workers it would be 32% larger, hence the limit |
 | `--json` does not parse a complete result | With the previous change, 247 → 137 ms from the result to the exit |
+
+The ratio to 60 parameters is now 3.0 at 20 million rows (646 against 216 ms) and 2.5 at 100 million
+(1,359 against 549 ms), in medians of 7 alternate commands on 8 cores. At 4 million it is about 4,
+in separate, noisy runs. About 300 ms does not depend on the rows: the local fits, the
+coordinator's decompositions and the result take about a third each.
 
 ## Worker memory
 

@@ -58,7 +58,7 @@ of 800 workers with 50 million rows each, and resamples the workers for other ou
 | Interval 44, all rows of rare levels kept (chosen) | 0.0045 | 0.0070 | 1,000 of 1,000 |
 
 Two levels with 0.01% of the rows caused the whole tail: their steps of 0.65 standard errors enter
-the bound squared. Options, of which only the last was built:
+the bound squared. Only the last option was built; the others' rates are estimates.
 
 - **A denser sample.** The bound is proportional to the interval, so 32 would still fail in about 7%
   of fits, at 1.5 times the cost of the summary and the pilot.
