@@ -51,5 +51,23 @@ process takes 250 MiB.
 | 64 threads | 5,463 | 2,477 |
 | At most six streaming threads, which equal priorities cannot pause (8 and 64 threads) | 1,292 | 2,124 |
 
+The next rows have 20 million rows, and the square-root rule for threads:
+
+| Peak with 8 and 64 threads, MiB | A tenth cached | All cached |
+|---|---|---|
+| Six streaming threads | 1,130 and 1,101 | 777 and 1,185 |
+| Four, and malloc's arenas limited before the first thread starts | 786 and 802 | 631 and 910 |
+
+The arena limit had been set after the first scan, whose threads had already created arenas. The
+right column shows its gain alone, since nothing streams there. Cached tasks of hundreds of millions of
+rows use more threads, each with a sample and, under `where`, a copy of its batch; they were not
+measured and can probably exceed 1 GiB.
+
+Six streaming threads were also no faster than four: decoding 20 million rows took 0.93 s in one
+thread, 0.41–0.45 s in four and 0.43–0.57 s in six, with twice as many context switches. We suspected
+the checksums' short calls, but removing them changed nothing, nor did larger reads or a shorter switch
+interval. So the threads of one worker decode only about 2.3 times as fast as one. Decoding all columns
+of a segment in one call without the GIL would be the next step.
+
 Smaller batches were rejected without a build: Python costs about 2 ms per decoded batch, so batches
 small enough for 64 threads would leave work for only three or four.

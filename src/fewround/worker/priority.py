@@ -7,8 +7,9 @@ import time
 from bisect import bisect_left, insort
 from dataclasses import dataclass, field
 
-# Threads that hold batches outside the cache, for each priority. Each needs about 70 MiB.
-MAXIMUM_STREAMING_THREAD_COUNT = 6
+# Threads that hold batches outside the cache, for each priority. Each needs about 70 MiB, and more
+# would only contend for the GIL. See journal/priority.md.
+MAXIMUM_STREAMING_THREAD_COUNT = 4
 
 
 class TaskCancelledError(BaseException):
