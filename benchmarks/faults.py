@@ -12,18 +12,19 @@ import tempfile
 import threading
 from pathlib import Path
 
-from main_job import create_unseen_formula
 from support import (
     DATASET,
     Cluster,
-    check_fit,
+    compare_fit,
     create_parser,
     generate_data,
+    get_estimates,
     prepare_machine,
     run_command,
+    shuffle_terms,
 )
 
-from fewround.synthetic.pooled import read_pooled_rows
+from fewround.synthetic.pooled import fit_pooled, read_pooled_rows
 
 CASES = {
     "worker killed": ("worker", signal.SIGKILL),
@@ -57,7 +58,7 @@ def measure_faults(data_root, state, truth, repeats):
 
     def time_fit():
         document, seconds = cluster.fit(
-            create_unseen_formula(truth, generator), exposure="exposure"
+            shuffle_terms(truth["formula"], generator), exposure="exposure"
         )
         documents.append(document)
         return seconds
@@ -103,8 +104,8 @@ def main():
             run_command("cluster", "down", "--state-dir", state)
         for case, values in seconds_by_case.items():
             print(f"{case:<14} {describe_distribution(values)}", flush=True)
-        table = read_pooled_rows(data_root, DATASET)
-        drift = max(check_fit(fit, table, len(truth["coefficients"])) for fit in documents)
+        pooled = fit_pooled(read_pooled_rows(data_root, DATASET), get_estimates(documents[0]))
+        drift = max(compare_fit(fit, pooled, len(truth["coefficients"])) for fit in documents)
     print(f"All {len(documents)} fits checked; largest drift {drift:.1e} SE")
 
 
