@@ -113,6 +113,24 @@ def test_oversized_reply_is_replaced_by_its_reason(monkeypatch):
     assert "fewer files" in decode_worker_message(content).inventory.problems[0].message
 
 
+def test_version_names_one_inventory_after_an_oversized_first_inventory(monkeypatch):
+    monkeypatch.setattr(session, "MAXIMUM_MESSAGE_BYTES", 1000)
+    monkeypatch.setattr("fewround.protocol.inventory_deltas.MAXIMUM_MESSAGE_BYTES", 1000)
+    sender, receiver = InventoryDeltas(), InventoryDeltas()
+    files = tuple(FileEntry(f"{index:03d}", f"{index:032x}", 1) for index in range(100))
+
+    def transfer_reply(*fields):
+        reply = sender.pack_reply(ScanReply(1, "claims", "job", 0.0, *fields))
+        return receiver.unpack_reply(decode_worker_message(session.encode_message(reply)))
+
+    transfer_reply("first", Inventory(files[:2]))
+    substitute = transfer_reply("first", None, Inventory(files))
+    # Without the first two files, a task's bit for the third would select the first.
+    assert transfer_reply("second", Inventory(files[:3])).inventory == Inventory(files[:3])
+    assert substitute.inventory.problems
+    assert substitute.version != "first"
+
+
 @pytest.mark.parametrize("content", [b"", b'{"store_id": "\xff'])
 @run_in_event_loop
 async def test_corrupt_mark_file_counts_as_an_empty_disk(tmp_path, content):

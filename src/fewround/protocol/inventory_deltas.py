@@ -21,6 +21,8 @@ class InventoryDeltas:
 
     def pack_reply(self, reply: ScanReply) -> ScanReply:
         if reply.inventory is None:
+            if reply.first_inventory and not _is_within_limit(reply):
+                self._previous.pop(reply.dataset, None)
             return reply
         files = reply.inventory.files
         if previous := self._previous.pop(reply.dataset, None):
@@ -28,7 +30,7 @@ class InventoryDeltas:
             if _merge_files(previous[1], bits, new_files) == files:  # tasks rely on their order
                 inventory = replace(reply.inventory, files=new_files)
                 reply = replace(reply, inventory=inventory, unchanged_files=(previous[0], bits))
-        if len(encode_value(reply)) < MAXIMUM_MESSAGE_BYTES:  # otherwise it is not sent
+        if _is_within_limit(reply):
             self._previous[reply.dataset] = reply.version, files
         return reply
 
@@ -44,6 +46,11 @@ class InventoryDeltas:
             inventory = replace(inventory, files=_merge_files(files, bits, inventory.files))
         self._previous[reply.dataset] = reply.version, inventory.files
         return replace(reply, inventory=inventory, unchanged_files=None)
+
+
+def _is_within_limit(reply: ScanReply) -> bool:
+    """A larger reply is replaced by an inventory without files, which is no base for a delta."""
+    return len(encode_value(reply)) < MAXIMUM_MESSAGE_BYTES
 
 
 def _merge_files(previous: _Files, bits: bytes, new_files: _Files) -> _Files:

@@ -163,6 +163,7 @@ def encode_message(message: WorkerMessage) -> bytes:
             problems = (FileProblem(".", f"{problem} Compact the dataset into fewer files."),)
             message = replace(
                 message,
+                version="",  # a version must name the same files on both ends
                 inventory=Inventory(problems=problems),
                 first_inventory=None,
                 unchanged_files=None,
