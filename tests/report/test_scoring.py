@@ -2,6 +2,7 @@
 
 import csv
 import io
+import json
 import re
 from datetime import datetime
 
@@ -231,6 +232,30 @@ def test_padded_labels_in_csv_do_not_take_the_fallback(policies, run_predict):
     padded[:50].to_csv("in.csv", index=False)
     run_predict("in.csv", "--output", "out.parquet", fit=fit)
     np.testing.assert_allclose(pd.read_parquet("out.parquet").prediction, fit.predict(padded[:50]))
+
+
+@pytest.mark.usefixtures("run_predict")
+def test_command_counts_the_rows_that_use_a_fallback(policies, monkeypatch, capsys):
+    monkeypatch.setattr("fewround.cli.predict_command.BATCH_ROW_COUNT", 2)
+    terms = (
+        "C(area, fallback='B') + C(power, fallback=5, missing='none') + C(code, fallback='10')"
+        " + fuel"
+    )
+    Fit(fit_locally(policies, f"claims ~ {terms}")).save("fit.json")
+    areas = pd.Categorical(["Z", "B", "A", "Y", "Z"], ["A", "B", "X", "Y", "Z"])
+    powers = pd.array([5, 5, None, 5, 5], "Int64")
+    policies[:5].assign(area=areas, power=powers).to_parquet("in.parquet")
+    words = ["predict", "fit.json", "in.parquet", "--output", "out.csv"]
+    assert main([*words, "--json"]) == 0
+    counts = json.loads(capsys.readouterr().out)["fallback_row_counts"]
+    assert list(counts.values()) == [3, 1, 0]
+    assert main(words) == 0
+    area_name, power_name, _ = counts
+    assert area_name.startswith("C(area")
+    assert capsys.readouterr().out.splitlines()[1:] == [
+        f"{area_name}: 3 rows with an unknown level used the fallback.",
+        f"{power_name}: 1 row with an unknown level used the fallback.",
+    ]
 
 
 def test_command_names_a_column_that_csv_cannot_hold(policies, run_predict):

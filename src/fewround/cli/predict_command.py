@@ -15,6 +15,7 @@ from fewround.cli.arguments import UsageError
 from fewround.cli.csv_arguments import add_csv_arguments, create_csv_format
 from fewround.cli.output import check_output_path, print_document
 from fewround.cli.result_arguments import add_result_arguments, load_result
+from fewround.client.text import format_count
 from fewround.errors import RefusalError
 from fewround.files import stream_atomically
 from fewround.report.csv_output import format_csv
@@ -69,10 +70,22 @@ def run_predict(arguments: Namespace) -> int:
         stream_atomically(arguments.output, lambda file: write_tables(file, score_tables()))
     except ValueError as error:  # of the input's path, column names or encoding
         raise RefusalError("invalid_value", f"Cannot read {path}: {error}", [str(path)]) from error
-    row_count = sum(row_counts)
-    text = f"Wrote {row_count:,} rows with the column {arguments.column!r} to {arguments.output}."
-    print_document({"path": arguments.output, "row_count": row_count}, text, arguments.json)
+    print_summary(arguments, sum(row_counts), dict(scorer.fallback_row_counts))
     return 0
+
+
+def print_summary(
+    arguments: Namespace, row_count: int, fallback_row_counts: dict[str, int]
+) -> None:
+    path = arguments.output
+    lines = [f"Wrote {row_count:,} rows with the column {arguments.column!r} to {path}."]
+    lines += [
+        f"{name}: {format_count(count, 'row')} with an unknown level used the fallback."
+        for name, count in fallback_row_counts.items()
+        if count
+    ]
+    document = {"path": path, "row_count": row_count, "fallback_row_counts": fallback_row_counts}
+    print_document(document, "\n".join(lines), arguments.json)
 
 
 def has_parquet_footer(path: Path) -> bool:

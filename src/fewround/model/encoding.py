@@ -2,6 +2,7 @@
 
 import threading
 import weakref
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import Any, ClassVar
 
@@ -31,13 +32,21 @@ _NO_ROWS = Column("integer", np.zeros(0, np.uint8))
 
 
 class Encoder:
-    """Encodes many batches for one design. `checks_values` is needless on rows that were bound."""
+    """Encodes many batches for one design. `checks_values` is needless on rows that were bound.
 
-    def __init__(self, design: Design, checks_values: bool = True) -> None:
+    `fallback_row_counts` receives, by factor, the rows whose label the fallback level replaces.
+    """
+
+    def __init__(
+        self,
+        design: Design,
+        checks_values: bool = True,
+        fallback_row_counts: Counter[str] | None = None,
+    ) -> None:
         self._design = design
         self._checks_values = checks_values
         self._family = get_family(design.specification)
-        self._factors = [_FactorEncoder(factor) for factor in design.factors]
+        self._factors = [_FactorEncoder(factor, fallback_row_counts) for factor in design.factors]
         self._variables = [Input(item.name, item.expression) for item in design.variables]
         expressions = [factor.expression for factor in design.factors]
         expressions += [variable.expression for variable in design.variables]
@@ -73,8 +82,9 @@ class Encoder:
 
 
 class _FactorEncoder:
-    def __init__(self, factor: Factor) -> None:
+    def __init__(self, factor: Factor, fallback_row_counts: Counter[str] | None) -> None:
         self._factor = factor
+        self._fallback_row_counts = None if factor.fallback_index is None else fallback_row_counts
         self._input = Input(factor.name, factor.expression)
         self._indices = {label: index for index, label in enumerate(factor.levels)}
         self._unknown_index = -1 if factor.fallback_index is None else factor.fallback_index
@@ -96,6 +106,9 @@ class _FactorEncoder:
             labels.append(missing_label)
             column = Column(column.kind, values, np.array(labels, object))
         indices = [self._indices.get(label, self._unknown_index) for label in labels]
+        if self._fallback_row_counts is not None:
+            is_unknown = np.array([label not in self._indices for label in labels])
+            self._fallback_row_counts[self._factor.name] += count_rows(column, is_unknown)
         if -1 in indices:
             if selection.checks_values:
                 self._report_unknown(

@@ -1,5 +1,6 @@
 """Predictions from a saved fit for local rows, with the workers' encoding and kernel."""
 
+from collections import Counter
 from collections.abc import Iterator
 from typing import Any
 
@@ -28,7 +29,10 @@ class Scorer:
         design, coefficients = load_model(fit)
         self._design = create_scoring_design(design)
         self._estimate = convert_to_working(design, coefficients)
-        self._encoder = Encoder(self._design)
+        self.fallback_row_counts = Counter(  # of all the tables so far
+            {factor.name: 0 for factor in design.factors if factor.fallback_index is not None}
+        )
+        self._encoder = Encoder(self._design, fallback_row_counts=self.fallback_row_counts)
         self.column_names = self._encoder.column_names
 
     def predict_table(self, table: pa.Table, partitions: Partitions = ()) -> FloatArray:
