@@ -164,6 +164,17 @@ def test_text_without_a_dictionary_needs_arrow_only_for_many_labels(
     assert data.read_values(data.scan_files()["a"], "x") == labels
 
 
+@pytest.mark.parametrize("encoding", ["DELTA_LENGTH_BYTE_ARRAY", "DELTA_BYTE_ARRAY"])
+@pytest.mark.parametrize("row_group_size", [700, 40_000, 100_000])
+def test_text_with_a_delta_encoding(data, encoding, row_group_size):
+    labels = [f"label {index % 300}" if index % 7 else None for index in range(100_000)]
+    options = {"use_dictionary": False, "column_encoding": encoding}
+    data.write_file("a", {"x": labels}, row_group_size=row_group_size, **options)
+    entry = data.scan_files()["a"]
+    assert data.read_values(entry, "x", 70_000, 70_900) == labels[70_000:70_900]
+    assert data.read_values(entry, "x") == labels
+
+
 def test_null_type_and_nan(data):
     data.write_file("a", {"empty": pa.nulls(2), "x": [np.nan, 1.0]}, use_dictionary=False)
     (batch,) = data.iterate_batches(data.scan_files()["a"], ["empty", "x"])

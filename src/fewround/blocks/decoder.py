@@ -57,6 +57,7 @@ class FileDecoder:
         # By column: the current row group, and its decoder unless it needs Arrow.
         self._chunks: dict[str, tuple[int, ChunkDecoder | None]] = {}
         self._arrow_cursors: dict[str, ArrowCursor] = {}
+        self._dense_names: set[str] = set()  # the columns that Arrow cannot read as a dictionary
 
     def decode_column(self, name: str, start: int, stop: int) -> Column:
         """Raises `ValueError`, `OSError` or `pyarrow.ArrowException` if the content is invalid."""
@@ -104,13 +105,24 @@ class FileDecoder:
         return ChunkLocation(*fields), row_count
 
     def _decode_with_arrow(self, name: str, group_index: int, start: int, stop: int) -> Column:
+        try:
+            table = self._get_cursor(name, group_index).read_rows(start, stop)
+        except OSError:  # Arrow has no dictionary reader for the delta encodings of text
+            self._dense_names.add(name)
+            self._arrow_cursors.pop(name, None)
+            table = self._get_cursor(name, group_index).read_rows(start, stop)
+        return convert_column(table.column(0))
+
+    def _get_cursor(self, name: str, group_index: int) -> "ArrowCursor":
+        """Return the column's cursor, or a new one if it has not reached the row group."""
         cursor = self._arrow_cursors.get(name)
         if cursor is None or cursor.row < self._boundaries[group_index]:
-            column_index = self._schema.column_indices[name]
-            reader = open_arrow_reader(self._file, self._schema.metadata, [column_index])
-            cursor = ArrowCursor(reader, group_index, self._boundaries[group_index], [column_index])
+            column_indices = [self._schema.column_indices[name]]
+            dictionary_columns = None if name in self._dense_names else column_indices
+            reader = open_arrow_reader(self._file, self._schema.metadata, dictionary_columns)
+            cursor = ArrowCursor(reader, group_index, self._boundaries[group_index], column_indices)
             self._arrow_cursors[name] = cursor
-        return convert_column(cursor.read_rows(start, stop).column(0))
+        return cursor
 
 
 def decode_small_files(
