@@ -34,6 +34,15 @@ in a standard normal column up to 15. Two faults appeared:
 - The binomial row function overflowed above a predictor of 709, which is legitimate for an outlier
   that agrees with the model. It is now finite everywhere.
 
+A numeric column that is nonzero in only 10 to 50 rows of a binomial model showed a third. A sparse
+sample lets the pilot saturate those rows, and the Newton step back was up to 10²⁷ long. Bisection
+from zero shortened it to zero, so the rounds alternated between two estimates until the limit: 1 of
+about 210 such fits. The step is now halved until it is safe, and then bisected.
+
+Three of those fits still take 21 or 22 rounds, because each shortened step ends at the opposite end
+of the predictor's range. Taking half of that step was rejected: its worst fit took 20 rounds, and it
+made 2 of about 125 fits with outlying columns fail that otherwise converge.
+
 ## Cost left
 
 At 500 parameters, five eigendecompositions take about 0.11 s of coordinator time per fit. A Cholesky

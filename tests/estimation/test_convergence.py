@@ -7,8 +7,11 @@ import pandas as pd
 import pytest
 
 from fewround.errors import RefusalError
+from fewround.estimation.geometry import create_geometry
 from fewround.estimation.settings import Settings
+from fewround.estimation.steps import shorten_step
 from fewround.protocol.specification import FitOptions
+from tests.support.designs import bind_tables
 from tests.support.oracle import fit_dense
 from tests.support.portfolios import (
     FAMILY_FIELDS,
@@ -222,6 +225,18 @@ def test_start_far_from_the_estimate(family):
     result = fit_blocks(split_rows(frame), family=family, start=earlier)
 
     check_against_oracle(result, fit_dense(frame, FORMULA, family, **FAMILY_FIELDS[family]))
+
+
+@pytest.mark.parametrize("length", [1e3, 1e30, -1e200])
+def test_shortened_step_does_not_depend_on_the_excess_length(length):
+    """A step of zero would make the rounds repeat the same two estimates."""
+    geometry = create_geometry(bind_tables(FORMULA, create_frame("binomial")).design)
+    estimate, direction = geometry.constant, np.eye(len(geometry.constant))[-1]
+
+    step = shorten_step(geometry, estimate, length * direction)
+
+    assert geometry.bound_magnitude(step) == pytest.approx(2)
+    assert step[-1] * length > 0
 
 
 def test_start_with_another_link_is_refused():

@@ -106,10 +106,13 @@ def shorten_step(geometry: Geometry, estimate: FloatArray, step: FloatArray) -> 
             for sign in (1.0, -1.0)
         )
 
-    safe, unsafe = 0.0, 0.5
-    if compute_growth(unsafe) <= _BACKTRACK_LIMIT:
-        return step * unsafe
-    for _ in range(60):
+    if compute_growth(0.5) <= _BACKTRACK_LIMIT:
+        return step / 2
+    # Saturated rows can make a step 1e30 times too long, and bisection from 0 would return 0.
+    safe, unsafe = 0.25, 0.5
+    while compute_growth(safe) > _BACKTRACK_LIMIT:
+        safe, unsafe = safe / 2, safe
+    for _ in range(30):
         middle = (safe + unsafe) / 2
         safe, unsafe = (
             (middle, unsafe) if compute_growth(middle) <= _BACKTRACK_LIMIT else (safe, middle)
