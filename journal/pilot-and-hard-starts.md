@@ -39,9 +39,12 @@ sample lets the pilot saturate those rows, and the Newton step back was up to 10
 from zero shortened it to zero, so the rounds alternated between two estimates until the limit: 1 of
 about 210 such fits. The step is now halved until it is safe, and then bisected.
 
-Three of those fits still take 21 or 22 rounds, because each shortened step ends at the opposite end
-of the predictor's range. Taking half of that step was rejected: its worst fit took 20 rounds, and it
-made 2 of about 125 fits with outlying columns fail that otherwise converge.
+Other such fits alternated in sign, because each shortened step ended at the opposite end of the
+predictor's range. Taking half of every shortened step was rejected: it made 2 of about 125 fits with
+outlying columns fail that otherwise converge. The step now ends where the range is narrowest, if that
+is much narrower than at its origin. Of 534 fits with a sparse column, 1 instead of 8 reached the limit
+on rounds, 34 others took fewer rounds and none took more. Of 333 with outlying columns, the same 3
+reached it.
 
 ## Cost left
 

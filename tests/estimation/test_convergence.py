@@ -239,6 +239,19 @@ def test_shortened_step_does_not_depend_on_the_excess_length(length):
     assert step[-1] * length > 0
 
 
+@pytest.mark.parametrize("slope", [-45, -25, 25, 45])
+def test_start_that_saturates_the_rows_of_a_sparse_column(slope):
+    frame = create_frame("binomial")
+    frame["x"] = frame.x.where(frame.index < 16, 0.0)
+    earlier = fit_blocks([frame], family="binomial")
+    next(entry for entry in earlier["coefficients"] if entry["name"] == "x")["estimate"] = slope
+
+    result = fit_blocks(split_rows(frame), family="binomial", start=earlier)
+
+    check_against_oracle(result, fit_dense(frame, FORMULA, "binomial"))
+    assert get_round_count(result) <= 7
+
+
 def test_start_with_another_link_is_refused():
     frame = create_frame("poisson")
     with pytest.raises(RefusalError, match="identity link") as caught:

@@ -117,4 +117,6 @@ def shorten_step(geometry: Geometry, estimate: FloatArray, step: FloatArray) -> 
         safe, unsafe = (
             (middle, unsafe) if compute_growth(middle) <= _BACKTRACK_LIMIT else (safe, middle)
         )
-    return step * safe
+    # Saturated rows would end at the opposite end of the range, and return in the next step.
+    narrowest = min(np.linspace(0.0, safe, 33).tolist(), key=compute_growth)
+    return step * (narrowest if compute_growth(narrowest) < -_BACKTRACK_LIMIT else safe)
