@@ -28,12 +28,13 @@ PEER_ENVIRONMENT = {
     "MALLOC_TRIM_THRESHOLD_": str(2**40),
 }
 
-# Each script's defaults are the fastest settings found; journal/peers.md has the others.
+# Each script's defaults are the fastest settings found at 20 million rows;
+# journal/peers.md has the others.
 PEERS = [
     "sklearn",
     "glum",
-    "glum:solver=irls-cd,hessian_approx=0",  # as fast, but near PEER_DRIFT_LIMIT
-    "glum:dtype=float64,errors=1",  # with standard errors, as fewround returns them
+    "glum:dtype=float64,hessian_approx=0.1,iterations=5",
+    "glum:dtype=float64,hessian_approx=0.1,iterations=5,errors=1",  # as fewround returns them
     "h2o",
     "spark",
 ]

@@ -75,3 +75,10 @@ review, had 2,070 fits without a violation (seeds 6 to 10); `docs/guarantees.md`
 commit. In 365 fits no fault-free worker was listed, but a check would depend on timing. It tests a
 refusal for unreachable rows against the disks only if no coordinator was killed meanwhile: 75 of 215.
 Killed processes keep the page cache, so power loss needs separate machines.
+
+## On separate machines
+
+The first run on 12 machines checked 1,186 fits and failed `check_termination`: a client waited forever
+on a half-open connection (`client-failover.md`). After the fix, the same fault schedule and client
+seed passed. In the second schedule, replacing two machines took longer than planned, so its last
+three partitions and its second power loss came after the clients' 300 seconds, while they recovered.

@@ -65,12 +65,30 @@ untimed one; a range spans several series. Differences below that noise decide n
   not be separated from the noise.
 - H2O hangs on Java 17 when started with `-cp`: it needs the `Add-Opens` entries that `-jar` reads.
 
+At 5 million rows the settings in bold were the fastest, and fewround was 10.3 times faster than glum
+cold (0.204 s against 2.11 s) and 11.9 times loaded (0.158 s against 1.88 s). At this size about half
+of fewround's time was outside its passes over the rows.
+
+## At 20 million rows
+
+Those settings did not carry over. With them, the script reported ratios of 44 cold and 68 loaded,
+only because `float32` broke the fastest peers' stopping rules. So the peers were tuned again, and
+glum may now stop after a fixed number of iterations that is known to suffice.
+
+| Peer and settings | Fit, s | Iterations | Drift, SE |
+|---|---|---|---|
+| scikit-learn, `tol=1e-4` | 9.4 | 3 | 0.60, rejected |
+| **scikit-learn, `tol=1e-5`** | 12.0 | 4 | 0.002 |
+| glum `float32`, `hessian_approx=0.1` | 19.0 | 13 | 0.06 |
+| The same, stopped after 4; after 5 | 5.4; 7.2 | | 0.36; 0.32, both rejected |
+| glum `float32`, `irls-cd` | 9.8 | 4 | 0.14, rejected |
+| **glum `float32`, exact Hessians, stopped after 4** | 9.6 | 4 | 0.002 |
+| glum `float64`, `hessian_approx=0.1` | 10.2 | 5 | 0.008 |
+| The same, stopped after 4 | 8.5 | 4 | 0.36, rejected |
+| glum `float64`, `hessian_approx=0.03`, stopped after 4 | 10.3 | 4 | 0.006 |
+
 ## Choice
 
-The settings in bold are the defaults. The default run adds two glum variants: `irls-cd`, which is
-close, and `float64` with standard errors, which is the like-for-like job and a fallback in case
-`float32` loses too much accuracy on more rows. The ratio is always against the fastest accepted one.
-
-At 5 million rows that was glum: fewround was 10.3 times faster cold (0.204 s against 2.11 s) and
-11.9 times loaded (0.158 s against 1.88 s). At this size about half of fewround's time is outside
-its passes over the rows.
+The settings in bold at 20 million rows are the defaults; H2O and Spark keep theirs. The default run
+adds glum in `float64`, without and with standard errors. The ratio is always against the fastest
+accepted peer.

@@ -25,5 +25,5 @@ def fit_model(job, data):
 
 if __name__ == "__main__":
     sklearn.set_config(assume_finite=True)
-    job = read_job(solver="newton-cholesky", matrix="F", dtype="float32", tol=1e-4, threads=0)
+    job = read_job(solver="newton-cholesky", matrix="F", dtype="float32", tol=1e-5, threads=0)
     time_runs(job, sklearn.__version__, load_data, fit_model)

@@ -1,0 +1,51 @@
+# Forty billion rows on 800 machines
+
+## Problem
+
+Every figure for the reference user's size was a projection: that one round would certify the fit,
+that one coordinator would keep up, and that 4 GiB would hold 50 million rows. The machines were
+available once, so the commands were rehearsed twice on 16 machines.
+
+## What the rehearsals found
+
+| Finding | Outcome |
+|---|---|
+| A round took 25 ns per row against 11 on the development machine | Not a defect. The kernel alone took 11 to 20 on these machines, and the slowest sets a round's time |
+| Loaded fits decoded files | `assignment.md` |
+| A full cache decoded each moved block twice | `column-cache.md` |
+| A simulation of the full size certified one round in only 77% of fits | `sampling-and-round-count.md` |
+| `dataset create` surveys the workers, so it hashes the files before the first commit | It is timed too |
+
+Between the rehearsals, 600 million rows on 12 workers went from 7.2 to 5.3 s cold and from 3.0 to
+1.9 s loaded, on different machines.
+
+## The run
+
+Commit b2aca8f; `docs/performance.md` has the hardware and the summary. Seconds through the CLI:
+
+| Case | Each run |
+|---|---|
+| First `dataset create`; first commit | 3.16; 4.42 |
+| Cold: after that commit, then twice after restarting every worker | 14.00, 12.60, 9.02 |
+| Loaded | 4.83, 4.63, 3.59, 3.55, 3.76, 3.40, 3.49 |
+| Next night, commit + fit | 1.19 + 4.11, 1.05 + 4.28, 0.89 + 3.84 |
+| 8 workers killed or paused in each fit | 5.57, 5.11, 5.62, 5.32, 5.13, 5.14, 5.62, 5.03, 5.39, 5.74, 5.62, 5.95, 5.88, 6.02, 5.71, 6.35, 6.40, 6.36, 6.48, 6.02 |
+| Loaded, after the faults | 4.26, 4.79, 3.91 |
+| Cold on 8 other workers with 50 million rows each, at 8d45501 | 6.59, 5.20, 5.29 |
+
+All 37 fits took one round, with bounds from 0.0025 to 0.0063; the simulation had predicted a median
+of 0.0045. The coordinator peaked at 827 MiB, and the one worker that was inspected at 2,377 MiB.
+
+## Wrong guesses
+
+- **That the coordinator was nearly free.** The design's prototype closed a round over 1,000
+  connections in 57 ms. Here the `levels` exchange of a loaded fit, which computes almost nothing,
+  takes 0.23 to 0.42 s, and the leader uses 1.4 to 1.5 s of processor time per fit. Five exchanges pay
+  that cost in turn. Merging `holders` with `levels`, or an aggregation tree, is the next step.
+- **That decoding would scale with the rows alone.** It took 3.0 to 4.5 s on 8 machines and 4.8 to
+  8.8 s on 800. An exchange waits for the slowest machine, and these machines share processors and
+  memory with each other. The time of each worker was not recorded, so this is not confirmed.
+- **That a restarted worker would be warm after one fit.** Its first task is hedged after half a
+  second and cancelled, so it decodes only a part of its files in each fit. Up to 40 workers took no
+  part in the later rounds of the fault series, and fault-free fits afterwards still spent 0.8 to
+  0.9 s in `levels`. Decoding the rest while idle would remove that; it was not built.
