@@ -33,7 +33,7 @@ Commit b2aca8f; `docs/performance.md` has the hardware and the summary. Seconds 
 | Loaded, after the faults | 4.26, 4.79, 3.91 |
 | Cold on 8 other workers with 50 million rows each, at 8d45501 | 6.59, 5.20, 5.29 |
 
-All 37 fits took one round, with bounds from 0.0025 to 0.0063; the simulation had predicted a median
+All 36 fits at full size took one round, with bounds from 0.0025 to 0.0063; the simulation had predicted a median
 of 0.0045. The coordinator peaked at 827 MiB, and the one worker that was inspected at 2,377 MiB.
 
 ## Wrong guesses
