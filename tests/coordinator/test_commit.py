@@ -1,103 +1,23 @@
 """One test for each rule of `dataset commit`, through the repository."""
 
-import asyncio
-import random
-
 import pytest
-from msgspec.structs import replace
 
-from fewround.coordinator import commit_selection
-from fewround.coordinator.commit import plan_commit
-from fewround.coordinator.datasets import commit_dataset, describe_dataset
+from fewround.coordinator.datasets import commit_dataset
 from fewround.errors import RefusalError
-from fewround.protocol.api import CommitRequest, DatasetCreation
-from fewround.protocol.datasets import FileProblem, Inventory
-from fewround.store.changelog import create_entry
-from fewround.store.records import DatasetRecord
-from fewround.store.repository import Repository
-from fewround.store.sqlite import SqliteStore
+from fewround.protocol.api import CommitRequest
+from fewround.protocol.datasets import FileProblem
+from tests.support.commits import (
+    COPY_OF_X,
+    RESTATED_X,
+    STALLED,
+    TRUNCATED,
+    X,
+    Y,
+    Z,
+    create_inventories,
+    list_changes,
+)
 from tests.support.stores import create_file, create_piece
-
-X, Y, Z = create_file("x", row_count=1), create_file("y", row_count=10), create_file("z")
-RESTATED_X = create_file("x", "restated", row_count=1)
-COPY_OF_X = create_file("restored/x", "x", row_count=1)
-TRUNCATED = FileProblem("late", "The Parquet footer is missing.")
-STALLED = Inventory(stall_reason="No progress.")
-
-
-def create_inventories(disks):
-    return {
-        worker: STALLED
-        if files is STALLED
-        else Inventory(
-            tuple(file for file in files if not isinstance(file, FileProblem)),
-            tuple(file for file in files if isinstance(file, FileProblem)),
-        )
-        for worker, files in disks.items()
-    }
-
-
-class Dataset:
-    """Each call begins a new term, so all state must come from the store."""
-
-    def __init__(self, runner, store):
-        self.run, self.store = runner.run, store
-        self.run(store.acquire_leadership("test"))
-
-    def open_repository(self):
-        return self.run(Repository.open(self.store))
-
-    def create(self, worker_count, **settings):
-        creation = DatasetCreation(name="claims", worker_count=worker_count, **settings)
-        self.run(self.open_repository().create_dataset(creation))
-
-    def create_and_commit(self, disks, **settings):
-        self.create(len(disks), **settings)
-        return self.commit(disks)
-
-    def commit(self, disks, status="committed", **options):
-        if isinstance(options.get("files"), list):
-            options["files"] = dict.fromkeys(options["files"])
-        repository, request = self.open_repository(), CommitRequest(**options)
-        mark = repository.mark
-        outcome = self.run(commit_dataset(repository, "claims", request, create_inventories(disks)))
-        assert outcome.status == status, outcome
-        assert status in ("committed", "unchanged") or repository.mark == mark
-        assert outcome.snapshot == repository.datasets["claims"].latest_snapshot
-        assert (outcome.snapshot != outcome.previous_snapshot) == (status == "committed")
-        return outcome
-
-    def expect_refusal(self, code, disks, **options):
-        (obstacle,) = self.commit(disks, "refused", **options).obstacles
-        assert obstacle.code == code, obstacle
-        return obstacle
-
-    def expect_blocks(self, *files):
-        repository = self.open_repository()
-        snapshot_id = repository.datasets["claims"].latest_snapshot
-        blocks = self.run(repository.load_snapshot("claims", snapshot_id)).blocks
-        assert [(block.path, block.id, block.row_count) for block in blocks] == sorted(
-            (file.path, file.block_id, file.row_count) for file in files
-        )
-
-    def describe(self, disks):
-        inventories = create_inventories(disks)
-        return self.run(describe_dataset(self.open_repository(), "claims", inventories))
-
-    def retire(self, worker):
-        self.run(self.open_repository().retire_worker("claims", worker))
-
-
-@pytest.fixture
-def dataset(tmp_path):
-    store = SqliteStore(tmp_path)
-    with asyncio.Runner() as runner:
-        yield Dataset(runner, store)
-        runner.run(store.close())
-
-
-def list_changes(outcome):
-    return [(change.kind, change.path) for change in outcome.changes]
 
 
 def test_new_files_and_new_bytes_are_ordinary(dataset):
@@ -176,93 +96,6 @@ def test_delivery_in_progress(dataset):
     disks = {"a": [X, Y], "b": [X]}
     assert dataset.expect_refusal("under_replicated", disks, expect_rows=11).paths == ("y",)
     dataset.commit(disks, files=["x", "y"])
-
-
-def test_rewrite_under_new_names_that_reached_one_replica(dataset):
-    dataset.create_and_commit({"a": [X, Y], "b": [X, Y]}, replica_count=2)
-    merged = create_file("merged", row_count=11)
-    obstacles = dataset.commit({"a": [merged], "b": [X, Y]}, "refused").obstacles
-    assert [obstacle.code for obstacle in obstacles] == ["incomplete_rewrite", "under_replicated"]
-    dataset.expect_refusal("incomplete_removal", {"a": [merged], "b": [merged, X]}, remove=("?",))
-    outcome = dataset.commit({"a": [merged], "b": [merged, X]}, remove=("?",), expect_rows=11)
-    assert [block.path for block in outcome.tombstoned] == ["x"]
-    dataset.expect_blocks(merged)
-
-
-OLD, OTHER = create_file("month=1/old", row_count=10), create_file("month=2/other")
-NEW = create_file("month=1/new", row_count=11)
-
-
-@pytest.mark.parametrize("replica_count", [1, 2])
-@pytest.mark.parametrize("is_return_committed", [False, True])
-@pytest.mark.parametrize("others", [[], [OTHER]], ids=["only_partition", "two_partitions"])
-def test_rewrite_that_missed_an_old_disk(dataset, replica_count, is_return_committed, others):
-    workers = "ab"[:replica_count]
-    disks = {worker: [OLD, *others] for worker in workers}
-    dataset.create_and_commit(disks, replica_count=replica_count)
-    if is_return_committed:
-        dataset.commit(disks | {"old": [OLD]}, "unchanged")
-    disks = {worker: [NEW, *others] for worker in workers} | {"old": [OLD]}
-    row_count = sum(file.row_count for file in (NEW, *others))
-    for code, options in [
-        ("incomplete_rewrite", {}),
-        ("unexpected_row_count", {"expect_rows": row_count}),
-    ]:
-        obstacle = dataset.expect_refusal(code, disks, **options)
-        assert (obstacle.paths, obstacle.workers) == ((OLD.path,), ("old",))
-        assert f"month=1/old (gone from {', '.join(workers)}; still on old)" in obstacle.message
-    dataset.commit(disks, "dry_run", dry_run=True, expect_rows=row_count + OLD.row_count)
-    dataset.commit(disks, remove=(OLD.path,), expect_rows=row_count)
-    dataset.commit(disks, "unchanged")
-    dataset.expect_blocks(NEW, *others)
-
-
-@pytest.mark.parametrize("path", ["month=1/new", "month=1/day=3/new", "compacted"])
-@pytest.mark.parametrize("is_deletion_committed", [False, True])
-def test_rewrite_onto_other_workers(dataset, path, is_deletion_committed):
-    disks = {"a": [OLD, OTHER], "b": [OLD, OTHER]}
-    dataset.create_and_commit(disks, replica_count=2)
-    disks["a"] = [OTHER]
-    if is_deletion_committed:
-        dataset.commit(disks, "unchanged")
-    new = create_file(path)
-    dataset.expect_refusal("incomplete_rewrite", disks | {"c": [new], "d": [new]})
-    dataset.commit(disks, "unchanged", expect_rows=110)
-    dataset.commit(disks | {"c": [new], "d": [new]})
-
-
-def test_compaction_into_a_committed_path_that_missed_a_copy(dataset):
-    dataset.create_and_commit({"a": [X, Y], "b": [Y]})
-    dataset.expect_refusal("incomplete_rewrite", {"a": [create_file("x", "xy", 11)], "b": [Y]})
-    dataset.commit({"a": [RESTATED_X], "b": [Y]})
-
-
-@pytest.mark.parametrize(
-    "disks",
-    [
-        {"a": [], "b": [OLD, OTHER, NEW], "c": [X, NEW]},
-        {"a": [create_file("2/z")], "b": [OLD, OTHER, create_file("2/z")], "c": [X]},
-        {
-            "a": [OTHER, create_file("month=3/z")],
-            "b": [OLD, OTHER, create_file("month=3/z")],
-            "c": [X],
-        },
-        {"a": [OTHER, NEW], "b": [OLD, OTHER, NEW], "c": [X, OLD]},
-        {"a": [OTHER], "b": [OLD, OTHER, NEW], "c": [X, NEW], "d": [OLD]},
-    ],
-    ids=[
-        "empty_disk",
-        "other_directory",
-        "other_partition",
-        "move_to_member",
-        "move_to_new_worker",
-    ],
-)
-def test_lost_copy_does_not_block_an_unrelated_append(dataset, disks):
-    first_disks = {"a": [OLD, OTHER], "b": [OLD, OTHER], "c": [X]}
-    dataset.create(3, replica_count=2)
-    dataset.commit(first_disks, files=["x", OLD.path, OTHER.path])
-    assert [change.kind for change in dataset.commit(disks).changes] == ["added"]
 
 
 def test_stalled_worker_is_a_silent_member_with_a_reason(dataset):
@@ -532,77 +365,3 @@ def test_unchanged_commit_records_new_holders_and_members(dataset):
     dataset.commit({"a": [], "b": [X]}, "unchanged")
     description = dataset.describe({"a": []})
     assert (description.members, description.missing[0].last_workers) == (["a", "b"], ("b",))
-
-
-def draw_disks(generator, disks):
-    """Change a few files at random, on one worker or on all."""
-    for _ in range(generator.randrange(3)):
-        path, content = generator.choice("pqrst"), generator.randrange(12)
-        file = create_file(path, f"content-{content}", row_count=content)
-        if content and generator.random() < 0.15:
-            file = create_piece(path, file, generator.choice([0, content // 2]), content)
-        is_deletion = generator.random() < 0.25
-        for worker in generator.choice(["a", "b", "ab", "ab"]):
-            disks[worker] = [other for other in disks[worker] if other.path != path]
-            disks[worker] += [] if is_deletion else [file]
-    return {worker: disks[worker] for worker in generator.choice(["a", "ab", "ab", "ab"])}
-
-
-def list_all_identities(previous, files, survey):
-    return previous.keys() | survey.blocks.keys()
-
-
-def assert_rows_are_held_or_replaced(previous, blocks):
-    new = [block for key, block in blocks.items() if key not in previous]
-    new_locations = {location for block in new for location in block.get_locations()}
-    for key, block in previous.items():
-        names = {*block.get_locations(), *block.former_locations}
-        assert key in blocks or not block.row_count or names & new_locations
-
-
-def draw_request(generator, disks):
-    paths = sorted({file.path for files in disks.values() for file in files})
-    return CommitRequest(
-        files=generator.choice([None, None, dict.fromkeys(paths[generator.randrange(2) :])]),
-        remove=generator.choice([(), (), ("*",), ("p",)]),
-        reinstate=generator.choice([(), (), ("*",)]),
-    )
-
-
-@pytest.mark.parametrize("worker_local_paths", [False, True])
-def test_random_histories_keep_the_invariants(worker_local_paths, monkeypatch):
-    generator, accepted_count = random.Random(6), 0
-    for _ in range(250):
-        record = DatasetRecord(
-            name="claims", worker_count=1, replica_count=1, worker_local_paths=worker_local_paths
-        )
-        blocks, committed_ids, disks = {}, set(), {"a": [], "b": []}
-        for _ in range(15):
-            inventories = create_inventories(draw_disks(generator, disks))
-            request = draw_request(generator, disks)
-            plan = plan_commit(record, blocks, committed_ids, request, inventories)
-            with monkeypatch.context() as patch:  # skipping settled blocks changes no decision
-                patch.setattr(commit_selection, "find_unsettled_identities", list_all_identities)
-                assert plan_commit(record, blocks, committed_ids, request, inventories) == plan
-            if plan.outcome.status == "refused":
-                continue
-            accepted_count += 1
-            assert request.reinstate or committed_ids.isdisjoint(plan.blocks.keys() - blocks.keys())
-            if request.files is None and not request.remove:
-                assert_rows_are_held_or_replaced(blocks, plan.blocks)
-            entry = create_entry(record, blocks, plan.blocks, committed_ids, 0.0)
-            assert (entry.snapshot is not None) == (plan.outcome.status == "committed")
-            record, blocks = replace(entry.dataset, members=tuple(plan.members)), plan.blocks
-            committed_ids |= entry.new_identities
-            retry = replace(request, reinstate=())
-            repeated = plan_commit(record, blocks, committed_ids, retry, inventories)
-            assert repeated.outcome.status == "unchanged", repeated.outcome
-    assert accepted_count > 1000
-
-
-def test_commit_during_an_empty_disk_does_not_hide_a_later_rewrite(dataset):
-    dataset.create_and_commit({"a": [X, Y], "b": [Y], "c": [X]}, replica_count=2)
-    dataset.commit({"a": [X, Y], "b": [], "c": [X]}, "unchanged")
-    rewritten = create_file("rewritten", row_count=11)
-    disks = {"a": [X, Y], "b": [rewritten], "c": [X, rewritten]}
-    assert dataset.expect_refusal("incomplete_rewrite", disks).paths == ("y",)

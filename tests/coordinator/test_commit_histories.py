@@ -1,0 +1,80 @@
+"""Invariants of `dataset commit` over seeded random deliveries."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from fewround.coordinator import commit_selection
+from fewround.coordinator.commit import plan_commit
+from fewround.protocol.api import CommitRequest
+from fewround.store.changelog import create_entry
+from fewround.store.records import DatasetRecord
+from tests.support.commits import create_inventories
+from tests.support.stores import create_file, create_piece
+
+
+def draw_disks(generator, disks):
+    """Change a few files at random, on one worker or on all."""
+    for _ in range(generator.randrange(3)):
+        path, content = generator.choice("pqrst"), generator.randrange(12)
+        file = create_file(path, f"content-{content}", row_count=content)
+        if content and generator.random() < 0.15:
+            file = create_piece(path, file, generator.choice([0, content // 2]), content)
+        is_deletion = generator.random() < 0.25
+        for worker in generator.choice(["a", "b", "ab", "ab"]):
+            disks[worker] = [other for other in disks[worker] if other.path != path]
+            disks[worker] += [] if is_deletion else [file]
+    return {worker: disks[worker] for worker in generator.choice(["a", "ab", "ab", "ab"])}
+
+
+def list_all_identities(previous, files, survey):
+    return previous.keys() | survey.blocks.keys()
+
+
+def assert_rows_are_held_or_replaced(previous, blocks):
+    new = [block for key, block in blocks.items() if key not in previous]
+    new_locations = {location for block in new for location in block.get_locations()}
+    for key, block in previous.items():
+        names = {*block.get_locations(), *block.former_locations}
+        assert key in blocks or not block.row_count or names & new_locations
+
+
+def draw_request(generator, disks):
+    paths = sorted({file.path for files in disks.values() for file in files})
+    return CommitRequest(
+        files=generator.choice([None, None, dict.fromkeys(paths[generator.randrange(2) :])]),
+        remove=generator.choice([(), (), ("*",), ("p",)]),
+        reinstate=generator.choice([(), (), ("*",)]),
+    )
+
+
+@pytest.mark.parametrize("worker_local_paths", [False, True])
+def test_random_histories_keep_the_invariants(worker_local_paths, monkeypatch):
+    generator, accepted_count = random.Random(6), 0
+    for _ in range(250):
+        record = DatasetRecord(
+            name="claims", worker_count=1, replica_count=1, worker_local_paths=worker_local_paths
+        )
+        blocks, committed_ids, disks = {}, set(), {"a": [], "b": []}
+        for _ in range(15):
+            inventories = create_inventories(draw_disks(generator, disks))
+            request = draw_request(generator, disks)
+            plan = plan_commit(record, blocks, committed_ids, request, inventories)
+            with monkeypatch.context() as patch:  # skipping settled blocks changes no decision
+                patch.setattr(commit_selection, "find_unsettled_identities", list_all_identities)
+                assert plan_commit(record, blocks, committed_ids, request, inventories) == plan
+            if plan.outcome.status == "refused":
+                continue
+            accepted_count += 1
+            assert request.reinstate or committed_ids.isdisjoint(plan.blocks.keys() - blocks.keys())
+            if request.files is None and not request.remove:
+                assert_rows_are_held_or_replaced(blocks, plan.blocks)
+            entry = create_entry(record, blocks, plan.blocks, committed_ids, 0.0)
+            assert (entry.snapshot is not None) == (plan.outcome.status == "committed")
+            record, blocks = replace(entry.dataset, members=tuple(plan.members)), plan.blocks
+            committed_ids |= entry.new_identities
+            retry = replace(request, reinstate=())
+            repeated = plan_commit(record, blocks, committed_ids, retry, inventories)
+            assert repeated.outcome.status == "unchanged", repeated.outcome
+    assert accepted_count > 1000
