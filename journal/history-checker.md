@@ -82,3 +82,9 @@ The first run on 12 machines checked 1,186 fits and failed `check_termination`: 
 on a half-open connection (`client-failover.md`). After the fix, the same fault schedule and client
 seed passed. In the second schedule, replacing two machines took longer than planned, so its last
 three partitions and its second power loss came after the clients' 300 seconds, while they recovered.
+
+## A refusal seven milliseconds early
+
+Of four local runs at 8d45501, seed 34 failed `check_true_causes`: a job with a delay timeout of 3 s
+was refused after 2.993 s. The tick in which a delay began counted in full, although most of it
+preceded the job. That tick no longer counts, and the same four seeds were run again.

@@ -370,3 +370,14 @@ def test_state_of_replaced_blocks_is_freed():
         core.handle_event(events.MessageReceived("only", reply))
     assert core._holdings["claims"]._whole.keys() == set(block_ids)
     assert core._planner.owners.keys() == {(block_id, 0) for block_id in block_ids}
+
+
+def test_tick_in_which_a_delay_begins_does_not_count_towards_its_timeout():
+    scenario = Scenario(first="abc")
+    scenario.open_job(delay_timeout=0.95)
+    scenario.start_exchange()
+    scenario.advance_time(1.0)  # the first tick may have begun 0.1 s before the job
+    assert not scenario.outputs
+    scenario.advance_time(0.1)
+    [refusal] = scenario.outputs
+    assert refusal.reason.code == "unreachable_blocks"

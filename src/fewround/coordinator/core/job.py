@@ -101,9 +101,10 @@ class JobRun:
         instructions = self.survey.check_timeouts()
         if self.exchange:
             instructions += self.exchange.check_timeouts()
+        was_delayed = self.delay_reason is not None  # else the delay began within this tick
         self._update_delay_reason()
         if self.delay_reason:
-            self._delayed_seconds += elapsed_seconds
+            self._delayed_seconds += elapsed_seconds if was_delayed else 0.0
             scanned_at = max(self._opened_at, self._holdings.rescanned_at)
             if self.is_started and self._roster.now - scanned_at > _RESCAN_SECONDS:
                 self._holdings.rescanned_at = self._roster.now
