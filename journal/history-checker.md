@@ -87,4 +87,5 @@ three partitions and its second power loss came after the clients' 300 seconds, 
 
 Of four local runs at 8d45501, seed 34 failed `check_true_causes`: a job with a delay timeout of 3 s
 was refused after 2.993 s. The tick in which a delay began counted in full, although most of it
-preceded the job. That tick no longer counts, and the same four seeds were run again.
+preceded the job. That tick no longer counts, and at 8c5c7f4 the same four seeds passed, as did a
+third run on separate machines.
