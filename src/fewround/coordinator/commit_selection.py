@@ -127,8 +127,7 @@ class Selection:
     def _get_pending_deletions(self, key: str) -> frozenset[str]:
         """Return the workers that stay last holders, since a rewrite may add its files later."""
         deletion = self.deletions.get(key)
-        is_result_stated = self.request.expect_rows is not None or self.files is not None
-        if deletion is None or is_result_stated:
+        if deletion is None or self.request.is_result_stated:
             return frozenset()
         return deletion.workers if deletion.is_under_replicated else frozenset()
 

@@ -33,8 +33,7 @@ async def commit_dataset(
     previous = await repository.load_blocks(dataset)
     committed_ids = await repository.load_committed_ids(name)
     plan = plan_commit(dataset, previous, committed_ids, request, inventories)
-    is_result_stated = request.expect_rows is not None or request.files is not None
-    if compute_fingerprints and not (is_result_stated or plan.outcome.obstacles):
+    if compute_fingerprints and not (request.is_result_stated or plan.outcome.obstacles):
         candidates = find_candidates(previous, plan.blocks)
         if candidates and (
             obstacle := await check_candidates(name, candidates, compute_fingerprints)

@@ -94,6 +94,10 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     remove: tuple[str, ...] = ()  # globs
     reinstate: tuple[str, ...] = ()  # globs
 
+    @property
+    def is_result_stated(self) -> bool:
+        return self.expect_rows is not None or self.files is not None
+
 
 class WorkerStatus(Struct, frozen=True):
     name: str

@@ -90,7 +90,6 @@ class AcceptedContribution(Struct, frozen=True):
     worker: str
     token: Token  # as the worker sent it
     ranges: Part
-    row_count: int
     aggregate: Aggregate
 
 

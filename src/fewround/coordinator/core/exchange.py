@@ -121,7 +121,7 @@ class ExchangeRun:
             self._scheduled_version = None
             return Discard.OVERLAP
         self.accepted[message.index] = AcceptedContribution(
-            worker, message.token, assignment.part, assignment.part.row_count, message.aggregate
+            worker, message.token, assignment.part, message.aggregate
         )
         self._limit_held_sums(message.aggregate)
         self.covered_row_count += assignment.part.row_count
