@@ -89,3 +89,9 @@ Of four local runs at 8d45501, seed 34 failed `check_true_causes`: a job with a 
 was refused after 2.993 s. The tick in which a delay began counted in full, although most of it
 preceded the job. That tick no longer counts, and at 8c5c7f4 the same four seeds passed, as did a
 third run on separate machines.
+
+## No pause after the scheduled seconds
+
+When the leader's faults were added to every run, a run that was short of its minimum of fits also
+began to pause 3 s between episodes. That eased the test on slow machines, so it was removed. The
+history tests pass without it on two cores.

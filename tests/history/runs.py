@@ -44,8 +44,6 @@ def inject_faults(injector, workload, seconds):
         if time.monotonic() > deadline + RECOVERY_TIMEOUT:
             raise TimeoutError(f"Fewer than {MINIMUM_FIT_COUNT} fits were completed")
         injector.run_episode(injector.draw_faults())
-        if time.monotonic() > deadline:
-            time.sleep(3)  # a slow machine completes few fits while episodes are consecutive
 
 
 def run_local(output_directory, seed, seconds, coordinator_count, worker_count, base_row_count):
