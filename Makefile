@@ -9,7 +9,7 @@ demo: install
 
 test: install
 	tools/install-etcd
-	$(BIN)/python -c "from fewround.worker.requests import compile_kernels; compile_kernels()"
+	$(BIN)/python -c "from fewround.worker.precompilation import compile_kernels; compile_kernels()"
 	$(BIN)/pytest --numprocesses logical --maxprocesses 8
 
 lint: install

@@ -18,12 +18,18 @@ import pyarrow.parquet as pq
 import xxhash
 from zstandard.backend_cffi import ffi, lib
 
-from fewround.blocks.checksums import READ_BYTES
-from fewround.blocks.compilation import compile_decoders
-from fewround.blocks.inventory import Scanner
-from fewround.blocks.merging import iterate_merged_batches
-from fewround.blocks.page_headers import IS_COMPRESSED, LEVEL_SIZE, OFFSET, STORED_SIZE, parse_pages
-from fewround.blocks.reader import BlockReader
+from fewround.parquet.page_headers import (
+    IS_COMPRESSED,
+    LEVEL_SIZE,
+    OFFSET,
+    STORED_SIZE,
+    parse_pages,
+)
+from fewround.storage.checksums import READ_BYTES
+from fewround.storage.compilation import compile_decoders
+from fewround.storage.merging import iterate_merged_batches
+from fewround.storage.reader import BlockReader
+from fewround.storage.scanner import Scanner
 from fewround.synthetic.generator import generate_table
 
 # By name: the rows per file (None for a single file) and the options of the writer.

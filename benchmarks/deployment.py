@@ -16,8 +16,8 @@ from pathlib import Path
 from main_job import create_unseen_formula
 from support import DRIFT_LIMIT, Cluster, describe_exchanges, describe_seconds
 
-from fewround.report.comparison import compare_fits
-from fewround.report.verification import verify_result
+from fewround.results.comparison import compare_fits
+from fewround.results.verification import verify_result
 
 
 def time_fits(cluster, truth, arguments):

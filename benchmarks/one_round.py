@@ -13,23 +13,23 @@ import numpy as np
 from msgspec import structs
 from threadpoolctl import threadpool_limits
 
-from fewround.blocks.columns import convert_column
-from fewround.estimation.accuracy import MAXIMUM_LOG_ERROR
-from fewround.estimation.anchor import compute_anchor
-from fewround.estimation.certificate import certify_step
-from fewround.estimation.intervals import choose_sampling, revise_interval
-from fewround.estimation.local_fits import PilotRequest
-from fewround.estimation.matrices import Decomposition
-from fewround.estimation.passes import compute_column_sums
-from fewround.estimation.pilot import solve_pairs
-from fewround.estimation.problem import define_problem
-from fewround.estimation.settings import Settings
+from fewround.columns.construction import convert_column
 from fewround.kernels.predictor import compute_predictor
 from fewround.kernels.selection import concatenate_batches, select_rows
 from fewround.kernels.sums import compute_sums
-from fewround.model.binding import bind_design
 from fewround.model.design import get_coefficient_transform
 from fewround.model.encoding import iterate_encoded_batches
+from fewround.model.matrices import Decomposition
+from fewround.passes.encoded_rows import compute_column_sums
+from fewround.passes.local_fits import PilotRequest
+from fewround.passes.settings import Settings
+from fewround.programs.accuracy import MAXIMUM_LOG_ERROR
+from fewround.programs.anchor import compute_anchor
+from fewround.programs.binding import bind_design
+from fewround.programs.certificate import certify_step
+from fewround.programs.context import create_fit_context
+from fewround.programs.pilot import solve_pairs
+from fewround.programs.sampling_interval import choose_sampling, revise_interval
 from fewround.protocol.aggregate import merge_aggregates
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.specification import FitOptions, ModelSpecification
@@ -126,7 +126,7 @@ def compute_bounds(simulation, problem, anchor, replies):
     no_claims = Column("integer", np.zeros(FILE_ROW_COUNT, np.uint8))
     batches = [replace(batch, response=no_claims) for batch in simulation.batches]
     policies = compute_sums(problem.design, problem.family, simulation.truth, batches)
-    count, constant = len(replies), problem.geometry.constant
+    count, constant = len(replies), problem.bounds.constant
     hessian, decomposition = count * policies.hessian, Decomposition(count * policies.hessian)
     stacks = {name: np.array([reply[name] for reply in replies]) for name in replies[0]}
 
@@ -139,7 +139,7 @@ def compute_bounds(simulation, problem, anchor, replies):
         return step - constant * (constant @ hessian @ step) / (constant @ hessian @ constant)
 
     def compute_bound(step):
-        certificate = certify_step(problem.geometry, hessian, decomposition.inverse_root, step)
+        certificate = certify_step(problem.bounds, hessian, decomposition.inverse_root, step)
         if certificate is None or certificate.log_weight_change / 2 > MAXIMUM_LOG_ERROR:
             return np.inf
         return certificate.distance * np.exp(certificate.log_weight_change / 2)
@@ -161,7 +161,9 @@ def main():
     simulation = Simulation(arguments.workers, arguments.files)
     settings = Settings(sampling_interval=arguments.interval)
     sampling = choose_sampling(settings, arguments.workers * simulation.row_count)
-    problem = run_program(define_problem(simulation.design, sampling), simulation.compute_summary)
+    problem = run_program(
+        create_fit_context(simulation.design, sampling), simulation.compute_summary
+    )
     revised = revise_interval(problem, sampling.interval, TOLERANCE)
     print(f"interval {sampling.interval}; the coordinator would revise it to {revised}", flush=True)
     anchor = compute_anchor(problem)

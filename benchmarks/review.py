@@ -7,8 +7,8 @@ import time
 
 from threadpoolctl import threadpool_limits
 
-from fewround.review.evaluation import evaluate_fit
-from fewround.review.recomputation import recompute_fit
+from fewround.programs.metrics import evaluate_fit
+from fewround.programs.recomputation import recompute_fit
 from fewround.synthetic.generator import generate_table
 from fewround.synthetic.portfolio import MAIN_FORMULA
 from tests.support.fits import fit_locally

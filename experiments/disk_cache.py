@@ -13,10 +13,10 @@ from pathlib import Path
 
 import xxhash
 
-from fewround.blocks.compilation import compile_decoders
-from fewround.blocks.inventory import Scanner
-from fewround.blocks.memory import allocate_array
-from fewround.blocks.reader import BlockReader
+from fewround.columns.memory import allocate_array
+from fewround.storage.compilation import compile_decoders
+from fewround.storage.reader import BlockReader
+from fewround.storage.scanner import Scanner
 
 
 def iterate_arrays(scanner, reader, dataset):

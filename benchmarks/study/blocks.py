@@ -6,21 +6,21 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
-from fewround.estimation.evaluation import RoundRequest
-from fewround.estimation.local_fits import PilotRequest
-from fewround.estimation.sampling import (
-    Leaf,
+from fewround.columns.operations import get_values
+from fewround.kernels.selection import select_rows
+from fewround.passes.local_fits import PilotRequest
+from fewround.passes.round import RoundRequest
+from fewround.passes.sampling import (
     Sample,
+    Subsample,
     compute_minimum_interval,
     draw_sample,
     get_stored_sample,
     plan_task_sample,
     store_sample,
 )
-from fewround.estimation.score_round import ScoreRequest
-from fewround.estimation.summary import SummaryRequest
-from fewround.kernels.selection import select_rows
-from fewround.model.columns import get_values
+from fewround.passes.score import ScoreRequest
+from fewround.passes.summary import SummaryRequest
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from fewround.protocol.codec import encode_value
 from fewround.protocol.rows import Column
@@ -86,7 +86,7 @@ class CellBlock(RowBlock):
             indices = np.flatnonzero(counts)
             weights = (counts * intervals)[indices]
             batch = replace(select_rows(rows, indices), weights=Column("float", weights))
-            leaves.append(Leaf(batch, weights) if len(indices) else None)
+            leaves.append(Subsample(batch, weights) if len(indices) else None)
         return store_sample(self, Sample(sampling, leaves))
 
     def compute(self, request):

@@ -5,9 +5,9 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec import structs
 
-from fewround.estimation.local_fits import EXTRAPOLATION_WEIGHTS, LocalFitter
-from fewround.estimation.passes import compute_cross_products, find_sides
-from fewround.estimation.settings import Settings
+from fewround.passes.encoded_rows import compute_cross_products, find_sides
+from fewround.passes.local_fits import EXTRAPOLATION_WEIGHTS, LocalFitter
+from fewround.passes.settings import Settings
 
 # The ridge is only what keeps a fit finite when its unpenalised estimate does not exist.
 LOCAL_SETTINGS = Settings(order=2, ridge=0.1, decrement_limit=1e-3, pass_limit=20)
@@ -29,7 +29,7 @@ def compute_averages(problem, anchor, blocks):
     fitter = LocalFitter(
         problem.design,
         problem.family,
-        problem.geometry,
+        problem.bounds,
         anchor,
         LOCAL_SETTINGS,
         problem.claim_information,
@@ -65,9 +65,9 @@ def complete_fit(fitter, fit, depth):
 
 def count_level_rows(problem, leaf):
     """Return the number of rows with a claim in each level."""
-    is_indicator = problem.geometry.is_indicator
+    is_indicator = problem.bounds.is_indicator
     if leaf is None:
         return np.zeros(is_indicator.sum())
     is_claim = 1.0 * find_sides(problem.family, leaf.batch)[0]
     sums = compute_cross_products(problem.design, leaf.batch, leaf.intervals, is_claim)
-    return problem.geometry.sum_cells(sums.gradient)[is_indicator]
+    return problem.bounds.sum_cells(sums.gradient)[is_indicator]

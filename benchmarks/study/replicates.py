@@ -12,12 +12,12 @@ from benchmarks.study.classical import compute_averages
 from benchmarks.study.datasets import create_dataset
 from benchmarks.study.reference import fit_reference, has_finite_estimate
 from fewround.errors import RefusalError
-from fewround.estimation.anchor import compute_anchor, compute_null_intercept
-from fewround.estimation.fit import find_pilot
-from fewround.estimation.intervals import choose_sampling
-from fewround.estimation.problem import define_problem
-from fewround.estimation.rounds import run_rounds
-from fewround.estimation.settings import Settings
+from fewround.passes.settings import Settings
+from fewround.programs.anchor import compute_anchor, compute_null_intercept
+from fewround.programs.context import create_fit_context
+from fewround.programs.fit import find_pilot
+from fewround.programs.rounds import run_rounds
+from fewround.programs.sampling_interval import choose_sampling
 
 DEFAULTS = Settings()
 TOLERANCES = (0.1, 0.01)
@@ -50,7 +50,7 @@ class Replicate:
     def __init__(self, dataset):
         self.dataset, self.driver = dataset, dataset.driver
         self.summary_cost = Cost()
-        self.problem = self.define_problem(DEFAULTS, self.summary_cost)
+        self.problem = self.create_fit_context(DEFAULTS, self.summary_cost)
         self.anchor = compute_anchor(self.problem)
         self.default_pilot = self.run_pilot(self.problem, DEFAULTS, self.get_summary_cost())
         program = run_rounds(self.problem, self.default_pilot[1], TIGHTEST_TOLERANCE)
@@ -62,10 +62,10 @@ class Replicate:
     def get_summary_cost(self):
         return copy.deepcopy(self.summary_cost)
 
-    def define_problem(self, settings, cost):
+    def create_fit_context(self, settings, cost):
         self.driver.discard_samples()
         sampling = choose_sampling(settings, self.driver.pooled.row_count)
-        return self.driver.run_program(define_problem(self.dataset.design, sampling), cost)
+        return self.driver.run_program(create_fit_context(self.dataset.design, sampling), cost)
 
     def run_pilot(self, problem, settings, cost):
         program = find_pilot(problem, settings, min(TOLERANCES))
@@ -86,7 +86,7 @@ class Replicate:
             return self.default_pilot
         if name in PRODUCT_PILOTS:
             cost, settings = Cost(), PRODUCT_PILOTS[name]
-            return self.run_pilot(self.define_problem(settings, cost), settings, cost)
+            return self.run_pilot(self.create_fit_context(settings, cost), settings, cost)
         if name in AVERAGES:
             order = AVERAGES.index(name)
             cost.exchange_counts["pilot"] += 1
@@ -99,7 +99,7 @@ class Replicate:
         if name == "anchor":
             return problem, self.anchor, cost, {}
         if name == "intercept":
-            return problem, problem.geometry.constant * compute_null_intercept(problem), cost, {}
+            return problem, problem.bounds.constant * compute_null_intercept(problem), cost, {}
         assert name == "last night"
         program = run_rounds(problem, self.default_pilot[1], min(TOLERANCES))
         earlier = self.dataset.last_night.run_program(program).rounds[-1].coefficients

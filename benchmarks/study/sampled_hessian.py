@@ -13,11 +13,11 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.study.datasets import create_dataset
 from benchmarks.study.grid import CLAIM_RATES, VARIANTS, create_setting
-from fewround.estimation.fit import find_pilot
-from fewround.estimation.intervals import choose_sampling
-from fewround.estimation.problem import define_problem
-from fewround.estimation.rounds import run_rounds
-from fewround.estimation.settings import Settings
+from fewround.passes.settings import Settings
+from fewround.programs.context import create_fit_context
+from fewround.programs.fit import find_pilot
+from fewround.programs.rounds import run_rounds
+from fewround.programs.sampling_interval import choose_sampling
 
 TOLERANCE = 0.01
 SIZES = (("rows", 8, 500_000), ("rows", 8, 1_000_000), ("rows", 8, 2_500_000))
@@ -29,7 +29,7 @@ def count_rounds(task):
     dataset = create_dataset(*task)
     driver = dataset.driver
     sampling = choose_sampling(Settings(), driver.pooled.row_count)
-    problem = driver.run_program(define_problem(dataset.design, sampling))
+    problem = driver.run_program(create_fit_context(dataset.design, sampling))
     estimate, pilot = driver.run_program(find_pilot(problem, Settings(), TOLERANCE))
     if not pilot["is_first_hessian_sampled"]:
         return None

@@ -40,6 +40,11 @@ def compile_loop(function: Function) -> Function:
     return cast(Function, compile_with_cache(function, numba.njit, nogil=True, error_model="numpy"))
 
 
+def compile_function(function: Function) -> Function:
+    """Compile without reference counting, which would cost two atomic operations per call."""
+    return cast(Function, compile_with_cache(function, numba.njit, nogil=True, _nrt=False))
+
+
 def prefetch_address(builder: Any, address: Any) -> None:
     """Start loading a cache line. Any address is allowed."""
     function_type = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, *[cgutils.int32_t] * 3])

@@ -10,9 +10,9 @@ import pyarrow as pa
 import pytest
 
 from fewround import limits
+from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.codec import encode_value
-from fewround.protocol.messages import CONNECT_PATH, Hello
-from fewround.request_types import PROTOCOL_VERSION
+from fewround.protocol.messages import CONNECT_PATH, Registration
 from tests.coordinator.processes import (
     TABLE,
     check_result,
@@ -109,7 +109,7 @@ def test_second_worker_with_a_name_in_use_logs_the_reason(cluster, tmp_path):
 @run_in_event_loop
 async def test_invalid_message_closes_only_its_connection(cluster, kind):
     async with connect_worker(cluster, kind) as socket:
-        await socket.send_bytes(encode_value(Hello(None, ())))
+        await socket.send_bytes(encode_value(Registration(None, ())))
         with suppress(ConnectionError):
             if kind == "text":
                 await socket.send_str("{}")

@@ -110,7 +110,7 @@ def test_paused_worker_is_hedged_on_all_other_holders():
     scenario = Scenario(first="ab", second="cda", third="cdb")
     scenario.open_job()
     scenario.core._planner.owners.update({("a", 0): "first", ("b", 0): "first"})
-    scenario.core.roster.speeds["first"] = 2.0
+    scenario.core.registry.speeds["first"] = 2.0
     scenario.start_exchange()
     assert count_rows(scenario.tasks["first"][0].ranges) == 2 * ROW_COUNT
     scenario.paused.add("first")
@@ -287,7 +287,7 @@ def test_sums_beyond_the_memory_limit_are_added_on_arrival(monkeypatch):
 
 def test_slow_worker_with_fewer_rows_is_not_hedged_while_it_is_on_time():
     scenario = Scenario(first="abcd", second="abcd")
-    scenario.core.roster.speeds["first"] = 1 / 3
+    scenario.core.registry.speeds["first"] = 1 / 3
     scenario.start_exchange()
     scenario.advance_time(6)
     scenario.complete_task("second")
@@ -368,7 +368,7 @@ def test_state_of_replaced_blocks_is_freed():
         reply = ScanReply(night, "claims", None, 0.0, "v", create_inventory(block_ids))
         core.handle_event(events.WorkerConnected("only", block_ids))
         core.handle_event(events.MessageReceived("only", reply))
-    assert core._holdings["claims"]._whole.keys() == set(block_ids)
+    assert core._locations["claims"]._whole.keys() == set(block_ids)
     assert core._planner.owners.keys() == {(block_id, 0) for block_id in block_ids}
 
 

@@ -15,7 +15,7 @@ from fewround.coordinator.leader import Access, Leader
 from fewround.errors import RefusalError
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import Inventory
-from fewround.protocol.messages import Hello, Scan, ScanReply
+from fewround.protocol.messages import Registration, Scan, ScanReply
 from fewround.store.etcd import EtcdStore
 from fewround.store.sqlite import SqliteStore
 from tests.support.etcd import run_etcd
@@ -55,10 +55,10 @@ async def run_leader(store):
         connection = Connection()
         leader = Leader("leader", repository, {"worker": connection}, 0.0, Mock(mark=None))
         task = asyncio.create_task(leader.run())
-        leader.handle_message(connection, Hello(None, ()), 0)
+        leader.handle_message(connection, Registration(None, ()), 0)
         while not leader._is_confirmed:
             await asyncio.sleep(0.01)
-        leader.driver.core.roster.advance_clock = lambda seconds: None  # the worker is never late
+        leader.driver.core.registry.advance_clock = lambda seconds: None  # the worker is never late
         try:
             yield leader, connection
         finally:
@@ -180,6 +180,8 @@ async def test_nothing_is_served_after_a_later_mark_or_the_end_of_the_term(tmp_p
     with pytest.raises(ApiError, match="ended"):
         leader.check_serving()
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
-        leader.handle_message(Mock(), Hello(replace(leader.repository.mark, revision=999), ()), 0)
+        leader.handle_message(
+            Mock(), Registration(replace(leader.repository.mark, revision=999), ()), 0
+        )
         with pytest.raises(ApiError, match="later state"):  # before the store has been asked
             leader.check_serving(Access.NONE)

@@ -4,9 +4,9 @@ import random
 
 import pytest
 
-from fewround.coordinator.core.holdings import Holdings
+from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.planner import Planner
-from fewround.coordinator.core.roster import Roster
+from fewround.coordinator.core.worker_registry import WorkerRegistry
 from fewround.protocol.datasets import Block, FileEntry, Inventory, Piece, Snapshot
 from fewround.protocol.messages import ScanReply
 
@@ -43,8 +43,8 @@ def check_plan(plan, snapshot, files_by_worker):
 
 @pytest.mark.parametrize("seed", range(10))
 def test_updated_plan_gives_each_row_to_one_ready_holder(seed):
-    generator, roster, holdings = random.Random(seed), Roster(), Holdings()
-    planner, snapshot = Planner(roster), Snapshot("claims", "first", tuple(BLOCKS))
+    generator, registry, locations = random.Random(seed), WorkerRegistry(), BlockLocations()
+    planner, snapshot = Planner(registry), Snapshot("claims", "first", tuple(BLOCKS))
     for step in range(200):
         worker = generator.choice(WORKERS)
         match generator.choice(["files", "connection", "snapshot", "speed"]):
@@ -52,14 +52,16 @@ def test_updated_plan_gives_each_row_to_one_ready_holder(seed):
                 blocks = generator.choices(BLOCKS, k=generator.randint(0, 10))
                 files = [FileEntry(b.path, b.id, 0, 0, generator.choice(PIECES)) for b in blocks]
                 reply = ScanReply(step, "claims", None, 0, str(step), Inventory(tuple(files)))
-                holdings.record_scan(worker, reply)
+                locations.record_scan(worker, reply)
             case "connection":
-                (roster.remove_worker if roster.get_liveness(worker) else roster.add_worker)(worker)
+                (registry.remove_worker if registry.get_liveness(worker) else registry.add_worker)(
+                    worker
+                )
             case "snapshot":
                 blocks = generator.sample(BLOCKS, generator.randint(1, 12))
                 snapshot = Snapshot("claims", str(step), tuple(blocks))
             case "speed":
-                roster.speeds[worker] = generator.uniform(0.1, 3)
-        connected = filter(roster.get_liveness, holdings.inventories)
-        files_by_worker = {name: holdings.inventories[name].files for name in connected}
-        check_plan(planner.create_plan(snapshot, holdings), snapshot, files_by_worker)
+                registry.speeds[worker] = generator.uniform(0.1, 3)
+        connected = filter(registry.get_liveness, locations.inventories)
+        files_by_worker = {name: locations.inventories[name].files for name in connected}
+        check_plan(planner.create_plan(snapshot, locations), snapshot, files_by_worker)

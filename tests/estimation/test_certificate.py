@@ -3,14 +3,14 @@
 import numpy as np
 import pytest
 
-from fewround.estimation.accuracy import assess_step
-from fewround.estimation.certificate import certify_step
-from fewround.estimation.evaluation import correct_intercept, evaluate_estimate
-from fewround.estimation.intervals import choose_sampling
-from fewround.estimation.matrices import Decomposition
-from fewround.estimation.problem import define_problem
-from fewround.estimation.settings import Settings
 from fewround.kernels.predictor import compute_predictor
+from fewround.model.matrices import Decomposition
+from fewround.passes.settings import Settings
+from fewround.programs.accuracy import assess_step
+from fewround.programs.certificate import certify_step
+from fewround.programs.context import create_fit_context
+from fewround.programs.round_sums import correct_intercept, evaluate_estimate
+from fewround.programs.sampling_interval import choose_sampling
 from tests.support.designs import bind_tables, encode_tables
 from tests.support.oracle import fit_dense
 from tests.support.portfolios import FAMILY_FIELDS, FORMULA, create_frame
@@ -22,7 +22,7 @@ FORMULAS = [FORMULA, "y ~ C(a) * C(b) + C(b):x", "y ~ 0 + x + z", "y ~ 0 + C(a)"
 def create_problem(frame, formula, family, **fields):
     design = bind_tables(formula, frame, family=family, **FAMILY_FIELDS[family], **fields).design
     sources = [create_source(frame)]
-    program = define_problem(design, choose_sampling(Settings(), len(frame)))
+    program = create_fit_context(design, choose_sampling(Settings(), len(frame)))
     return run_program(program, sources), sources
 
 
@@ -73,7 +73,7 @@ def test_level_wise_score_bound_is_valid_and_tighter(formula):
         decomposition = Decomposition(sums.hessian)
         step, local_root = decomposition.solve(sums.gradient), decomposition.inverse_root
         level_wise, plain = (
-            certify_step(problem.geometry, sums.hessian, local_root, step, is_level_wise=flag)
+            certify_step(problem.bounds, sums.hessian, local_root, step, is_level_wise=flag)
             for flag in (True, False)
         )
         score = evaluate_sums(problem, sources, start + step).gradient
@@ -89,8 +89,8 @@ def test_predictor_bounds_cover_every_row(formula):
     (batch,) = encode_tables(problem.design, frame)
     for parameters in np.random.default_rng(0).normal(size=(20, len(problem.transform))):
         predictors = compute_predictor(problem.design, parameters, batch)
-        assert predictors.max() <= problem.geometry.bound_above(parameters) + 1e-9
-        assert np.abs(predictors).max() <= problem.geometry.bound_magnitude(parameters) + 1e-9
+        assert predictors.max() <= problem.bounds.bound_above(parameters) + 1e-9
+        assert np.abs(predictors).max() <= problem.bounds.bound_magnitude(parameters) + 1e-9
 
 
 @pytest.mark.parametrize("family", ["poisson", "gamma", "tweedie"])

@@ -7,9 +7,9 @@ import pandas as pd
 import pytest
 
 from fewround.errors import RefusalError
-from fewround.estimation.geometry import create_geometry
-from fewround.estimation.settings import Settings
-from fewround.estimation.steps import shorten_step
+from fewround.model.predictor_bounds import create_predictor_bounds
+from fewround.passes.settings import Settings
+from fewround.programs.steps import shorten_step
 from fewround.protocol.specification import FitOptions
 from tests.support.designs import bind_tables
 from tests.support.oracle import fit_dense
@@ -230,12 +230,12 @@ def test_start_far_from_the_estimate(family):
 @pytest.mark.parametrize("length", [1e3, 1e30, -1e200])
 def test_shortened_step_does_not_depend_on_the_excess_length(length):
     """A step of zero would make the rounds repeat the same two estimates."""
-    geometry = create_geometry(bind_tables(FORMULA, create_frame("binomial")).design)
-    estimate, direction = geometry.constant, np.eye(len(geometry.constant))[-1]
+    bounds = create_predictor_bounds(bind_tables(FORMULA, create_frame("binomial")).design)
+    estimate, direction = bounds.constant, np.eye(len(bounds.constant))[-1]
 
-    step = shorten_step(geometry, estimate, length * direction)
+    step = shorten_step(bounds, estimate, length * direction)
 
-    assert geometry.bound_magnitude(step) == pytest.approx(2)
+    assert bounds.bound_magnitude(step) == pytest.approx(2)
     assert step[-1] * length > 0
 
 

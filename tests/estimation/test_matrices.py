@@ -5,7 +5,7 @@ import math
 import numpy as np
 import pytest
 
-from fewround.estimation.matrices import MAXIMUM_CONDITION, Decomposition
+from fewround.model.matrices import MAXIMUM_CONDITION, Decomposition
 
 
 @pytest.mark.parametrize("exponent", [0, 3, 8, 9.5, 11, 12])

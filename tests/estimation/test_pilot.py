@@ -4,12 +4,12 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fewround.estimation import sampling
-from fewround.estimation.fit import fit_model
-from fewround.estimation.intervals import choose_sampling
-from fewround.estimation.local_fits import EXTRAPOLATION_WEIGHTS
-from fewround.estimation.settings import Settings
 from fewround.model.encoding import iterate_encoded_batches
+from fewround.passes import sampling
+from fewround.passes.local_fits import EXTRAPOLATION_WEIGHTS
+from fewround.passes.settings import Settings
+from fewround.programs.fit import fit_model
+from fewround.programs.sampling_interval import choose_sampling
 from fewround.protocol.aggregate import merge_aggregates
 from fewround.protocol.codec import encode_value
 from fewround.protocol.specification import FitOptions, ModelSpecification

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fewround.errors import RefusalError
-from fewround.estimation.settings import Settings
+from fewround.passes.settings import Settings
 from fewround.protocol.specification import FitOptions
 from tests.support.oracle import fit_dense
 from tests.support.portfolios import (

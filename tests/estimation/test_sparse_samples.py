@@ -4,15 +4,16 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fewround.estimation.fit import fit_model
-from fewround.estimation.intervals import choose_sampling
-from fewround.estimation.problem import define_problem
-from fewround.estimation.rounds import run_rounds
-from fewround.estimation.sampling import draw_sample
-from fewround.estimation.score_round import ScoreRequest, run_score_round
-from fewround.estimation.settings import Settings
+from fewround.columns.row_loops import find_true_indices, gather_entries
 from fewround.model.encoding import iterate_encoded_batches
-from fewround.model.row_loops import find_true_indices, gather_entries
+from fewround.passes.sampling import draw_sample
+from fewround.passes.score import ScoreRequest
+from fewround.passes.settings import Settings
+from fewround.programs.context import create_fit_context
+from fewround.programs.fit import fit_model
+from fewround.programs.rounds import run_rounds
+from fewround.programs.sampling_interval import choose_sampling
+from fewround.programs.score_round import run_score_round
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.support.designs import bind_tables
 from tests.support.oracle import fit_dense
@@ -58,7 +59,7 @@ def create_sampled_problem(family):
     frame = create_frame(family, 20_000)
     design = bind_tables(FORMULA, frame, family=family, **FAMILY_FIELDS[family]).design
     sources = [create_source(block) for block in split_rows(frame, [1, 2])]
-    problem = run_program(define_problem(design, choose_sampling(SPARSE, len(frame))), sources)
+    problem = run_program(create_fit_context(design, choose_sampling(SPARSE, len(frame))), sources)
     return problem, sources, fit_dense(frame, FORMULA, family, **FAMILY_FIELDS[family])
 
 
@@ -130,7 +131,7 @@ def test_score_round_approaches_the_estimate_with_or_without_the_sample(family):
 
 def test_rounds_recover_from_a_score_round_that_overflows():
     problem, sources, expected = create_sampled_problem("poisson")
-    start = 800.0 * problem.geometry.constant
+    start = 800.0 * problem.bounds.constant
     convergence = run_program(run_rounds(problem, start, 0.01, problem.sampling), sources)
     errors = problem.transform @ convergence.solution.estimate - expected.estimates
     assert np.abs(errors / expected.standard_errors).max() <= 0.01

@@ -13,8 +13,8 @@ def deny_access(self):
 
 numba.core.caching._CacheLocator.ensure_cache_path = deny_access
 
-import fewround.worker.requests, fewround.blocks.compilation
-from fewround.model.row_loops import gather_entries
+import fewround.worker.precompilation, fewround.storage.compilation
+from fewround.columns.row_loops import gather_entries
 print(gather_entries(np.array([5, 7]), np.array([1], np.uint8))[0])
 """
 

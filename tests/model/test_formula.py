@@ -130,9 +130,7 @@ def test_text_is_never_evaluated(text, monkeypatch):
 
 
 def test_workers_do_not_import_the_parser():
-    script = (
-        "import sys, fewround.model.requests; print({'formulaic', 'pandas'} & set(sys.modules))"
-    )
+    script = "import sys, fewround.passes.levels; print({'formulaic', 'pandas'} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", script], text=True).strip() == "set()"
 
 

@@ -7,11 +7,11 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from fewround.columns.operations import get_values
 from fewround.errors import RefusalError
-from fewround.model.binding import bind_design, rebind_design
-from fewround.model.columns import get_values
 from fewround.model.encoding import Encoder, create_scoring_design
-from fewround.model.requests import LevelsRequest
+from fewround.passes.levels import LevelsRequest
+from fewround.programs.binding import bind_design, rebind_design
 from fewround.protocol.specification import ModelSpecification
 from tests.support.designs import bind_tables, create_table, encode_tables, get_refusal
 from tests.support.rows import create_partition_source, create_source, run_program

@@ -7,9 +7,9 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from fewround.model.binding import bind_design
-from fewround.model.columns import get_values
+from fewround.columns.operations import get_values
 from fewround.model.encoding import iterate_encoded_batches
+from fewround.programs.binding import bind_design
 from fewround.protocol.specification import ModelSpecification
 from tests.support.designs import bind_tables, create_table, encode_tables, get_refusal
 from tests.support.rows import create_source, run_program

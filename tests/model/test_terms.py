@@ -4,8 +4,8 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from fewround.columns.operations import get_values
 from fewround.model import encoding
-from fewround.model.columns import get_values
 from fewround.model.design import get_coefficient_transform
 from tests.support.designs import (
     bind_tables,

@@ -8,11 +8,11 @@ import msgspec
 import numpy as np
 import pytest
 
+from fewround.passes.registry import decode_request
 from fewround.protocol import messages
 from fewround.protocol.aggregate import Aggregate, DataError
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileEntry, Inventory
-from fewround.request_types import decode_request
 from tests.support.fuzzing import scale_count
 from tests.support.portfolios import create_frame, fit_blocks
 
@@ -49,7 +49,7 @@ def samples():
     inventory = Inventory((FileEntry("a", "0" * 32, 5, 1.0),))
     return {
         "worker": [
-            messages.Hello(None, ("0" * 32,)),
+            messages.Registration(None, ("0" * 32,)),
             messages.Contribution(TOKEN, 0, 10, 0.1, aggregate),
             messages.ScanReply(1, "claims", None, 0.0, "version", inventory),
             messages.TaskFailure(TOKEN, 0, None, "cause"),

@@ -5,7 +5,7 @@ import pytest
 
 from fewround import RefusalError
 from fewround.client.review_text import format_comparison
-from fewround.report.comparison import compare_blocks, compare_directories, compare_fits
+from fewround.results.comparison import compare_blocks, compare_directories, compare_fits
 from tests.support.fits import create_policies, fit_family, fit_statsmodels
 
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from playwright.sync_api import sync_playwright
 
-from fewround.report.page import render_report
+from fewround.results.page import render_report
 from tests.support.cluster import run_cluster
 from tests.support.fits import create_policies, fit_statsmodels
 

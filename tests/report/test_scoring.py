@@ -14,7 +14,7 @@ import pytest
 
 from fewround import ClientError, Fit, RefusalError
 from fewround.cli.main import main
-from fewround.report.csv_output import format_csv
+from fewround.results.csv_output import format_csv
 from tests.support.fits import MODELS, create_policies, fit_family, fit_locally, fit_statsmodels
 
 TERMS = "C(area) * fuel + code + C(power) + age + I(age ** 2) + fuel:log(density)"

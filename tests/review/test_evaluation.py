@@ -5,8 +5,8 @@ import pandas as pd
 import pytest
 
 from fewround import Fit, RefusalError
-from fewround.review.evaluation import evaluate_fit
-from fewround.review.grouping import choose_edges
+from fewround.programs.metric_groups import choose_edges
+from fewround.programs.metrics import evaluate_fit
 from tests.support.fits import (
     MODELS,
     create_policies,

@@ -8,8 +8,9 @@ import numpy as np
 import pytest
 
 from fewround import RefusalError
-from fewround.report.verification import measure_differences
-from fewround.review.recomputation import CHUNK_ROW_COUNT, recompute_fit
+from fewround.passes.dense_sums import CHUNK_ROW_COUNT
+from fewround.programs.recomputation import recompute_fit
+from fewround.results.verification import measure_differences
 from tests.support.fits import (
     MODELS,
     create_policies,
@@ -84,6 +85,6 @@ def test_inconsistent_design_is_refused_before_it_reaches_a_worker(policies):
 
 
 def test_no_kernel_is_imported():
-    script = "import sys, fewround.review.recomputation; print(*sys.modules)"
+    script = "import sys, fewround.programs.recomputation; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     assert not [name for name in modules if name.startswith("fewround.kernels")]

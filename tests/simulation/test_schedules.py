@@ -3,7 +3,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from fewround.coordinator.core.ledger import Ledger
+from fewround.coordinator.core.row_coverage import RowCoverage
 from tests.simulation import faults, promises
 from tests.simulation.promises import PromiseViolationError
 from tests.simulation.world import Store, run_schedule
@@ -41,12 +41,12 @@ def ignore_repeated_parts(ledger):
 @pytest.mark.parametrize(
     ("owner", "guard", "replacement", "promise"),
     [
-        (Ledger, "is_current", lambda ledger, token: True, "promise 2"),
-        (Ledger, "is_current", ignore_epoch, "promise 2"),
-        (Ledger, "is_disjoint", lambda ledger, ranges: True, "promise 1"),
-        (Ledger, "is_tiled", ignore_last_range, "promise 4"),
-        (Ledger, "is_tiled", ignore_last_row, "promise 4"),
-        (Ledger, "is_tiled", ignore_repeated_parts, "promise 4"),
+        (RowCoverage, "is_current", lambda ledger, token: True, "promise 2"),
+        (RowCoverage, "is_current", ignore_epoch, "promise 2"),
+        (RowCoverage, "is_disjoint", lambda ledger, ranges: True, "promise 1"),
+        (RowCoverage, "is_complete", ignore_last_range, "promise 4"),
+        (RowCoverage, "is_complete", ignore_last_row, "promise 4"),
+        (RowCoverage, "is_complete", ignore_repeated_parts, "promise 4"),
         (Store, "is_current", lambda store, epoch: True, "promise 3"),
     ],
     ids=["token", "epoch fencing", "overlap", "last range", "last row", "parts", "store fencing"],

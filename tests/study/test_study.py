@@ -14,11 +14,11 @@ from benchmarks.study.reference import has_finite_estimate
 from benchmarks.study.replicates import Replicate, run_replicate
 from benchmarks.study.runner import read_records
 from benchmarks.study.tables import create_frame, list_violations
-from fewround.estimation.evaluation import RoundRequest
-from fewround.estimation.fit import fit_model
-from fewround.estimation.intervals import choose_sampling
-from fewround.estimation.problem import define_problem
-from fewround.estimation.settings import Settings
+from fewround.passes.round import RoundRequest
+from fewround.passes.settings import Settings
+from fewround.programs.context import create_fit_context
+from fewround.programs.fit import fit_model
+from fewround.programs.sampling_interval import choose_sampling
 from fewround.protocol.specification import FitOptions
 from tests.support.rows import create_source, run_program
 
@@ -61,7 +61,7 @@ def test_compressed_form_has_the_sums_and_the_sample_of_its_rows():
 
     sampling = choose_sampling(Settings(sampling_interval=8), len(indices))
     expected, actual = (
-        Driver(block, [block]).run_program(define_problem(design, sampling)).summary
+        Driver(block, [block]).run_program(create_fit_context(design, sampling)).summary
         for block in blocks
     )
     assert actual.informative_row_count == expected.informative_row_count

@@ -3,8 +3,8 @@
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fewround.blocks.inventory import Scanner
-from fewround.blocks.reader import BlockReader
+from fewround.storage.reader import BlockReader
+from fewround.storage.scanner import Scanner
 
 DATASET = "claims"
 

@@ -5,11 +5,11 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from fewround.columns.operations import get_float_values, get_values
 from fewround.errors import RefusalError
-from fewround.model.binding import bind_design
-from fewround.model.columns import get_float_values, get_values
 from fewround.model.design import Design
 from fewround.model.encoding import iterate_encoded_batches
+from fewround.programs.binding import bind_design
 from fewround.protocol.specification import ModelSpecification
 from tests.support.rows import create_source, run_program
 

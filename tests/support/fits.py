@@ -5,7 +5,7 @@ import json
 import numpy as np
 import pandas as pd
 
-from fewround.estimation.fit import fit_model
+from fewround.programs.fit import fit_model
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.support.rows import create_source, run_program
 

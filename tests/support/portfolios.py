@@ -7,7 +7,7 @@ import pandas as pd
 import pytest
 from scipy.special import expit
 
-from fewround.estimation.fit import fit_model
+from fewround.programs.fit import fit_model
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.support.rows import create_source, run_program
 

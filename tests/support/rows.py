@@ -5,12 +5,12 @@ import itertools
 import pandas as pd
 import pyarrow as pa
 
-from fewround.blocks.columns import convert_column
-from fewround.blocks.partitions import create_partition_column
+from fewround.columns.construction import convert_column
 from fewround.errors import RefusalError
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.rows import Batch
+from fewround.storage.partitions import create_partition_column
 
 _decode_aggregate = create_decoder(Aggregate).decode
 _block_numbers = itertools.count()

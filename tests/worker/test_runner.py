@@ -7,12 +7,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fewround.blocks.cache import ColumnCache
-from fewround.model.binding import bind_design
+from fewround.programs.binding import bind_design
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import Task, Token, count_rows
 from fewround.protocol.specification import ModelSpecification
+from fewround.storage.cache import ColumnCache
 from fewround.worker import runner
 from fewround.worker.priority import MAXIMUM_STREAMING_THREAD_COUNT, CoreQueue, TaskCancelledError
 from fewround.worker.runner import TaskRunner, divide_ranges

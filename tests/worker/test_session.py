@@ -1,16 +1,20 @@
 import asyncio
+import importlib
+import pkgutil
 import random
-import subprocess
-import sys
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import numpy as np
 import pytest
 
+from fewround import passes
+from fewround.passes.encoded_rows import DesignRequest
+from fewround.passes.registry import AnyRequest, compute_protocol_version
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import encode_value
-from fewround.protocol.datasets import FileEntry, Inventory, Piece, StoreMark
+from fewround.protocol.datasets import FileEntry, Inventory, Piece, StoreRevision
+from fewround.protocol.exchange import Request
 from fewround.protocol.inventory_deltas import InventoryDeltas
 from fewround.protocol.messages import (
     Contribution,
@@ -28,7 +32,6 @@ from fewround.protocol.packing import (
     unpack_ranges,
     unpack_sums,
 )
-from fewround.request_types import PROTOCOL_VERSION, compute_protocol_version
 from fewround.store.marks import MarkFile
 from fewround.worker import session
 from fewround.worker.inventories import InventoryService
@@ -137,7 +140,7 @@ async def test_corrupt_mark_file_counts_as_an_empty_disk(tmp_path, content):
     (tmp_path / "mark").write_bytes(content)
     marks = MarkFile(tmp_path / "mark")
     assert marks.mark is None
-    assert marks.record_mark(StoreMark("store", 0.0, "term", 1))
+    assert marks.record_mark(StoreRevision("store", 0.0, "term", 1))
 
 
 def test_protocol_version_depends_on_every_nested_field():
@@ -149,12 +152,10 @@ def test_protocol_version_depends_on_every_nested_field():
     assert len({compute_version(*fields) for fields in variants * 2}) == len(variants)
 
 
-def test_protocol_version_covers_every_request_whatever_the_order_of_imports():
-    script = """
-import fewround.review.requests, fewround.coordinator.server, fewround.request_types as types
-from fewround.protocol.exchange import Request
-assert set(types._list_subclasses(Request)) == set(types.AnyRequest.__args__)
-print(types.PROTOCOL_VERSION)
-"""
-    process = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
-    assert process.stdout.strip() == PROTOCOL_VERSION, process.stderr
+def test_registry_lists_every_request():
+    for module in pkgutil.iter_modules(passes.__path__, "fewround.passes."):
+        importlib.import_module(module.name)
+    defined = {*Request.__subclasses__(), *DesignRequest.__subclasses__()} - {DesignRequest}
+    assert {kind for kind in defined if kind.__module__.startswith("fewround.")} == set(
+        AnyRequest.__args__
+    )

@@ -5,10 +5,10 @@ from pathlib import Path
 
 import msgspec
 
-from fewround.blocks.split import split_block
 from fewround.cli.arguments import UsageError, parse_count
 from fewround.cli.output import print_document
 from fewround.client.text import format_count, format_table
+from fewround.storage.split import split_block
 
 
 def add_block_split_arguments(parser: ArgumentParser) -> None:

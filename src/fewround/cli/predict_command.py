@@ -10,7 +10,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
-from fewround.blocks.partitions import parse_partitions
 from fewround.cli.arguments import UsageError
 from fewround.cli.csv_arguments import add_csv_arguments, create_csv_format
 from fewround.cli.output import check_output_path, print_document
@@ -18,8 +17,9 @@ from fewround.cli.result_arguments import add_result_arguments, load_result
 from fewround.client.text import format_count
 from fewround.errors import RefusalError
 from fewround.files import stream_atomically
-from fewround.report.csv_output import format_csv
-from fewround.report.scoring import Scorer
+from fewround.results.csv_output import format_csv
+from fewround.results.scoring import Scorer
+from fewround.storage.partitions import parse_partitions
 from fewround.tabular.table_files import check_names, open_parquet, read_table
 
 BATCH_ROW_COUNT = 2**18

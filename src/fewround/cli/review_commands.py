@@ -44,7 +44,7 @@ def add_verify_arguments(parser: ArgumentParser) -> None:
 
 
 def run_verify(arguments: Namespace) -> int:
-    from fewround.report.verification import measure_differences, verify_result
+    from fewround.results.verification import measure_differences, verify_result
 
     try:
         fit = Fit(load_result(arguments.fit, arguments)).document
@@ -124,8 +124,8 @@ def add_tables_arguments(parser: ArgumentParser) -> None:
 
 
 def run_tables(arguments: Namespace) -> int:
-    from fewround.report.csv_output import format_rating_tables
-    from fewround.report.rating_tables import list_rating_rows
+    from fewround.results.csv_output import format_rating_tables
+    from fewround.results.rating_tables import list_rating_rows
 
     check_output_path(arguments.output)
     fit = Fit(load_result(arguments.fit, arguments)).document

@@ -29,7 +29,7 @@ def load_document(path: str | os.PathLike[str], kind: str) -> dict[str, Any]:
     """Return the result of a complete job of `kind`. Any other content is a `ClientError`."""
     import msgspec
 
-    from fewround.report.schema import RESULT_TYPES
+    from fewround.results.schema import RESULT_TYPES
 
     with open(path, "rb") as file:  # noqa: PTH123 (importing pathlib slows every command)
         content = file.read()

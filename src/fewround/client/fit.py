@@ -102,7 +102,7 @@ class Fit:
         """
         import pandas as pd
 
-        from fewround.report.scoring import Scorer
+        from fewround.results.scoring import Scorer
 
         index = frame.index if isinstance(frame, pd.DataFrame) else None
         return pd.Series(Scorer(self.document).predict_frame(frame), index=index, dtype=float)
@@ -111,13 +111,13 @@ class Fit:
         """Return the rows that `fewround tables` writes."""
         import pandas as pd
 
-        from fewround.report.rating_tables import list_rating_rows
+        from fewround.results.rating_tables import list_rating_rows
 
         return pd.DataFrame(list_rating_rows(self.document))
 
     def compare(self, second: Fit) -> Document:
         """Return what changed from this fit to `second`, as `fewround compare --json` prints."""
-        from fewround.report.comparison import compare_fits
+        from fewround.results.comparison import compare_fits
 
         return compare_fits(self.document, second.document)
 
@@ -126,13 +126,13 @@ class Fit:
 
         `recomputation` is the result of `Client.recompute`.
         """
-        from fewround.report.verification import verify_result
+        from fewround.results.verification import verify_result
 
         return verify_result(self.document, recomputation)
 
     def render_report(self, evaluation: Document | None = None) -> str:
         """Return the HTML report. `evaluation` is the result of `Client.evaluate`."""
-        from fewround.report.page import render_report
+        from fewround.results.page import render_report
 
         return render_report(self.document, evaluation)
 

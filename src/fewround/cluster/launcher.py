@@ -36,8 +36,8 @@ def launch_nodes(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
 
 def launch_workers(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
     gc.disable()  # a collection would leave gaps that the workers fill, copying their pages
-    from fewround.blocks.cache import compute_default_capacity
-    from fewround.worker.requests import compile_kernels
+    from fewround.storage.cache import compute_default_capacity
+    from fewround.worker.precompilation import compile_kernels
     from fewround.worker.service import run_worker
 
     compile_kernels()

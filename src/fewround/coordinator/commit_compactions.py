@@ -12,13 +12,13 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from operator import attrgetter
 from typing import NamedTuple
 
-from fewround.blocks.fingerprints import FINGERPRINT_MODULUS, FingerprintRequest, read_fingerprints
 from fewround.coordinator.commit_obstacles import create_obstacle
 from fewround.coordinator.core.events import JobOpened
 from fewround.coordinator.errors import JobFailedError
 from fewround.coordinator.execution import Execution
 from fewround.coordinator.leader import Leader
 from fewround.errors import RefusalError, abbreviate_names
+from fewround.passes.fingerprints import FINGERPRINT_MODULUS, FingerprintRequest, read_fingerprints
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.exchange import Exchange, Program

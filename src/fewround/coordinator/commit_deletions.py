@@ -10,8 +10,8 @@ from posixpath import dirname
 
 from msgspec import Struct
 
-from fewround.blocks.partitions import parse_partitions
 from fewround.coordinator.commit_survey import Survey
+from fewround.storage.partitions import parse_partitions
 from fewround.store.changelog import BlockTable
 from fewround.store.records import HeldBlock
 

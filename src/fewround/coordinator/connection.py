@@ -32,7 +32,7 @@ class WorkerConnection:
     ) -> None:
         self.name = name
         self.instance_id = instance_id  # differs between processes that use one name
-        self.heard_at = time.monotonic()
+        self.last_message_time = time.monotonic()
         self._socket = socket
         self._deltas = InventoryDeltas()
         self._transport = request.transport
@@ -65,7 +65,7 @@ class WorkerConnection:
                         event, worker=self.name, error=f"{frame.type.name}: {cause!s:.200}"
                     )
                 return
-            self.heard_at = time.monotonic()
+            self.last_message_time = time.monotonic()
             try:
                 message = decode_worker_message(frame.data)
                 if isinstance(message, ScanReply):

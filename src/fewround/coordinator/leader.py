@@ -18,19 +18,19 @@ from fewround.coordinator.core.events import (
     WorkerConnected,
     WorkerDisconnected,
 )
-from fewround.coordinator.core.roster import LATE_SECONDS, Liveness
+from fewround.coordinator.core.worker_registry import LATE_SECONDS, Liveness
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.jobs import JobService
 from fewround.protocol.api import FINAL_STATES, ClusterStatus, WorkerStatus
-from fewround.protocol.datasets import StoreMark
+from fewround.protocol.datasets import StoreRevision
 from fewround.protocol.messages import (
     MAXIMUM_RECONNECT_SECONDS,
-    Announcement,
     CoordinatorMessage,
-    Hello,
+    LeaderState,
+    Registration,
+    RegistrationRequest,
     Scan,
-    Welcome,
     WorkerMessage,
 )
 from fewround.store.marks import MARK_FILE_NAME, MarkFile
@@ -79,7 +79,7 @@ class Leader:
         self._has_later_mark = False  # either the store is old or this term has ended
         self._access = Access.NONE
         self._is_ended = False
-        self._announcement: Announcement | None = None
+        self._announcement: LeaderState | None = None
         self._uninformed: set[str] = set()  # the admitted workers that lack the announcement
 
     async def run(self) -> None:
@@ -87,7 +87,7 @@ class Leader:
         async with self._tasks:
             self._check_mark(self._marks.mark, f"coordinator {self._name}")
             for connection in self._connections.values():
-                connection.send_message(Welcome())
+                connection.send_message(RegistrationRequest())
             try:
                 await self._run_clock()
             finally:
@@ -116,7 +116,7 @@ class Leader:
         if self._is_ended:
             return
         is_admitted = self._admitted.get(connection.name) is connection
-        if isinstance(message, Hello):
+        if isinstance(message, Registration):
             if not is_admitted:
                 self._admit_worker(connection, message)
         elif is_admitted:
@@ -147,7 +147,7 @@ class Leader:
             is_store_confirmed=self._is_confirmed,
             workers=[
                 WorkerStatus(
-                    name, _WORKER_STATES[core.roster.get_liveness(name)], task_counts[name]
+                    name, _WORKER_STATES[core.registry.get_liveness(name)], task_counts[name]
                 )
                 for name in sorted(self.list_members() | self._admitted.keys())
             ],
@@ -176,14 +176,14 @@ class Leader:
                 self._update_access()
             self.broadcast_announcement()
 
-    def _admit_worker(self, connection: WorkerConnection, hello: Hello) -> None:
+    def _admit_worker(self, connection: WorkerConnection, hello: Registration) -> None:
         self._check_mark(hello.mark, f"worker {connection.name}")
         if not self._has_later_mark:
             self._admitted[connection.name] = connection
             self._uninformed.add(connection.name)
             self.driver.handle_event(WorkerConnected(connection.name, hello.cached_block_ids))
 
-    def _check_mark(self, mark: StoreMark | None, node: str) -> None:
+    def _check_mark(self, mark: StoreRevision | None, node: str) -> None:
         if mark and self.repository.is_behind(mark):
             self._has_later_mark = True
             self._tasks.create_task(self._record_later_mark(node))
@@ -213,16 +213,16 @@ class Leader:
             return True
         has_all_replies = len(self._admitted) == len(self._connections)
         return time.monotonic() > self._grace_deadline and (
-            has_all_replies or self.driver.core.roster.now > LATE_SECONDS
+            has_all_replies or self.driver.core.registry.now > LATE_SECONDS
         )
 
-    def _update_announcement(self) -> Announcement | None:
+    def _update_announcement(self) -> LeaderState | None:
         """Return None unless the store is known to be current."""
         if not self._is_confirmed or self._has_later_mark:
             return None
         mark, job_ids, known = self.repository.mark, self.jobs.active.keys(), self._announcement
         if known is None or known.mark != mark or job_ids != known.active_job_ids:
-            self._announcement = Announcement(mark, frozenset(job_ids))
+            self._announcement = LeaderState(mark, frozenset(job_ids))
             self._uninformed = set(self._admitted)
             self._marks.record_mark(mark)
         return self._announcement

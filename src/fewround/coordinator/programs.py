@@ -5,14 +5,14 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from fewround.errors import ReasonCode, RefusalError, abbreviate_names
-from fewround.estimation.fit import fit_model
+from fewround.programs.fit import fit_model
+from fewround.programs.metrics import evaluate_fit
+from fewround.programs.recomputation import recompute_fit
 from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates
 from fewround.protocol.api import AnySubmission, EvaluationSubmission, FitSubmission
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange, Program
 from fewround.protocol.packing import Shapes, unpack_sums
-from fewround.review.evaluation import evaluate_fit
-from fewround.review.recomputation import recompute_fit
 
 # The code of a refusal with several kinds of error is the first of these that occurs.
 _CODE_ORDER: tuple[ReasonCode, ...] = ("invalid_model", "limit_exceeded", "null_value")

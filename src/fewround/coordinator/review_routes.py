@@ -13,10 +13,10 @@ from fewround.coordinator.leader import Leader
 from fewround.coordinator.middleware import create_json_response, require_leader
 from fewround.coordinator.programs import Document
 from fewround.errors import RefusalError
-from fewround.report.comparison import compare_fits
-from fewround.report.csv_output import format_rating_tables
-from fewround.report.page import render_report
-from fewround.report.verification import verify_result
+from fewround.results.comparison import compare_fits
+from fewround.results.csv_output import format_rating_tables
+from fewround.results.page import render_report
+from fewround.results.verification import verify_result
 
 
 def create_review_routes() -> list[web.RouteDef]:

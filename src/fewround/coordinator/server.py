@@ -22,9 +22,9 @@ from fewround.coordinator.service import Coordinator
 from fewround.limits import MAXIMUM_MESSAGE_BYTES, MAXIMUM_REQUEST_BYTES
 from fewround.model.formula import check_specification
 from fewround.node import run_node
+from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.messages import CONNECT_PATH, PING_SECONDS
 from fewround.protocol.specification import ModelSpecification
-from fewround.request_types import PROTOCOL_VERSION
 from fewround.store.factory import open_store
 from fewround.tls import create_server_context
 

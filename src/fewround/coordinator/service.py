@@ -10,11 +10,11 @@ import structlog
 
 from fewround.configuration import CoordinatorConfiguration
 from fewround.coordinator.connection import WorkerConnection
-from fewround.coordinator.core.roster import SILENT_SECONDS
+from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import RECONNECT_GRACE_SECONDS, Access, Leader
 from fewround.node import sleep_before_retry
-from fewround.protocol.messages import Probe, Welcome, WorkerMessage
+from fewround.protocol.messages import Probe, RegistrationRequest, WorkerMessage
 from fewround.store.interface import (
     LeadershipLostError,
     Store,
@@ -64,7 +64,7 @@ class Coordinator:
         other = self._connections.get(name)
         if other is None or other.instance_id == instance_id:
             return
-        if time.monotonic() - other.heard_at < SILENT_SECONDS:
+        if time.monotonic() - other.last_message_time < SILENT_SECONDS:
             message = f"Another worker named {name!r} is connected. Give each worker its own name."
             raise ApiError("conflict", message)
 
@@ -74,7 +74,7 @@ class Coordinator:
         self._connections[connection.name] = connection
         logger.info("worker_connected", worker=connection.name)
         if self.leader:
-            connection.send_message(Welcome())
+            connection.send_message(RegistrationRequest())
 
         def handle_message(message: WorkerMessage, byte_count: int) -> None:
             if self.leader and self._connections.get(connection.name) is connection:
@@ -136,7 +136,9 @@ class Coordinator:
         return self._count_workers_heard_since(probed_at) > 2 * leader_worker_count
 
     def _count_workers_heard_since(self, start_time: float) -> int:
-        return sum(connection.heard_at > start_time for connection in self._connections.values())
+        return sum(
+            connection.last_message_time > start_time for connection in self._connections.values()
+        )
 
     def _drop_connection(self, connection: WorkerConnection) -> None:
         connection.close()

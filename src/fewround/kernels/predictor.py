@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.columns.operations import get_values
 from fewround.kernels.columns import (
     compile_reader,
     describe_columns,
@@ -46,7 +47,6 @@ from fewround.kernels.vectors import (
     check_codes,
     combine_columns,
 )
-from fewround.model.columns import get_values
 from fewround.model.design import Design, EncodedBatch
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column

@@ -7,9 +7,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.model import columns
+from fewround.columns import operations as columns
+from fewround.columns.row_loops import find_true_indices, gather_entries
 from fewround.model.design import EncodedBatch
-from fewround.model.row_loops import find_true_indices, gather_entries
 from fewround.protocol.rows import Column
 
 RowIndices = NDArray[np.uint32]

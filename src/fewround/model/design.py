@@ -12,7 +12,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec import Struct
 
-from fewround.model.expressions import ONE, Expression, create_column
+from fewround.expressions.nodes import ONE, Expression, create_column
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.rows import Column
 from fewround.protocol.specification import ModelSpecification

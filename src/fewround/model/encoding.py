@@ -9,8 +9,7 @@ from typing import Any, ClassVar
 import numpy as np
 from msgspec.structs import replace
 
-from fewround.errors import RefusalError, abbreviate_names
-from fewround.model.columns import (
+from fewround.columns.operations import (
     NUMERIC_KINDS,
     convert_to_labels,
     count_rows,
@@ -19,6 +18,7 @@ from fewround.model.columns import (
     index_column,
     is_entirely_null,
 )
+from fewround.errors import RefusalError, abbreviate_names
 from fewround.model.design import Design, EncodedBatch, Factor, Input
 from fewround.model.families import get_family
 from fewround.model.selection import ColumnPlan, Selection

@@ -7,11 +7,8 @@ from dataclasses import dataclass
 from typing import Literal
 
 from fewround.errors import RefusalError
-from fewround.limits import MAXIMUM_FORMULA_LENGTH, MAXIMUM_PARAMETER_COUNT
-from fewround.model.design import Input, Roles
-from fewround.model.expressions import Expression, create_column
-from fewround.model.families import get_family
-from fewround.model.syntax import (
+from fewround.expressions.nodes import Expression, create_column
+from fewround.expressions.syntax import (
     UnsupportedSyntaxError,
     bind_arguments,
     get_function_name,
@@ -25,6 +22,9 @@ from fewround.model.syntax import (
     refuse_text,
     translate_node,
 )
+from fewround.limits import MAXIMUM_FORMULA_LENGTH, MAXIMUM_PARAMETER_COUNT
+from fewround.model.design import Input, Roles
+from fewround.model.families import get_family
 from fewround.model.term_algebra import Operand, OperandTerm, expand_formula
 from fewround.protocol.aggregate import Label
 from fewround.protocol.specification import ModelSpecification

@@ -7,9 +7,9 @@ import msgspec
 import numpy as np
 
 from fewround.errors import RefusalError
+from fewround.expressions.interpreter import is_well_formed
+from fewround.expressions.nodes import Expression
 from fewround.model.design import Design, get_coefficient_transform
-from fewround.model.evaluation import is_well_formed
-from fewround.model.expressions import Expression
 from fewround.model.selection import list_role_inputs
 from fewround.protocol.aggregate import FloatArray
 

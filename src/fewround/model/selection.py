@@ -7,8 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.errors import ReasonCode, suggest_match
-from fewround.model.columns import (
+from fewround.columns.operations import (
     NUMERIC_KINDS,
     count_rows,
     get_entries,
@@ -19,12 +18,13 @@ from fewround.model.columns import (
     mark_nan_as_null,
     select_rows,
 )
+from fewround.columns.row_loops import find_true_indices
+from fewround.errors import ReasonCode, suggest_match
+from fewround.expressions.interpreter import evaluate_expression
+from fewround.expressions.nodes import Expression, get_column_note, list_columns
+from fewround.expressions.operands import KIND_NAMES, EvaluationError
 from fewround.model.design import Input, Roles
-from fewround.model.evaluation import evaluate_expression
-from fewround.model.expressions import Expression, get_column_note, list_columns
 from fewround.model.families import Family
-from fewround.model.operands import KIND_NAMES, EvaluationError
-from fewround.model.row_loops import find_true_indices
 from fewround.protocol.aggregate import DataError
 from fewround.protocol.rows import Batch, Column
 

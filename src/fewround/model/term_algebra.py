@@ -16,14 +16,14 @@ from formulaic.parser import DefaultFormulaParser, DefaultOperatorResolver
 from formulaic.parser.algos import tokenize
 
 from fewround.errors import RefusalError
-from fewround.limits import MAXIMUM_PARAMETER_COUNT
-from fewround.model.syntax import (
+from fewround.expressions.syntax import (
     STRING_OR_QUOTED_NAME,
     UnsupportedSyntaxError,
     parse_syntax,
     read_literal,
     refuse_text,
 )
+from fewround.limits import MAXIMUM_PARAMETER_COUNT
 
 MAXIMUM_INTERACTION_ORDER = 6
 

@@ -83,7 +83,7 @@ class Snapshot(Struct, frozen=True, dict=True):
         return {each.id: ((each.id, 0, each.row_count),) for each in self.blocks if each.row_count}
 
 
-class StoreMark(Struct, frozen=True):
+class StoreRevision(Struct, frozen=True):
     """A point in a store's history. Workers persist it to detect an old or empty store."""
 
     store_id: str

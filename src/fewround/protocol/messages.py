@@ -7,7 +7,7 @@ from msgspec import Raw, Struct
 
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import create_decoder
-from fewround.protocol.datasets import DatasetName, Inventory, StoreMark
+from fewround.protocol.datasets import DatasetName, Inventory, StoreRevision
 from fewround.protocol.datasets import RowRange as RowRange
 from fewround.protocol.packing import PackedRanges
 
@@ -35,18 +35,18 @@ class _Message(Struct, frozen=True, array_like=True, tag=True):
     pass
 
 
-class Welcome(_Message, frozen=True):
-    """The coordinator now leads. The worker replies with `Hello`."""
+class RegistrationRequest(_Message, frozen=True):
+    """The coordinator now leads. The worker replies with `Registration`."""
 
 
 class Probe(_Message, frozen=True):
     """A standby's test of the connection. The worker replies with `Heartbeat`."""
 
 
-class Announcement(_Message, frozen=True):
+class LeaderState(_Message, frozen=True):
     """The store's position, and the jobs whose state a worker should keep."""
 
-    mark: StoreMark
+    mark: StoreRevision
     active_job_ids: frozenset[str]
 
 
@@ -58,7 +58,7 @@ class Scan(_Message, frozen=True):
     known_version: str | None
     job_id: str | None
     needs_first_inventory: bool = False
-    announcement: Announcement | None = None  # saves a message
+    announcement: LeaderState | None = None  # saves a message
 
 
 class Task(_Message, frozen=True):
@@ -76,8 +76,8 @@ class Cancellation(_Message, frozen=True):
     index: int
 
 
-class Hello(_Message, frozen=True):
-    mark: StoreMark | None
+class Registration(_Message, frozen=True):
+    mark: StoreRevision | None
     cached_block_ids: tuple[str, ...]
 
 
@@ -125,8 +125,8 @@ class TaskRequest(_Message, frozen=True):
     index: int
 
 
-CoordinatorMessage = Welcome | Probe | Announcement | Scan | Task | Cancellation
-WorkerMessage = Hello | Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest
+CoordinatorMessage = RegistrationRequest | Probe | LeaderState | Scan | Task | Cancellation
+WorkerMessage = Registration | Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest
 
 decode_coordinator_message = create_decoder(CoordinatorMessage).decode
 decode_worker_message = create_decoder(WorkerMessage).decode

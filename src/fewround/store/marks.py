@@ -8,7 +8,7 @@ import msgspec
 import structlog
 
 from fewround.files import write_atomically
-from fewround.protocol.datasets import StoreMark
+from fewround.protocol.datasets import StoreRevision
 
 MARK_FILE_NAME = "store-mark.json"  # in a node's state directory
 
@@ -17,17 +17,17 @@ logger = structlog.get_logger()
 
 class MarkFile:
     def __init__(self, path: Path) -> None:
-        self.mark: StoreMark | None = None
+        self.mark: StoreRevision | None = None
         try:
             if path.exists():
-                self.mark = msgspec.json.decode(path.read_bytes(), type=StoreMark)
+                self.mark = msgspec.json.decode(path.read_bytes(), type=StoreRevision)
         except (OSError, msgspec.DecodeError, UnicodeError) as error:  # like an empty disk
             logger.warning("mark_not_loaded", path=str(path), error=str(error))
         self._saved_mark = self.mark
         self._path = path
         self._executor = ThreadPoolExecutor(1)  # finishes its queue before the process exits
 
-    def record_mark(self, mark: StoreMark) -> bool:
+    def record_mark(self, mark: StoreRevision) -> bool:
         """Keep `mark` unless a later one is known. Return False if it is an earlier term's."""
         known = self.mark
         if known and mark.store_id == known.store_id and mark.revision <= known.revision:

@@ -12,7 +12,7 @@ from msgspec.structs import asdict, replace
 
 from fewround.errors import suggest_match
 from fewround.protocol.api import FINAL_STATES, AnySubmission, DatasetCreation, JobStatus
-from fewround.protocol.datasets import Snapshot, StoreMark
+from fewround.protocol.datasets import Snapshot, StoreRevision
 from fewround.store.changelog import BlockTable, create_entry, create_snapshot, replay_entries
 from fewround.store.identities import IdentitySet, pack_identities
 from fewround.store.interface import ConflictError, Store, StoreFormatError
@@ -94,7 +94,7 @@ class Repository:
         return self._term.head.epoch
 
     @property
-    def mark(self) -> StoreMark:
+    def mark(self) -> StoreRevision:
         return self._term.mark
 
     @property
@@ -105,7 +105,7 @@ class Repository:
     def jobs(self) -> Mapping[str, JobStatus]:
         return self._jobs
 
-    def is_behind(self, mark: StoreMark) -> bool:
+    def is_behind(self, mark: StoreRevision) -> bool:
         """Return whether `mark` is outside this store's history, as a later term's mark is."""
         return self._term.is_behind(mark)
 

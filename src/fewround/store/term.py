@@ -11,7 +11,7 @@ import msgspec
 import zstandard
 from msgspec.structs import replace
 
-from fewround.protocol.datasets import StoreMark
+from fewround.protocol.datasets import StoreRevision
 from fewround.store.interface import (
     MAXIMUM_WRITE_BYTES,
     MAXIMUM_WRITE_KEY_COUNT,
@@ -57,11 +57,11 @@ class Term:
         return term
 
     @property
-    def mark(self) -> StoreMark:
+    def mark(self) -> StoreRevision:
         head = self.head
-        return StoreMark(head.store_id, head.created_at, head.term_id, head.revision)
+        return StoreRevision(head.store_id, head.created_at, head.term_id, head.revision)
 
-    def is_behind(self, mark: StoreMark) -> bool:
+    def is_behind(self, mark: StoreRevision) -> bool:
         head = self.head
         if mark.store_id != head.store_id:
             return not (head.is_restored and head.created_at > mark.created_at)

@@ -10,10 +10,10 @@ from dataclasses import dataclass, field
 
 import structlog
 
-from fewround.blocks.inventory import Scanner
-from fewround.blocks.reader import BlockReader
 from fewround.protocol.datasets import FileProblem, Inventory
 from fewround.protocol.messages import Scan, ScanReply
+from fewround.storage.reader import BlockReader
+from fewround.storage.scanner import Scanner
 
 # Checks are counted instead of seconds, so that a paused process does not report a stall.
 PROGRESS_CHECK_SECONDS = 1.0

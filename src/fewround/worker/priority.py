@@ -54,7 +54,7 @@ class CoreQueue:
                 del self._entries[bisect_left(self._entries, entry)]
                 self._grant_cores()
 
-    def park_entry(self, entry: QueueEntry) -> None:
+    def reserve_core(self, entry: QueueEntry) -> None:
         """Keep a finished thread's core from entries of lower priority, until it is released."""
         with self._lock:
             if not entry.is_cancelled:

@@ -14,14 +14,14 @@ from typing import Any
 import numpy as np
 import structlog
 
-from fewround.blocks.merging import iterate_block_batches, iterate_merged_batches
-from fewround.blocks.reader import BlockReader, BlockUnavailableError
 from fewround.errors import RefusalError
+from fewround.passes.registry import decode_request
 from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
 from fewround.protocol.rows import MERGED_ID_PREFIX, Batch
-from fewround.request_types import decode_request
+from fewround.storage.merging import iterate_block_batches, iterate_merged_batches
+from fewround.storage.reader import BlockReader, BlockUnavailableError
 from fewround.worker.priority import MAXIMUM_STREAMING_THREAD_COUNT, CoreQueue, QueueEntry
 
 # A thread's fixed cost, which holds the GIL, equals that of this many rows. So the fastest number
@@ -164,7 +164,7 @@ class TaskRunner:
             errors = [DataError(reason.code, term, reason.message) for term in reason.terms or [""]]
             return Aggregate(errors=errors)
         finally:
-            self._queue.park_entry(entry)
+            self._queue.reserve_core(entry)
 
 
 async def _wait_for_parts(

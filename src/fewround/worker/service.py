@@ -11,17 +11,17 @@ from typing import Any, NoReturn
 import aiohttp
 import structlog
 
-from fewround.blocks.inventory import Scanner
-from fewround.blocks.reader import BlockReader
 from fewround.configuration import WorkerConfiguration
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.node import configure_allocator, run_node, sleep_before_retry
+from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.messages import CONNECT_PATH, MAXIMUM_RECONNECT_SECONDS, PING_SECONDS
-from fewround.request_types import PROTOCOL_VERSION
+from fewround.storage.reader import BlockReader
+from fewround.storage.scanner import Scanner
 from fewround.store.marks import MARK_FILE_NAME, MarkFile
 from fewround.tls import create_client_context
 from fewround.worker.inventories import InventoryService
-from fewround.worker.requests import compile_kernels
+from fewround.worker.precompilation import compile_kernels
 from fewround.worker.runner import TaskRunner
 from fewround.worker.session import Session, Worker
 

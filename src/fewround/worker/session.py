@@ -10,7 +10,6 @@ from typing import Any
 import aiohttp
 from msgspec.structs import replace
 
-from fewround.blocks.reader import BlockReader
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.protocol.aggregate import Aggregate, DataError
 from fewround.protocol.codec import encode_value
@@ -19,22 +18,23 @@ from fewround.protocol.inventory_deltas import InventoryDeltas
 from fewround.protocol.messages import (
     BUSY_HEARTBEAT_SECONDS,
     IDLE_HEARTBEAT_SECONDS,
-    Announcement,
     Cancellation,
     Contribution,
     CoordinatorMessage,
     Heartbeat,
-    Hello,
+    LeaderState,
     Probe,
+    Registration,
+    RegistrationRequest,
     Scan,
     ScanReply,
     Task,
     TaskRequest,
-    Welcome,
     WorkerMessage,
     decode_coordinator_message,
 )
 from fewround.protocol.packing import pack_sums, unpack_ranges
+from fewround.storage.reader import BlockReader
 from fewround.store.marks import MarkFile
 from fewround.worker.inventories import InventoryService
 from fewround.worker.runner import TaskRunner
@@ -85,16 +85,16 @@ class Session:
                 self._start_request(message.scan_id, self._run_scan(message))
             case Cancellation(token, index) if (token, index) in self._requests:
                 self._requests[token, index].cancel()
-            case Announcement():
+            case LeaderState():
                 self._record_announcement(message)
             case Probe():
                 await self._send_message(Heartbeat())
-            case Welcome():
+            case RegistrationRequest():
                 cached_block_ids = tuple(worker.reader.list_cached_blocks())
-                await self._send_message(Hello(worker.marks.mark, cached_block_ids))
+                await self._send_message(Registration(worker.marks.mark, cached_block_ids))
                 self._group.create_task(self._send_heartbeats())
 
-    def _record_announcement(self, announcement: Announcement) -> None:
+    def _record_announcement(self, announcement: LeaderState) -> None:
         worker = self._worker
         if not worker.marks.record_mark(announcement.mark):
             raise ConnectionError("a later leader has replaced this coordinator")
@@ -168,6 +168,6 @@ def encode_message(message: WorkerMessage) -> bytes:
                 first_inventory=None,
                 unchanged_files=None,
             )
-        case Hello():
+        case Registration():
             message = replace(message, cached_block_ids=())
     return encode_value(message)

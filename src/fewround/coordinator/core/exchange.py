@@ -1,4 +1,4 @@
-"""One exchange in progress: its tasks, their hedges and its ledger."""
+"""One exchange in progress: its tasks, their hedges and its coverage."""
 
 import math
 import statistics
@@ -8,18 +8,18 @@ from dataclasses import dataclass
 
 from msgspec import Raw
 
+from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
     AcceptedContribution,
     ExchangeRequested,
     JobOpened,
     Send,
 )
-from fewround.coordinator.core.holdings import Holdings
-from fewround.coordinator.core.ledger import Discard, Ledger
+from fewround.coordinator.core.inventory_scan import RETRANSMISSION_SECONDS
 from fewround.coordinator.core.parts import Part
-from fewround.coordinator.core.roster import Liveness, Roster
+from fewround.coordinator.core.row_coverage import Discard, RowCoverage
 from fewround.coordinator.core.scheduler import Candidate, Schedule
-from fewround.coordinator.core.survey import RETRANSMISSION_SECONDS
+from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.aggregate import Aggregate, FloatArray
 from fewround.protocol.messages import (
     Cancellation,
@@ -60,11 +60,11 @@ class ExchangeRun:
         self,
         job: JobOpened,
         request: ExchangeRequested,
-        ledger: Ledger,
-        roster: Roster,
-        holdings: Holdings,
+        coverage: RowCoverage,
+        registry: WorkerRegistry,
+        locations: BlockLocations,
     ) -> None:
-        self.ledger = ledger
+        self.coverage = coverage
         self.covered_row_count = 0
         self.accepted: dict[int, AcceptedContribution] = {}
         self.outstanding: dict[int, _Assignment] = {}
@@ -74,8 +74,8 @@ class ExchangeRun:
         self.rows_per_second: dict[str, float] = {}
         self._job = job
         self._request = request
-        self._roster = roster
-        self._holdings = holdings
+        self._registry = registry
+        self._locations = locations
         self._assignments: list[_Assignment] = []
         self._seconds_per_row: list[float] = []
         # By worker and block id (None for every block), when it may be tried again.
@@ -85,7 +85,7 @@ class ExchangeRun:
         self._repeated_task_count = 0  # the other tasks' times include decoding
         self._reply_bytes = 8 * sum(map(math.prod, request.sum_shapes.values()))
         self._held_sums: list[dict[str, FloatArray]] = []
-        # The roster version that the tasks reflect; None once they need another review.
+        # The registry version that the tasks reflect; None once they need another review.
         self._scheduled_version: int | None = None
 
     def start_tasks(self, parts: Iterable[tuple[str, Part]]) -> list[Send]:
@@ -93,18 +93,18 @@ class ExchangeRun:
         instructions = [
             self._create_task(worker, part)
             for worker, part in parts
-            if self._roster.get_liveness(worker) is Liveness.READY
+            if self._registry.get_liveness(worker) is Liveness.READY
         ]
-        self._repeated_task_count = len(instructions) if self.ledger.token.exchange_index else 0
+        self._repeated_task_count = len(instructions) if self.coverage.token.exchange_index else 0
         row_count = sum(entry.part.row_count for entry in self.outstanding.values())
         if row_count < self._job.snapshot.row_count:
             return instructions + self._schedule_rows()
-        self._scheduled_version = self._roster.version
+        self._scheduled_version = self._registry.version
         return instructions
 
     def record_contribution(self, worker: str, message: Contribution) -> Discard | None:
         """Count a contribution, or return why it is discarded."""
-        if not self.ledger.is_current(message.token) or not self._is_assigned(worker, message):
+        if not self.coverage.is_current(message.token) or not self._is_assigned(worker, message):
             return Discard.STALE
         if message.index in self.accepted:
             return Discard.DUPLICATE
@@ -117,7 +117,7 @@ class ExchangeRun:
             self.record_failure(worker, TaskFailure(message.token, message.index, None, problem))
             return None
         self.outstanding.pop(message.index, None)
-        if not self.ledger.accept(assignment.part):
+        if not self.coverage.accept(assignment.part):
             self._scheduled_version = None
             return Discard.OVERLAP
         self.accepted[message.index] = AcceptedContribution(
@@ -125,7 +125,7 @@ class ExchangeRun:
         )
         self._limit_held_sums(message.aggregate)
         self.covered_row_count += assignment.part.row_count
-        elapsed = self._roster.now - assignment.assigned_at
+        elapsed = self._registry.now - assignment.assigned_at
         self._seconds_per_row.append(elapsed / assignment.part.row_count)
         if message.index < self._repeated_task_count and message.seconds > _MINIMUM_TIMED_SECONDS:
             self.rows_per_second.setdefault(worker, assignment.part.row_count / message.seconds)
@@ -134,20 +134,20 @@ class ExchangeRun:
         return None
 
     def record_failure(self, worker: str, message: TaskFailure) -> None:
-        if not self.ledger.is_current(message.token) or not self._is_assigned(worker, message):
+        if not self.coverage.is_current(message.token) or not self._is_assigned(worker, message):
             return
         if self.outstanding.pop(message.index, None):
             self.failure_messages[worker] = message.message
             self._failure_counts[worker] += message.block_id is None
             if self._failure_counts[worker] < _MAXIMUM_FAILURE_COUNT:
-                self._exclusions[worker, message.block_id] = self._roster.now + _RETRY_SECONDS
+                self._exclusions[worker, message.block_id] = self._registry.now + _RETRY_SECONDS
             else:
                 self._exclusions[worker, None] = math.inf
             self._scheduled_version = None
 
     def repeat_task(self, worker: str, message: TaskRequest) -> list[Send]:
         entry = self.outstanding.get(message.index)
-        is_running = entry and entry.worker == worker and self.ledger.is_current(message.token)
+        is_running = entry and entry.worker == worker and self.coverage.is_current(message.token)
         return [Send(worker, entry.task)] if entry and is_running else []
 
     def drop_worker(self, worker: str) -> None:
@@ -158,13 +158,13 @@ class ExchangeRun:
 
     def check_timeouts(self) -> list[Send]:
         """Hedge late tasks, retransmit old ones and assign the rows that have no task."""
-        now = self._roster.now
+        now = self._registry.now
         instructions = []
         seconds_per_row = None
         if len(self._seconds_per_row) >= len(self.outstanding) > 0:
             seconds_per_row = _SLOW_FACTOR * statistics.median(self._seconds_per_row)
         for entry in self.outstanding.values():
-            self._roster.check_reply(entry.worker, entry.assigned_at)
+            self._registry.check_reply(entry.worker, entry.assigned_at)
             if now - entry.sent_at > RETRANSMISSION_SECONDS:
                 entry.sent_at = now
                 instructions.append(Send(entry.worker, entry.task))
@@ -178,7 +178,7 @@ class ExchangeRun:
         if any(retry_at <= now for retry_at in self._exclusions.values()):
             self._exclusions = {key: at for key, at in self._exclusions.items() if at > now}
             self._scheduled_version = None
-        if self._scheduled_version != self._roster.version:
+        if self._scheduled_version != self._registry.version:
             instructions += self._cancel_overlapping_tasks() + self._schedule_rows()
         return instructions
 
@@ -187,13 +187,13 @@ class ExchangeRun:
         return (
             self._request.accepts_quorum
             and self.covered_row_count >= _QUORUM_SHARE * self._job.snapshot.row_count
-            and self._scheduled_version == self._roster.version
+            and self._scheduled_version == self._registry.version
             and all(entry.is_slow or entry.is_hedged for entry in self.outstanding.values())
         )
 
     def cancel_tasks(self, indices: Iterable[int]) -> list[Send]:
         return [
-            Send(self.outstanding.pop(index).worker, Cancellation(self.ledger.token, index))
+            Send(self.outstanding.pop(index).worker, Cancellation(self.coverage.token, index))
             for index in list(indices)
         ]
 
@@ -214,12 +214,12 @@ class ExchangeRun:
         return self.cancel_tasks(
             index
             for index, entry in self.outstanding.items()
-            if not self.ledger.is_disjoint(entry.part)
+            if not self.coverage.is_disjoint(entry.part)
         )
 
     def _schedule_rows(self) -> list[Send]:
-        self._scheduled_version = self._roster.version
-        ready = set(self._roster.list_workers(Liveness.READY))
+        self._scheduled_version = self._registry.version
+        ready = set(self._registry.list_workers(Liveness.READY))
         relied_on: dict[int, Part] = {}  # by id
         running: set[tuple[str, str]] = set()  # workers and blocks of the hedged tasks
         for entry in self.outstanding.values():
@@ -230,22 +230,22 @@ class ExchangeRun:
                 running.update((entry.worker, block_id) for block_id, _, _ in entry.part)
             else:
                 relied_on[id(entry.part)] = entry.part
-        pending = self.ledger.get_uncovered_rows(relied_on).copy()
+        pending = self.coverage.get_uncovered_rows(relied_on).copy()
         for part in relied_on.values():
-            if not self.ledger.has_part(part):
+            if not self.coverage.has_part(part):
                 pending.remove(part)
 
         self._has_hedges |= bool(running)
         self.unreachable, self.error = [], None
         is_unrestricted = not running and not self._exclusions
         candidates = []
-        for candidate in self._holdings.find_holders(pending):
+        for candidate in self._locations.find_holders(pending):
             if not (is_unrestricted and candidate[1] and ready.issuperset(candidate[1])):
                 candidate = self._narrow_holders(*candidate, ready, running)
             if candidate[1]:
                 candidates.append(candidate)
         schedule = Schedule()
-        schedule.add_rows(candidates, self._roster.speeds, {})
+        schedule.add_rows(candidates, self._registry.speeds, {})
         return [self._create_task(worker, part) for worker, part in schedule.list_parts()]
 
     def _narrow_holders(
@@ -272,27 +272,27 @@ class ExchangeRun:
         """A partial hedge would invalidate the slow task without replacing all of it."""
         return all(
             any(name != entry.worker and name in ready for name in holders)
-            for _, holders in self._holdings.find_holders(entry.part)
+            for _, holders in self._locations.find_holders(entry.part)
         )
 
     def _is_reachable(self, worker: str) -> bool:
-        return self._roster.get_liveness(worker) in (Liveness.READY, Liveness.LATE)
+        return self._registry.get_liveness(worker) in (Liveness.READY, Liveness.LATE)
 
     def _is_excluded(self, worker: str, row_range: RowRange) -> bool:
         return (worker, None) in self._exclusions or (worker, row_range[0]) in self._exclusions
 
     def _create_task(self, worker: str, part: Part) -> Send:
         task = Task(
-            self.ledger.token,
+            self.coverage.token,
             len(self._assignments),
             (-self._job.priority, self._job.submitted_at),
             self._job.snapshot.dataset,
             part,
             Raw(self._request.request),
         )
-        now = self._roster.now
+        now = self._registry.now
         assignment = _Assignment(worker, task, part, now, now)
         self._assignments.append(assignment)
         self.outstanding[task.index] = assignment
-        inventory, version = self._holdings.inventories[worker], self._holdings.versions[worker]
+        inventory, version = self._locations.inventories[worker], self._locations.versions[worker]
         return Send(worker, task, part.pack_ranges(inventory, version))

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 
+from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
     ExchangeRequested,
     FailJob,
@@ -14,8 +15,7 @@ from fewround.coordinator.core.events import (
     StartProgram,
 )
 from fewround.coordinator.core.exchange import ExchangeRun
-from fewround.coordinator.core.holdings import Holdings
-from fewround.coordinator.core.ledger import Discard, Ledger
+from fewround.coordinator.core.inventory_scan import InventoryScan
 from fewround.coordinator.core.planner import Plan, Planner
 from fewround.coordinator.core.reasons import (
     describe_pending_scans,
@@ -23,8 +23,13 @@ from fewround.coordinator.core.reasons import (
     describe_unreachable_rows,
     find_uncommitted_paths,
 )
-from fewround.coordinator.core.roster import LATE_SECONDS, SILENT_SECONDS, Liveness, Roster
-from fewround.coordinator.core.survey import Survey
+from fewround.coordinator.core.row_coverage import Discard, RowCoverage
+from fewround.coordinator.core.worker_registry import (
+    LATE_SECONDS,
+    SILENT_SECONDS,
+    Liveness,
+    WorkerRegistry,
+)
 from fewround.errors import Reason
 from fewround.protocol.messages import Contribution, ScanReply, TaskFailure, Token
 
@@ -34,15 +39,21 @@ _SUBMISSION_MARGIN_SECONDS = 1.0
 
 
 class JobRun:
-    def __init__(self, job: JobOpened, survey: Survey, roster: Roster, holdings: Holdings) -> None:
+    def __init__(
+        self,
+        job: JobOpened,
+        survey: InventoryScan,
+        registry: WorkerRegistry,
+        locations: BlockLocations,
+    ) -> None:
         self.job = job
         self.survey = survey
         self.exchange: ExchangeRun | None = None
         self.is_started = False
         self.delay_reason: Reason | None = None
-        self._roster = roster
-        self._holdings = holdings
-        self._opened_at = roster.now
+        self._registry = registry
+        self._locations = locations
+        self._opened_at = registry.now
         self._delayed_seconds = 0.0
         self._described_ranges: object = None
         self._exchange_count = 0
@@ -55,9 +66,9 @@ class JobRun:
     ) -> list[Send]:
         token = Token(epoch, self.job.job_id, self._exchange_count, request.digest)
         self._exchange_count += 1
-        plan = self._plan or planner.create_plan(self.job.snapshot, self._holdings)
-        ledger = Ledger(token, plan.unassigned_rows, (part for _, part in plan.parts))
-        self.exchange = ExchangeRun(self.job, request, ledger, self._roster, self._holdings)
+        plan = self._plan or planner.create_plan(self.job.snapshot, self._locations)
+        coverage = RowCoverage(token, plan.unassigned_rows, (part for _, part in plan.parts))
+        self.exchange = ExchangeRun(self.job, request, coverage, self._registry, self._locations)
         return self.exchange.start_tasks(plan.parts)
 
     def record_scan(self, worker: str, reply: ScanReply) -> None:
@@ -71,10 +82,10 @@ class JobRun:
             return
         age = requested_at - self._opened_at - _SUBMISSION_MARGIN_SECONDS
         cutoff = reply.received_at - age if age > 0 else math.inf
-        inventory = self._holdings.inventories[worker]
+        inventory = self._locations.inventories[worker]
         if reply.first_inventory and reply.job_id == self.job.job_id:
             inventory = reply.first_inventory
-        elif self._holdings.has_only_blocks_of(worker, self.job.snapshot):
+        elif self._locations.has_only_blocks_of(worker, self.job.snapshot):
             return
         paths = find_uncommitted_paths(inventory, self.job.snapshot, self.job.committed_ids, cutoff)
         if paths:
@@ -105,12 +116,12 @@ class JobRun:
         self._update_delay_reason()
         if self.delay_reason:
             self._delayed_seconds += elapsed_seconds if was_delayed else 0.0
-            scanned_at = max(self._opened_at, self._holdings.rescanned_at)
-            if self.is_started and self._roster.now - scanned_at > _RESCAN_SECONDS:
-                self._holdings.rescanned_at = self._roster.now
+            scanned_at = max(self._opened_at, self._locations.rescanned_at)
+            if self.is_started and self._registry.now - scanned_at > _RESCAN_SECONDS:
+                self._locations.rescanned_at = self._registry.now
                 instructions += [
                     self.survey.request_scan(worker)
-                    for worker in self._roster.list_workers(Liveness.READY)
+                    for worker in self._registry.list_workers(Liveness.READY)
                     if worker in self.survey.answered
                 ]
         return instructions
@@ -129,12 +140,12 @@ class JobRun:
             return []
         if not self.is_started:
             self.is_started = True
-            inventories = self._holdings.inventories
+            inventories = self._locations.inventories
             scanned = [name for name in self.survey.answered if not inventories[name].stall_reason]
             return [StartProgram(job_id, sorted(scanned))]
         if not self.exchange:
             return []
-        if self.exchange.ledger.is_tiled() or self.exchange.has_quorum():
+        if self.exchange.coverage.is_complete() or self.exchange.has_quorum():
             return self._close_exchange(self.exchange)
         return [FailJob(job_id, self.exchange.error)] if self.exchange.error else []
 
@@ -144,7 +155,7 @@ class JobRun:
     def _is_waiting_for_scans(self) -> bool:
         """A responsive worker may be hashing the very files that must refuse the job."""
         is_required = self.job.committed_ids is not None or not self.is_started
-        if self.job.committed_ids is None and self._roster.now - self._opened_at > LATE_SECONDS:
+        if self.job.committed_ids is None and self._registry.now - self._opened_at > LATE_SECONDS:
             is_required = False
         return is_required and self.survey.is_waiting_for(Liveness.READY)
 
@@ -155,10 +166,10 @@ class JobRun:
                 self.delay_reason = describe_unreachable_rows(
                     self.job.snapshot,
                     self.exchange.unreachable,
-                    self._holdings,
+                    self._locations,
                     self.exchange.failure_messages,
                 )
-        elif self._roster.now - self._opened_at > SILENT_SECONDS and self._is_waiting_for_scans():
+        elif self._registry.now - self._opened_at > SILENT_SECONDS and self._is_waiting_for_scans():
             self.delay_reason = describe_pending_scans(self.job.snapshot, list(self.survey.pending))
         else:
             self.delay_reason = None
@@ -166,15 +177,15 @@ class JobRun:
     def _close_exchange(self, exchange: ExchangeRun) -> list[Instruction]:
         cancellations = self.cancel_tasks()
         accepted = sorted(exchange.accepted.values(), key=lambda entry: entry.ranges[0])
-        self._roster.record_speeds(exchange.rows_per_second)
+        self._registry.record_speeds(exchange.rows_per_second)
         discarded = {discard.value: self._discarded.pop(discard, 0) for discard in Discard}
-        ledger = exchange.ledger
+        coverage = exchange.coverage
         parts = [(entry.worker, entry.ranges) for entry in accepted]
-        self._plan = Plan(parts, ledger.get_uncovered_rows())
+        self._plan = Plan(parts, coverage.get_uncovered_rows())
         self.exchange, self.delay_reason, self._delayed_seconds = None, None, 0.0
         return [
             *cancellations,
             ResumeProgram(
-                self.job.job_id, ledger.token, accepted, exchange.covered_row_count, discarded
+                self.job.job_id, coverage.token, accepted, exchange.covered_row_count, discarded
             ),
         ]

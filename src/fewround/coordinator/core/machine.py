@@ -3,6 +3,7 @@
 import itertools
 from collections import Counter, defaultdict
 
+from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
     Event,
     ExchangeRequested,
@@ -18,11 +19,10 @@ from fewround.coordinator.core.events import (
     WorkerConnected,
     WorkerDisconnected,
 )
-from fewround.coordinator.core.holdings import Holdings
+from fewround.coordinator.core.inventory_scan import InventoryScan
 from fewround.coordinator.core.job import JobRun
 from fewround.coordinator.core.planner import Planner
-from fewround.coordinator.core.roster import Liveness, Roster
-from fewround.coordinator.core.survey import Survey
+from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.messages import Contribution, Heartbeat, ScanReply, TaskFailure, TaskRequest
 
 # A job waits while this many jobs of at least its priority run. Several jobs keep the workers busy
@@ -35,29 +35,29 @@ class Core:
 
     def __init__(self, epoch: int) -> None:
         self.epoch = epoch
-        self.roster = Roster()
+        self.registry = WorkerRegistry()
         self.jobs: dict[str, JobRun] = {}
-        self._holdings: defaultdict[str, Holdings] = defaultdict(Holdings)
-        self._surveys: dict[str, Survey] = {}  # those that no job owns, by request id
-        self._planner = Planner(self.roster)
+        self._locations: defaultdict[str, BlockLocations] = defaultdict(BlockLocations)
+        self._surveys: dict[str, InventoryScan] = {}  # those that no job owns, by request id
+        self._planner = Planner(self.registry)
         self._scan_ids = itertools.count(1)
 
     def handle_event(self, event: Event) -> list[Instruction]:
         instructions: list[Instruction] = []
         match event:
             case MessageReceived(worker, Heartbeat()):  # it lets no job or survey advance
-                self.roster.record_message(worker)
+                self.registry.record_message(worker)
                 return instructions
             case MessageReceived():
                 instructions += self._handle_message(event)
             case TimeElapsed(seconds):
-                self.roster.advance_clock(seconds)
+                self.registry.advance_clock(seconds)
                 for survey in self._surveys.values():
                     instructions += survey.check_timeouts()
                 for run in self.jobs.values():
                     instructions += run.check_timeouts(seconds)
             case WorkerConnected(worker, cached_block_ids):
-                self.roster.add_worker(worker)
+                self.registry.add_worker(worker)
                 for block_id in cached_block_ids:
                     self._planner.owners.setdefault((block_id, 0), worker)
                 for survey in self._list_surveys():
@@ -65,7 +65,7 @@ class Core:
                 by_dataset = {survey.dataset: survey for survey in self._list_surveys()}
                 instructions += [survey.request_scan(worker) for survey in by_dataset.values()]
             case WorkerDisconnected(worker):
-                self.roster.remove_worker(worker)
+                self.registry.remove_worker(worker)
                 for survey in self._surveys.values():
                     survey.pending.pop(worker, None)
                 for run in self.jobs.values():
@@ -74,7 +74,7 @@ class Core:
                 dataset = event.snapshot.dataset
                 survey = self._create_survey(dataset, event.job_id)
                 self.jobs[event.job_id] = JobRun(
-                    event, survey, self.roster, self._holdings[dataset]
+                    event, survey, self.registry, self._locations[dataset]
                 )
                 instructions += survey.request_all_scans()
             case ExchangeRequested() if event.job_id in self.jobs:
@@ -94,7 +94,7 @@ class Core:
 
     def _handle_message(self, event: MessageReceived) -> list[Instruction]:
         worker, message = event.worker, event.message
-        self.roster.record_message(worker)
+        self.registry.record_message(worker)
         match message:
             case Contribution() if message.token.job_id in self.jobs:
                 self.jobs[message.token.job_id].record_contribution(worker, message)
@@ -106,11 +106,11 @@ class Core:
             case TaskRequest(token) if token.job_id in self.jobs:
                 exchange = self.jobs[token.job_id].exchange
                 return [*exchange.repeat_task(worker, message)] if exchange else []
-            case ScanReply() if message.dataset in self._holdings:
-                holdings = self._holdings[message.dataset]
-                self.roster.version += holdings.record_scan(worker, message)
-                self._planner.prune_owners(holdings.dropped_ids)
-                if worker in holdings.inventories:
+            case ScanReply() if message.dataset in self._locations:
+                locations = self._locations[message.dataset]
+                self.registry.version += locations.record_scan(worker, message)
+                self._planner.prune_owners(locations.dropped_ids)
+                if worker in locations.inventories:
                     for survey in self._surveys.values():
                         survey.record_reply(worker, message)
                     for run in self.jobs.values():
@@ -133,15 +133,17 @@ class Core:
         for request_id, survey in list(self._surveys.items()):
             if not survey.is_waiting_for(Liveness.READY, Liveness.LATE):
                 del self._surveys[request_id]
-                known = self._holdings[survey.dataset].inventories
+                known = self._locations[survey.dataset].inventories
                 inventories = {worker: known[worker] for worker in sorted(survey.answered)}
                 instructions.append(ReportInventories(request_id, inventories))
         return instructions
 
-    def _create_survey(self, dataset: str, job_id: str | None) -> Survey:
-        return Survey(dataset, job_id, self.roster, self._holdings[dataset], self._scan_ids)
+    def _create_survey(self, dataset: str, job_id: str | None) -> InventoryScan:
+        return InventoryScan(
+            dataset, job_id, self.registry, self._locations[dataset], self._scan_ids
+        )
 
-    def _list_surveys(self) -> list[Survey]:
+    def _list_surveys(self) -> list[InventoryScan]:
         return [*self._surveys.values(), *(run.survey for run in self.jobs.values())]
 
 

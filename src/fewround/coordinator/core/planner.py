@@ -3,11 +3,11 @@
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
-from fewround.coordinator.core.holdings import NO_COPIES, Copies, Holdings
-from fewround.coordinator.core.ledger import RowSet
+from fewround.coordinator.core.block_locations import NO_COPIES, BlockLocations, Copies
 from fewround.coordinator.core.parts import Part
-from fewround.coordinator.core.roster import Liveness, Roster
+from fewround.coordinator.core.row_coverage import RowSet
 from fewround.coordinator.core.scheduler import Owners, Schedule
+from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.messages import count_rows
 
@@ -29,21 +29,21 @@ class _DatasetSchedule:
 
 
 class Planner:
-    def __init__(self, roster: Roster) -> None:
+    def __init__(self, registry: WorkerRegistry) -> None:
         self.owners: Owners = {}
-        self._roster = roster
+        self._registry = registry
         self._schedules: dict[str, _DatasetSchedule] = {}  # by dataset
 
-    def create_plan(self, snapshot: Snapshot, holdings: Holdings) -> Plan:
+    def create_plan(self, snapshot: Snapshot, locations: BlockLocations) -> Plan:
         """Assign the rows that have a ready holder."""
-        ready = self._roster.list_workers(Liveness.READY)
-        copies = {name: holdings.copies[name] for name in ready if name in holdings.copies}
+        ready = self._registry.list_workers(Liveness.READY)
+        copies = {name: locations.copies[name] for name in ready if name in locations.copies}
         empty = Snapshot(snapshot.dataset, "", ())
         saved = self._schedules.pop(snapshot.dataset, None) or _DatasetSchedule(empty)
         if saved.snapshot is snapshot and saved.copies == copies:
-            saved.schedule.rebalance_rows(self._roster.speeds, self.owners)
+            saved.schedule.rebalance_rows(self._registry.speeds, self.owners)
         else:
-            self._update_schedule(saved, snapshot, holdings, copies)
+            self._update_schedule(saved, snapshot, locations, copies)
         parts = saved.schedule.list_parts()
         # The unassigned rows are those that no part has, so an overlap would exceed the total.
         row_count = sum(part.row_count for _, part in parts) + count_rows(saved.unassigned_rows)
@@ -64,7 +64,7 @@ class Planner:
         self,
         saved: _DatasetSchedule,
         snapshot: Snapshot,
-        holdings: Holdings,
+        locations: BlockLocations,
         copies: dict[str, Copies],
     ) -> None:
         ranges, ready = snapshot.ranges_by_block, set(copies)
@@ -75,10 +75,10 @@ class Planner:
         changed_rows = RowSet({key: ranges[key] for key in ranges if key in changed_ids})
         candidates = [
             (row_range, holders)
-            for row_range, all_holders in holdings.find_holders(changed_rows)
+            for row_range, all_holders in locations.find_holders(changed_rows)
             if (holders := [name for name in all_holders if name in ready])
         ]
-        saved.schedule.add_rows(candidates, self._roster.speeds, self.owners)
+        saved.schedule.add_rows(candidates, self._registry.speeds, self.owners)
         rows = RowSet(ranges).copy()
         for _, part in saved.schedule.list_parts():
             rows.remove(part)

@@ -2,7 +2,7 @@
 
 from collections.abc import Container, Mapping, Sequence
 
-from fewround.coordinator.core.holdings import Holdings
+from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.errors import Reason, abbreviate_names, create_reason
 from fewround.protocol.datasets import Inventory, Snapshot
 from fewround.protocol.messages import RowRange, count_rows
@@ -50,16 +50,16 @@ def describe_uncommitted_paths(snapshot: Snapshot, paths: Mapping[str, list[str]
 def describe_unreachable_rows(
     snapshot: Snapshot,
     ranges: Sequence[RowRange],
-    holdings: Holdings,
+    locations: BlockLocations,
     failure_messages: Mapping[str, str],
 ) -> Reason:
     block_ids = {block_id for block_id, _, _ in ranges}
     paths = sorted(block.path for block in snapshot.blocks if block.id in block_ids)
-    holders = sorted({name for _, names in holdings.find_holders(ranges) for name in names})
+    holders = sorted({name for _, names in locations.find_holders(ranges) for name in names})
     path_set = set(paths)
     problems = [
         f"{problem.path} on {worker} ({problem.message})"
-        for worker, inventory in sorted(holdings.inventories.items())
+        for worker, inventory in sorted(locations.inventories.items())
         for problem in inventory.problems
         if problem.path in path_set
     ]
@@ -75,7 +75,7 @@ def describe_unreachable_rows(
         message += f" Unreadable: {abbreviate_names(problems + failures, limit=3)}."
     replaced = {
         file.path
-        for inventory in holdings.inventories.values()
+        for inventory in locations.inventories.values()
         for file in inventory.files
         if file.path in path_set and file.block_id not in snapshot.block_indices
     }

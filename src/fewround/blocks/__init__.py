@@ -1,1 +1,0 @@
-"""Parquet files on a worker: their identity, decoding, the column cache and splitting."""

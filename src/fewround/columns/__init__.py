@@ -1,0 +1,1 @@
+"""Compact columns and the operations on them."""

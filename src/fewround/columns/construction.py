@@ -1,0 +1,267 @@
+"""Compact, lossless columns, made from Arrow arrays or from decoded Parquet pages."""
+
+import sys
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from fewround.columns.memory import allocate_array, copy_array
+from fewround.compilation import compile_function
+from fewround.protocol.rows import Column, ColumnKind
+
+Nulls = NDArray[np.bool_] | None
+
+_MICROSECONDS_PER_UNIT = {"s": 1_000_000, "ms": 1_000, "us": 1}
+_EXACT_DECIMAL_PRECISION = 15  # every integer with this many digits is a float64
+
+
+def select_index_dtype(entry_count: int) -> np.dtype[Any]:
+    return np.min_scalar_type(max(entry_count - 1, 0))
+
+
+def check_dictionary_indices(array: pa.Array | pa.ChunkedArray) -> None:
+    """Raise `pa.ArrowInvalid` for an index outside its dictionary.
+
+    Arrow's Parquet reader returns the indices of a damaged page unchecked, and neither its kernels
+    nor the compiled loops check bounds.
+    """
+    if pa.types.is_dictionary(array.type):
+        array.validate(full=True)
+
+
+def convert_column(array: pa.Array | pa.ChunkedArray) -> Column:
+    """Convert an Arrow array of any type."""
+    check_dictionary_indices(array)
+    if isinstance(array, pa.ChunkedArray):
+        if pa.types.is_dictionary(array.type):  # the union may exceed a narrow index type
+            array = array.cast(pa.dictionary(pa.int32(), array.type.value_type))
+        array = array.combine_chunks()
+    if array.null_count == len(array):
+        return create_null_column(len(array))
+    if isinstance(array, pa.ExtensionArray):
+        array = array.storage
+    if pa.types.is_dictionary(array.type):
+        if _is_text(array.type.value_type) and not array.dictionary.null_count:
+            return _convert_text(array)
+        return convert_column(array.dictionary_decode())
+    if _is_text(array.type):
+        return _convert_text(array.dictionary_encode())
+    if pa.types.is_decimal(array.type) and array.type.scale == 0:
+        # Databases export codes and identifiers in this type, and float64 would merge long ones.
+        with suppress(pa.ArrowInvalid):
+            array = array.cast(pa.decimal128(38)).cast(pa.int64())  # decimal32 has no direct cast
+    kind = _get_numeric_kind(array.type)
+    if kind is None:
+        return create_unsupported_column(len(array))
+    nulls = _get_nulls(array)
+    return create_numeric_column(kind, _convert_numbers(_fill_nulls(array, nulls)), nulls)
+
+
+def _get_numeric_kind(arrow_type: pa.DataType) -> ColumnKind | None:
+    if pa.types.is_integer(arrow_type):
+        return "integer"
+    if pa.types.is_floating(arrow_type) or pa.types.is_decimal(arrow_type):
+        return "float"
+    if pa.types.is_boolean(arrow_type):
+        return "boolean"
+    if pa.types.is_date(arrow_type):
+        return "date"
+    return "timestamp" if pa.types.is_timestamp(arrow_type) else None
+
+
+def create_null_column(row_count: int) -> Column:
+    return Column("integer", np.zeros(row_count, np.uint8), nulls=np.ones(row_count, np.bool_))
+
+
+def create_unsupported_column(row_count: int) -> Column:
+    return Column("unsupported", np.zeros(row_count, np.uint8))
+
+
+def create_numeric_column(kind: ColumnKind, values: NDArray[Any], nulls: Nulls) -> Column:
+    """Store `values` in the fewest bytes. A null row must repeat the value of another row."""
+    minimum, maximum = values.min().item(), values.max().item()
+    if values.dtype.kind != "f":
+        if maximum - minimum < 256:
+            indices = allocate_array(len(values), np.uint8)
+            np.subtract(values, minimum, out=indices, casting="unsafe")
+            dictionary = np.array(range(minimum, maximum + 1), values.dtype)
+            return create_dictionary_column(kind, indices, dictionary, nulls)
+        values = _narrow_integers(values, minimum, maximum)
+    has_bounds = nulls is None and not np.isnan(minimum)
+    return Column(kind, values, nulls=nulls, bounds=(minimum, maximum) if has_bounds else None)
+
+
+def create_dictionary_column(
+    kind: ColumnKind, indices: NDArray[Any], dictionary: NDArray[Any], nulls: Nulls
+) -> Column:
+    """Drop the unused entries of `dictionary`. A null row must repeat the index of another row."""
+    is_used = np.zeros(len(dictionary), np.bool_)
+    used_count = _mark_used_entries(indices, is_used)
+    dtype = select_index_dtype(used_count)
+    if used_count < len(dictionary) or dtype != indices.dtype:
+        new_indices = (is_used.cumsum() - 1).astype(dtype)
+        indices = gather_values(new_indices, indices)
+        dictionary = dictionary[is_used]
+    return Column(kind, indices, dictionary, nulls, is_dictionary_exact=True)
+
+
+def gather_values(
+    dictionary: NDArray[Any], indices: NDArray[Any], output: NDArray[Any] | None = None
+) -> NDArray[Any]:
+    """Return `dictionary[indices]` for valid unsigned `indices`, without widening them first."""
+    if output is None:
+        output = allocate_array(len(indices), dictionary.dtype)
+    word_dtype = f"u{dictionary.itemsize}"  # one compiled function serves all types of a width
+    _gather_words(dictionary.view(word_dtype), indices, output.view(word_dtype))
+    return output
+
+
+def slice_column(column: Column, start: int, stop: int) -> Column:
+    """Return a view of rows `start` to `stop`."""
+    if stop - start == len(column.values):
+        return column
+    nulls = None if column.nulls is None else column.nulls[start:stop]
+    return replace(
+        column,
+        values=column.values[start:stop],
+        nulls=nulls if nulls is not None and nulls.any() else None,
+        is_dictionary_exact=False,
+        bounds=None,
+    )
+
+
+def concatenate_columns(parts: Sequence[Column]) -> Column | None:
+    """Join columns that are not slices. Return None unless all have values of one type."""
+    storage_types = set(map(_get_storage_type, parts))
+    if len(storage_types) > 1 or None in storage_types:
+        return None
+    nulls = None
+    if any(part.nulls is not None for part in parts):
+        nulls = np.concatenate(
+            [np.zeros(len(p.values), np.bool_) if p.nulls is None else p.nulls for p in parts]
+        )
+    labels: dict[str, int] = {}
+    arrays = []
+    for part in parts:
+        entries = part.dictionary
+        if entries is not None and part.kind == "string":
+            indices = [labels.setdefault(label, len(labels)) for label in entries.tolist()]
+            entries = np.array(indices, np.uint32)
+        arrays.append(part.values if entries is None else entries.take(part.values))
+    dtype = np.result_type(*{array.dtype for array in arrays})
+    values = np.concatenate(arrays, out=allocate_array(sum(map(len, arrays)), dtype))
+    if labels:
+        column = create_dictionary_column("string", values, np.array(list(labels), object), nulls)
+    else:
+        column = create_numeric_column(parts[0].kind, values, nulls)
+    return replace(column, is_partition=parts[0].is_partition)
+
+
+def _get_storage_type(column: Column) -> tuple[object, ...] | None:
+    """Return what must be equal for a lossless concatenation, or None for a column of no values."""
+    if column.kind == "unsupported" or (column.nulls is not None and column.nulls.all()):
+        return None
+    dtype = (column.values if column.dictionary is None else column.dictionary).dtype
+    can_widen = dtype.kind in "iu" and dtype != np.uint64
+    return column.kind, column.is_partition, None if can_widen else dtype.str
+
+
+def count_column_bytes(column: Column) -> int:
+    arrays = (column.values, column.dictionary, column.nulls)
+    byte_count = sum(array.nbytes for array in arrays if array is not None)
+    if column.kind == "string" and column.dictionary is not None:
+        byte_count += sum(map(sys.getsizeof, column.dictionary))
+    return byte_count
+
+
+@compile_function
+def _gather_words(dictionary: NDArray[Any], indices: NDArray[Any], output: NDArray[Any]) -> None:
+    for row in range(len(indices)):
+        output[row] = dictionary[indices[row]]
+
+
+@compile_function
+def _mark_used_entries(indices: NDArray[Any], is_used: NDArray[np.bool_]) -> int:
+    """Return the number of distinct `indices`, reading only until every entry has occurred."""
+    used_count = 0
+    for index in indices:
+        if not is_used[index]:
+            is_used[index] = True
+            used_count += 1
+            if used_count == len(is_used):
+                break
+    return used_count
+
+
+def _is_text(arrow_type: pa.DataType) -> bool:
+    """Binary counts as text, because Hive and Impala write strings without an annotation."""
+    strings = (pa.string(), pa.large_string(), pa.string_view())
+    return arrow_type in (*strings, pa.binary(), pa.large_binary(), pa.binary_view())
+
+
+def _view_numbers(array: pa.Array) -> NDArray[Any]:
+    return np.from_dlpack(array)  # `to_numpy` would import pandas
+
+
+def _get_nulls(array: pa.Array) -> Nulls:
+    if not array.null_count:
+        return None
+    return _view_numbers(array.is_null().cast(pa.uint8())).astype(np.bool_)
+
+
+def _fill_nulls(array: pa.Array, nulls: Nulls) -> pa.Array:
+    return array if nulls is None else array.fill_null(array[int(nulls.argmin())])
+
+
+def _convert_text(array: pa.DictionaryArray) -> Column:
+    try:
+        labels = array.dictionary.cast(pa.large_string()).to_pylist()
+    except pa.ArrowInvalid:
+        return create_unsupported_column(len(array))  # binary data that is not text
+    nulls = _get_nulls(array)
+    wide_indices = _view_numbers(_fill_nulls(array.indices, nulls))
+    indices = copy_array(wide_indices, select_index_dtype(len(labels)))
+    return create_dictionary_column("string", indices, np.array(labels, object), nulls)
+
+
+def _convert_numbers(array: pa.Array) -> NDArray[Any]:
+    arrow_type = array.type
+    if pa.types.is_decimal(arrow_type):
+        return _convert_decimals(array)
+    if pa.types.is_timestamp(arrow_type):
+        ticks = _view_numbers(array.view(pa.int64()))
+        if arrow_type.unit == "ns":
+            return np.asarray(ticks // 1000)
+        return np.asarray(ticks * _MICROSECONDS_PER_UNIT[arrow_type.unit])
+    if pa.types.is_date(arrow_type):
+        array = array.cast(pa.date32(), safe=False).view(pa.int32())
+    elif pa.types.is_boolean(arrow_type):
+        array = array.cast(pa.uint8())
+    elif pa.types.is_float16(arrow_type):
+        array = array.cast(pa.float32())
+    view = _view_numbers(array)
+    return copy_array(view, view.dtype)  # `view` may retain a much larger buffer
+
+
+def _convert_decimals(array: pa.Array) -> NDArray[np.float64]:
+    """Round each decimal to the nearest float64, which Arrow's own cast does not guarantee."""
+    precision, scale = array.type.precision, array.type.scale
+    if not 0 <= scale <= precision <= _EXACT_DECIMAL_PRECISION:
+        return _convert_numbers(array.cast(pa.string()).cast(pa.float64()))
+    unscaled: NDArray[np.int64] = _view_numbers(
+        array.cast(pa.decimal64(precision, scale)).view(pa.int64())
+    )
+    return unscaled.astype(np.float64) / float(10**scale)
+
+
+def _narrow_integers(values: NDArray[Any], minimum: int, maximum: int) -> NDArray[Any]:
+    for dtype in (np.int16, np.int32):
+        limits = np.iinfo(dtype)
+        if limits.bits < 8 * values.itemsize and limits.min <= minimum and maximum <= limits.max:
+            return copy_array(values, dtype)
+    return values

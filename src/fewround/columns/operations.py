@@ -1,0 +1,138 @@
+"""Operations on a `Column` that work on its dictionary instead of its rows where possible."""
+
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from fewround.columns.row_loops import find_used_entries, gather_entries
+from fewround.protocol.aggregate import FloatArray, Label
+from fewround.protocol.rows import Column
+
+MICROSECONDS_PER_DAY = 86_400_000_000
+NUMERIC_KINDS = ("integer", "float", "boolean")
+TIME_KINDS = ("date", "timestamp")
+
+_MAXIMUM_DENSE_RANGE = 2**16
+
+
+def get_entries(column: Column) -> NDArray[Any]:
+    """Return the dictionary if there is one, otherwise the values."""
+    return column.values if column.dictionary is None else column.dictionary
+
+
+def get_values(column: Column) -> NDArray[Any]:
+    """Return each row's value."""
+    if column.dictionary is None:
+        return column.values
+    if column.dictionary.dtype == object:
+        return column.dictionary.take(column.values)
+    return gather_entries(column.dictionary, column.values)
+
+
+def get_float_values(column: Column) -> FloatArray:
+    return np.asarray(get_values(column), dtype=np.float64)
+
+
+def is_entirely_null(column: Column) -> bool:
+    return column.nulls is not None and bool(column.nulls.all())
+
+
+def count_rows(column: Column, is_counted: NDArray[np.bool_]) -> int:
+    """Count the rows that are not null and whose entry in `get_entries(column)` `is_counted`."""
+    if not is_counted.any():
+        return 0
+    rows = is_counted if column.dictionary is None else is_counted.take(column.values)
+    return int(np.count_nonzero(rows if column.nulls is None else rows & ~column.nulls))
+
+
+def mark_nan_as_null(column: Column) -> Column:
+    entries = get_entries(column)
+    if entries.dtype.kind != "f" or column.bounds is not None or not np.isnan(entries.min()):
+        return column
+    is_nan = np.isnan(entries)
+    rows = is_nan if column.dictionary is None else is_nan.take(column.values)
+    nulls = rows if column.nulls is None else rows | column.nulls
+    return replace(column, nulls=nulls if nulls.any() else None, is_dictionary_exact=False)
+
+
+def select_rows(column: Column, row_indices: NDArray[np.integer[Any]]) -> Column:
+    row_indices = row_indices.astype(np.uint32, copy=False)
+    nulls = None if column.nulls is None else gather_entries(column.nulls, row_indices)
+    values = gather_entries(column.values, row_indices)
+    nulls = nulls if nulls is not None and nulls.any() else None
+    return Column(column.kind, values, column.dictionary, nulls, is_partition=column.is_partition)
+
+
+def index_column(column: Column) -> Column:
+    """Return the same rows with a dictionary. Narrow integers are not copied."""
+    if column.dictionary is not None:
+        return column
+    values = column.values
+    if values.dtype.kind in "iu":
+        has_exact_bounds = column.bounds is not None and values.itemsize < 8
+        low, high = map(int, (has_exact_bounds and column.bounds) or (values.min(), values.max()))
+        size_limit = min(max(len(values), 256), _MAXIMUM_DENSE_RANGE)
+        if low >= 0 and values.itemsize <= 2 and high < size_limit:
+            dictionary = np.arange(high + 1, dtype=values.dtype)
+            return Column(column.kind, values.view(f"u{values.itemsize}"), dictionary, column.nulls)
+        if high - low < size_limit:
+            index_type = np.min_scalar_type(high - low)
+            minimum = values.dtype.type(low)
+            indices = values.astype(index_type) - minimum.astype(index_type)  # modular
+            dictionary = np.arange(high - low + 1).astype(values.dtype) + minimum
+            return Column(column.kind, indices, dictionary, column.nulls)
+    # Arrow's buffers are used directly because its conversions import pandas.
+    buffers = [None, pa.py_buffer(values)]
+    array = pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), buffers)
+    encoded = array.dictionary_encode()
+    dictionary = np.frombuffer(
+        encoded.dictionary.buffers()[1], values.dtype, len(encoded.dictionary)
+    )
+    wide_indices = np.frombuffer(encoded.indices.buffers()[1], np.uint32, len(values))
+    indices = wide_indices.astype(np.min_scalar_type(len(dictionary)))
+    return Column(column.kind, indices, dictionary, column.nulls, column.nulls is None)
+
+
+def get_used_entries(column: Column) -> NDArray[Any]:
+    """Return the entries that occur in rows that are not null."""
+    if column.is_dictionary_exact:
+        return get_entries(column)
+    values = column.values if column.nulls is None else column.values[~column.nulls]
+    if column.dictionary is None:
+        return values
+    return column.dictionary[find_used_entries(values, len(column.dictionary))]
+
+
+def get_range(column: Column) -> tuple[float, float]:
+    """Return the extremes of the rows that are not null, of which there must be one."""
+    if column.bounds is not None:
+        return float(column.bounds[0]), float(column.bounds[1])
+    entries = get_used_entries(column)
+    return float(entries.min()), float(entries.max())
+
+
+def convert_to_labels(kind: str, entries: NDArray[Any]) -> list[Label]:
+    """Return the label of each entry, which does not depend on how a file stores the value."""
+    if kind in TIME_KINDS:
+        times = entries.astype(np.int64).astype("datetime64[D]" if kind == "date" else "M8[us]")
+        return list(np.datetime_as_string(times, unit="auto").tolist())
+    if entries.dtype.kind == "f":
+        return [_convert_float(value) for value in entries.tolist()]
+    return list(entries.tolist())
+
+
+def find_float32_alias(constant: float) -> float | None:
+    """Return the other value whose label is `constant`, such as 0.10000000149 for 0.1."""
+    alias = float(np.float32(constant)) if abs(constant) < 2**63 else constant
+    return alias if alias != constant and _convert_float(alias) == constant else None
+
+
+def _convert_float(value: float) -> int | float:
+    """Return an integer if possible, and 0.1 for the float32 that is nearest to 0.1."""
+    if value.is_integer() and abs(value) < 2**63:
+        return int(value)
+    shortened = float(f"{value:.6g}")
+    return shortened if abs(value) < 2**63 and float(np.float32(shortened)) == value else value

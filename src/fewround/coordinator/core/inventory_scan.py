@@ -1,0 +1,65 @@
+"""One scan of a dataset on every worker."""
+
+from collections.abc import Iterator
+
+from fewround.coordinator.core.block_locations import BlockLocations
+from fewround.coordinator.core.events import Send
+from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
+from fewround.protocol.messages import Scan, ScanReply
+
+RETRANSMISSION_SECONDS = 10.0
+
+
+class InventoryScan:
+    """Tracks which workers have scanned the dataset since the survey began."""
+
+    def __init__(
+        self,
+        dataset: str,
+        job_id: str | None,
+        registry: WorkerRegistry,
+        locations: BlockLocations,
+        scan_ids: Iterator[int],
+    ) -> None:
+        self.dataset = dataset
+        self.pending: dict[str, float] = {}  # by worker, when its scan was first requested
+        self.answered: set[str] = set()
+        self._job_id = job_id
+        self._registry = registry
+        self._locations = locations
+        self._scan_ids = scan_ids
+        self._first_scan_id = next(scan_ids)
+        self._retransmitted_at = registry.now
+
+    def expect_reply(self, worker: str) -> None:
+        """Wait for the worker's next scan of the dataset, whichever survey requests it."""
+        if worker not in self.answered:
+            self.pending.setdefault(worker, self._registry.now)
+
+    def request_scan(self, worker: str) -> Send:
+        self.expect_reply(worker)
+        version = self._locations.versions.get(worker)
+        scan_id, is_pending = next(self._scan_ids), worker in self.pending
+        return Send(worker, Scan(scan_id, self.dataset, version, self._job_id, is_pending))
+
+    def request_all_scans(self) -> list[Send]:
+        return [self.request_scan(worker) for worker in self._registry.list_workers(*Liveness)]
+
+    def record_reply(self, worker: str, reply: ScanReply) -> float | None:
+        """Return when the scan was requested, if `reply` is the worker's first fresh one."""
+        is_fresh = reply.dataset == self.dataset and reply.scan_id > self._first_scan_id
+        if not is_fresh or worker not in self.pending:
+            return None
+        self.answered.add(worker)
+        return self.pending.pop(worker)
+
+    def check_timeouts(self) -> list[Send]:
+        for worker, requested_at in self.pending.items():
+            self._registry.check_reply(worker, requested_at)
+        if self._registry.now - self._retransmitted_at <= RETRANSMISSION_SECONDS:
+            return []
+        self._retransmitted_at = self._registry.now
+        return [self.request_scan(worker) for worker in self.pending]
+
+    def is_waiting_for(self, *states: Liveness) -> bool:
+        return any(self._registry.get_liveness(worker) in states for worker in self.pending)

@@ -1,0 +1,81 @@
+"""Which workers are connected, whether they respond, and how fast they compute."""
+
+import statistics
+from collections.abc import Mapping
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from fewround.protocol.messages import BUSY_HEARTBEAT_SECONDS, IDLE_HEARTBEAT_SECONDS
+
+LATE_SECONDS = 3 * BUSY_HEARTBEAT_SECONDS
+SILENT_SECONDS = 4 * IDLE_HEARTBEAT_SECONDS
+_SPEED_SMOOTHING = 0.25
+
+
+class Liveness(Enum):
+    READY = auto()
+    LATE = auto()  # owes a reply and has missed heartbeats: its rows go to other holders
+    SILENT = auto()  # treated as absent, although its connection is open
+
+
+@dataclass(slots=True)
+class _Worker:
+    last_message_time: float
+    liveness: Liveness = Liveness.READY
+
+
+class WorkerRegistry:
+    """The connected workers. Suspicion only redirects work: a late worker's sums stay valid."""
+
+    def __init__(self) -> None:
+        self.now = 0.0
+        self.version = 0  # increases when a worker's liveness or locations change
+        self.speeds: dict[str, float] = {}  # relative to the median worker
+        self._workers: dict[str, _Worker] = {}
+
+    def add_worker(self, name: str) -> None:
+        self._workers[name] = _Worker(self.now)
+        self.version += 1
+
+    def remove_worker(self, name: str) -> None:
+        del self._workers[name]
+        self.version += 1
+
+    def get_liveness(self, name: str) -> Liveness | None:
+        """Return None for a worker that is not connected."""
+        worker = self._workers.get(name)
+        return worker.liveness if worker else None
+
+    def list_workers(self, *states: Liveness) -> list[str]:
+        return [name for name, worker in self._workers.items() if worker.liveness in states]
+
+    def record_message(self, name: str) -> None:
+        worker = self._workers[name]
+        worker.last_message_time = self.now
+        self._set_liveness(worker, Liveness.READY)
+
+    def advance_clock(self, seconds: float) -> None:
+        self.now += seconds
+        for worker in self._workers.values():
+            if self.now - worker.last_message_time > SILENT_SECONDS:
+                self._set_liveness(worker, Liveness.SILENT)
+
+    def check_reply(self, name: str, requested_at: float) -> None:
+        """Mark a worker as late if it owes a reply since `requested_at` and sends nothing."""
+        worker = self._workers[name]
+        is_overdue = self.now - max(worker.last_message_time, requested_at) > LATE_SECONDS
+        if is_overdue and worker.liveness is Liveness.READY:
+            self._set_liveness(worker, Liveness.LATE)
+
+    def record_speeds(self, rows_per_second: Mapping[str, float]) -> None:
+        if not rows_per_second:
+            return
+        median = statistics.median(rows_per_second.values())
+        for name, rate in rows_per_second.items():
+            previous = self.speeds.get(name, 1.0)
+            self.speeds[name] = previous * (rate / median / previous) ** _SPEED_SMOOTHING
+
+    def _set_liveness(self, worker: _Worker, liveness: Liveness) -> None:
+        if worker.liveness is not liveness:
+            worker.liveness = liveness
+            self.version += 1

@@ -1,0 +1,1 @@
+"""Which rows a commit takes: a snapshot's difference and the rules that check it."""

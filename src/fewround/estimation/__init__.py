@@ -1,1 +1,0 @@
-"""Local fits, the pilot, Newton rounds, the certificate and inference. No I/O."""

@@ -1,0 +1,1 @@
+"""Row-wise expressions: their syntax and their evaluation."""

@@ -1,0 +1,132 @@
+"""Operators that map each distinct value of one operand to a label, a number or a flag."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+import xxhash
+
+from fewround.columns.operations import (
+    NUMERIC_KINDS,
+    TIME_KINDS,
+    convert_to_labels,
+    count_rows,
+    find_float32_alias,
+    get_entries,
+    index_column,
+)
+from fewround.columns.row_loops import compute_hashes, find_band_indices
+from fewround.expressions.nodes import Expression
+from fewround.expressions.operands import (
+    KIND_NAMES,
+    Array,
+    EvaluationError,
+    apply_function,
+    convert_to_microseconds,
+    index_narrow_integers,
+    require_kinds,
+)
+from fewround.protocol.aggregate import Label
+from fewround.protocol.rows import Column
+
+
+def _convert_keys(expression: Expression, column: Column, keys: Sequence[Label]) -> list[Label]:
+    """Return `keys` as labels of `column`, if they have its type."""
+    is_numeric = column.kind in NUMERIC_KINDS
+    if any(isinstance(key, str) == is_numeric for key in keys):
+        problem = (
+            f"each row has {KIND_NAMES[column.kind]}; write the listed values"
+            f" {'without' if is_numeric else 'in'} quotes"
+        )
+        raise EvaluationError(problem, expression)
+    if column.kind not in TIME_KINDS:
+        return list(keys)
+    times = [
+        convert_to_microseconds(expression, Column("string", np.array(k, object))) for k in keys
+    ]
+    return convert_to_labels("timestamp", np.array([time.values for time in times]))
+
+
+def _test_membership(expression: Expression, column: Column) -> Column:
+    if column.dictionary is None and column.values.dtype.kind in "iu" and column.kind == "integer":
+        keys = [key for key in expression.constants if type(key) is int]
+        if len(keys) == len(expression.constants):
+            return apply_function("boolean", partial(np.isin, test_elements=keys), [column])
+    column = index_column(column)
+    members = set(_convert_keys(expression, column, expression.constants))
+    labels = convert_to_labels(column.kind, get_entries(column))
+    return apply_function(
+        "boolean", lambda _: np.array([label in members for label in labels]), [column]
+    )
+
+
+def _map_labels(expression: Expression, column: Column) -> Column:
+    """Evaluate `group` or `lookup`. `constants` are the default, then each key and its result."""
+    default, *pairs = expression.constants
+    mapping = dict(zip(_convert_keys(expression, column, pairs[::2]), pairs[1::2], strict=True))
+    column = index_column(column)
+    labels = convert_to_labels(column.kind, get_entries(column))
+    if expression.operator == "group":
+        groups = [mapping.get(label, label if default is None else default) for label in labels]
+        return apply_function("string", lambda _: np.array(groups, object), [column])
+    numbers = np.array([mapping.get(label, default) for label in labels], np.float64)
+    if row_count := count_rows(column, np.isnan(numbers)):
+        problem = "a value is not a key of lookup(); add it, or pass default="
+        raise EvaluationError(problem, expression, row_count)
+    return apply_function("float", lambda _: numbers, [column])
+
+
+def _assign_bands(expression: Expression, column: Column) -> Column:
+    """Evaluate `cut`. `constants` are `right`, `include_lowest`, then edges between labels."""
+    require_kinds(expression, [column], NUMERIC_KINDS, "a number")
+    is_right_closed, includes_lowest, *bands = expression.constants
+    edges = np.array(bands[::2], np.float64)
+    # Band k holds the values with thresholds[k] < value <= thresholds[k + 1].
+    lowered = slice(int(bool(includes_lowest)) if is_right_closed else None)
+    thresholds = edges.copy()
+    thresholds[lowered] = np.nextafter(edges[lowered], -np.inf)
+    # A row that stores an edge such as 0.1 as float32 belongs to the band of that edge.
+    aliases = np.array([find_float32_alias(edge) or np.nan for edge in edges.tolist()])
+    aliases[(aliases > thresholds) == (edges > thresholds)] = np.nan
+    column = index_narrow_integers(column)
+    indices = find_band_indices(get_entries(column), thresholds, aliases)
+    labels = np.array(bands[1::2], object)
+    if indices.max() >= len(labels):
+        is_outside = indices >= len(labels)
+        if row_count := count_rows(column, is_outside):
+            problem = "a value is outside the edges of cut(); extend them, such as to -inf and inf"
+            raise EvaluationError(problem, expression, row_count)
+        indices[is_outside] = 0
+    if column.dictionary is None:
+        return Column("string", indices, labels, column.nulls)
+    return replace(column, kind="string", dictionary=labels[indices])
+
+
+def _compute_hash(expression: Expression, column: Column) -> Column:
+    """Return 32 bits that depend only on the value and the seed. Saved fits rely on them."""
+
+    def compute(entries: Array) -> Array:
+        if column.kind == "string":
+            digests = (xxhash.xxh3_64_intdigest(str(text).encode()) for text in entries)
+            bits = np.fromiter(digests, np.uint64, len(entries))
+        elif entries.dtype.kind == "f":
+            numbers = entries.astype(np.float64)
+            integers = numbers.astype(np.int64)
+            bits = np.where(integers == numbers, integers, numbers.view(np.int64)).view(np.uint64)
+        else:
+            bits = entries.view(np.uint64) if entries.itemsize == 8 else entries.astype(np.uint64)
+        return compute_hashes(bits, int(str(expression.constants[0])))
+
+    if column.kind in TIME_KINDS:
+        column = convert_to_microseconds(expression, column)
+    return apply_function("integer", compute, [column])
+
+
+LABEL_OPERATORS: dict[str, Callable[[Expression, Column], Column]] = {
+    "in": _test_membership,
+    "group": _map_labels,
+    "lookup": _map_labels,
+    "cut": _assign_bands,
+    "hash": _compute_hash,
+}

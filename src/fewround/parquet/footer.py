@@ -1,0 +1,88 @@
+"""The location and codec of each column chunk, parsed from a file's footer.
+
+pyarrow's `RowGroupMetaData.column` has the same facts, but it aborts the process if the chunk is
+encrypted or its metadata is invalid.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fewround.compilation import compile_function
+from fewround.parquet.bit_packing import ZERO, Bytes
+from fewround.parquet.thrift import ABSENT, Fields, create_fields, parse_struct, read_list_header
+
+# Values of CompressionCodec and Type in parquet.thrift.
+UNCOMPRESSED, SNAPPY, GZIP, ZSTD = 0, 1, 2, 6
+PHYSICAL_TYPES = {"INT32": 1, "INT64": 2, "FLOAT": 4, "DOUBLE": 5, "BYTE_ARRAY": 6}
+
+# Field ids of FileMetaData, RowGroup, ColumnChunk and ColumnMetaData.
+_SCHEMA, _ROW_GROUPS = 2, 4
+_COLUMNS, _ROW_COUNT = 1, 3
+_CRYPTO_METADATA = 8
+_TYPE, _CODEC, _STORED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 1, 4, 7, 9, 11
+
+_ROW_COUNT_FIELD_BYTES = 12  # at most, with the header of the next field
+
+
+class ChunkLocation(NamedTuple):
+    """A range of file offsets. It is empty if the footer does not describe a plain chunk."""
+
+    start: int
+    stop: int
+    codec: int
+    physical_type: int  # repeats the type in the schema, unless the footer is damaged
+
+
+def list_row_groups(footer: Bytes) -> tuple[list[int], bytes]:
+    """Return the row count of each row group, and bytes that are equal only for equal schemas."""
+    row_counts = np.empty(len(footer) // 8, np.int64)
+    group_count, start, stop = _fill_row_counts(footer, row_counts, create_fields())
+    return row_counts[:group_count].tolist(), footer[:start].tobytes() + footer[stop:-8].tobytes()
+
+
+def locate_chunks(footer: Bytes, group_count: int, column_count: int) -> NDArray[np.int64]:
+    """Return the fields of a `ChunkLocation` for each row group and leaf column."""
+    locations = np.zeros((group_count, column_count, len(ChunkLocation._fields)), np.int64)
+    _fill_locations(footer, locations, create_fields())
+    return locations
+
+
+@compile_function
+def _fill_row_counts(
+    footer: Bytes, row_counts: NDArray[np.int64], fields: Fields
+) -> tuple[int, int, int]:
+    """Return the number of row groups, and a range of `footer` that describes only rows."""
+    parse_struct(footer, ZERO, fields)
+    groups_start = fields[0, _ROW_GROUPS]
+    element_count, _, start = read_list_header(footer, fields[0, _SCHEMA])
+    for _ in range(min(element_count, len(footer))):
+        start = parse_struct(footer, start, fields)
+    group_count, _, stop = read_list_header(footer, groups_start)
+    group_count = min(group_count, len(row_counts))
+    for group in range(group_count):
+        stop = parse_struct(footer, stop, fields)
+        row_counts[group] = fields[0, _ROW_COUNT]
+    if 0 < start < groups_start <= min(start + _ROW_COUNT_FIELD_BYTES, stop):
+        return group_count, start, stop
+    return group_count, 0, 0
+
+
+@compile_function
+def _fill_locations(footer: Bytes, locations: NDArray[np.int64], fields: Fields) -> None:
+    parse_struct(footer, ZERO, fields)
+    group_count, _, group_position = read_list_header(footer, fields[0, _ROW_GROUPS])
+    for group in range(min(group_count, len(locations))):
+        group_position = parse_struct(footer, group_position, fields)
+        column_count, _, position = read_list_header(footer, fields[0, _COLUMNS])
+        for column in range(min(column_count, locations.shape[1])):
+            position = parse_struct(footer, position, fields)
+            start, dictionary_start = fields[1, _DATA_OFFSET], fields[1, _DICTIONARY_OFFSET]
+            if 0 < dictionary_start < start:
+                start = dictionary_start
+            if position >= 0 and fields[0, _CRYPTO_METADATA] == ABSENT:
+                locations[group, column, 0] = start
+                locations[group, column, 1] = start + fields[1, _STORED_SIZE]
+                locations[group, column, 2] = fields[1, _CODEC]
+                locations[group, column, 3] = fields[1, _TYPE]

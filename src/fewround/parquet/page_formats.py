@@ -1,0 +1,190 @@
+"""What the compiled decoder supports, and the steps between stored pages and a column."""
+
+import zlib
+from typing import Any, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from fewround.columns.construction import (
+    Nulls,
+    create_dictionary_column,
+    create_null_column,
+    create_numeric_column,
+    gather_values,
+)
+from fewround.columns.memory import allocate_array, copy_array
+from fewround.parquet.bit_packing import PADDING_BYTES, Bytes, read_varint
+from fewround.parquet.footer import GZIP, PHYSICAL_TYPES, SNAPPY, UNCOMPRESSED, ZSTD
+from fewround.parquet.labels import NO_LABEL_TABLE, create_label_table, get_label_entries
+from fewround.parquet.page_headers import (
+    CHECKSUM,
+    CONTENT,
+    DECODED_SIZE,
+    DICTIONARY,
+    IS_COMPRESSED,
+    LEVEL_SIZE,
+    OFFSET,
+    STORED_SIZE,
+    VALUE_COUNT,
+    Pages,
+)
+from fewround.parquet.pages import ZSTD_CONTEXT, decode_chunk_values
+from fewround.protocol.rows import Column, ColumnKind
+
+_SNAPPY_CODEC = pa.Codec("snappy")
+_GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
+
+# By physical type and Arrow type: the kind and the dtype of the stored values.
+_FORMATS: dict[tuple[str, str], tuple[ColumnKind, type]] = {
+    **{("INT32", f"int{bits}"): ("integer", np.int32) for bits in (8, 16, 32)},
+    **{("INT32", f"uint{bits}"): ("integer", np.uint32) for bits in (8, 16, 32)},
+    **{("BYTE_ARRAY", name): ("string", np.uint32) for name in ("string", "large_string")},
+    ("INT32", "date32[day]"): ("date", np.int32),
+    ("INT64", "int64"): ("integer", np.int64),
+    ("INT64", "uint64"): ("integer", np.uint64),
+    ("INT64", "timestamp[us]"): ("timestamp", np.int64),
+    ("FLOAT", "float"): ("float", np.float32),
+    ("DOUBLE", "double"): ("float", np.float64),
+}
+
+
+class UnsupportedChunkError(Exception):
+    """The chunk is unusual or invalid. Arrow decodes it, or reports what is wrong."""
+
+
+class ValueFormat(NamedTuple):
+    kind: ColumnKind
+    dtype: np.dtype[Any]  # for strings, that of their codes
+    physical_type: int
+    is_optional: bool
+
+    def check_chunk(self, codec: int, physical_type: int) -> None:
+        if physical_type != self.physical_type or codec not in (UNCOMPRESSED, SNAPPY, GZIP, ZSTD):
+            raise UnsupportedChunkError
+
+
+class DecodedPages(NamedTuple):
+    values: NDArray[Any]  # of the rows that are not null; indices if there is a dictionary
+    dictionary: NDArray[Any] | None
+    levels: Bytes  # if some row is null: 0 for each null row, and 1 for the others
+    row_count: int
+
+    def create_column(self, kind: ColumnKind, start: int, stop: int) -> Column:
+        """Return rows `start` to `stop`."""
+        values = self.values
+        nulls: Nulls = None
+        if len(values) < self.row_count:
+            nulls = self.levels[start:stop] == 0
+            if nulls.all():
+                return create_null_column(stop - start)
+            positions = (~nulls).cumsum(dtype=np.uint32)
+            np.maximum(positions, 1, out=positions)
+            positions -= 1
+            values = gather_values(values[np.count_nonzero(self.levels[:start]) :], positions)
+            nulls = nulls if nulls.any() else None
+        elif self.row_count > stop - start:
+            values = copy_array(values[start:stop], values.dtype)
+        if self.dictionary is None:
+            return create_numeric_column(kind, values, nulls)
+        return create_dictionary_column(kind, values, self.dictionary, nulls)
+
+
+def find_value_format(column: pq.ColumnSchema, arrow_type: pa.DataType) -> ValueFormat | None:
+    if pa.types.is_dictionary(arrow_type):
+        arrow_type = arrow_type.value_type
+    if (found := _FORMATS.get((column.physical_type, str(arrow_type)))) is None:
+        return None
+    is_optional = column.max_definition_level > 0
+    return ValueFormat(
+        found[0], np.dtype(found[1]), PHYSICAL_TYPES[column.physical_type], is_optional
+    )
+
+
+def prepare_pages(data: Bytes, pages: Pages, codec: int) -> tuple[Bytes, int]:
+    """Return the input and the Zstandard context of the page loop. `pages` may be modified."""
+    if pages[:, CHECKSUM].max() >= 0:
+        for offset, size, checksum in pages[:, [OFFSET, STORED_SIZE, CHECKSUM]].tolist():
+            if checksum >= 0 and zlib.crc32(data.data[offset : offset + size]) != checksum:
+                raise UnsupportedChunkError
+    if codec in (SNAPPY, GZIP):
+        return _decompress_pages(data, pages, codec), 0
+    return data, ZSTD_CONTEXT.address if codec == ZSTD else 0
+
+
+def decode_values(
+    value_format: ValueFormat, data: Bytes, pages: Pages, page_stops: NDArray[np.int64], codec: int
+) -> DecodedPages:
+    """Decode the pages of several chunks, which end at `page_stops`, into one array of values."""
+    data, context = prepare_pages(data, pages, codec)
+    is_dictionary, counts = pages[:, CONTENT] == DICTIONARY, pages[:, VALUE_COUNT]
+    row_count, entry_count = int(counts[~is_dictionary].sum()), int(counts.max())
+    is_text, item_size = value_format.kind == "string", value_format.dtype.itemsize
+    label_table = create_label_table() if is_text else NO_LABEL_TABLE
+    values = allocate_array(row_count, value_format.dtype)
+    levels = allocate_array((row_count + PADDING_BYTES) * value_format.is_optional, np.uint8)
+    page_size = int(pages[:, DECODED_SIZE].max())
+    scratch, entries, indices, codes = (
+        allocate_array(size, np.uint8)
+        for size in (page_size, page_size, 4 * row_count + PADDING_BYTES, 4 * entry_count * is_text)
+    )
+    buffers = (scratch, entries, indices, codes, values.view(np.uint8), item_size, levels)
+    value_count = decode_chunk_values(data, pages, page_stops, context, *buffers, *label_table)
+    if value_count < 0:
+        raise UnsupportedChunkError
+    labels = parse_strings(*get_label_entries(*label_table)) if is_text else None
+    return DecodedPages(values[:value_count], labels, levels, row_count)
+
+
+def parse_strings(entries: Bytes, entry_count: int) -> NDArray[np.object_]:
+    content, labels, position = entries.tobytes(), [], 0
+    try:
+        while position < len(content):
+            start = position + 4
+            position = start + int.from_bytes(content[position:start], "little")
+            labels.append(content[start:position].decode())
+    except UnicodeDecodeError as error:
+        raise UnsupportedChunkError from error
+    if position != len(content) or len(labels) != entry_count:
+        raise UnsupportedChunkError
+    return np.array(labels, object)
+
+
+def _decompress_pages(data: Bytes, pages: Pages, codec: int) -> Bytes:
+    """Return the decompressed pages, and make the table `pages` refer to them."""
+    sizes = pages[:, DECODED_SIZE]
+    output = allocate_array(int(sizes.sum()), np.uint8)
+    source, target, position = data.data, output.data, 0
+    decompress = _decompress_snappy if codec == SNAPPY else _decompress_gzip
+    fields = pages[:, [OFFSET, STORED_SIZE, DECODED_SIZE, LEVEL_SIZE, IS_COMPRESSED]]
+    try:
+        for offset, stored_size, size, level_size, is_compressed in fields.tolist():
+            raw_size = max(level_size, 0) if is_compressed else size
+            target[position : position + raw_size] = source[offset : offset + raw_size]
+            if raw_size < size:
+                compressed = data[offset + raw_size : offset + stored_size]
+                target[position + raw_size : position + size] = decompress(
+                    compressed, size - raw_size
+                )
+            position += size
+    except (OSError, ValueError, zlib.error) as error:
+        raise UnsupportedChunkError from error
+    pages[:, OFFSET], pages[:, STORED_SIZE] = sizes.cumsum() - sizes, sizes
+    return output
+
+
+def _decompress_snappy(compressed: Bytes, size: int) -> memoryview:
+    # The codec accepts a stream that is shorter than stated; its first bytes say so.
+    if read_varint(compressed, 0)[0] != size:
+        raise UnsupportedChunkError
+    return memoryview(_SNAPPY_CODEC.decompress(compressed, size)).cast("B")
+
+
+def _decompress_gzip(compressed: Bytes, size: int) -> memoryview:
+    decompressor = zlib.decompressobj(_GZIP_WINDOW_BITS)
+    content = decompressor.decompress(compressed.data, size + 1)
+    if not decompressor.eof or decompressor.unused_data:
+        raise UnsupportedChunkError
+    return memoryview(content)

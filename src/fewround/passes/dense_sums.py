@@ -1,0 +1,172 @@
+"""The sums of a round from a dense design matrix, with NumPy and BLAS.
+
+It shares the decoding and encoding of rows with the fit, and nothing after them. The derivatives
+are deliberately written a second time, from the variance functions.
+"""
+
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+from fewround.model.design import Design, EncodedBatch
+from fewround.model.encoding import iterate_encoded_batches
+from fewround.protocol.aggregate import Aggregate, FloatArray
+from fewround.protocol.exchange import Request
+from fewround.protocol.rows import Column, RowSource
+from fewround.protocol.specification import ModelSpecification
+
+CHUNK_ROW_COUNT = 2**14  # with shorter NumPy calls, threads mostly wait for the interpreter lock
+
+TILE_ROW_COUNT = 2**11  # of one dense matrix
+
+CANONICAL_FAMILIES = ("poisson", "binomial", "gaussian")  # observed = expected information
+
+Entry = tuple[Any, Any]  # a term's nonzero column in each row, and its value
+
+
+class _DenseMatrix:
+    """Buffers for the design matrix of one chunk. Reusing them avoids page faults.
+
+    After the parameters' columns come one for cells without a parameter and one for residuals.
+    """
+
+    def __init__(self, design: Design) -> None:
+        self._tile = np.empty((TILE_ROW_COUNT, len(design.parameter_names) + 2))
+        self._row_starts = np.arange(CHUNK_ROW_COUNT) % TILE_ROW_COUNT * self._tile.shape[1]
+        self._indices = np.empty((len(design.terms) + 1, CHUNK_ROW_COUNT), np.intp)
+        self._values = np.empty(self._indices.shape)
+
+    def multiply(self, entries: list[Entry], roots: FloatArray) -> FloatArray:
+        """Return X' diag(`roots`**2) X for the matrix X that has `entries`."""
+        used = (slice(len(entries)), slice(len(roots)))
+        indices, values = self._indices[used], self._values[used]
+        for index, (columns, value) in enumerate(entries):
+            np.add(self._row_starts[: len(roots)], columns, out=indices[index])
+            np.multiply(roots, value, out=values[index])
+        product = np.zeros((self._tile.shape[1],) * 2)
+        for start in range(0, len(roots), TILE_ROW_COUNT):
+            rows, tile = slice(start, start + TILE_ROW_COUNT), self._tile[: len(roots) - start]
+            tile.fill(0.0)
+            tile.ravel()[indices[:, rows]] = values[:, rows]
+            product += tile.T @ tile
+        return product
+
+
+class DenseSumsRequest(Request, frozen=True):
+    """The sums at `estimate`, in working parameters."""
+
+    design: Design
+    estimate: FloatArray
+
+    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
+        size = len(self.design.parameter_names)
+        shapes = {"score": (size,), "observed": (size, size), "totals": (4,)}
+        if self.design.specification.family not in CANONICAL_FAMILIES:
+            shapes["expected"] = (size, size)
+        return shapes
+
+    def compute(self, source: RowSource) -> Aggregate:
+        sums = {name: np.zeros(shape) for name, shape in self.get_sum_shapes().items()}
+        matrix = _DenseMatrix(self.design)
+        with np.errstate(all="ignore"):  # the caller refuses sums that are not finite
+            for batch in iterate_encoded_batches(self.design, source):
+                for start in range(0, batch.row_count, CHUNK_ROW_COUNT):
+                    stop = min(start + CHUNK_ROW_COUNT, batch.row_count)
+                    self._add_chunk(sums, matrix, batch, slice(start, stop))
+        return Aggregate(sums=sums)
+
+    def _add_chunk(
+        self, sums: dict[str, FloatArray], matrix: _DenseMatrix, batch: EncodedBatch, rows: slice
+    ) -> None:
+        size = len(self.estimate)
+        entries = list(self._iterate_terms(batch, rows))
+        exposure = _read_values(batch.exposure, rows, 1.0)
+        weights = _read_values(batch.weights, rows, 1.0) * (exposure > 0)
+        predictor = np.log(np.where(exposure > 0, exposure, 1.0))
+        predictor += _read_values(batch.offset, rows, 0.0)
+        estimate = np.append(self.estimate, 0.0)
+        for columns, value in entries:
+            predictor += estimate.take(columns) * value
+        response = _read_values(batch.response, rows, 0.0)
+        score, observed, expected, deviance, pearson = _evaluate_rows(
+            self.design.specification, response, predictor
+        )
+        counts = (len(weights), int(np.count_nonzero(exposure)))
+        sums["totals"] += (*counts, weights @ deviance, weights @ pearson)
+        if "expected" in sums:
+            product = matrix.multiply(entries, np.sqrt(weights * expected))
+            sums["expected"] += product[:size, :size]
+        # With the working residual as one more column, the same product also gives the score.
+        roots = np.sqrt(weights * observed)
+        residuals = np.where(roots > 0, score / observed, 0.0)
+        product = matrix.multiply([*entries, (size + 1, residuals)], roots)
+        sums["observed"] += product[:size, :size]
+        sums["score"] += product[:size, size + 1]
+
+    def _iterate_terms(self, batch: EncodedBatch, rows: slice) -> Iterator[Entry]:
+        for term in self.design.terms:
+            cells: Any = 0
+            for position, index in enumerate(term.factor_indices):
+                levels = _read_column(batch.factors[index], rows).astype(np.intp)
+                level_count = len(self.design.factors[index].levels)
+                cells = cells * level_count + levels if position else levels
+            columns = (np.array(term.parameter_indices) % (len(self.estimate) + 1)).take(cells)
+            if term.variable_index is None:
+                yield columns, 1.0
+            else:
+                variable = self.design.variables[term.variable_index]
+                values = _read_values(batch.variables[term.variable_index], rows, 0.0)
+                yield columns, (values - variable.center) / variable.scale
+
+
+def _read_column(column: Column, rows: slice) -> Any:
+    values = column.values[rows]
+    return values if column.dictionary is None else column.dictionary.take(values)
+
+
+def _read_values(column: Column | None, rows: slice, default: float) -> FloatArray:
+    if column is None:
+        return np.full(rows.stop - rows.start, default)
+    return np.asarray(_read_column(column, rows), dtype=np.float64)
+
+
+def _evaluate_rows(
+    specification: ModelSpecification, y: FloatArray, predictor: FloatArray
+) -> tuple[Any, Any, Any, Any, Any]:
+    """Return each row's score, observed and expected information, deviance and Pearson term."""
+    if specification.family == "gaussian":
+        return y - predictor, 1.0, 1.0, (y - predictor) ** 2, (y - predictor) ** 2
+    if specification.family == "binomial":
+        mean, complement = 1 / (1 + np.exp(-predictor)), 1 / (1 + np.exp(predictor))
+        variance = mean * complement
+        deviance = 2 * (_weigh_log_ratio(y, mean) + _weigh_log_ratio(1 - y, complement))
+        return y - mean, variance, variance, deviance, (y - mean) ** 2 / variance
+    mean = np.exp(predictor)
+    variance, elasticity, deviance = _evaluate_log_link(specification, y, mean)
+    score, expected = (y - mean) * mean / variance, mean * mean / variance
+    # Rounding can cancel this to zero, and a row without information would lose its score.
+    observed = np.maximum(expected + score * (elasticity - 1), 1e-15 * expected)
+    return score, observed, expected, deviance, (y - mean) ** 2 / variance
+
+
+def _evaluate_log_link(
+    specification: ModelSpecification, y: FloatArray, mean: FloatArray
+) -> tuple[Any, Any, Any]:
+    """Return the variance, d log(variance) / d log(mean), and the unit deviance."""
+    if specification.family == "gamma":
+        return mean * mean, 2.0, 2 * (y / mean - np.log(y / mean) - 1)
+    if (power := specification.power) is not None:
+        variance = mean**power
+        saturated = y ** (2 - power) / ((1 - power) * (2 - power))
+        fitted = mean / variance * (y / (1 - power) - mean / (2 - power))
+        return variance, power, 2 * (saturated - fitted)
+    if (shape := specification.shape) is not None:
+        deviance = 2 * (_weigh_log_ratio(y, mean) - _weigh_log_ratio(y + shape, mean + shape))
+        return mean + mean * mean / shape, 1 + mean / (mean + shape), deviance
+    return mean, 1.0, 2 * (_weigh_log_ratio(y, mean) - y + mean)
+
+
+def _weigh_log_ratio(numerator: Any, denominator: Any) -> Any:
+    """Return numerator * log(numerator / denominator), which is 0 where `numerator` is."""
+    return numerator * np.log(np.where(numerator > 0, numerator / denominator, 1.0))

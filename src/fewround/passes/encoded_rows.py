@@ -1,0 +1,128 @@
+"""What the estimator's requests share: encoded rows, and simple statistics of them."""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+
+from fewround.columns.operations import get_values
+from fewround.kernels.selection import can_be_zero
+from fewround.kernels.sums import Sums, compute_gradient, compute_sums
+from fewround.model.design import Design, EncodedBatch, Term
+from fewround.model.encoding import iterate_encoded_batches
+from fewround.model.families import FAMILIES_BY_NAME, Family
+from fewround.protocol.aggregate import Aggregate, FloatArray
+from fewround.protocol.exchange import Request
+from fewround.protocol.rows import Column, RowSource
+
+
+class DesignRequest(Request, frozen=True):
+    """A computation over the encoded rows of a design."""
+
+    design: Design
+
+    def compute(self, source: RowSource) -> Aggregate:
+        # An overflow is an outcome that each request handles, not a fault.
+        with np.errstate(all="ignore"):
+            return self.aggregate_rows(source, iterate_encoded_batches(self.design, source))
+
+    def aggregate_rows(self, source: RowSource, batches: Iterator[EncodedBatch]) -> Aggregate:
+        """Return the aggregate of `batches`: the selected rows of `source`, read lazily."""
+        raise NotImplementedError
+
+
+def create_null_design(design: Design) -> Design:
+    """Return the design with an intercept alone, which reads no predictor column."""
+    intercept = Term(
+        name="Intercept", factor_indices=(), variable_index=None, parameter_indices=(0,)
+    )
+    return structs.replace(
+        design, factors=(), variables=(), terms=(intercept,), parameter_names=("Intercept",)
+    )
+
+
+def find_informative_rows(batch: EncodedBatch) -> NDArray[np.bool_]:
+    """Return which rows add to the sums: those without a zero exposure or weight."""
+    is_informative = np.ones(batch.row_count, dtype=np.bool_)
+    for column in (batch.exposure, batch.weights):
+        if column is not None:
+            is_informative &= get_values(column) > 0
+    return is_informative
+
+
+def count_informative_rows(batch: EncodedBatch) -> int:
+    if can_be_zero(batch.weights):
+        return int(np.count_nonzero(find_informative_rows(batch)))
+    return count_observations(batch)
+
+
+def count_observations(batch: EncodedBatch) -> int:
+    """Return the number of rows without a zero exposure. As in statsmodels, zero weights count."""
+    if batch.exposure is not None and can_be_zero(batch.exposure):
+        return int(np.count_nonzero(get_values(batch.exposure)))
+    return batch.row_count
+
+
+def count_sides(family: Family) -> int:
+    return 1 if family.upper_boundary is None else 2
+
+
+def find_sides(family: Family, batch: EncodedBatch) -> list[NDArray[np.bool_]]:
+    """Return which rows are above the lower boundary and, if there is one, below the upper.
+
+    Rows on the first side stop a coefficient from falling without limit, and rows on the second
+    stop it from rising. Without a lower boundary, the first side has every informative row.
+    """
+    is_informative, response = find_informative_rows(batch), get_values(batch.response)
+    lower, upper = family.lower_boundary, family.upper_boundary
+    sides = [is_informative if lower is None else is_informative & (response > lower)]
+    return sides if upper is None else [*sides, is_informative & (response < upper)]
+
+
+def compute_cross_products(
+    design: Design,
+    batch: EncodedBatch,
+    weights: FloatArray,
+    response: FloatArray,
+    row_count: int | None = None,
+) -> Sums:
+    """Return X'WX as `hessian` and X'Wy as `gradient`, for the given weights and response.
+
+    `row_count` selects the kernel's layout. Reusing that of another pass saves planning one.
+    """
+    rows = replace(
+        batch,
+        response=Column("float", response),
+        weights=Column("float", weights),
+        exposure=None,
+        offset=None,
+    )
+    estimate = np.zeros(len(design.parameter_names))
+    batches, row_count = iter([rows] if rows.row_count else []), row_count or rows.row_count
+    return compute_sums(
+        design, FAMILIES_BY_NAME["gaussian"], estimate, batches, row_count=row_count
+    )
+
+
+def compute_column_sums(design: Design, batch: EncodedBatch, values: FloatArray) -> FloatArray:
+    """Return X'`values`."""
+    rows = replace(
+        batch, response=Column("float", values), weights=None, exposure=None, offset=None
+    )
+    estimate = np.zeros(len(design.parameter_names))
+    return compute_gradient(design, FAMILIES_BY_NAME["gaussian"], estimate, [rows])
+
+
+def are_finite(arrays: Iterable[FloatArray]) -> bool:
+    """Return whether `arrays` are small enough that a sum over all workers is finite."""
+    return all(array.min() > -1e300 and array.max() < 1e300 for array in arrays)
+
+
+def replace_overflow(sums: dict[str, FloatArray]) -> dict[str, FloatArray]:
+    """Return `sums` with an "overflow_count" of 0, or zeros with a count of 1."""
+    if are_finite(sums.values()):
+        return sums | {"overflow_count": np.zeros(1)}
+    zeros = {name: np.zeros_like(array) for name, array in sums.items()}
+    return zeros | {"overflow_count": np.ones(1)}

@@ -1,0 +1,178 @@
+"""Ridge fits of a worker's rows and of their nested sub-blocks, combined by extrapolation."""
+
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from scipy.linalg.lapack import dposv, dpotrs
+
+from fewround.kernels.sums import compute_sums
+from fewround.model.design import Design, EncodedBatch
+from fewround.model.families import Family, get_family
+from fewround.model.matrices import get_triangle_shape, pack_triangle
+from fewround.model.predictor_bounds import PredictorBounds, create_predictor_bounds
+from fewround.passes.encoded_rows import DesignRequest, are_finite
+from fewround.passes.sampling import Sampling, Subsample, draw_sample, get_stored_sample
+from fewround.passes.settings import Settings
+from fewround.protocol.aggregate import Aggregate, FloatArray
+from fewround.protocol.rows import RowSource
+
+# By order: the weights of the block, of the sum of its halves and of the sum of its quarters.
+# They add up to 1, and cancel errors that grow as the number of fits (order 1) and its square (2).
+EXTRAPOLATION_WEIGHTS = ((1.0,), (2.0, -1.0), (8 / 3, -2.0, 1 / 3))
+_PREDICTOR_STEP_LIMIT = 2.0
+_MINIMUM_RIDGE = 1e-8  # keeps a level that the rows lack at the anchor
+
+
+@dataclass(frozen=True, slots=True)
+class LocalFit:
+    """The unpenalised score and information of each leaf at a fit's last evaluation point."""
+
+    estimate: FloatArray
+    gradients: FloatArray
+    hessians: FloatArray
+    is_converged: bool = False
+    pass_count: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class LocalFitter:
+    design: Design
+    family: Family
+    bounds: PredictorBounds
+    anchor: FloatArray
+    settings: Settings
+    claim_information: float  # the unit of the ridge and of the decrement limit
+    check_interrupt: Callable[[], None]
+
+    def fit_tree(self, leaves: Sequence[Subsample | None], start: LocalFit) -> list[list[LocalFit]]:
+        """Return the fit of the block, then those of its halves and quarters, up to the order.
+
+        `start` is the evaluation at the anchor.
+        """
+        tree = [[self._fit(leaves, start, self.settings.ridge)]]
+        for depth in range(1, self.settings.order + 1):
+            size, ridge = len(leaves) >> depth, self.settings.ridge / 2**depth
+            fits = []
+            for index in range(2**depth):
+                # The parent's sums per leaf are the child's first evaluation.
+                parent = tree[-1][index // 2]
+                half = slice(index % 2 * size, (index % 2 + 1) * size)
+                start = LocalFit(parent.estimate, parent.gradients[half], parent.hessians[half])
+                fits.append(self._fit(leaves[index * size : (index + 1) * size], start, ridge))
+            tree.append(fits)
+        return tree
+
+    def evaluate_leaves(
+        self, leaves: Sequence[Subsample | None], estimate: FloatArray
+    ) -> LocalFit | None:
+        """Return the sums at `estimate`, or None if they overflow."""
+        self.check_interrupt()
+        sums = [
+            compute_sums(self.design, self.family, estimate, [leaf.batch] if leaf else [])
+            for leaf in leaves
+        ]
+        gradients = np.array([leaf_sums.gradient for leaf_sums in sums])
+        hessians = np.array([leaf_sums.hessian for leaf_sums in sums])
+        return (
+            LocalFit(estimate, gradients, hessians) if are_finite([gradients, hessians]) else None
+        )
+
+    def _fit(self, leaves: Sequence[Subsample | None], fit: LocalFit, ridge: float) -> LocalFit:
+        """Take Newton steps on the log-likelihood minus ridge / 2 * |estimate - anchor|²."""
+        penalty = max(ridge, _MINIMUM_RIDGE) * self.claim_information
+        # A Gaussian score is linear, so its pair is exact at any point.
+        is_converged, pass_count = self.family.curvature_rate == 0, 1
+        limit, factor = self.settings.decrement_limit * self.claim_information, None
+        while not is_converged and pass_count < self.settings.pass_limit:
+            gradient = fit.gradients.sum(axis=0) - penalty * (fit.estimate - self.anchor)
+            # The last step's factor is accurate enough to show that a further step is small.
+            if factor is not None and gradient @ dpotrs(factor, gradient, lower=True)[0] < limit:
+                is_converged = True
+                break
+            hessian = fit.hessians.sum(axis=0)
+            np.fill_diagonal(hessian, hessian.diagonal() * (1 + 1e-12) + penalty)
+            factor, step, error_code = dposv(hessian.T, gradient, lower=True, overwrite_a=True)
+            is_converged = not error_code and gradient @ step < limit
+            if is_converged or error_code:
+                break
+            following = self.evaluate_leaves(leaves, fit.estimate + self._limit_step(step))
+            if following is None:
+                break
+            fit, pass_count = following, pass_count + 1
+        return LocalFit(fit.estimate, fit.gradients, fit.hessians, bool(is_converged), pass_count)
+
+    def _limit_step(self, step: FloatArray) -> FloatArray:
+        # A Poisson step can overshoot only upward.
+        is_one_sided = self.family.name == "poisson"
+        bound = self.bounds.bound_above if is_one_sided else self.bounds.bound_magnitude
+        return step * (_PREDICTOR_STEP_LIMIT / max(bound(step), _PREDICTOR_STEP_LIMIT))
+
+
+def sum_pairs(fits: Sequence[LocalFit], anchor: FloatArray) -> dict[str, FloatArray]:
+    """Add the linear models g - H (θ - estimate) of the fits' scores, centred at the anchor."""
+    size = len(anchor)
+    hessian, gradient, moment, spread = np.zeros((size, size)), np.zeros(size), np.zeros(size), 0.0
+    for fit in fits:
+        fit_hessian, displacement = fit.hessians.sum(axis=0), fit.estimate - anchor
+        hessian += fit_hessian
+        gradient += fit.gradients.sum(axis=0)
+        moment += fit_hessian @ displacement
+        spread += displacement @ fit_hessian @ displacement
+    return {
+        "hessian": pack_triangle(hessian),
+        "gradient": gradient,
+        "moment": moment,
+        "spread": np.array(spread),
+    }
+
+
+class PilotRequest(DesignRequest, frozen=True):
+    """Returns the pair at the anchor and then, if there are local fits, the extrapolated pair."""
+
+    sampling: Sampling
+    settings: Settings
+    anchor: FloatArray
+    claim_information: float
+
+    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
+        size, count = len(self.anchor), 2 if self.settings.pass_limit > 1 else 1
+        return {
+            "hessian": (count, *get_triangle_shape(size)),
+            "gradient": (count, size),
+            "moment": (count, size),
+            "spread": (count,),
+            # Local fits, those that did not converge, sampled rows, and rows times their passes.
+            "counts": (4,),
+        }
+
+    def aggregate_rows(self, source: RowSource, batches: Iterator[EncodedBatch]) -> Aggregate:
+        sample = get_stored_sample(source, self.sampling) or draw_sample(
+            self.design, self.sampling, source, batches
+        )
+        fitter = LocalFitter(
+            self.design,
+            get_family(self.design.specification),
+            create_predictor_bounds(self.design),
+            self.anchor,
+            self.settings,
+            self.claim_information,
+            source.check_interrupt,
+        )
+        sums = {name: np.zeros(shape) for name, shape in self.get_sum_shapes().items()}
+        start = fitter.evaluate_leaves(sample.leaves, self.anchor)
+        if start is None:
+            return Aggregate(sums=sums)
+        row_counts = np.array([leaf.batch.row_count if leaf else 0 for leaf in sample.leaves])
+        sums["counts"][2:] = row_counts.sum()
+        for name, value in sum_pairs([start], self.anchor).items():
+            sums[name][0] = value
+        if self.settings.pass_limit > 1:
+            weights = EXTRAPOLATION_WEIGHTS[self.settings.order]
+            for weight, fits in zip(weights, fitter.fit_tree(sample.leaves, start), strict=True):
+                for name, value in sum_pairs(fits, self.anchor).items():
+                    sums[name][1] += weight * value
+                sums["counts"][:2] += len(fits), sum(not fit.is_converged for fit in fits)
+                fit_row_counts = row_counts.reshape(len(fits), -1).sum(axis=1)
+                sums["counts"][3] += fit_row_counts @ [fit.pass_count - 1 for fit in fits]
+        return Aggregate(sums=sums)

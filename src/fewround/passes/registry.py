@@ -1,0 +1,47 @@
+"""Every computation that a worker accepts, and the protocol version derived from them."""
+
+from typing import Any
+
+import msgspec
+import xxhash
+
+import fewround
+from fewround.passes.dense_sums import DenseSumsRequest
+from fewround.passes.diagnosis import DiagnosisRequest
+from fewround.passes.fingerprints import FingerprintRequest
+from fewround.passes.levels import LevelsRequest, LevelTotalsRequest, MomentsRequest
+from fewround.passes.likelihood import LikelihoodRequest
+from fewround.passes.local_fits import PilotRequest
+from fewround.passes.metrics import ColumnRangeRequest, EvaluationRequest, ScoreRangeRequest
+from fewround.passes.round import RoundRequest
+from fewround.passes.score import ScoreRequest
+from fewround.passes.summary import SummaryRequest
+from fewround.protocol.codec import create_decoder
+from fewround.protocol.messages import CoordinatorMessage, WorkerMessage
+
+AnyRequest = (
+    ColumnRangeRequest
+    | DenseSumsRequest
+    | DiagnosisRequest
+    | EvaluationRequest
+    | FingerprintRequest
+    | LevelsRequest
+    | LevelTotalsRequest
+    | LikelihoodRequest
+    | MomentsRequest
+    | PilotRequest
+    | RoundRequest
+    | ScoreRangeRequest
+    | ScoreRequest
+    | SummaryRequest
+)
+
+
+def compute_protocol_version(*types: Any) -> str:
+    """Return the release, with a digest of the fields, types and constraints of `types`."""
+    schemas = msgspec.json.schema_components(types, schema_hook=lambda _: {"type": "array"})
+    return f"{fewround.__version__}-{xxhash.xxh3_64_hexdigest(msgspec.json.encode(schemas))}"
+
+
+PROTOCOL_VERSION = compute_protocol_version(CoordinatorMessage, WorkerMessage, AnyRequest)
+decode_request = create_decoder(AnyRequest).decode

@@ -1,0 +1,238 @@
+"""The program that turns a model's text into a `Design` for the pooled rows."""
+
+from collections.abc import Generator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from msgspec.structs import replace
+
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import Expression
+from fewround.model.coding import CodedTerm, code_terms
+from fewround.model.design import Design, Factor, Input, Term
+from fewround.model.formula import Component, parse_factor, parse_model, parse_where
+from fewround.passes.levels import MomentsRequest, Probe
+from fewround.programs.column_statistics import ColumnStatistics, survey_inputs
+from fewround.programs.levels import (
+    check_known_labels,
+    check_label_types,
+    choose_levels,
+    create_observed_factor,
+)
+from fewround.programs.variables import (
+    VariablePlan,
+    create_orthogonal_polynomials,
+    factorize_expression,
+    plan_variables,
+    raise_to_power,
+)
+from fewround.protocol.aggregate import Aggregate
+from fewround.protocol.exchange import Exchange
+from fewround.protocol.specification import ModelSpecification
+
+
+@dataclass(frozen=True, slots=True)
+class BoundDesign:
+    design: Design
+    selected_row_count: int
+    excluded_row_count: int
+    # {"factor", "level", "fallback", "reason": "new" | "claim_free" | "absent", "row_count",
+    # "exposure"} for each label that counts as its factor's fallback level
+    merged_levels: list[dict[str, Any]]
+
+
+def bind_design(
+    specification: ModelSpecification, frozen: Design | None = None
+) -> Generator[Exchange, Aggregate, BoundDesign]:
+    """Validate the selected rows and fix the state of every term, or take it from `frozen`.
+
+    The exchange "levels" always runs. "level_totals" follows for a fallback or `most_exposure`,
+    "moments" for an orthogonal polynomial, and "ranges" for products and powers of numbers.
+    """
+    model = parse_model(specification)
+    components = {component.name: component for component in model.list_components()}
+    roles = replace(model.roles, text_columns=frozen.roles.text_columns if frozen else ())
+    survey = yield from survey_inputs(specification, roles, _list_probes(model.list_components()))
+    design = Design(
+        specification=specification,
+        factors=(),
+        variables=(),
+        terms=(),
+        parameter_names=(),
+        roles=survey.roles,
+    )
+    numeric = [component for name, component in components.items() if name not in survey.factors]
+    _check_frozen_kinds(numeric, frozen)
+    observed = tuple(
+        create_observed_factor(components[name], summary)
+        for name, summary in survey.factors.items()
+    )
+    factors, merged_levels = yield from choose_levels(
+        replace(design, factors=observed), components, frozen
+    )
+    polynomials = yield from _fit_polynomials(design, numeric, survey, frozen)
+    columns = {
+        component.name: _list_numeric_columns(component, polynomials) for component in numeric
+    }
+    column_names = {name: [item.name for item in items] for name, items in columns.items()}
+    coded_terms, parameter_names = code_terms(model.terms, factors, column_names)
+    design = replace(
+        design, factors=factors, parameter_names=tuple(parameter_names), polynomials=polynomials
+    )
+    plans = plan_variables(coded_terms, columns, survey.numbers)
+    design = yield from _add_terms(design, coded_terms, plans, survey)
+    return BoundDesign(design, survey.selected_row_count, survey.excluded_row_count, merged_levels)
+
+
+def rebind_design(
+    design: Design, where: str | None, extra_factors: Sequence[str] = ()
+) -> Generator[Exchange, Aggregate, BoundDesign]:
+    """Validate the rows that `where` selects for a fitted design, whose parameters stay the same.
+
+    `where` replaces the design's own. Each of `extra_factors`, a column's name or an expression,
+    is appended to `design.factors` without a term; its null rows have the label "(null)".
+    """
+    extras = [parse_factor(text) for text in extra_factors]
+    inputs = [Input(factor.name, factor.expression) for factor in design.factors]
+    probes = [
+        Probe(item, "factor", factor.missing_label is not None)
+        for item, factor in zip(inputs, design.factors, strict=True)
+    ]
+    probes += [Probe(Input(item.name, item.expression), "factor", True) for item in extras]
+    probes += [Probe(Input(item.name, item.expression), "number") for item in design.variables]
+    specification = replace(design.specification, where=where)
+    survey = yield from survey_inputs(
+        specification, replace(design.roles, where=parse_where(where)), probes
+    )
+    for factor in design.factors:
+        component = Component(
+            name=factor.name, expression=factor.expression, missing_label=factor.missing_label
+        )
+        observed = create_observed_factor(component, survey.factors[factor.name])
+        check_label_types(observed, factor.levels)
+        if factor.fallback_index is None:
+            check_known_labels(factor.name, observed.levels, factor.levels)
+    variables = tuple(
+        replace(
+            item,
+            minimum=survey.numbers[item.expression].minimum,
+            maximum=survey.numbers[item.expression].maximum,
+        )
+        for item in design.variables
+    )
+    factors = (*design.factors, *(_create_extra_factor(item, survey) for item in extras))
+    design = replace(
+        design,
+        specification=specification,
+        roles=survey.roles,
+        factors=factors,
+        variables=variables,
+    )
+    return BoundDesign(design, survey.selected_row_count, survey.excluded_row_count, [])
+
+
+def _create_extra_factor(component: Component, survey: ColumnStatistics) -> Factor:
+    missing_label = "(null)" if component.missing_label is None else component.missing_label
+    labelled = Component(
+        name=component.name, expression=component.expression, missing_label=missing_label
+    )
+    return create_observed_factor(labelled, survey.factors[component.name])
+
+
+def _list_probes(components: Sequence[Component]) -> list[Probe]:
+    """Return a probe for each operand, and for each base of the products among them."""
+    probes = []
+    for component in components:
+        item = Input(component.name, component.expression)
+        if component.kind == "factor":
+            probes.append(Probe(item, "factor", component.missing_label is not None))
+        else:
+            probes.append(Probe(item, "inferred" if component.kind == "inferred" else "number"))
+    numeric = [probe.input for probe in probes if probe.kind != "factor"]
+    covered = {item.expression for item in numeric}
+    for item in numeric:
+        for base in factorize_expression(item.expression)[1]:
+            if base not in covered:
+                covered.add(base)
+                probes.append(Probe(Input(item.name, base), "number"))
+    return probes
+
+
+def _check_frozen_kinds(numeric: Sequence[Component], frozen: Design | None) -> None:
+    factor_names = {factor.name for factor in frozen.factors} if frozen else set()
+    if names := [component.name for component in numeric if component.name in factor_names]:
+        message = (
+            f"{', '.join(names)} had text in the earlier fit and has numbers now."
+            " Rewrite the files with the earlier type, or fit without the earlier design."
+        )
+        raise RefusalError("invalid_value", message, names)
+
+
+def _fit_polynomials(
+    design: Design, numeric: Sequence[Component], survey: ColumnStatistics, frozen: Design | None
+) -> Generator[Exchange, Aggregate, dict[str, tuple[Expression, ...]]]:
+    known = frozen.polynomials if frozen else {}
+    polynomials = {item.name: known[item.name] for item in numeric if item.name in known}
+    components = [item for item in numeric if item.kind == "polynomial" and item.name not in known]
+    if components:
+        variables = tuple(
+            survey.numbers[item.expression].create_variable(Input(item.name, item.expression), True)
+            for item in components
+        )
+        maximum_power = 2 * max(item.degree for item in components)
+        aggregate = yield Exchange(
+            "moments", MomentsRequest(replace(design, variables=variables), maximum_power)
+        )
+        for item, variable, moments in zip(
+            components, variables, aggregate.sums["moments"], strict=True
+        ):
+            polynomials[item.name] = create_orthogonal_polynomials(variable, item.degree, moments)
+    return polynomials
+
+
+def _list_numeric_columns(
+    component: Component, polynomials: dict[str, tuple[Expression, ...]]
+) -> list[Input]:
+    name = component.name
+    if component.kind == "polynomial":
+        return [
+            Input(f"{name}[{degree}]", item) for degree, item in enumerate(polynomials[name], 1)
+        ]
+    if component.kind == "raw_polynomial":
+        return [
+            Input(f"{name}[{index}]", raise_to_power(component.expression, index + 1))
+            for index in range(component.degree)
+        ]
+    return [Input(name, component.expression)]
+
+
+def _add_terms(
+    design: Design,
+    coded_terms: Sequence[CodedTerm],
+    plans: Sequence[VariablePlan | None],
+    survey: ColumnStatistics,
+) -> Generator[Exchange, Aggregate, Design]:
+    if not coded_terms:
+        raise RefusalError("invalid_model", "The model has no parameters. Add an intercept.")
+    indices = {plan: index for index, plan in enumerate(dict.fromkeys(filter(None, plans)))}
+    numbers = survey.numbers
+    if probes := [
+        Probe(plan.input, "number") for plan in indices if plan.input.expression not in numbers
+    ]:
+        roles = replace(design.roles, response=None, exposure=None, offset=None, weights=None)
+        numbers = (
+            numbers
+            | (yield from survey_inputs(design.specification, roles, probes, "ranges")).numbers
+        )
+    terms = tuple(
+        Term(
+            name=term.name,
+            factor_indices=term.factor_indices,
+            variable_index=None if plan is None else indices[plan],
+            parameter_indices=tuple(term.parameter_indices),
+        )
+        for term, plan in zip(coded_terms, plans, strict=True)
+    )
+    return replace(
+        design, variables=tuple(plan.create_variable(numbers) for plan in indices), terms=terms
+    )

@@ -1,0 +1,110 @@
+"""What the coordinator knows about a fit once the summary is in."""
+
+from collections.abc import Generator
+from dataclasses import dataclass
+
+from msgspec import structs
+
+from fewround.errors import RefusalError
+from fewround.model.design import Design, get_coefficient_transform
+from fewround.model.families import Family, get_family
+from fewround.model.matrices import Decomposition
+from fewround.model.predictor_bounds import PredictorBounds, create_predictor_bounds
+from fewround.passes.sampling import Sampling
+from fewround.programs.diagnosis import diagnose_design
+from fewround.programs.summary import Summary, summarize_rows
+from fewround.protocol.aggregate import Aggregate, FloatArray
+from fewround.protocol.exchange import Exchange
+
+
+@dataclass(frozen=True, slots=True)
+class FitContext:
+    design: Design
+    family: Family
+    bounds: PredictorBounds
+    transform: FloatArray  # coefficients = transform @ working parameters
+    sampling: Sampling
+    summary: Summary
+    # Of X'X over the rows of the rarer side: the information, roughly, in standard error units.
+    claim_decomposition: Decomposition
+    is_diagnosis_deferred: bool
+
+    @property
+    def residual_degrees_of_freedom(self) -> int:
+        return self.summary.observation_count - len(self.design.parameter_names)
+
+    @property
+    def has_estimated_dispersion(self) -> bool:
+        is_quasi = self.design.specification.dispersion == "pearson"
+        return is_quasi or not self.family.has_fixed_dispersion
+
+    @property
+    def can_be_separated(self) -> bool:
+        """False if the rows whose response is at no boundary prove that the estimate exists."""
+        if self.family.lower_boundary is None:
+            return False
+        has_two_boundaries = self.family.upper_boundary is not None
+        return has_two_boundaries or not self.claim_decomposition.is_well_conditioned
+
+    @property
+    def mean_response(self) -> float:
+        """The weighted mean of the response, not divided by exposure."""
+        return self.summary.response_total / self.summary.prior_weight_total
+
+    @property
+    def claim_information(self) -> float:
+        """The information per row of the rarer side: about 1 for Poisson claims of unit weight."""
+        predictor = self.family.apply_link(self.mean_response)
+        information = self.family.evaluate_rows(self.mean_response, predictor)[2]
+        return float(information * self.summary.prior_weight_total / min(self.summary.side_counts))
+
+
+def create_fit_context(
+    design: Design, sampling: Sampling
+) -> Generator[Exchange, Aggregate, FitContext]:
+    """Run the summary, and refuse a model that it shows to have no estimate."""
+    summary = yield from summarize_rows(design, sampling)
+    if summary.informative_row_count == 0:
+        raise RefusalError(
+            "invalid_value",
+            "Every selected row has zero exposure or zero weight, so there is nothing to fit."
+            " Check the exposure and weights columns and the row filter.",
+        )
+    if min(summary.side_counts) == 0 and sampling.interval > 1:
+        sampling = structs.replace(sampling, interval=1)
+        summary = yield from summarize_rows(design, sampling)
+    decompositions = [Decomposition(gram) for gram in summary.side_grams]
+    family = get_family(design.specification)
+    has_singular_gram = not all(
+        decomposition.is_well_conditioned for decomposition in decompositions
+    )
+    # A uniform sample often lacks a rare level. Without a boundary there is no separation, and
+    # the rounds reveal aliasing, so the diagnosis can wait until they fail.
+    is_deferred = has_singular_gram and family.lower_boundary is None and sampling.interval > 1
+    if has_singular_gram and not is_deferred:
+        yield from diagnose_design(design)
+    if min(summary.side_counts) == 0:
+        raise RefusalError(
+            "limit_exceeded",
+            "So few rows have a positive weight that the largest sample has none of them. Select"
+            " those rows with a row filter.",
+        )
+    context = FitContext(
+        design,
+        family,
+        create_predictor_bounds(design),
+        get_coefficient_transform(design),
+        sampling,
+        summary,
+        decompositions[summary.side_counts.index(min(summary.side_counts))],
+        is_deferred,
+    )
+    has_residuals = summary.informative_row_count > len(design.parameter_names)
+    if context.has_estimated_dispersion and not has_residuals:
+        raise RefusalError(
+            "invalid_model",
+            f"The dispersion needs more rows than parameters, but the model's parameter count is"
+            f" {len(design.parameter_names)} and the number of rows with positive exposure and"
+            f" weight is {summary.informative_row_count}. Remove terms or add rows.",
+        )
+    return context

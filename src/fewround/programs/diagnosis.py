@@ -1,0 +1,121 @@
+"""Refusals for aliasing, ill-conditioning and separation, with the terms at fault.
+
+The exchange here reads every row. It runs only when the sample's cross products are singular, so
+a well-posed fit does not pay for it, and no refusal rests on the sample.
+"""
+
+import math
+from collections.abc import Generator, Iterable
+
+import numpy as np
+
+from fewround.errors import RefusalError, abbreviate_names
+from fewround.model.design import Design
+from fewround.model.families import get_family
+from fewround.model.matrices import (
+    ALIASING_CONDITION,
+    MAXIMUM_CONDITION,
+    Decomposition,
+    unpack_triangle,
+)
+from fewround.model.predictor_bounds import IndexArray, PredictorBounds
+from fewround.passes.diagnosis import DiagnosisRequest, list_indicator_terms
+from fewround.protocol.aggregate import Aggregate, FloatArray
+from fewround.protocol.exchange import Exchange
+
+
+def diagnose_design(design: Design) -> Generator[Exchange, Aggregate, None]:
+    """Refuse the design if all rows confirm aliasing, a separated cell or ill-conditioning."""
+    sums = (yield Exchange("diagnosis", DiagnosisRequest(design))).sums
+    row_counts, *side_counts = sums["cell_counts"]
+    if not row_counts.all():
+        names = _name_cells(design, np.flatnonzero(row_counts == 0))
+        raise RefusalError(
+            "aliasing",
+            f"No row with positive exposure and weight is in {abbreviate_names(names)}, so the"
+            " coefficients are not identified. Group levels so that every cell has rows, or remove"
+            " the term.",
+            names,
+        )
+    decomposition = Decomposition(unpack_triangle(sums["gram"]))
+    if decomposition.condition_bound >= ALIASING_CONDITION:
+        names = _name_parameters(design, decomposition.find_dependent_columns(ALIASING_CONDITION))
+        raise RefusalError(
+            "aliasing",
+            f"These columns are constant or linear combinations of each other:"
+            f" {abbreviate_names(names)}. Remove one of the terms, or group their levels.",
+            names,
+        )
+    _check_sides(design, side_counts, sums["side_counts"])
+    if not decomposition.is_well_conditioned:
+        raise create_conditioning_refusal(design, decomposition)
+
+
+def _check_sides(design: Design, cell_counts: list[FloatArray], totals: FloatArray) -> None:
+    family = get_family(design.specification)
+    boundaries = "0" if family.upper_boundary is None else "0, or every response is 1,"
+    if not totals.all():
+        raise RefusalError(
+            "separation",
+            f"Every response is {boundaries} in the selected rows, so no finite estimate exists."
+            " Check the response column and the row filter.",
+            design.parameter_names[:1],
+        )
+    separated = np.flatnonzero(np.min(cell_counts, axis=0) == 0)
+    if len(separated):
+        names = _name_cells(design, separated)
+        raise RefusalError(
+            "separation",
+            f"Every response is {boundaries} in {abbreviate_names(names)}, so no finite estimate"
+            " exists. Group each with another level, or exclude these rows. A level without claims"
+            " can also be merged by C(..., fallback='label'), where the label has claims.",
+            names,
+        )
+
+
+def create_conditioning_refusal(design: Design, decomposition: Decomposition) -> RefusalError:
+    names = _name_parameters(design, decomposition.find_dependent_columns(MAXIMUM_CONDITION))
+    condition = min(decomposition.condition_bound, 1e16)
+    return RefusalError(
+        "ill_conditioned",
+        f"These columns are nearly linear combinations of each other: {abbreviate_names(names)}."
+        f" The scaled condition number is {condition:.1e} and the limit is {MAXIMUM_CONDITION:.0e}."
+        " Remove one of the terms, cap outlying values with clip(), or use poly() for powers.",
+        names,
+    )
+
+
+def create_separation_refusal(
+    design: Design, bounds: PredictorBounds, step: FloatArray
+) -> RefusalError:
+    """Name the coefficients that `step`, the direction of divergence, moves."""
+    magnitudes = bounds.compute_cell_magnitudes(step)
+    indices = np.sort(bounds.cell_parameters[magnitudes > 0.01 * magnitudes.max()])
+    names = _name_parameters(design, indices)
+    return RefusalError(
+        "separation",
+        f"A combination of {abbreviate_names(names)} predicts some responses exactly, so these"
+        " coefficients grow without limit. Remove one of the terms, or group their levels.",
+        names,
+    )
+
+
+def _name_parameters(design: Design, indices: Iterable[int]) -> list[str]:
+    return [design.parameter_names[index] for index in indices]
+
+
+def _name_cells(design: Design, cell_indices: IndexArray) -> list[str]:
+    """Name cells, numbered across the indicator terms, by their coefficients or their levels."""
+    names, start = [], 0
+    for term in list_indicator_terms(design):
+        factors = [design.factors[index] for index in term.factor_indices]
+        shape = [len(factor.levels) for factor in factors]
+        stop = start + math.prod(shape)
+        for cell in cell_indices[(cell_indices >= start) & (cell_indices < stop)] - start:
+            if term.parameter_indices[cell] >= 0:
+                names.append(design.parameter_names[term.parameter_indices[cell]])
+            else:
+                levels = zip(factors, np.unravel_index(cell, shape), strict=True)
+                names.append(":".join(f"{f.name}[{f.levels[level]}]" for f, level in levels))
+        start = stop
+    return names

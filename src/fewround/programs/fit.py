@@ -1,0 +1,133 @@
+"""The program of a fit: levels, summary, pilot and rounds."""
+
+import math
+from collections.abc import Generator, Mapping
+from typing import Any
+
+import msgspec
+from msgspec import structs
+
+from fewround.model.families import get_family
+from fewround.model.saved import load_model
+from fewround.passes.settings import Settings
+from fewround.programs.anchor import compute_anchor
+from fewround.programs.binding import bind_design
+from fewround.programs.context import FitContext, create_fit_context
+from fewround.programs.inference import (
+    compute_information_criteria,
+    compute_term_tests,
+    describe_coefficients,
+)
+from fewround.programs.likelihood import compute_log_likelihood
+from fewround.programs.pilot import run_pilot
+from fewround.programs.rounds import Convergence, run_rounds
+from fewround.programs.sampling_interval import (
+    choose_sampling,
+    revise_interval,
+    should_sample_hessian,
+)
+from fewround.programs.start import check_start, convert_start
+from fewround.protocol.aggregate import Aggregate, FloatArray
+from fewround.protocol.exchange import Exchange, Program
+from fewround.protocol.specification import FitOptions, ModelSpecification
+
+Document = Mapping[str, Any]
+
+
+def fit_model(
+    specification: ModelSpecification,
+    options: FitOptions,
+    start: Document | None = None,
+    design_from: Document | None = None,
+    settings: Settings | None = None,
+) -> Program:
+    """Fit a model. `start` and `design_from` are the result documents of earlier fits."""
+    link = get_family(specification).link
+    specification = structs.replace(specification, link=link)
+    settings = settings or Settings()
+    if options.order is not None:
+        # The pairs of a requested order are used unless they are biased.
+        settings = structs.replace(settings, order=options.order, negligible_anchor_bias=0.0)
+    if start is not None:
+        check_start(link, start)
+    frozen = None if design_from is None else load_model(design_from)[0]
+    bound = yield from bind_design(specification, frozen)
+    sampling = choose_sampling(settings, bound.selected_row_count)
+    context = yield from create_fit_context(bound.design, sampling)
+    if start is None:
+        estimate, pilot = yield from find_pilot(context, settings, options.tolerance)
+    else:
+        estimate = convert_start(context, start)
+        pilot = {"method": "start", "order": None, "start": start.get("job_id")}
+    hessian_sampling = None
+    if pilot.get("is_first_hessian_sampled"):
+        hessian_sampling = structs.replace(context.sampling, interval=pilot["sampling_interval"])
+    convergence = yield from run_rounds(context, estimate, options.tolerance, hessian_sampling)
+    log_likelihood = yield from compute_log_likelihood(context, convergence.solution)
+    return {
+        "model": msgspec.to_builtins(specification),
+        "row_count": bound.selected_row_count,
+        **_describe_solution(convergence, log_likelihood),
+        "merged_levels": bound.merged_levels,
+        "design": msgspec.to_builtins(convergence.context.design),
+        "manifest": {
+            "excluded_row_count": bound.excluded_row_count,
+            "pilot": {**pilot, "estimate": (context.transform @ estimate).tolist()},
+            "diagnostics": _describe_diagnostics(convergence, options.tolerance),
+        },
+    }
+
+
+def find_pilot(
+    context: FitContext, settings: Settings, tolerance: float
+) -> Generator[Exchange, Aggregate, tuple[FloatArray, dict[str, Any]]]:
+    """Return the pilot estimate and its manifest entry."""
+    sampling = context.sampling
+    if settings.sampling_interval is None:
+        interval = revise_interval(context, sampling.interval, tolerance)
+        sampling = structs.replace(sampling, interval=interval)
+    pilot = yield from run_pilot(context, sampling, settings, compute_anchor(context))
+    return pilot.estimate, {
+        "method": "local_fits",
+        **structs.asdict(settings),
+        "pairs": pilot.pairs,
+        "sampling_interval": sampling.interval,
+        "sample_row_count": pilot.sample_row_count,
+        "evaluated_row_count": pilot.evaluated_row_count,
+        "local_fit_count": pilot.local_fit_count,
+        "unconverged_fit_count": pilot.unconverged_fit_count,
+        "refinement_count": pilot.refinement_count,
+        "is_first_hessian_sampled": not pilot.is_biased
+        and should_sample_hessian(context, sampling.interval, pilot.estimate, tolerance),
+    }
+
+
+def _describe_solution(convergence: Convergence, log_likelihood: float | None) -> dict[str, Any]:
+    context, solution = convergence.context, convergence.solution
+    row_count = context.summary.observation_count
+    coefficients = context.transform @ solution.estimate
+    return {
+        "deviance": solution.deviance,
+        "null_deviance": convergence.null_deviance,
+        "dispersion": solution.dispersion,
+        "pearson_chi2": solution.pearson,
+        **compute_information_criteria(log_likelihood, len(coefficients), row_count),
+        "residual_degrees_of_freedom": context.residual_degrees_of_freedom,
+        "coefficients": describe_coefficients(context.design, coefficients, solution.covariance),
+        "term_tests": compute_term_tests(context.design, coefficients, solution.covariance),
+        "covariance": solution.covariance.tolist(),
+    }
+
+
+def _describe_diagnostics(convergence: Convergence, tolerance: float) -> dict[str, Any]:
+    solution = convergence.solution
+    return {
+        "tolerance": tolerance,
+        "drift_bound": solution.drift_bound,
+        "standard_error_bound": math.expm1(solution.log_standard_error_bound),
+        "deviance_error_bound": solution.deviance_error_bound,
+        "condition_number": solution.decomposition.compute_condition_number(),
+        "round_count": len(convergence.rounds),
+        "round_drift_bounds": [outcome.drift_bound for outcome in convergence.rounds],
+        "is_exact_fit": solution.is_exact_fit,
+    }

@@ -1,0 +1,191 @@
+"""The choice of each factor's levels, reference and fallback."""
+
+from collections.abc import Generator, Iterable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from fewround.errors import RefusalError, abbreviate_names, suggest_match
+from fewround.limits import MAXIMUM_LEVEL_COUNT
+from fewround.model.design import Design, Factor
+from fewround.model.families import get_family
+from fewround.model.formula import Component
+from fewround.passes.levels import LevelTotalsRequest, describe_level_limit
+from fewround.programs.column_statistics import LabelSummary
+from fewround.protocol.aggregate import Aggregate, FloatArray, Label
+from fewround.protocol.exchange import Exchange
+
+
+def create_observed_factor(component: Component, summary: LabelSummary) -> Factor:
+    """Return a factor with the labels that occur: bands in order, or numbers and then text."""
+    labels = [label for label in summary.labels if label is not None]
+    if len(labels) > MAXIMUM_LEVEL_COUNT:
+        raise RefusalError("limit_exceeded", describe_level_limit(component.name), [component.name])
+    levels: list[Label]
+    if summary.expression.operator == "cut":
+        levels = [label for label in summary.expression.constants[3::2] if label in summary.labels]
+    else:
+        levels = sorted(labels, key=lambda label: (isinstance(label, str), label))
+    if summary.kinds == {"boolean"}:
+        levels = [bool(level) for level in levels]
+    elif "string" not in summary.kinds and (
+        summary.kinds == {"float"} or any(isinstance(level, float) for level in levels)
+    ):
+        levels = [float(str(level)) if float(str(level)) == level else level for level in levels]
+    if None in summary.labels and component.missing_label not in levels:
+        levels.append(component.missing_label)
+    return Factor(
+        name=component.name,
+        levels=tuple(levels),
+        expression=summary.expression,
+        missing_label=component.missing_label,
+    )
+
+
+def choose_levels(
+    observed: Design, components: Mapping[str, Component], frozen: Design | None
+) -> Generator[Exchange, Aggregate, tuple[tuple[Factor, ...], list[dict[str, Any]]]]:
+    """Return the final factors of `observed`, and a record of each level merged into a fallback."""
+    counted = tuple(
+        factor
+        for factor in observed.factors
+        if components[factor.name].fallback is not None
+        or components[factor.name].uses_exposure_reference
+    )
+    totals: dict[str, FloatArray] = {}
+    if counted:
+        request = LevelTotalsRequest(replace(observed, factors=counted))
+        totals = (yield Exchange("level_totals", request)).sums
+    merges_claim_free = get_family(observed.specification).lower_boundary == 0
+    factors, merged_levels = [], []
+    for factor in observed.factors:
+        approved = _find_frozen_factor(factor, frozen)
+        choice = _LevelChoice(factor, components[factor.name], approved, totals.get(factor.name))
+        merged_levels += choice.merge_levels(merges_claim_free)
+        factors.append(choice.create_factor())
+    return tuple(factors), merged_levels
+
+
+def _find_frozen_factor(factor: Factor, frozen: Design | None) -> Factor | None:
+    """Match by name, or by expression so that adding an option such as `fallback` is possible."""
+    candidates = frozen.factors if frozen else ()
+    matches = [item for item in candidates if item.name == factor.name]
+    matches += [item for item in candidates if item.expression == factor.expression]
+    return matches[0] if matches else None
+
+
+def check_known_labels(name: str, labels: Iterable[Label], levels: Sequence[Label]) -> None:
+    known = set(levels)
+    if unknown := [label for label in labels if label not in known]:
+        message = (
+            f"{name} has no level {abbreviate_names(map(repr, unknown))}, which the data has."
+            " Name a level for new labels with C(..., fallback='label'), exclude the rows with"
+            " `where`, or fit without fixed levels."
+        )
+        raise RefusalError(
+            "invalid_value", message, [f"{name}[{label}]" for label in unknown[:100]]
+        )
+
+
+def check_label_types(observed: Factor, levels: Sequence[Label]) -> None:
+    """Keep a fallback from absorbing a whole column that was rewritten with another type."""
+    found, expected = (
+        {isinstance(label, str) for label in labels if label != observed.missing_label}
+        for labels in (observed.levels, levels)
+    )
+    if found and expected and not found & expected:
+        types = ("numbers", "text") if True in expected else ("text", "numbers")
+        message = f"{observed.name} has {types[0]} in the data, but its levels are {types[1]}."
+        raise RefusalError("invalid_value", f"{message} Use one type for both.", [observed.name])
+
+
+class _LevelChoice:
+    def __init__(
+        self,
+        observed: Factor,
+        component: Component,
+        frozen: Factor | None,
+        totals: FloatArray | None,
+    ) -> None:
+        self._observed = observed
+        self._component = component
+        self._frozen = frozen
+        self._levels = list(frozen.levels if frozen else component.levels or observed.levels)
+        rows = np.zeros((len(observed.levels), 3)) if totals is None else totals.T
+        self._totals = dict(zip(observed.levels, rows.tolist(), strict=True))
+        self._merged: list[Label] = []
+        check_label_types(observed, self._levels)
+
+    def _find_level(self, role: str, label: Label) -> int:
+        if label in self._levels:
+            return self._levels.index(label)
+        name, levels = self._observed.name, [repr(level) for level in self._levels]
+        hint = suggest_match(str(label), map(str, self._levels)) if isinstance(label, str) else ""
+        if str(label) in map(str, self._levels):
+            hint = f" Write it {'without' if isinstance(label, str) else 'in'} quotes."
+        message = (
+            f"The {role} {label!r} is not a level of {name}.{hint}"
+            f" The levels are {abbreviate_names(levels)}."
+        )
+        raise RefusalError("invalid_model", message, [name])
+
+    def merge_levels(self, merges_claim_free: bool) -> list[dict[str, Any]]:
+        name, fallback = self._observed.name, self._component.fallback
+        if fallback is None:
+            check_known_labels(name, self._observed.levels, self._levels)
+            self._check_presence()
+            return []
+        fallback = self._levels[self._find_level("fallback", fallback)]
+        known = set(self._levels)
+        records = []
+        for label in dict.fromkeys([*self._levels, *self._observed.levels]):
+            row_count, exposure, claim_count = self._totals.get(label, (0, 0.0, 0))
+            if label not in known:
+                reason = "new"
+            elif label != fallback and not (claim_count if merges_claim_free else exposure):
+                reason = "claim_free" if row_count else "absent"
+            else:
+                continue
+            self._merged.append(label)
+            records.append(
+                {"factor": name, "level": label, "fallback": fallback, "reason": reason}
+                | {"row_count": int(row_count), "exposure": exposure}
+            )
+        merged = set(self._merged)
+        self._levels = [level for level in self._levels if level not in merged]
+        return records
+
+    def _check_presence(self) -> None:
+        name = self._observed.name
+        if absent := [level for level in self._levels if level not in self._totals]:
+            message = (
+                f"No selected row has the level {abbreviate_names(map(repr, absent))} of {name}, so"
+                " it has no estimate. Merge such levels with C(..., fallback='label'), or fit"
+                " without fixed levels."
+            )
+            raise RefusalError("aliasing", message, [f"{name}[{level}]" for level in absent])
+
+    def _choose_reference(self) -> Label:
+        if self._component.reference is not None:
+            return self._component.reference
+        if self._frozen is not None:
+            return self._frozen.levels[self._frozen.reference_index]
+        if not self._component.uses_exposure_reference:
+            return self._levels[0]
+        exposures = {level: self._totals.get(level, (0, 0.0))[1] for level in self._levels}
+        for label in self._merged:
+            exposures[self._component.fallback] += self._totals.get(label, (0, 0.0))[1]
+        threshold = max(exposures.values()) * (1 - 1e-9)  # rounding must not decide a tie
+        return next(level for level in self._levels if exposures[level] >= threshold)
+
+    def create_factor(self) -> Factor:
+        fallback, reference = self._component.fallback, self._choose_reference()
+        return replace(
+            self._observed,
+            levels=tuple(self._levels),
+            reference_index=self._find_level(
+                "reference", fallback if reference in self._merged else reference
+            ),
+            fallback_index=None if fallback is None else self._levels.index(fallback),
+        )

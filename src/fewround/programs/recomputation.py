@@ -1,0 +1,66 @@
+"""An independent check of a fit: Newton's method on the sums of a dense design matrix."""
+
+from typing import Any
+
+import numpy as np
+
+from fewround.errors import RefusalError
+from fewround.model.design import get_coefficient_transform
+from fewround.model.saved import convert_to_working, load_model
+from fewround.passes.dense_sums import DenseSumsRequest
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Exchange, Program
+
+# A Newton step measures the drift to second order. Another pass follows a step, in standard
+# errors, within this range: a shorter one is accurate, and a longer one exceeds every tolerance.
+REFINED_STEP_RANGE = (0.02, 3.0)
+MAXIMUM_PASS_COUNT = 6
+
+
+def recompute_fit(fit: dict[str, Any]) -> Program:
+    """Return the pooled estimate, standard errors and deviance, and the drift of `fit`."""
+    design, claimed = load_model(fit)
+    transform = get_coefficient_transform(design)
+    estimate = claimed
+    for _ in range(MAXIMUM_PASS_COUNT):
+        request = DenseSumsRequest(design, convert_to_working(design, estimate))
+        sums = (yield Exchange("recompute", request)).sums
+        row_count, observation_count, deviance, pearson = sums["totals"].tolist()
+        dispersion = 1.0
+        specification = design.specification
+        if specification.dispersion or specification.family not in ("poisson", "binomial"):
+            dispersion = pearson / max(observation_count - len(claimed), 1)
+        working_step = _invert_information(sums["observed"]) @ sums["score"]
+        covariance = _invert_information(sums.get("expected", sums["observed"]))
+        errors = np.sqrt(dispersion * np.sum((transform @ covariance) * transform, axis=1))
+        errors = np.maximum(errors, 1e-150)  # an exact fit has no dispersion
+        step = transform @ working_step
+        estimate = estimate + step
+        if not REFINED_STEP_RANGE[0] < np.max(np.abs(step) / errors) < REFINED_STEP_RANGE[1]:
+            break
+    drifts = np.abs(claimed - estimate) / errors
+    columns = (design.parameter_names, estimate.tolist(), errors.tolist(), drifts.tolist())
+    return {
+        "row_count": round(row_count),
+        "drift": float(drifts.max()),
+        "deviance": deviance - float(working_step @ sums["score"]),
+        "dispersion": dispersion,
+        "coefficients": [
+            {"name": name, "estimate": value, "standard_error": error, "drift": drift}
+            for name, value, error, drift in zip(*columns, strict=True)
+        ],
+    }
+
+
+def _invert_information(information: FloatArray) -> FloatArray:
+    scale = np.sqrt(np.maximum(np.diag(information), 1e-300))
+    try:
+        inverse_root = np.linalg.inv(np.linalg.cholesky(information / np.outer(scale, scale)))
+    except np.linalg.LinAlgError:
+        raise RefusalError(
+            "ill_conditioned",
+            "The information matrix at the file's coefficients is singular on this snapshot, so"
+            " they are not its pooled fit. Check that the file and the snapshot belong together.",
+        ) from None
+    inverse: FloatArray = inverse_root.T @ inverse_root / np.outer(scale, scale)
+    return inverse

@@ -1,0 +1,162 @@
+"""The choice of the sampling interval: the cheapest sample for the number of rounds it buys."""
+
+import math
+
+import numpy as np
+
+from fewround.passes.sampling import Sampling
+from fewround.passes.settings import Settings
+from fewround.programs.accuracy import MAXIMUM_LOG_ERROR
+from fewround.programs.certificate import certify_step
+from fewround.programs.context import FitContext
+from fewround.protocol.aggregate import FloatArray
+
+# Drawing and fitting a sample costs about this many passes over it, so a sample denser than one
+# row in this many costs more than the second round that it can save.
+_BREAK_EVEN_INTERVAL = 16
+_MAXIMUM_INTERVAL = 128
+# A pooled sample of this many rows is enough to certify in the second round.
+_TWO_ROUND_SAMPLE_ROW_COUNT = 200_000
+# The variance of an unsampled pilot around the pooled estimate, in squared standard errors.
+_PILOT_VARIANCE = 0.02
+# Its value if every worker has few claims per parameter.
+_LARGEST_PILOT_VARIANCE = 0.2
+# The mean square of a row's information over its squared mean, in a typical frequency model.
+_INFORMATION_SPREAD = 1.3
+_SAFETY_FACTOR = 0.8
+# A third round costs several times what a sampled Hessian saves, so its error needs a margin.
+_HESSIAN_ERROR_MARGIN = 2.0
+_CELL_ERROR_DEVIATIONS = 1.5
+_DRAW_COUNT = 3
+
+
+def choose_sampling(settings: Settings, row_count: int) -> Sampling:
+    """Return the sampling of the summary, when only the number of rows is known."""
+    return Sampling(
+        interval=settings.sampling_interval or _choose_initial_interval(row_count),
+        pooled_row_count=row_count,
+        minimum_row_count=settings.minimum_sample_row_count,
+        leaf_count=2**settings.order,
+    )
+
+
+def _choose_initial_interval(row_count: int) -> int:
+    """Aim at one round if that is likely to be affordable, and otherwise at two.
+
+    The bound after one round is proportional to interval / sqrt(row_count). The constant is that
+    of a typical frequency model, for which `revise_interval` then keeps the summary's sample.
+    """
+    one_round_interval = math.sqrt(row_count) / 4500
+    if one_round_interval >= 2 * _BREAK_EVEN_INTERVAL:
+        return min(round(one_round_interval), _MAXIMUM_INTERVAL)
+    return min(max(row_count // _TWO_ROUND_SAMPLE_ROW_COUNT, 1), _MAXIMUM_INTERVAL)
+
+
+def revise_interval(context: FitContext, interval: int, tolerance: float) -> int:
+    """Return the largest interval up to `interval` that is expected to need only one round.
+
+    Return `interval` if no affordable one is.
+    """
+    smallest = max(_BREAK_EVEN_INTERVAL, context.summary.minimum_interval)
+    if not _is_predictable(context):
+        return interval
+    if interval <= smallest or not _predict_one_round(context, smallest, tolerance):
+        return interval
+    while interval > smallest and not _predict_one_round(context, interval, tolerance):
+        interval = max(int(interval * 0.75), smallest)
+    return interval
+
+
+def _predict_one_round(context: FitContext, interval: int, tolerance: float) -> bool:
+    """Certify random steps of the size that the sampling error of the pilot would have."""
+    errors = _SamplingErrors(context, interval, _INFORMATION_SPREAD)
+    steps = (errors.draw_first_step(_PILOT_VARIANCE) for _ in range(_DRAW_COUNT))
+    return all(_is_certified(context, step, tolerance) for step in steps)
+
+
+def should_sample_hessian(
+    context: FitContext, interval: int, estimate: FloatArray, tolerance: float
+) -> bool:
+    """Return whether the first round, at the pilot's `estimate`, should sum the score alone.
+
+    It should if it is not expected to earn a certificate, and if the step that it takes with the
+    sample's Hessian is expected to be accurate enough for the second round to earn one.
+    """
+    summary, bounds = context.summary, context.bounds
+    if interval < _BREAK_EVEN_INTERVAL or not _is_predictable(context) or not bounds.has_constant:
+        return False
+    scores = summary.gram @ estimate / summary.weight_total
+    predictor_variance = float(estimate @ scores - (bounds.constant @ scores) ** 2)
+    spread = _INFORMATION_SPREAD * math.exp(min(predictor_variance, 20.0))
+    errors = _SamplingErrors(context, interval, spread)
+    for _ in range(_DRAW_COUNT):
+        step = errors.draw_second_step()
+        if not _is_certified(context, _HESSIAN_ERROR_MARGIN * step, tolerance):
+            return False
+    errors = _SamplingErrors(context, interval, _INFORMATION_SPREAD)
+    return not _is_certified(context, errors.draw_first_step(0.0), 2 * tolerance)
+
+
+def _is_predictable(context: FitContext) -> bool:
+    return context.family.curvature_rate != 0 and context.claim_decomposition.is_well_conditioned
+
+
+def _is_certified(context: FitContext, step: FloatArray, tolerance: float) -> bool:
+    """Certify `step` against the claims' cross products, which stand for the information."""
+    if context.bounds.bound_magnitude(step) / 2 > MAXIMUM_LOG_ERROR:
+        return False
+    root = context.claim_decomposition.inverse_root
+    certificate = certify_step(context.bounds, context.summary.claim_gram, root, step)
+    return (
+        certificate is not None
+        and certificate.distance <= _SAFETY_FACTOR * tolerance
+        and certificate.log_weight_change / 2 <= MAXIMUM_LOG_ERROR
+    )
+
+
+class _SamplingErrors:
+    """Random Newton steps with the distribution that a sample at `interval` should cause."""
+
+    def __init__(self, context: FitContext, interval: int, information_spread: float) -> None:
+        summary, bounds = context.summary, context.bounds
+        self._context = context
+        self._generator = np.random.default_rng(0)
+        claim_share = min(summary.side_counts) / summary.informative_row_count
+        self._score_variance = (interval - 1) * min(information_spread * claim_share, 1.0)
+        # The relative variance of the sample's total information.
+        self._total_variance = (interval - 1) * information_spread / summary.informative_row_count
+        weights = bounds.sum_cells(summary.gram @ bounds.constant) / summary.weight_total
+        self._cell_shares = np.maximum(weights, 1 / summary.informative_row_count)
+        # The deviation of a cell's sampling error, relative to that at `interval`: 0 if kept whole.
+        intervals = bounds.sum_cells(summary.interval_sums) / summary.weight_total
+        ratios = np.clip(intervals / self._cell_shares / (interval - 1), 0.0, 1.0)
+        self._cell_scales = np.sqrt(ratios)
+
+    def draw_first_step(self, pilot_variance: float) -> FloatArray:
+        """Return the error of a pilot, which has `pilot_variance` even without sampling."""
+        return self._draw_step(pilot_variance) + self._draw_sampled_step(self._score_variance)
+
+    def draw_second_step(self) -> FloatArray:
+        """Return the error that remains if the first step is taken with the sample's Hessian.
+
+        A cell's own error is its first step times the relative error of its information. That
+        product has a long tail, which few draws would miss, so only its sign is random.
+        """
+        bounds, gram = self._context.bounds, self._context.summary.claim_gram
+        claim_counts = np.maximum(bounds.sum_cells(gram @ bounds.constant), 1.0)
+        variance = (_LARGEST_PILOT_VARIANCE + self._score_variance) * self._total_variance
+        deviations = np.sqrt(variance / (claim_counts * self._cell_shares))
+        signs = np.sign(self._generator.standard_normal(len(deviations)))
+        cell_errors = _CELL_ERROR_DEVIATIONS * signs * self._cell_scales * deviations
+        step = self._draw_sampled_step(len(gram) * variance)
+        return step + bounds.combine_cells(bounds.center_cells(cell_errors, self._cell_shares))
+
+    def _draw_step(self, variance: float) -> FloatArray:
+        root = self._context.claim_decomposition.inverse_root
+        return root @ self._generator.normal(0.0, math.sqrt(max(variance, 0.0)), len(root))
+
+    def _draw_sampled_step(self, variance: float) -> FloatArray:
+        step = self._draw_step(variance)
+        bounds = self._context.bounds
+        shifts = bounds.center_cells(bounds.gather_cells(step), self._cell_shares)
+        return step + bounds.combine_cells(shifts * (self._cell_scales - 1))

@@ -1,0 +1,31 @@
+"""A first round that sums only the score over all rows, and takes its Hessian from the sample.
+
+It has no certificate and only selects the estimate of the next round, which is a full one.
+"""
+
+from collections.abc import Generator
+
+from fewround.model.matrices import (
+    Decomposition,
+    unpack_triangle,
+)
+from fewround.passes.sampling import Sampling
+from fewround.passes.score import ScoreRequest
+from fewround.programs.context import FitContext
+from fewround.programs.steps import adjust_step
+from fewround.protocol.aggregate import Aggregate, FloatArray
+from fewround.protocol.exchange import Exchange
+
+
+def run_score_round(
+    context: FitContext, sampling: Sampling, estimate: FloatArray
+) -> Generator[Exchange, Aggregate, FloatArray]:
+    """Return the estimate after the round's step, or `estimate` if the sums give no step."""
+    request = ScoreRequest(context.design, sampling, estimate)
+    details = {"estimate": (context.transform @ estimate).tolist()}
+    sums = (yield Exchange("round", request, details=details)).sums
+    hessian = unpack_triangle(sums["hessian"])
+    decomposition = Decomposition(hessian)
+    if sums["overflow_count"][0] or not decomposition.is_well_conditioned:
+        return estimate
+    return estimate + adjust_step(context, hessian, decomposition.solve(sums["gradient"]))

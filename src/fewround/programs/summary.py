@@ -1,0 +1,71 @@
+"""The first exchange after the levels: it draws the sample and returns its cross products."""
+
+from collections.abc import Generator
+from dataclasses import dataclass
+
+from fewround.model.design import Design
+from fewround.model.matrices import unpack_triangle
+from fewround.passes.sampling import (
+    Sampling,
+)
+from fewround.passes.summary import OFFSET_LIMIT, SummaryRequest
+from fewround.protocol.aggregate import Aggregate, FloatArray
+from fewround.protocol.exchange import Exchange
+
+
+@dataclass(frozen=True, slots=True)
+class Summary:
+    """Pooled statistics. The first three are exact; the others are estimates from the sample.
+
+    With a log link, a row's base is exposure * exp(offset - offset_center), its response is
+    divided by the base and its weight is multiplied by it. With another link the base is 1.
+    """
+
+    informative_row_count: int
+    observation_count: int  # the informative rows, and those that only a zero weight excludes
+    saturated_log_likelihood: float  # at unit dispersion
+    offset_center: float
+    gram: FloatArray  # X'WX
+    response_sums: FloatArray  # X'Wy
+    offset_sums: FloatArray  # X'W(offset + log(exposure)); zero with a log link
+    interval_sums: FloatArray  # X'W(k - 1), where a sampled row stands for k rows
+    weight_total: float
+    response_total: float
+    offset_total: float
+    prior_weight_total: float  # without the base
+    # Unweighted X'X and row count for each side of `find_sides`; for Poisson, of the claims.
+    side_grams: tuple[FloatArray, ...]
+    side_counts: tuple[float, ...]
+    minimum_interval: int  # the densest sample that fits in every worker's memory
+
+    @property
+    def claim_gram(self) -> FloatArray:
+        """The entry of `side_grams` for the side with fewer rows."""
+        return self.side_grams[self.side_counts.index(min(self.side_counts))]
+
+
+def summarize_rows(design: Design, sampling: Sampling) -> Generator[Exchange, Aggregate, Summary]:
+    offset_center = 0.0
+    aggregate = yield Exchange("summary", SummaryRequest(design, sampling))
+    if abs(aggregate.maxima.get("offset", 0.0)) > OFFSET_LIMIT / 2:
+        offset_center = aggregate.maxima["offset"]
+        aggregate = yield Exchange("summary", SummaryRequest(design, sampling, offset_center))
+    sums = aggregate.sums
+    weight_total, response_total, offset_total, prior_weight_total = sums["totals"].tolist()
+    return Summary(
+        informative_row_count=round(sums["exact"][0]),
+        observation_count=round(sums["exact"][1]),
+        saturated_log_likelihood=float(sums["exact"][2]),
+        offset_center=offset_center,
+        gram=unpack_triangle(sums["gram"]),
+        response_sums=sums["vectors"][0],
+        offset_sums=sums["vectors"][1],
+        interval_sums=sums["vectors"][2],
+        weight_total=weight_total,
+        response_total=response_total,
+        offset_total=offset_total,
+        prior_weight_total=prior_weight_total,
+        side_grams=tuple(map(unpack_triangle, sums["side_grams"])),
+        side_counts=tuple(sums["side_counts"].tolist()),
+        minimum_interval=round(aggregate.maxima.get("minimum_interval", 1.0)),
+    )

@@ -1,1 +1,0 @@
-"""Use of a saved fit without a cluster: reports, rating tables and scoring."""

@@ -1,0 +1,1 @@
+"""Predictions, rating tables, comparisons and reports from a saved result."""

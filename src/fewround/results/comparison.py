@@ -1,0 +1,262 @@
+"""What changed between two fits.
+
+A coefficient is a contrast of the linear predictor: between a level and the reference for a factor
+with treatment coding, at one level for a factor with full coding, and at the reference for every
+factor outside its term. Both fits evaluate the same contrasts, whatever their own references are.
+"""
+
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.polynomial import Polynomial
+
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import Expression
+from fewround.model.design import Design, Factor, Term, Variable
+from fewround.model.saved import load_model
+from fewround.protocol.aggregate import Label
+
+Document = dict[str, Any]
+# A variable's column, independent of its spelling: a multiplier and powers of expressions.
+VariableKey = tuple[float, frozenset[tuple[Expression, int]]]
+# Each orthogonal polynomial as a linear combination of those of the other fit; None is 1.
+Substitutions = dict[Expression, list[tuple[Expression | None, float]]]
+
+
+@dataclass(frozen=True)
+class _CommonFactor:
+    name: str
+    levels: list[Label]  # those of either fit
+    reference: Label
+
+
+@dataclass(frozen=True)
+class _Contrast:
+    cell: frozenset[tuple[Expression, Label, bool]]  # factor, level, has treatment coding
+    variable: VariableKey
+
+
+class _Side:
+    """One fit, indexed for the evaluation of contrasts."""
+
+    def __init__(self, fit: Document, basis: Design | None = None) -> None:
+        self.design, self.coefficients = load_model(fit)
+        self.covariance = np.array(fit["covariance"])
+        self.substitutions = _relate_polynomials(self.design, basis) if basis else {}
+        self.level_indices = {
+            factor.expression: {level: index for index, level in enumerate(factor.levels)}
+            for factor in self.design.factors
+        }
+        self.terms: dict[VariableKey, list[tuple[Term, float]]] = defaultdict(list)
+        for term in self.design.terms:
+            for key, weight in self.expand_variable(term):
+                self.terms[key].append((term, weight))
+
+    def get_variable(self, term: Term) -> Variable | None:
+        return None if term.variable_index is None else self.design.variables[term.variable_index]
+
+    def expand_variable(self, term: Term) -> Iterator[tuple[VariableKey, float]]:
+        """Yield the term's variable as a sum of variables in the common basis, leading first."""
+        variable = self.get_variable(term)
+        powers = variable.powers if variable else ()
+        choices = [self.substitutions.get(p.expression, [(p.expression, 1.0)]) for p in powers]
+        for choice in itertools.product(*choices):
+            pairs = zip(choice, powers, strict=True)
+            monomial = frozenset((part, power.exponent) for (part, _), power in pairs if part)
+            key = (variable.multiplier if variable and monomial else 1.0, monomial)
+            yield key, math.prod(weight for _, weight in choice)
+
+    def list_contrasts(
+        self, factors: dict[Expression, _CommonFactor]
+    ) -> Iterator[tuple[_Contrast, str]]:
+        """Yield the contrasts of this fit's terms, over the levels of both fits, with names."""
+        for term in self.design.terms:
+            variable, (key, _) = self.get_variable(term), next(self.expand_variable(term))
+            own = [self.design.factors[index] for index in term.factor_indices]
+            parameters = np.reshape(term.parameter_indices, [len(item.levels) for item in own])
+            axes = []
+            for axis, factor in enumerate(own):
+                is_treatment = bool(np.all(parameters.take(factor.reference_index, axis) < 0))
+                common = factors[factor.expression]
+                levels = [x for x in common.levels if not is_treatment or x != common.reference]
+                axes.append([(factor.expression, level, is_treatment) for level in levels])
+            for cell in itertools.product(*axes):
+                names = [
+                    f"{factors[expression].name}[{'T.' * is_treatment}{level}]"
+                    for expression, level, is_treatment in cell
+                ]
+                name = ":".join(names + ([variable.name] if variable else [])) or term.name
+                yield _Contrast(frozenset(cell), key), name
+
+    def evaluate_contrast(
+        self, contrast: _Contrast, factors: dict[Expression, _CommonFactor]
+    ) -> Document | None:
+        """Return the estimate and its standard error, or None if this fit lacks the contrast."""
+        signed_levels = {key: [(factors[key].reference, 1)] for key in self.level_indices}
+        for key, level, is_treatment in contrast.cell:
+            if level not in self.level_indices.get(key, ()):
+                return None
+            signed_levels[key] = [(level, 1), *[(factors[key].reference, -1)] * is_treatment]
+        differenced = {key for key, _, is_treatment in contrast.cell if is_treatment}
+        weights: dict[int, float] = defaultdict(float)
+        for term, weight in self.terms.get(contrast.variable, ()):
+            keys = [self.design.factors[index].expression for index in term.factor_indices]
+            if not differenced.issubset(keys):
+                continue
+            for cell in itertools.product(*(signed_levels[key] for key in keys)):
+                position = 0
+                for key, (level, _) in zip(keys, cell, strict=True):
+                    position = position * len(self.level_indices[key])
+                    position += self.level_indices[key][level]
+                sign = math.prod(sign for _, sign in cell)
+                weights[term.parameter_indices[position]] += weight * sign
+        weights.pop(-1, None)
+        if not any(weights.values()):
+            return None
+        indices, vector = list(weights), np.array(list(weights.values()))
+        variance = vector @ self.covariance[np.ix_(indices, indices)] @ vector
+        return {
+            "estimate": float(vector @ self.coefficients[indices]),
+            "standard_error": math.sqrt(max(variance, 0.0)),
+        }
+
+
+def compare_fits(first: Document, second: Document) -> Document:
+    """Return the changes from `first` to `second`, with shifts in standard errors of `first`."""
+    before = _Side(first)
+    after = _Side(second, basis=before.design)
+    factors, references = _find_common_factors(before, after)
+    names: dict[_Contrast, str] = {}
+    for contrast, name in itertools.chain(*(s.list_contrasts(factors) for s in (before, after))):
+        names.setdefault(contrast, name)
+    is_same_link = first["model"]["link"] == second["model"]["link"]
+    coefficients = []
+    for contrast, name in names.items():
+        old, new = (side.evaluate_contrast(contrast, factors) for side in (before, after))
+        shift = None
+        if old and new and is_same_link and old["standard_error"] > 0:
+            shift = (new["estimate"] - old["estimate"]) / old["standard_error"]
+        if old or new:
+            coefficients.append({"name": name, "first": old, "second": new, "shift": shift})
+    return {
+        "first": _summarize_fit(first),
+        "second": _summarize_fit(second),
+        "model_changes": {
+            key: {"first": first["model"].get(key), "second": second["model"].get(key)}
+            for key in first["model"] | second["model"]
+            if first["model"].get(key) != second["model"].get(key)
+        },
+        "references": references,
+        "coefficients": coefficients,
+        "blocks": compare_blocks(first["manifest"]["blocks"], second["manifest"]["blocks"]),
+        "directories": compare_directories(
+            first["manifest"]["blocks"], second["manifest"]["blocks"]
+        ),
+    }
+
+
+def compare_blocks(first: list[Document], second: list[Document]) -> Document:
+    """Match blocks by identity, then the others by path."""
+    first_paths, second_paths = ({b["id"]: b["path"] for b in side} for side in (first, second))
+    only_first = {block["path"]: block for block in first if block["id"] not in second_paths}
+    only_second = {block["path"]: block for block in second if block["id"] not in first_paths}
+
+    def describe(path: str) -> Document:
+        sides = (("first", only_first), ("second", only_second))
+        counts = {f"{n}_row_count": side[path]["row_count"] for n, side in sides if path in side}
+        return {"path": path, **counts}
+
+    unchanged = {(b["id"], b["path"]) for b in first} & {(b["id"], b["path"]) for b in second}
+    renamed = [
+        {"first_path": first_paths[block["id"]], "path": block["path"]}
+        for block in second
+        if block["id"] in first_paths and (block["id"], block["path"]) not in unchanged
+    ]
+    return {
+        "added": [describe(path) for path in only_second if path not in only_first],
+        "removed": [describe(path) for path in only_first if path not in only_second],
+        "rewritten": [describe(path) for path in only_second if path in only_first],
+        "renamed": renamed,
+        "unchanged_count": len(unchanged),
+    }
+
+
+def compare_directories(first: list[Document], second: list[Document]) -> list[Document]:
+    """List the top-level directories whose blocks differ, since Spark's file names are random."""
+    sides: dict[str, tuple[dict[str, int], dict[str, int]]] = defaultdict(lambda: ({}, {}))
+    for index, blocks in enumerate((first, second)):
+        for block in blocks:
+            directory, separator, _ = block["path"].partition("/")
+            if separator and block["row_count"]:
+                sides[directory][index][block["id"]] = block["row_count"]
+    return [
+        {"path": path, "first_row_count": sum(old.values()), "second_row_count": sum(new.values())}
+        for path, (old, new) in sorted(sides.items())
+        if old != new
+    ]
+
+
+def _summarize_fit(fit: Document) -> Document:
+    summary = {key: fit[key] for key in ("job_id", "row_count", "deviance", "aic", "merged_levels")}
+    return summary | {key: fit["manifest"][key] for key in ("dataset", "snapshot")}
+
+
+def _find_common_factors(
+    before: _Side, after: _Side
+) -> tuple[dict[Expression, _CommonFactor], list[Document]]:
+    """Choose each factor's reference, and list the factors whose own references differ."""
+    factors = {
+        factor.expression: _CommonFactor(factor.name, list(factor.levels), _get_reference(factor))
+        for factor in (*after.design.factors, *before.design.factors)
+    }
+    references = []
+    for old, new in itertools.product(before.design.factors, after.design.factors):
+        if old.expression != new.expression:
+            continue
+        candidates = (_get_reference(old), _get_reference(new), *old.levels)
+        shared = set(old.levels) & set(new.levels)
+        reference = next((level for level in candidates if level in shared), None)
+        if reference is None:
+            raise RefusalError(
+                "invalid_model",
+                f"The fits have no level of {old.name} in common, so they have no common reference."
+                " Check whether the column's codes or its type changed.",
+                [old.name],
+            )
+        name = new.name if reference == _get_reference(new) != _get_reference(old) else old.name
+        levels = list(dict.fromkeys([*old.levels, *new.levels]))
+        factors[old.expression] = _CommonFactor(name, levels, reference)
+        if _get_reference(old) != _get_reference(new):
+            own = {"first": _get_reference(old), "second": _get_reference(new)}
+            references.append({"factor": name, **own, "common": reference})
+    return factors, references
+
+
+def _get_reference(factor: Factor) -> Label:
+    return factor.levels[factor.reference_index]
+
+
+def _relate_polynomials(design: Design, basis: Design) -> Substitutions:
+    """Write the orthogonal polynomials of `design`, which depend on rows, in those of `basis`."""
+    substitutions: Substitutions = {}
+    for name in design.polynomials.keys() & basis.polynomials.keys():
+        columns, targets = design.polynomials[name], basis.polynomials[name]
+        center, scale = np.array(targets[0].constants[:2], float)
+        values = Polynomial([center, scale])  # as a function of the standardized value of `basis`
+
+        def expand(column: Expression, values: Polynomial = values) -> Any:
+            settings = np.array(column.constants, float)
+            return Polynomial(settings[:1:-1])((values - settings[0]) / settings[1]).coef
+
+        for degree, column in enumerate(columns, 1):
+            matrix = np.eye(degree + 1)
+            for index, target in enumerate(targets[:degree], 1):
+                matrix[: index + 1, index] = expand(target)
+            weights = np.linalg.solve(matrix, expand(column)).tolist()
+            substitutions[column] = list(zip([None, *targets], weights, strict=False))[::-1]
+    return substitutions

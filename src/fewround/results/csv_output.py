@@ -1,0 +1,47 @@
+"""CSV in which a spreadsheet cannot mistake text for a formula."""
+
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+
+from fewround.errors import RefusalError
+from fewround.results.rating_tables import list_rating_rows
+
+# Apostrophes before the sign also match, so that removing the added one restores every text.
+_FORMULA_PATTERN = r"^'*[\s\p{Z}]*[=+\-@＝＋－＠]"
+_NUMBER_PATTERN = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
+
+
+def format_csv(table: pa.Table, has_header: bool = True) -> bytes:
+    """Return `table` as UTF-8, with an apostrophe before text that would start a formula."""
+    names = _escape_formulas(pa.array(table.column_names)).to_pylist()
+    columns = []
+    for name, column in zip(table.column_names, table.columns, strict=True):
+        try:
+            columns.append(_escape_formulas(column))
+        except pa.ArrowException:
+            message = f"CSV cannot hold the {column.type} column {name!r}. Write Parquet instead."
+            raise RefusalError("invalid_value", message, [name]) from None
+    stream = pa.BufferOutputStream()
+    pyarrow.csv.write_csv(
+        pa.table(columns, names), stream, pyarrow.csv.WriteOptions(include_header=has_header)
+    )
+    return bytes(stream.getvalue())
+
+
+def _escape_formulas(column: Any) -> Any:
+    value_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
+    if pa.types.is_primitive(value_type) or pa.types.is_decimal(value_type):
+        return column
+    text = column.cast(value_type).cast(pa.string())
+    is_formula = pc.and_not(
+        pc.match_substring_regex(text, _FORMULA_PATTERN),
+        pc.match_substring_regex(text, _NUMBER_PATTERN),
+    )
+    return pc.if_else(is_formula, pc.binary_join_element_wise("'", text, ""), text)
+
+
+def format_rating_tables(fit: dict[str, Any]) -> bytes:
+    return format_csv(pa.Table.from_pylist(list_rating_rows(fit)))

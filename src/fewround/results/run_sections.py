@@ -1,0 +1,104 @@
+"""The sections of the report that describe how the fit was computed."""
+
+from collections import Counter
+from datetime import UTC, datetime
+from typing import Any
+
+from fewround.errors import abbreviate_names
+from fewround.results.charts import Series, create_chart, format_number
+from fewround.results.layout import Card, Section, Table
+
+Document = dict[str, Any]
+
+LISTED_BLOCK_COUNT = 20
+SMALLEST_DRAWN_DISTANCE = 1e-9  # zero has no position on a logarithmic axis
+
+
+def describe_convergence(fit: Document) -> Section:
+    manifest = fit["manifest"]
+    rounds, diagnostics = manifest["rounds"], manifest["diagnostics"]
+    labels = [f"Round {number}" for number in range(1, len(rounds) + 1)] + ["Result"]
+    distances = [_measure_distance(fit, entry["estimate"]) for entry in rounds]
+    distances.append(diagnostics["drift_bound"])
+    chart = create_chart(
+        "Distance by round",
+        labels,
+        [Series("Distance", [max(distance, SMALLEST_DRAWN_DISTANCE) for distance in distances])],
+        baseline=diagnostics["tolerance"],
+        is_logarithmic=True,
+        is_ordered=True,
+    )
+    rows = [[label, format_number(x, 3)] for label, x in zip(labels, distances, strict=True)]
+    exchanges = [(entry["name"], entry) for entry in manifest["exchanges"]]
+    exchanges += zip(labels, rounds, strict=False)
+    exchange_rows = [
+        [
+            name.replace("_", " ").capitalize(),
+            f"{entry['seconds']:.3f}",
+            *(format_number(entry.get(key)) for key in ("bytes", "row_count")),
+            format_number(sum(entry.get("discarded", {}).values())),
+        ]
+        for name, entry in exchanges
+    ]
+    header = ["Exchange", "Seconds", "Bytes", "Rows", "Discarded replies"]
+    note = (
+        "The largest distance, in standard errors, from each round's starting estimate to the"
+        " result. The last point is the proven bound on the result's distance from the pooled fit."
+    )
+    cards = [
+        Card(
+            "Distance", Table(["Estimate", "Distance"], rows), chart, note="dashed: the tolerance"
+        ),
+        Card("Exchanges with the workers", Table(header, exchange_rows)),
+    ]
+    return Section("convergence", "Convergence", note, cards)
+
+
+def describe_manifest(fit: Document, is_verified: bool) -> Section:
+    manifest = fit["manifest"]
+    blocks, diagnostics = manifest["blocks"], manifest["diagnostics"]
+    block_counts = Counter(worker for block in blocks for worker in block["workers"])
+    data = {
+        "Dataset": manifest["dataset"],
+        "Snapshot": manifest["snapshot"],
+        "Blocks": format_number(len(blocks)),
+        "Rows in the snapshot": format_number(manifest["snapshot_row_count"]),
+        "Rows excluded by the filter": format_number(manifest["excluded_row_count"]),
+        "Contributing workers": format_number(len(block_counts)),
+        "Silent workers": abbreviate_names(manifest["silent_workers"]) or "none",
+    }
+    run = {
+        "Submitted": format_time(manifest["submitted_at"]),
+        "Duration": f"{manifest['finished_at'] - manifest['submitted_at']:.2f} s",
+        "Drift bound": f"{diagnostics['drift_bound']:.2g} standard errors",
+        "Tolerance": f"{diagnostics['tolerance']:g} standard errors",
+        "Condition number": format_number(diagnostics["condition_number"]),
+        "Network bytes": format_number(diagnostics["network_bytes"]),
+        "Version": f"fewround {manifest['version']}",
+    }
+    largest = sorted(blocks, key=lambda block: -block["row_count"])[:LISTED_BLOCK_COUNT]
+    rows = [
+        [block["path"], block["id"], abbreviate_names(block["workers"]), f"{block['row_count']:,}"]
+        for block in largest
+    ]
+    block_note = f"the {len(rows)} largest of {len(blocks):,}" if len(rows) < len(blocks) else ""
+    block_table = Table(["Path", "Identity", "Workers", "Rows"], rows, 3)
+    cards = [
+        Card("Data", fields=data),
+        Card("Run", fields=run),
+        Card("Blocks", block_table, note=block_note, is_wide=True),
+    ]
+    note = "Verified: every row contributed exactly once to each round, at that round's estimate."
+    return Section("manifest", "Manifest", note if is_verified else "Not verified.", cards)
+
+
+def format_time(unix_seconds: float) -> str:
+    return datetime.fromtimestamp(unix_seconds, UTC).strftime("%Y-%m-%d %H:%M:%S UTC")
+
+
+def _measure_distance(fit: Document, estimate: list[float]) -> float:
+    pairs = zip(fit["coefficients"], estimate, strict=False)  # verification reports a mismatch
+    distances = (
+        abs(x - c["estimate"]) / c["standard_error"] for c, x in pairs if c["standard_error"]
+    )
+    return float(max(distances, default=0.0))

@@ -1,0 +1,152 @@
+"""Predictions from a saved fit for local rows, with the workers' encoding and kernel."""
+
+from collections import Counter
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from fewround.columns.construction import convert_column
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import Expression
+from fewround.kernels.predictor import compute_predictor
+from fewround.model.encoding import Encoder, create_scoring_design
+from fewround.model.families import get_family
+from fewround.model.saved import convert_to_working, load_model
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.rows import Batch, Column
+from fewround.storage.partitions import Partitions, create_partition_column
+
+Document = dict[str, Any]
+
+
+class Scorer:
+    """Scores tables with one fit. The fit's filter, response and weights are unused."""
+
+    def __init__(self, fit: Document) -> None:
+        design, coefficients = load_model(fit)
+        self._design = create_scoring_design(design)
+        self._estimate = convert_to_working(design, coefficients)
+        self.fallback_row_counts = Counter(  # of all the tables so far
+            {factor.name: 0 for factor in design.factors if factor.fallback_index is not None}
+        )
+        self._encoder = Encoder(self._design, fallback_row_counts=self.fallback_row_counts)
+        self.column_names = self._encoder.column_names
+
+    def predict_table(self, table: pa.Table, partitions: Partitions = ()) -> FloatArray:
+        """Return the mean response of every row. `partitions` supply columns that `table` lacks."""
+        row_count = table.num_rows
+        if not row_count:
+            return np.zeros(0)
+        columns = {name: self._read_partition(name, text, row_count) for name, text in partitions}
+        for name in set(self.column_names) & set(table.column_names):
+            columns[name] = convert_column(table[name])
+        batch, errors = self._encoder.encode(
+            Batch("input", 0, row_count, columns, table.column_names)
+        )
+        if errors:
+            lines = [
+                f"{error.column} ({error.row_count:,} of {row_count:,} rows): {error.problem}"
+                for error in errors
+            ]
+            exposure = self._design.roles.exposure
+            if exposure and any(
+                e.column == exposure.name and e.code == "invalid_model" for e in errors
+            ):
+                lines.append(
+                    f"For a rate per unit of exposure, add {exposure.name!r} with the value 1."
+                )
+            raise RefusalError(errors[0].code, "\n".join(lines), [error.column for error in errors])
+        predictor = compute_predictor(self._design, self._estimate, batch)
+        return np.asarray(get_family(self._design.specification).compute_mean(predictor))
+
+    def predict_frame(self, frame: Any) -> FloatArray:
+        """Score an Arrow table, or whatever `pandas.DataFrame` accepts."""
+        if isinstance(frame, pa.Table):
+            return self.predict_table(frame)
+        import pandas as pd
+
+        frame = pd.DataFrame([dict(frame)] if _is_single_row(frame) else frame)
+        if repeated := sorted(
+            set(frame.columns[frame.columns.duplicated()]) & {*self.column_names}
+        ):
+            message = f"The column {repeated[0]!r} occurs more than once. Rename or drop one."
+            raise RefusalError("invalid_value", message, repeated)
+        # Unused columns may have any content; their names serve the hint for a missing column.
+        unused = pa.nulls(len(frame))
+        columns = {"": unused} | {
+            str(name): _convert_series(frame[name]) if name in self.column_names else unused
+            for name in frame.columns
+        }
+        return self.predict_table(pa.table(columns))
+
+    def list_text_columns(self) -> set[str]:
+        """Return the input columns that must be text."""
+        design = self._design
+        names: set[str] = set()
+        for factor in design.factors:
+            is_text = any(isinstance(x, str) and x != factor.missing_label for x in factor.levels)
+            names.update(_find_text_columns(factor.expression, is_text))
+        for item in (*design.variables, design.roles.exposure, design.roles.offset):
+            names.update(_find_text_columns(item.expression, False) if item else ())
+        return names
+
+    def restore_padding(self, table: pa.Table) -> pa.Table:
+        """Give trimmed CSV cells the spaces that their levels have, as fixed-width codes do."""
+        for factor in self._design.factors:
+            name = factor.expression.operator == "column" and factor.expression.constants[0]
+            labels = [x for x in factor.levels if isinstance(x, str) and x.strip()]
+            if name not in table.column_names or all(x == x.strip() for x in labels):
+                continue
+            trimmed = [label.strip() for label in labels]
+            if len(set(trimmed)) < len(trimmed):
+                message = f"Levels of {factor.name} differ only in spaces. Score a Parquet file."
+                raise RefusalError("invalid_value", message, [factor.name])
+            padded = pa.array(labels).take(pc.index_in(table[name], pa.array(trimmed)))
+            index = table.column_names.index(name)
+            table = table.set_column(index, name, pc.coalesce(padded, table[name]))
+        return table
+
+    def _read_partition(self, name: str, text: str | None, row_count: int) -> Column:
+        if text is not None and name in self.list_text_columns():
+            return Column("string", np.zeros(row_count, np.uint8), np.array([text], object))
+        return create_partition_column(text, row_count)
+
+
+def _is_single_row(frame: Any) -> bool:
+    import pandas as pd
+
+    is_mapping = isinstance(frame, pd.Series | dict)
+    return is_mapping and all(pd.api.types.is_scalar(value) for _, value in frame.items())
+
+
+def _convert_series(series: Any) -> pa.Array:
+    try:
+        return pa.array(series, from_pandas=True)
+    except pa.ArrowException as error:
+        message = f"The column {series.name!r} must have values of one type ({error})."
+        raise RefusalError("invalid_value", message, [series.name]) from None
+
+
+def _find_text_columns(expression: Expression, is_text: bool) -> Iterator[str]:
+    """Yield the columns that must be text, given whether the value of `expression` is."""
+    arguments, constants = expression.arguments, expression.constants
+    match expression.operator:
+        case "column":
+            yield from [str(constants[0])] if is_text else []
+        case "group" | "lookup" | "in":  # the constant at index 1, or the only one, is a key
+            is_text = isinstance(constants[:2][-1], str)
+        case "equal" | "not_equal":
+            literals = [item.constants[0] for item in arguments if item.operator == "constant"]
+            is_text = any(isinstance(literal, str) for literal in literals)
+        case "where":
+            yield from _find_text_columns(arguments[0], False)
+            arguments = arguments[1:]
+        case "fillna":
+            pass
+        case _:
+            is_text = False
+    for argument in arguments:
+        yield from _find_text_columns(argument, is_text)

@@ -1,0 +1,183 @@
+"""Offline checks of a result: row coverage, round tokens, and agreement between its figures."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+
+from fewround.errors import abbreviate_names
+from fewround.protocol.tokens import compute_estimate_digest
+from fewround.results.rating_tables import NORMAL_QUANTILE, exponentiate
+from fewround.results.schema import Coefficient, FitResult, Round
+
+Document = dict[str, Any]
+
+DRIFT_MEASUREMENT_ERROR = 0.02  # relative: the second-order term of the dense pass's last step
+EXACT_FIT_TOLERANCE = 1e-9  # relative to the largest coefficient
+STANDARD_ERROR_TOLERANCE = 0.01  # relative
+DEVIANCE_RELATIVE_TOLERANCE = 1e-5
+DEVIANCE_ABSOLUTE_TOLERANCE = 0.02
+
+
+def verify_result(fit: Document, recomputation: Document | None = None) -> list[str]:
+    """Return a sentence for each problem of a complete fit, and of its `recomputation`."""
+    try:
+        result = msgspec.convert(fit, FitResult)
+    except msgspec.ValidationError as error:
+        return [f"The document is incomplete: {error}."]
+    problems = [*_check_totals(result), *_check_coefficients(result)]
+    if fit["model"] != fit["design"]["specification"]:
+        problems.append("The model is not that of the design.")
+    for number, entry in enumerate(result.manifest.rounds, 1):
+        problems += [f"Round {number}: {problem}" for problem in _check_round(result, entry)]
+    if recomputation is not None:
+        problems += _check_recomputation(fit, recomputation)
+    return problems
+
+
+def measure_differences(fit: Document, recomputation: Document) -> dict[str, float]:
+    """Return the drift, the standard errors' largest relative error and the deviance's error."""
+    pairs = list(zip(fit["coefficients"], recomputation["coefficients"], strict=True))
+    return {
+        "drift": max(abs(a["estimate"] - b["estimate"]) / b["standard_error"] for a, b in pairs),
+        "standard_error": max(abs(a["standard_error"] / b["standard_error"] - 1) for a, b in pairs),
+        "deviance": abs(fit["deviance"] - recomputation["deviance"]),
+    }
+
+
+def _check_totals(result: FitResult) -> Iterator[str]:
+    manifest, diagnostics = result.manifest, result.manifest.diagnostics
+    total = manifest.snapshot_row_count
+    if (block_row_count := sum(block.row_count for block in manifest.blocks)) != total:
+        yield f"The blocks have {block_row_count:,} rows, but the snapshot has {total:,}."
+    if result.row_count + manifest.excluded_row_count != total:
+        yield (
+            f"{result.row_count:,} fitted and {manifest.excluded_row_count:,} excluded rows are not"
+            f" the {total:,} rows of the snapshot."
+        )
+    counts = Counter(block.id for block in manifest.blocks if block.row_count)
+    if repeated := [block.path for block in manifest.blocks if counts[block.id] > 1]:
+        yield f"A block is listed more than once: {abbreviate_names(repeated)}."
+    if diagnostics.round_count != len(manifest.rounds):
+        yield f"{len(manifest.rounds)} of the fit's {diagnostics.round_count} rounds are listed."
+    if len({entry.token for entry in manifest.rounds}) < len(manifest.rounds):
+        yield "Two rounds have the same token."
+    if not 0 <= diagnostics.drift_bound <= diagnostics.tolerance:
+        yield (
+            f"The drift bound {diagnostics.drift_bound:g} is not within the tolerance"
+            f" {diagnostics.tolerance:g}."
+        )
+
+
+def _check_coefficients(result: FitResult) -> Iterator[str]:
+    covariance = result.covariance
+    errors = [entry.standard_error for entry in result.coefficients]
+    if inconsistent := [
+        entry.name
+        for index, entry in enumerate(result.coefficients)
+        if not _is_consistent(entry, covariance[index][index])
+        or any(
+            abs(covariance[index][other] - covariance[other][index]) > 1e-9 * errors[index] * error
+            for other, error in enumerate(errors[:index])
+        )
+    ]:
+        yield (
+            "The estimate, standard error, test, interval and covariance disagree for"
+            f" {abbreviate_names(inconsistent)}."
+        )
+
+
+def _is_consistent(entry: Coefficient, variance: float) -> bool:
+    estimate, error = entry.estimate, entry.standard_error
+    margin = NORMAL_QUANTILE * error
+    estimates = [entry.lower + margin, entry.upper - margin]
+    pairs = [(error * error, variance)]
+    if entry.statistic is not None:
+        estimates.append(entry.statistic * error)
+        pairs.append((entry.p_value or 0.0, math.erfc(abs(entry.statistic) / math.sqrt(2))))
+    if entry.relativity is not None:
+        pairs.append((entry.relativity, exponentiate(estimate)))
+    return all(math.isclose(*pair, abs_tol=1e-300) for pair in pairs) and all(
+        abs(value - estimate) <= 1e-9 * (abs(estimate) + error) for value in estimates
+    )
+
+
+def _check_round(result: FitResult, entry: Round) -> Iterator[str]:
+    manifest = result.manifest
+    if entry.row_count != manifest.snapshot_row_count:
+        yield f"it counts {entry.row_count:,} of the {manifest.snapshot_row_count:,} rows."
+    digest = compute_estimate_digest(manifest.dataset, manifest.snapshot, entry.estimate)
+    fields = entry.token.split("/")  # epoch, job, exchange, request digest, estimate digest
+    if fields[1:2] != [result.job_id] or fields[-1] != digest:
+        yield "its token is not that of this job, snapshot and estimate."
+    if stale := [item.worker for item in entry.contributions if item.token != entry.token]:
+        yield f"a contribution has another token than the round: {abbreviate_names(stale)}."
+    blocks = manifest.blocks
+    ranges: dict[int, list[tuple[int, int, str]]] = defaultdict(list)
+    for item in entry.contributions:
+        for index in item.blocks:
+            stop = blocks[index].row_count if index < len(blocks) else 0
+            ranges[index].append((0, stop, item.worker))
+        for index, start, stop in item.ranges:
+            ranges[index].append((start, stop, item.worker))
+    if unknown := [str(index) for index in ranges if index >= len(blocks)]:
+        yield f"it covers blocks that are not listed, at the indices {abbreviate_names(unknown)}."
+    paths_by_problem = defaultdict(list)
+    for index, block in enumerate(blocks):
+        workers = {worker for *_, worker in ranges[index]}
+        if problem := _find_tiling_problem(sorted(ranges[index]), block.row_count):
+            paths_by_problem[problem].append(block.path)
+        elif entry is manifest.rounds[-1] and workers != set(block.workers):
+            paths_by_problem["other workers are listed for"].append(block.path)
+    for problem, paths in paths_by_problem.items():
+        yield f"{problem} {abbreviate_names(paths)}."
+
+
+def _find_tiling_problem(ranges: list[tuple[int, int, str]], row_count: int) -> str | None:
+    position = 0
+    for start, stop, _ in ranges:
+        if not start <= stop <= row_count:
+            return "a row range is outside"
+        if start < position:
+            return "rows are counted more than once in"
+        if start > position:
+            break
+        position = stop
+    return "rows are missing from" if position < row_count else None
+
+
+def _check_recomputation(fit: Document, recomputation: Document) -> Iterator[str]:
+    snapshot = recomputation["manifest"]["snapshot"]
+    names = [[entry["name"] for entry in side["coefficients"]] for side in (fit, recomputation)]
+    if snapshot != fit["manifest"]["snapshot"] or names[0] != names[1]:
+        yield f"Job {recomputation['job_id']} recomputed another model or snapshot."
+        return
+    listed, stored = (
+        {(block["path"], block["id"], block["row_count"]) for block in side["manifest"]["blocks"]}
+        for side in (fit, recomputation)
+    )
+    if paths := sorted({path for path, *_ in listed ^ stored}):
+        yield f"The blocks differ from those of the snapshot: {abbreviate_names(paths)}."
+    if recomputation["row_count"] != fit["row_count"]:
+        yield f"The workers have {recomputation['row_count']:,} rows, not {fit['row_count']:,}."
+    differences = measure_differences(fit, recomputation)
+    bound = fit["manifest"]["diagnostics"]["drift_bound"]
+    if fit["manifest"]["diagnostics"]["is_exact_fit"]:  # its standard errors are rounding errors
+        scale = max(abs(entry["estimate"]) for entry in fit["coefficients"])
+        errors = [e["drift"] * e["standard_error"] for e in recomputation["coefficients"]]
+        if max(errors) <= EXACT_FIT_TOLERANCE * scale:
+            differences |= {"drift": 0.0, "standard_error": 0.0}
+    if not differences["drift"] <= bound * (1 + DRIFT_MEASUREMENT_ERROR):
+        name = max(recomputation["coefficients"], key=lambda entry: entry["drift"])["name"]
+        yield (
+            f"{name} is {differences['drift']:.3g} standard errors from the pooled fit, beyond the"
+            f" certified bound {bound:.3g}."
+        )
+    if not differences["standard_error"] <= STANDARD_ERROR_TOLERANCE:
+        yield f"A standard error is {differences['standard_error']:.1%} from the pooled one."
+    deviance = recomputation["deviance"]
+    limit = DEVIANCE_RELATIVE_TOLERANCE * abs(deviance) + DEVIANCE_ABSOLUTE_TOLERANCE
+    if not differences["deviance"] <= limit:
+        yield f"The pooled deviance is {deviance:,.2f}, not {fit['deviance']:,.2f}."

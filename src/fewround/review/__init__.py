@@ -1,1 +1,0 @@
-"""Passes that examine a finished fit: evaluation and independent recomputation. No I/O."""

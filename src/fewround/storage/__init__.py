@@ -1,0 +1,1 @@
+"""A worker's files: scanning, checksums, reading and caching."""

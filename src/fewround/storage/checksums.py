@@ -1,0 +1,125 @@
+"""A file's identity, and reads that return only the bytes from which it was computed."""
+
+import errno
+import io
+import os
+import stat
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from fewround.columns.memory import allocate_array
+from fewround.storage.partitions import Partitions
+
+READ_BYTES = 2**19  # read at once, and hashed while still in the L2 cache
+_EXTENT_BYTES = 2**16  # under one checksum
+_CHECKSUM_BYTES = 8
+
+Signature = tuple[int, int, int, int, int]
+
+
+class FileChangedError(Exception):
+    """The bytes of a file are no longer those that were hashed."""
+
+
+def get_signature(status: os.stat_result) -> Signature:
+    return (status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
+
+
+@contextmanager
+def open_regular_file(path: Path | str) -> Iterator[int]:
+    """Yield a descriptor. A FIFO that has replaced the file raises instead of blocking."""
+    descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+    try:
+        if not stat.S_ISREG(os.fstat(descriptor).st_mode):
+            raise OSError(errno.EINVAL, "not a regular file")
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def hash_file(
+    descriptor: int,
+    size: int,
+    partitions: Partitions,
+    on_progress: Callable[[], None] = lambda: None,
+) -> tuple[str, bytes]:
+    """Return the block identity of the first `size` bytes, and the checksum of each extent."""
+    identity = xxhash.xxh3_128()
+    checksums = bytearray()
+    buffer = memoryview(bytearray(min(size, READ_BYTES)))
+    for offset in range(0, size, READ_BYTES):
+        content = buffer[: size - offset]
+        checksums += _read_extents(descriptor, content, offset)
+        identity.update(content)
+        on_progress()
+    if partitions:
+        identity.update(msgspec.json.encode(partitions))
+    return identity.hexdigest(), bytes(checksums)
+
+
+def _read_extents(descriptor: int, buffer: memoryview, offset: int) -> bytes:
+    """Fill `buffer` from the file at `offset`, and return the checksums of its extents."""
+    position = 0
+    while position < len(buffer):
+        byte_count = os.preadv(descriptor, [buffer[position:]], offset + position)
+        if not byte_count:
+            raise FileChangedError
+        position += byte_count
+    extents = (buffer[start : start + _EXTENT_BYTES] for start in range(0, position, _EXTENT_BYTES))
+    return b"".join(map(xxhash.xxh3_64_digest, extents))
+
+
+class VerifiedFile(io.RawIOBase):
+    """A read-only file that copies each extent into memory and checks it before returning it."""
+
+    def __init__(self, descriptor: int, size: int, checksums: bytes) -> None:
+        self.size = size
+        self._descriptor = descriptor
+        self._checksums = checksums
+        self._position = 0
+        self._window_start = 0
+        self._window: NDArray[np.uint8] = np.empty(0, np.uint8)  # the extents read last
+
+    def read_range(self, start: int, stop: int) -> NDArray[np.uint8]:
+        """Return bytes `start` to `stop`, or to the end of the file. Do not modify them."""
+        if start < 0:
+            raise ValueError(f"negative file offset {start}")
+        stop = min(stop, self.size)
+        if start >= stop:
+            return self._window[:0]
+        if start < self._window_start or stop > self._window_start + len(self._window):
+            self._load_window(start - start % _EXTENT_BYTES, stop + -stop % _EXTENT_BYTES)
+        return self._window[start - self._window_start : stop - self._window_start]
+
+    def read_footer_bytes(self) -> NDArray[np.uint8]:
+        """Return the Parquet footer, followed by the 8 bytes of its size and the magic number."""
+        footer_size = int.from_bytes(self.read_range(self.size - 8, self.size - 4).data, "little")
+        return self.read_range(max(self.size - 8 - footer_size, 0), self.size)
+
+    def _load_window(self, start: int, stop: int) -> None:
+        window = allocate_array(min(stop, self.size) - start, np.uint8)
+        for offset in range(0, len(window), READ_BYTES):
+            content = window.data[offset : offset + READ_BYTES]
+            checksums = _read_extents(self._descriptor, content, start + offset)
+            index = (start + offset) // _EXTENT_BYTES * _CHECKSUM_BYTES
+            if not self._checksums.startswith(checksums, index):
+                raise FileChangedError
+        self._window_start, self._window = start, window
+
+    def readable(self) -> bool:
+        return True
+
+    def read(self, size: int = -1, /) -> bytes:
+        data = self.read_range(self._position, self.size if size < 0 else self._position + size)
+        self._position += len(data)
+        return data.tobytes()
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        self._position = offset + (0, self._position, self.size)[whence]
+        return self._position

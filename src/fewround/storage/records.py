@@ -1,0 +1,149 @@
+"""What a worker remembers of a file between scans: its identity, checksums and layout."""
+
+import os
+import sys
+import time
+from collections.abc import Callable
+from itertools import accumulate, pairwise
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from msgspec import Struct
+
+from fewround.protocol.datasets import Piece
+from fewround.storage.checksums import (
+    FileChangedError,
+    Signature,
+    VerifiedFile,
+    get_signature,
+    hash_file,
+    open_regular_file,
+)
+from fewround.storage.partitions import Partitions, parse_partitions
+from fewround.storage.pieces import read_piece_label
+
+MAXIMUM_SEGMENT_ROWS = 2**20
+MAXIMUM_SEGMENT_BYTES = 2**28  # of all the columns of a file, decoded
+MINIMUM_SEGMENT_ROWS = 2**15  # smaller row groups share a segment
+
+_PARQUET_MAGIC = b"PAR1"
+
+
+class BlockFile(Struct, frozen=True, array_like=True, gc=False):
+    """A readable file. For a piece, `block_id` and `partitions` are those of the parent."""
+
+    path: str
+    signature: Signature
+    checksums: bytes
+    block_id: str
+    partitions: Partitions
+    column_names: tuple[str, ...]  # without the partition columns
+    # The rows of the block at which the file's segments begin, and the row at which it ends.
+    segment_boundaries: tuple[int, ...]
+    piece: Piece | None
+
+    @property
+    def all_names(self) -> tuple[str, ...]:
+        """The stored columns, and then the partition columns that are not stored."""
+        if not self.partitions:
+            return self.column_names
+        return tuple(dict.fromkeys((*self.column_names, *dict(self.partitions))))
+
+    @property
+    def start(self) -> int:
+        return self.segment_boundaries[0]
+
+    @property
+    def stop(self) -> int:
+        return self.segment_boundaries[-1]
+
+    @property
+    def size(self) -> int:
+        return self.signature[2]
+
+
+def is_timestamp_recent(status: os.stat_result) -> bool:
+    """Return whether another write could still leave the file with the same timestamps."""
+    has_fractions = status.st_ctime_ns % 10**9 != 0
+    resolution_ns = 20_000_000 if has_fractions else 2 * 10**9
+    return abs(time.time_ns() - status.st_ctime_ns) < resolution_ns
+
+
+def inspect_file(
+    directory: Path, path: str, on_progress: Callable[[], None] = lambda: None
+) -> BlockFile:
+    """Hash the file at `directory / path` and read its footer.
+
+    Raises `ValueError` if the content is at fault, and `OSError` or `FileChangedError` if the
+    same file may be readable later.
+    """
+    partitions = parse_partitions(path)
+    with open_regular_file(directory / path) as descriptor:
+        status = os.fstat(descriptor)
+        _check_magic(descriptor, status.st_size)
+        block_id, checksums = hash_file(descriptor, status.st_size, partitions, on_progress)
+        signature = get_signature(status)
+        if get_signature(os.fstat(descriptor)) != signature:
+            raise FileChangedError
+        file = VerifiedFile(descriptor, status.st_size, checksums)
+        metadata = read_footer(file)
+        label = read_piece_label(file, metadata)
+    piece = None
+    if label is not None:
+        block_id, partitions, piece = label.block_id, label.partitions, label.piece
+    start = piece.start if piece else 0
+    boundaries = tuple(start + row for row in _compute_segment_boundaries(metadata))
+    names = tuple(sys.intern(name) for name in _read_column_names(metadata))
+    return BlockFile(path, signature, checksums, block_id, partitions, names, boundaries, piece)
+
+
+def read_footer(file: VerifiedFile) -> pq.FileMetaData:
+    footer = file.read_footer_bytes()
+    try:
+        reader = pq.ParquetReader()
+        reader.open(pa.BufferReader(pa.py_buffer(footer)))
+    except (pa.ArrowException, OSError) as error:
+        raise ValueError(f"its Parquet footer is invalid ({str(error).strip()})") from error
+    return reader.metadata
+
+
+def list_row_group_boundaries(metadata: pq.FileMetaData) -> list[int]:
+    row_counts = [metadata.row_group(index).num_rows for index in range(metadata.num_row_groups)]
+    if min(row_counts, default=0) < 0 or not sum(row_counts) == metadata.num_rows <= 2**40:
+        raise ValueError("the row counts in its Parquet footer are inconsistent")
+    return list(accumulate(row_counts, initial=0))
+
+
+def _check_magic(descriptor: int, size: int) -> None:
+    if os.pread(descriptor, 4, 0) != _PARQUET_MAGIC:
+        raise ValueError("it is not an unencrypted Parquet file")
+    if size < 12 or os.pread(descriptor, 4, size - 4) != _PARQUET_MAGIC:
+        raise ValueError("it has no Parquet footer, so it is truncated or still being written")
+
+
+def _read_column_names(metadata: pq.FileMetaData) -> list[str]:
+    return list(metadata.schema.to_arrow_schema().names)
+
+
+def _compute_segment_boundaries(metadata: pq.FileMetaData) -> list[int]:
+    """Divide a file into segments, the units of decoding and caching.
+
+    A segment is part of a large row group, one row group, or several small ones.
+    """
+    boundaries = [0]
+    for index, (start, stop) in enumerate(pairwise(list_row_group_boundaries(metadata))):
+        row_count = stop - start
+        if not row_count:
+            continue
+        row_bytes = max(
+            8 * metadata.num_columns, metadata.row_group(index).total_byte_size // row_count, 1
+        )
+        row_limit = max(min(MAXIMUM_SEGMENT_ROWS, MAXIMUM_SEGMENT_BYTES // row_bytes), 256)
+        is_shared = row_count < MINIMUM_SEGMENT_ROWS and len(boundaries) > 1
+        if is_shared and stop - boundaries[-2] <= min(row_limit, 4 * MINIMUM_SEGMENT_ROWS):
+            boundaries[-1] = stop
+            continue
+        segment_count = -(-row_count // row_limit)
+        boundaries += (start + row_count * (n + 1) // segment_count for n in range(segment_count))
+    return boundaries

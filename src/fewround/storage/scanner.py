@@ -1,0 +1,209 @@
+"""Which blocks a worker holds: scans of its data directory that hash only what has changed."""
+
+import os
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+import xxhash
+from msgspec import Struct
+
+from fewround.protocol.datasets import DatasetName, FileEntry, FileProblem, Inventory
+from fewround.storage.checksums import FileChangedError, Signature, get_signature
+from fewround.storage.directories import describe_read_error, list_files
+from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recent
+
+_MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
+_RECORD_FORMAT = 2  # seeds the checksum of saved records, so that other formats are ignored
+
+
+class _Record(Struct, frozen=True, array_like=True, gc=False):
+    """The outcome of inspecting a path. It is valid while the file has `signature`."""
+
+    signature: Signature | None  # None if the next scan must inspect the file again
+    file: BlockFile | None = None
+    problem: str = ""
+
+
+@dataclass(slots=True)
+class _DatasetState:
+    lock: threading.Lock = field(default_factory=threading.Lock)
+    records: dict[str, _Record] | None = None  # None before the first scan
+    inventory: Inventory = field(default_factory=Inventory)
+    files_by_block: dict[str, list[BlockFile]] = field(default_factory=dict)
+    # By block identity and checksums, which tell the pieces of a block apart.
+    decoding_problems: dict[tuple[str, bytes], str] = field(default_factory=dict)
+    step_count: int = 0
+
+    def record_step(self) -> None:
+        self.step_count += 1
+
+
+class Scanner:
+    """Thread-safe. It writes only to `state_directory`, whose content is disposable."""
+
+    def __init__(self, data_directory: Path | str, state_directory: Path | str) -> None:
+        self.data_directory = Path(data_directory)
+        self.generation = 0  # increases whenever an inventory changes
+        self._records_directory = Path(state_directory, "hashes")
+        self._states: dict[str, _DatasetState] = {}
+
+    def list_datasets(self) -> list[str]:
+        directories = self.data_directory.glob("*/")
+        return sorted(path.name for path in directories if _is_dataset_name(path.name))
+
+    def scan(self, dataset: str) -> Inventory:
+        """Return the files of `dataset`: the same object as last time if nothing has changed."""
+        state = self._get_state(dataset)
+        with state.lock:
+            directory = self.data_directory / dataset
+            listing = list_files(directory, state.record_step)
+            previous = self._load_records(dataset) if state.records is None else state.records
+            records = _update_records(directory, listing.files, previous, state.record_step)
+            _apply_decoding_problems(records, state.decoding_problems)
+            if records != previous:
+                self._save_records(dataset, records)
+            inventory = _create_inventory(records, listing.files, listing.problems)
+            if records != state.records:
+                state.records, state.files_by_block = records, _group_by_block(records)
+            if inventory != state.inventory:
+                state.inventory = inventory
+                self.generation += 1
+            return state.inventory
+
+    def get_step_count(self, dataset: str) -> int:
+        """Return a number that changes whenever a scan examines a path or hashes more bytes."""
+        return self._get_state(dataset).step_count
+
+    def find_files(self, dataset: str, block_id: str) -> list[BlockFile]:
+        """Return the copies of a block as of the last scan, whole files before pieces."""
+        return self._get_state(dataset).files_by_block.get(block_id, [])
+
+    def list_files(self) -> list[BlockFile]:
+        """Return the readable files of every dataset as of its last scan."""
+        states = list(self._states.values())
+        return [
+            file for state in states for group in state.files_by_block.values() for file in group
+        ]
+
+    def invalidate_file(self, dataset: str, file: BlockFile, problem: str | None = None) -> None:
+        """Have the next scan hash `file` again, and report `problem` if its bytes are the same."""
+        state = self._get_state(dataset)
+        with state.lock:
+            if problem:
+                state.decoding_problems[file.block_id, file.checksums] = problem
+            if state.records and state.records.get(file.path, _Record(None)).file == file:
+                state.records[file.path] = _Record(None)
+                state.files_by_block = _group_by_block(state.records)
+
+    def _get_state(self, dataset: str) -> _DatasetState:
+        if dataset not in self._states and not _is_dataset_name(dataset):
+            raise ValueError(f"{dataset!r} is not a valid dataset name.")
+        return self._states.get(dataset) or self._states.setdefault(dataset, _DatasetState())
+
+    def _load_records(self, dataset: str) -> dict[str, _Record]:
+        try:
+            content = (self._records_directory / dataset).read_bytes()
+        except OSError:
+            return {}
+        if content[:8] != xxhash.xxh3_64_digest(content[8:], _RECORD_FORMAT):
+            return {}
+        return msgspec.msgpack.decode(content[8:], type=dict[str, _Record])
+
+    def _save_records(self, dataset: str, records: dict[str, _Record]) -> None:
+        """Save the readable files. A torn or failed write only makes a restart hash them again."""
+        readable = {path: record for path, record in records.items() if record.file}
+        content = msgspec.msgpack.encode(readable)
+        with suppress(OSError):
+            self._records_directory.mkdir(parents=True, exist_ok=True)
+            checksum = xxhash.xxh3_64_digest(content, _RECORD_FORMAT)
+            (self._records_directory / dataset).write_bytes(checksum + content)
+
+
+def _is_dataset_name(name: str) -> bool:
+    try:
+        msgspec.convert(name, DatasetName)
+    except (msgspec.ValidationError, UnicodeError):
+        return False
+    return True
+
+
+def _update_records(
+    directory: Path,
+    statuses: dict[str, os.stat_result],
+    previous: dict[str, _Record],
+    on_progress: Callable[[], None],
+) -> dict[str, _Record]:
+    records = {
+        path: previous[path]
+        for path, status in statuses.items()
+        if path in previous and previous[path].signature == get_signature(status)
+    }
+    changed = {path: status for path, status in statuses.items() if path not in records}
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        futures = {
+            path: executor.submit(_create_record, directory, path, status, on_progress)
+            for path, status in changed.items()
+            if status.st_size >= _MINIMUM_THREADED_BYTES
+        }
+        for path in changed.keys() - futures.keys():
+            records[path] = _create_record(directory, path, changed[path], on_progress)
+    return records | {path: future.result() for path, future in futures.items()}
+
+
+def _apply_decoding_problems(
+    records: dict[str, _Record], problems: dict[tuple[str, bytes], str]
+) -> None:
+    for path, record in records.items():
+        if record.file and (problem := problems.get((record.file.block_id, record.file.checksums))):
+            records[path] = _Record(record.signature, problem=problem)
+
+
+def _create_record(
+    directory: Path, path: str, status: os.stat_result, on_progress: Callable[[], None]
+) -> _Record:
+    on_progress()
+    signature = None if is_timestamp_recent(status) else get_signature(status)
+    try:
+        return _Record(signature, inspect_file(directory, path, on_progress))
+    except FileChangedError:
+        return _Record(None, problem="It is being written. Wait until the delivery is complete.")
+    except OSError as error:
+        return _Record(None, problem=describe_read_error(error))
+    except ValueError as error:
+        return _Record(signature, problem=describe_content_error(error))
+
+
+def describe_content_error(error: Exception) -> str:
+    return (
+        f"It cannot be used: {str(error).strip().rstrip('.')}. "
+        "Replace it, delete it, or begin its name with '_' so that it is skipped."
+    )
+
+
+def _create_inventory(
+    records: dict[str, _Record],
+    statuses: dict[str, os.stat_result],
+    listing_problems: list[FileProblem],
+) -> Inventory:
+    entries, problems = [], list(listing_problems)
+    for path in sorted(records):
+        file, changed_at = records[path].file, statuses[path].st_ctime
+        if file is None:
+            problems.append(FileProblem(path, records[path].problem, changed_at))
+        else:
+            row_count = file.stop - file.start
+            entries.append(FileEntry(path, file.block_id, row_count, changed_at, file.piece))
+    return Inventory(tuple(entries), tuple(sorted(problems, key=lambda problem: problem.path)))
+
+
+def _group_by_block(records: dict[str, _Record]) -> dict[str, list[BlockFile]]:
+    files = [record.file for record in records.values() if record.file]
+    groups: dict[str, list[BlockFile]] = {}
+    for file in sorted(files, key=lambda file: (file.piece is not None, file.path)):
+        groups.setdefault(file.block_id, []).append(file)
+    return groups
