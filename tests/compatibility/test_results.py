@@ -2,12 +2,14 @@
 
 import json
 
+import msgspec
 import numpy as np
 import pandas as pd
 import pytest
 
 from fewround import ClientError, Fit
 from fewround.cli.main import main
+from fewround.protocol.results import EvaluationResult, FitResult, convert_to_document
 from tests.support.fixtures import FAMILY_FITS, FORMAT_1, get_result_path, read_result
 
 
@@ -62,3 +64,13 @@ def test_refusal_keeps_its_reason():
     with pytest.raises(ClientError) as raised:
         Fit.load(get_result_path("refusal"))
     assert f"aliasing: {read_result('refusal')['reason']['message']}" in str(raised.value)
+
+
+@pytest.mark.parametrize("name", [*FAMILY_FITS, "evaluation"])
+def test_typed_result_keeps_every_field(name):
+    content = get_result_path(name).read_bytes()
+    result = msgspec.json.decode(content, type=FitResult | EvaluationResult)
+    written, stored = convert_to_document(result), read_result(name)
+    if "model" in stored:  # options of later releases are added with their defaults
+        assert written.pop("model").items() >= stored.pop("model").items()
+    assert written == stored

@@ -297,7 +297,7 @@ def test_load_returns_what_was_saved_and_rejects_other_files(frequency, tmp_path
         "[]": "not a fewround result",
         '{"format_version": 2}': "later release",
         header + '"refused"}': "'refused'",
-        header + '"complete"}': "damaged.*`model`",
+        header + '"complete"}': "damaged.*`manifest`",
     }
     for content, text in contents.items():
         path.write_text(content)

@@ -29,7 +29,7 @@ def load_document(path: str | os.PathLike[str], kind: str) -> dict[str, Any]:
     """Return the result of a complete job of `kind`. Any other content is a `ClientError`."""
     import msgspec
 
-    from fewround.results.schema import RESULT_TYPES
+    from fewround.protocol.results import EvaluationResult, FitResult
 
     with open(path, "rb") as file:  # noqa: PTH123 (importing pathlib slows every command)
         content = file.read()
@@ -42,7 +42,7 @@ def load_document(path: str | os.PathLike[str], kind: str) -> dict[str, Any]:
         raise ClientError("invalid_result", f"{path} is not a fewround result.")
     check_complete_result(document, kind, f"{path}: ")
     try:
-        msgspec.convert(document, RESULT_TYPES[kind])
+        msgspec.convert(document, FitResult if kind == "fit" else EvaluationResult)
     except msgspec.ValidationError as error:
         raise ClientError("invalid_result", f"{path} is damaged ({error}). {REMEDY}") from None
     return document

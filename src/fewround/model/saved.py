@@ -12,6 +12,7 @@ from fewround.expressions.nodes import Expression
 from fewround.model.design import Design, get_coefficient_transform
 from fewround.model.selection import list_role_inputs
 from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.results import FitResult
 
 
 class _Coefficient(msgspec.Struct):
@@ -24,10 +25,10 @@ class _SavedFit(msgspec.Struct):
     coefficients: list[_Coefficient]
 
 
-def load_model(fit: Mapping[str, Any]) -> tuple[Design, FloatArray]:
+def load_model(fit: FitResult | Mapping[str, Any]) -> tuple[Design, FloatArray]:
     """Return the design and the user's coefficients, or refuse a damaged document."""
     try:
-        saved = msgspec.convert(fit, _SavedFit)
+        saved = msgspec.convert(fit, _SavedFit, from_attributes=True)
     except msgspec.ValidationError as error:
         raise _refuse_document(str(error)) from None
     design = saved.design

@@ -29,6 +29,15 @@ from fewround.programs.sampling_interval import (
 from fewround.programs.start import check_start, convert_start
 from fewround.protocol.aggregate import Aggregate, FloatArray
 from fewround.protocol.exchange import Exchange, Program
+from fewround.protocol.results import (
+    FitDiagnostics,
+    FitManifest,
+    FitResult,
+    Manifest,
+    MergedLevel,
+    convert_to_document,
+    create_manifest,
+)
 from fewround.protocol.specification import FitOptions, ModelSpecification
 
 Document = Mapping[str, Any]
@@ -59,23 +68,46 @@ def fit_model(
     else:
         estimate = convert_start(context, start)
         pilot = {"method": "start", "order": None, "start": start.get("job_id")}
+    pilot["estimate"] = (context.transform @ estimate).tolist()
     hessian_sampling = None
     if pilot.get("is_first_hessian_sampled"):
         hessian_sampling = structs.replace(context.sampling, interval=pilot["sampling_interval"])
     convergence = yield from run_rounds(context, estimate, options.tolerance, hessian_sampling)
     log_likelihood = yield from compute_log_likelihood(context, convergence.solution)
-    return {
-        "model": msgspec.to_builtins(specification),
-        "row_count": bound.selected_row_count,
-        **_describe_solution(convergence, log_likelihood),
-        "merged_levels": bound.merged_levels,
-        "design": msgspec.to_builtins(convergence.context.design),
-        "manifest": {
-            "excluded_row_count": bound.excluded_row_count,
-            "pilot": {**pilot, "estimate": (context.transform @ estimate).tolist()},
-            "diagnostics": _describe_diagnostics(convergence, options.tolerance),
-        },
+    context, solution = convergence.context, convergence.solution
+    coefficients = context.transform @ solution.estimate
+    aic, bic = compute_information_criteria(
+        log_likelihood, len(coefficients), context.summary.observation_count
+    )
+    result = FitResult(
+        model=specification,
+        row_count=bound.selected_row_count,
+        deviance=solution.deviance,
+        null_deviance=convergence.null_deviance,
+        dispersion=solution.dispersion,
+        pearson_chi2=solution.pearson,
+        log_likelihood=log_likelihood,
+        aic=aic,
+        bic=bic,
+        residual_degrees_of_freedom=context.residual_degrees_of_freedom,
+        coefficients=describe_coefficients(context.design, coefficients, solution.covariance),
+        term_tests=compute_term_tests(context.design, coefficients, solution.covariance),
+        covariance=solution.covariance.tolist(),
+        merged_levels=msgspec.convert(bound.merged_levels, list[MergedLevel]),
+        design=msgspec.to_builtins(context.design),
+        manifest=create_manifest(
+            FitManifest,
+            excluded_row_count=bound.excluded_row_count,
+            pilot=pilot,
+            diagnostics=_describe_diagnostics(convergence, options.tolerance),
+        ),
+    )
+    document = convert_to_document(result)
+    empty = msgspec.to_builtins(create_manifest(Manifest))
+    document["manifest"] = {
+        key: value for key, value in document["manifest"].items() if value != empty.get(key)
     }
+    return document
 
 
 def find_pilot(
@@ -102,32 +134,16 @@ def find_pilot(
     }
 
 
-def _describe_solution(convergence: Convergence, log_likelihood: float | None) -> dict[str, Any]:
-    context, solution = convergence.context, convergence.solution
-    row_count = context.summary.observation_count
-    coefficients = context.transform @ solution.estimate
-    return {
-        "deviance": solution.deviance,
-        "null_deviance": convergence.null_deviance,
-        "dispersion": solution.dispersion,
-        "pearson_chi2": solution.pearson,
-        **compute_information_criteria(log_likelihood, len(coefficients), row_count),
-        "residual_degrees_of_freedom": context.residual_degrees_of_freedom,
-        "coefficients": describe_coefficients(context.design, coefficients, solution.covariance),
-        "term_tests": compute_term_tests(context.design, coefficients, solution.covariance),
-        "covariance": solution.covariance.tolist(),
-    }
-
-
-def _describe_diagnostics(convergence: Convergence, tolerance: float) -> dict[str, Any]:
+def _describe_diagnostics(convergence: Convergence, tolerance: float) -> FitDiagnostics:
     solution = convergence.solution
-    return {
-        "tolerance": tolerance,
-        "drift_bound": solution.drift_bound,
-        "standard_error_bound": math.expm1(solution.log_standard_error_bound),
-        "deviance_error_bound": solution.deviance_error_bound,
-        "condition_number": solution.decomposition.compute_condition_number(),
-        "round_count": len(convergence.rounds),
-        "round_drift_bounds": [outcome.drift_bound for outcome in convergence.rounds],
-        "is_exact_fit": solution.is_exact_fit,
-    }
+    return FitDiagnostics(
+        network_bytes=0,
+        tolerance=tolerance,
+        drift_bound=solution.drift_bound,
+        standard_error_bound=math.expm1(solution.log_standard_error_bound),
+        deviance_error_bound=solution.deviance_error_bound,
+        condition_number=solution.decomposition.compute_condition_number(),
+        round_count=len(convergence.rounds),
+        round_drift_bounds=[outcome.drift_bound for outcome in convergence.rounds],
+        is_exact_fit=solution.is_exact_fit,
+    )

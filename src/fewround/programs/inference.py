@@ -1,7 +1,6 @@
 """Intervals, tests and information criteria, as fields of the result document."""
 
 import math
-from typing import Any
 
 import numpy as np
 from scipy.special import chdtrc
@@ -9,6 +8,7 @@ from scipy.special import chdtrc
 from fewround.model.design import Design, has_orthogonal_polynomial
 from fewround.model.matrices import Decomposition
 from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.results import Coefficient, TermTest
 
 _NORMAL_QUANTILE = 1.959963984540054  # two-sided 95%
 _MAXIMUM_EXPONENT = 709.0
@@ -16,7 +16,7 @@ _MAXIMUM_EXPONENT = 709.0
 
 def describe_coefficients(
     design: Design, coefficients: FloatArray, covariance: FloatArray
-) -> list[dict[str, Any]]:
+) -> list[Coefficient]:
     has_relativity = design.specification.link != "identity"
     errors = np.sqrt(covariance.diagonal()).tolist()
     polynomial_indices = {
@@ -25,7 +25,7 @@ def describe_coefficients(
         if has_orthogonal_polynomial(design, term)
         for index in term.parameter_indices
     }
-    rows: list[dict[str, Any]] = []
+    rows: list[Coefficient] = []
     for name, estimate, error in zip(
         design.parameter_names, coefficients.tolist(), errors, strict=True
     ):
@@ -33,23 +33,23 @@ def describe_coefficients(
         is_representable = has_relativity and estimate < _MAXIMUM_EXPONENT
         is_representable &= len(rows) not in polynomial_indices
         rows.append(
-            {
-                "name": name,
-                "estimate": estimate,
-                "standard_error": error,
-                "statistic": statistic,
-                "p_value": None if statistic is None else math.erfc(abs(statistic) / math.sqrt(2)),
-                "lower": estimate - _NORMAL_QUANTILE * error,
-                "upper": estimate + _NORMAL_QUANTILE * error,
-                "relativity": math.exp(estimate) if is_representable else None,
-            }
+            Coefficient(
+                name=name,
+                estimate=estimate,
+                standard_error=error,
+                statistic=statistic,
+                p_value=None if statistic is None else math.erfc(abs(statistic) / math.sqrt(2)),
+                lower=estimate - _NORMAL_QUANTILE * error,
+                upper=estimate + _NORMAL_QUANTILE * error,
+                relativity=math.exp(estimate) if is_representable else None,
+            )
         )
     return rows
 
 
 def compute_term_tests(
     design: Design, coefficients: FloatArray, covariance: FloatArray
-) -> list[dict[str, Any]]:
+) -> list[TermTest]:
     """Return, for each term of the formula, the Wald test that all its coefficients are zero."""
     indices_by_term: dict[str, list[int]] = {}
     for term in design.terms:
@@ -62,23 +62,23 @@ def compute_term_tests(
         values, block = coefficients[indices], covariance[np.ix_(indices, indices)]
         statistic = float(values @ Decomposition(block).solve(values)) if block.any() else None
         tests.append(
-            {
-                "term": name,
-                "statistic": statistic,
-                "degrees_of_freedom": len(indices),
-                "p_value": None if statistic is None else float(chdtrc(len(indices), statistic)),
-            }
+            TermTest(
+                term=name,
+                statistic=statistic,
+                degrees_of_freedom=len(indices),
+                p_value=None if statistic is None else float(chdtrc(len(indices), statistic)),
+            )
         )
     return tests
 
 
 def compute_information_criteria(
     log_likelihood: float | None, parameter_count: int, row_count: int
-) -> dict[str, float | None]:
+) -> tuple[float | None, float | None]:
+    """Return the AIC and the BIC."""
     if log_likelihood is None:
-        return {"log_likelihood": None, "aic": None, "bic": None}
-    return {
-        "log_likelihood": log_likelihood,
-        "aic": 2 * parameter_count - 2 * log_likelihood,
-        "bic": math.log(row_count) * parameter_count - 2 * log_likelihood,
-    }
+        return None, None
+    return (
+        2 * parameter_count - 2 * log_likelihood,
+        math.log(row_count) * parameter_count - 2 * log_likelihood,
+    )

@@ -8,9 +8,9 @@ from typing import Any
 import msgspec
 
 from fewround.errors import abbreviate_names
+from fewround.protocol.results import Coefficient, FitResult, RoundEntry
 from fewround.protocol.tokens import compute_estimate_digest
 from fewround.results.rating_tables import NORMAL_QUANTILE, exponentiate
-from fewround.results.schema import Coefficient, FitResult, Round
 
 Document = dict[str, Any]
 
@@ -104,7 +104,7 @@ def _is_consistent(entry: Coefficient, variance: float) -> bool:
     )
 
 
-def _check_round(result: FitResult, entry: Round) -> Iterator[str]:
+def _check_round(result: FitResult, entry: RoundEntry) -> Iterator[str]:
     manifest = result.manifest
     if entry.row_count != manifest.snapshot_row_count:
         yield f"it counts {entry.row_count:,} of the {manifest.snapshot_row_count:,} rows."

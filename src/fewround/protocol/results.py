@@ -1,0 +1,239 @@
+"""The result document of each kind of job, for its writers and its readers (docs/results.md).
+
+To add a field, give it a default: it is then omitted while it has that value, and documents of
+earlier releases stay readable. A field without a default is always written, and always required.
+"""
+
+from typing import Annotated, Any, Literal, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct, field
+
+from fewround.protocol.specification import ModelSpecification
+
+FORMAT_VERSION = 1
+
+Count = Annotated[int, Meta(ge=0, le=2**53)]
+UnixSeconds = Annotated[float, Meta(ge=0, le=1e11)]
+Label = str | int | float | bool | None
+
+
+class Record(Struct, omit_defaults=True, gc=False):
+    """A JSON object within a result."""
+
+
+class ManifestBlock(Record):
+    id: str
+    path: str
+    row_count: Count
+    workers: tuple[str, ...]  # those that covered the block in the last round
+
+
+class Coverage(Record):
+    """The rows of one contribution, by index in `Manifest.blocks`."""
+
+    worker: str
+    token: str
+    blocks: list[Count]
+    ranges: list[tuple[Count, Count, Count]]  # block index, start, stop
+
+
+class ExchangeEntry(Record, kw_only=True):
+    """Each key of `Exchange.details` needs a field here."""
+
+    name: str
+    seconds: float
+    bytes: Count
+    row_count: Count | None = None
+    discarded: dict[str, Count] = {}
+    token: str | None = None
+    contributions: list[Coverage] | None = None
+
+
+class RoundEntry(ExchangeEntry, kw_only=True):
+    row_count: Count
+    token: str
+    contributions: list[Coverage]
+    estimate: list[float]
+
+
+class Diagnostics(Record, kw_only=True):
+    network_bytes: Count
+
+
+class FitDiagnostics(Diagnostics, kw_only=True):
+    tolerance: Annotated[float, Meta(gt=0)]
+    drift_bound: float
+    standard_error_bound: float
+    deviance_error_bound: float
+    condition_number: float
+    round_count: Count
+    round_drift_bounds: list[float | None]
+    is_exact_fit: bool
+
+
+class Manifest(Record, kw_only=True):
+    """How a result was computed. The coordinator sets the fields that have no default."""
+
+    dataset: str
+    snapshot: str
+    snapshot_row_count: Count
+    submitted_at: UnixSeconds
+    started_at: UnixSeconds
+    finished_at: UnixSeconds
+    version: str
+    epoch: Count
+    silent_workers: list[str]
+    exchanges: list[ExchangeEntry]
+    rounds: list[RoundEntry]
+    blocks: list[ManifestBlock]
+    diagnostics: Diagnostics
+    excluded_row_count: Count | None = None
+
+
+class FitManifest(Manifest, kw_only=True):
+    rounds: Annotated[list[RoundEntry], Meta(min_length=1)]
+    diagnostics: FitDiagnostics
+    excluded_row_count: Count
+    pilot: dict[str, Any]  # the estimator's settings and counters, which vary between releases
+
+
+class Result(Record, kw_only=True, tag_field="kind"):
+    """The fields of every complete job. A default that has a factory is written too."""
+
+    format_version: int = field(default_factory=lambda: FORMAT_VERSION)
+    job_id: str = ""  # set by the coordinator
+    status: Literal["complete"] = field(default_factory=lambda: "complete")
+    manifest: Manifest
+
+
+class Coefficient(Record, kw_only=True):
+    name: str
+    estimate: float
+    standard_error: float
+    statistic: float | None
+    p_value: float | None
+    lower: float
+    upper: float
+    relativity: float | None
+
+
+class TermTest(Record, kw_only=True):
+    term: str
+    statistic: float | None
+    degrees_of_freedom: Count
+    p_value: float | None
+
+
+class MergedLevel(Record, kw_only=True):
+    """A label that counts as its factor's fallback level."""
+
+    factor: str
+    level: Label
+    fallback: Label
+    reason: str  # "new", "claim_free" or "absent"
+    row_count: Count
+    exposure: float
+
+
+class FitResult(Result, kw_only=True, tag="fit"):
+    model: ModelSpecification
+    row_count: Count
+    deviance: float
+    null_deviance: float
+    dispersion: float
+    pearson_chi2: float
+    log_likelihood: float | None
+    aic: float | None
+    bic: float | None
+    residual_degrees_of_freedom: int
+    coefficients: list[Coefficient]
+    term_tests: list[TermTest]
+    covariance: list[list[float]]
+    merged_levels: list[MergedLevel]
+    design: dict[str, Any]  # a `Design`, which `model.saved.load_model` validates
+    manifest: FitManifest
+
+    def __post_init__(self) -> None:
+        names = [entry.name for entry in self.coefficients]
+        sizes = {len(self.covariance), *map(len, self.covariance)}
+        sizes |= {len(entry.estimate) for entry in self.manifest.rounds}
+        if self.design.get("parameter_names") not in (names, tuple(names)) or sizes != {len(names)}:
+            raise ValueError("the coefficients, covariance and rounds do not all match the design")
+        if self.model.link is None:
+            raise ValueError("the model has no link")
+
+
+class Group(Record, kw_only=True):
+    """Actual against expected in one level, band or lift group."""
+
+    label: Label
+    row_count: Count
+    exposure: float
+    actual: float
+    expected: float
+    ratio: float | None
+    lower: float | None = None  # the lower edge of a band
+
+
+class GroupTable(Record, kw_only=True):
+    name: str
+    kind: str  # "levels" or "bands"
+    is_in_model: bool
+    groups: Annotated[list[Group], Meta(min_length=1)]
+
+
+class EvaluationResult(Result, kw_only=True, tag="evaluate"):
+    fit_job_id: str
+    where: str | None
+    row_count: Count
+    exposure: float
+    actual: float
+    expected: float
+    ratio: float | None
+    deviance: float
+    gini: float | None
+    gini_error_bound: float | None
+    lift: list[Group]
+    tables: list[GroupTable]
+
+
+class RecomputedCoefficient(Record, kw_only=True):
+    name: str
+    estimate: float
+    standard_error: float
+    drift: float
+
+
+class RecomputationResult(Result, kw_only=True, tag="recompute"):
+    row_count: Count
+    drift: float
+    deviance: float
+    dispersion: float
+    coefficients: list[RecomputedCoefficient]
+
+
+ManifestType = TypeVar("ManifestType", bound=Manifest)
+ResultType = TypeVar("ResultType", bound=Result)
+
+
+def create_manifest(manifest_type: type[ManifestType], **fields: Any) -> ManifestType:
+    """Return a program's manifest: `fields`, and empty values for the coordinator to replace."""
+    empty: dict[str, Any] = {
+        **dict.fromkeys(("dataset", "snapshot", "version"), ""),
+        **dict.fromkeys(("submitted_at", "started_at", "finished_at"), 0.0),
+        **dict.fromkeys(("snapshot_row_count", "epoch"), 0),
+        **{name: [] for name in ("silent_workers", "exchanges", "rounds", "blocks")},
+        "diagnostics": Diagnostics(network_bytes=0),
+    }
+    return manifest_type(**empty | fields)
+
+
+def encode_json(value: object) -> bytes:
+    """Encode records, NumPy values and built-in values. A float that is not finite is null."""
+    return msgspec.json.encode(value, enc_hook=lambda array: array.tolist())
+
+
+def convert_to_document(result: Result) -> dict[str, Any]:
+    """Return the JSON object of `result`, as the Python client and the HTTP API present it."""
+    return msgspec.json.decode(encode_json(result), type=dict[str, Any])
