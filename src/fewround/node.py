@@ -4,6 +4,7 @@ import asyncio
 import ctypes
 import functools
 import gc
+import io
 import signal
 import sys
 from collections.abc import Coroutine
@@ -21,8 +22,29 @@ _ALLOCATIONS_PER_COLLECTION = 100_000
 _MALLOC_OPTIONS = {-1: 2**26, -3: 2**25, -8: 1}  # M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX
 
 
+class _LogFile(io.FileIO):
+    """Discards what cannot be written: a full disk or a closed pipe must not stop a node."""
+
+    def write(self, data: Any, /) -> int:
+        with suppress(OSError):
+            super().write(data)
+        return len(data)
+
+
 def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
-    """Run `main` until SIGTERM or SIGINT, with JSON logs on standard error."""
+    """Run `main` until SIGTERM or SIGINT."""
+    configure_logging(name)
+    limit_library_threads()
+    configure_allocator()
+    gc.freeze()
+    gc.set_threshold(_ALLOCATIONS_PER_COLLECTION)
+    uvloop.run(_run_until_signal(main))
+
+
+def configure_logging(name: str) -> None:
+    """Log JSON lines on standard error, whose writes then never raise, those of libraries too."""
+    log_file = _LogFile(2, "w", closefd=False)
+    sys.stderr = io.TextIOWrapper(log_file, errors="backslashreplace", line_buffering=True)
     structlog.configure(
         processors=[
             structlog.processors.add_log_level,
@@ -33,11 +55,6 @@ def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
         ],
         logger_factory=structlog.WriteLoggerFactory(sys.stderr),
     )
-    limit_library_threads()
-    configure_allocator()
-    gc.freeze()
-    gc.set_threshold(_ALLOCATIONS_PER_COLLECTION)
-    uvloop.run(_run_until_signal(main))
 
 
 def configure_allocator() -> None:

@@ -75,7 +75,7 @@ def test_any_range_of_any_layout_has_the_written_values(tmp_path_factory, seed):
             assert data.read_values(entry, "x") == expected
 
 
-@pytest.mark.parametrize("compression", ["zstd", "snappy", "gzip", "none"])
+@pytest.mark.parametrize("compression", ["zstd", "snappy", "none"])
 @pytest.mark.parametrize("page_version", ["1.0", "2.0"])
 def test_common_files_need_no_arrow_decoding(data, monkeypatch, compression, page_version):
     random = np.random.default_rng(1)

@@ -66,7 +66,7 @@ def test_small_files_become_one_batch_with_the_same_rows(data):
     assert data.reader.list_cached_blocks() == {block_id for block_id, _, _ in ranges}
 
 
-@pytest.mark.parametrize("compression", ["zstd", "snappy", "gzip", "none"])
+@pytest.mark.parametrize("compression", ["zstd", "snappy", "none"])
 def test_small_files_of_any_layout_are_decoded_together(data, monkeypatch, compression):
     random, expected = np.random.default_rng(1), {"text": [], "wide": [], "narrow": []}
     for index in range(40):

@@ -47,6 +47,9 @@ def run_worker(arguments: Namespace) -> int:
     if arguments.name is not None:
         settings["name"] = arguments.name
     configuration = convert_settings(arguments.config, WorkerConfiguration, settings)
+    from fewround.node import configure_logging
+
+    configure_logging(configuration.name)
     if not Path(configuration.data_directory).is_dir():  # a volume may be mounted later
         print_notice(f"data_directory {configuration.data_directory} does not exist yet")
     from fewround.worker import service

@@ -14,7 +14,7 @@ from fewround.parquet.bit_packing import ZERO, Bytes
 from fewround.parquet.thrift import ABSENT, Fields, create_fields, parse_struct, read_list_header
 
 # Values of CompressionCodec and Type in parquet.thrift.
-UNCOMPRESSED, SNAPPY, GZIP, ZSTD = 0, 1, 2, 6
+UNCOMPRESSED, SNAPPY, ZSTD = 0, 1, 6
 PHYSICAL_TYPES = {"INT32": 1, "INT64": 2, "FLOAT": 4, "DOUBLE": 5, "BYTE_ARRAY": 6}
 
 # Field ids of FileMetaData, RowGroup, ColumnChunk and ColumnMetaData.

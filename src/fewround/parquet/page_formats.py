@@ -17,7 +17,7 @@ from fewround.columns.construction import (
 )
 from fewround.columns.memory import allocate_array, copy_array
 from fewround.parquet.bit_packing import PADDING_BYTES, Bytes, read_varint
-from fewround.parquet.footer import GZIP, PHYSICAL_TYPES, SNAPPY, UNCOMPRESSED, ZSTD
+from fewround.parquet.footer import PHYSICAL_TYPES, SNAPPY, UNCOMPRESSED, ZSTD
 from fewround.parquet.labels import NO_LABEL_TABLE, create_label_table, get_label_entries
 from fewround.parquet.page_headers import (
     CHECKSUM,
@@ -35,7 +35,6 @@ from fewround.parquet.pages import ZSTD_CONTEXT, decode_chunk_values
 from fewround.protocol.rows import Column, ColumnKind
 
 _SNAPPY_CODEC = pa.Codec("snappy")
-_GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
 
 # By physical type and Arrow type: the kind and the dtype of the stored values.
 _FORMATS: dict[tuple[str, str], tuple[ColumnKind, type]] = {
@@ -62,7 +61,7 @@ class ValueFormat(NamedTuple):
     is_optional: bool
 
     def check_chunk(self, codec: int, physical_type: int) -> None:
-        if physical_type != self.physical_type or codec not in (UNCOMPRESSED, SNAPPY, GZIP, ZSTD):
+        if physical_type != self.physical_type or codec not in (UNCOMPRESSED, SNAPPY, ZSTD):
             raise UnsupportedChunkError
 
 
@@ -109,8 +108,8 @@ def prepare_pages(data: Bytes, pages: Pages, codec: int) -> tuple[Bytes, int]:
         for offset, size, checksum in pages[:, [OFFSET, STORED_SIZE, CHECKSUM]].tolist():
             if checksum >= 0 and zlib.crc32(data.data[offset : offset + size]) != checksum:
                 raise UnsupportedChunkError
-    if codec in (SNAPPY, GZIP):
-        return _decompress_pages(data, pages, codec), 0
+    if codec == SNAPPY:
+        return _decompress_snappy_pages(data, pages), 0
     return data, ZSTD_CONTEXT.address if codec == ZSTD else 0
 
 
@@ -152,12 +151,11 @@ def parse_strings(entries: Bytes, entry_count: int) -> NDArray[np.object_]:
     return np.array(labels, object)
 
 
-def _decompress_pages(data: Bytes, pages: Pages, codec: int) -> Bytes:
+def _decompress_snappy_pages(data: Bytes, pages: Pages) -> Bytes:
     """Return the decompressed pages, and make the table `pages` refer to them."""
     sizes = pages[:, DECODED_SIZE]
     output = allocate_array(int(sizes.sum()), np.uint8)
     source, target, position = data.data, output.data, 0
-    decompress = _decompress_snappy if codec == SNAPPY else _decompress_gzip
     fields = pages[:, [OFFSET, STORED_SIZE, DECODED_SIZE, LEVEL_SIZE, IS_COMPRESSED]]
     try:
         for offset, stored_size, size, level_size, is_compressed in fields.tolist():
@@ -165,11 +163,11 @@ def _decompress_pages(data: Bytes, pages: Pages, codec: int) -> Bytes:
             target[position : position + raw_size] = source[offset : offset + raw_size]
             if raw_size < size:
                 compressed = data[offset + raw_size : offset + stored_size]
-                target[position + raw_size : position + size] = decompress(
+                target[position + raw_size : position + size] = _decompress_snappy(
                     compressed, size - raw_size
                 )
             position += size
-    except (OSError, ValueError, zlib.error) as error:
+    except (OSError, ValueError) as error:
         raise UnsupportedChunkError from error
     pages[:, OFFSET], pages[:, STORED_SIZE] = sizes.cumsum() - sizes, sizes
     return output
@@ -180,11 +178,3 @@ def _decompress_snappy(compressed: Bytes, size: int) -> memoryview:
     if read_varint(compressed, 0)[0] != size:
         raise UnsupportedChunkError
     return memoryview(_SNAPPY_CODEC.decompress(compressed, size)).cast("B")
-
-
-def _decompress_gzip(compressed: Bytes, size: int) -> memoryview:
-    decompressor = zlib.decompressobj(_GZIP_WINDOW_BITS)
-    content = decompressor.decompress(compressed.data, size + 1)
-    if not decompressor.eof or decompressor.unused_data:
-        raise UnsupportedChunkError
-    return memoryview(content)

@@ -15,7 +15,7 @@ from fewround.parquet.page_formats import UnsupportedChunkError, ValueFormat, fi
 from fewround.protocol.rows import Column
 from fewround.storage.checksums import VerifiedFile
 from fewround.storage.chunks import ChunkDecoder, ChunkSeries
-from fewround.storage.records import list_row_group_boundaries, read_footer
+from fewround.storage.records import get_parquet_schema, list_row_group_boundaries, read_footer
 
 _ARROW_BATCH_ROWS = 2**16
 _ARROW_BUFFER_BYTES = 2**20
@@ -40,7 +40,7 @@ class FileSchema:
         """Return None if the column needs Arrow."""
         if name not in self.column_indices:
             return None
-        column = self.metadata.schema.column(self.column_indices[name])
+        column = get_parquet_schema(self.metadata).column(self.column_indices[name])
         return find_value_format(column, self._arrow_schema.field(name).type)
 
 

@@ -108,6 +108,15 @@ def read_footer(file: VerifiedFile) -> pq.FileMetaData:
     return reader.metadata
 
 
+def get_parquet_schema(metadata: pq.FileMetaData) -> pq.ParquetSchema:
+    """Return `metadata.schema` without its reference cycle.
+
+    The cycle would keep the parsed footer, about 1 KiB per column chunk, until a garbage
+    collection. The collector counts objects, not their native memory, so one may be far off.
+    """
+    return pq.ParquetSchema(metadata)
+
+
 def list_row_group_boundaries(metadata: pq.FileMetaData) -> list[int]:
     row_counts = [metadata.row_group(index).num_rows for index in range(metadata.num_row_groups)]
     if min(row_counts, default=0) < 0 or not sum(row_counts) == metadata.num_rows <= 2**40:
@@ -123,7 +132,7 @@ def _check_magic(descriptor: int, size: int) -> None:
 
 
 def _read_column_names(metadata: pq.FileMetaData) -> list[str]:
-    return list(metadata.schema.to_arrow_schema().names)
+    return list(get_parquet_schema(metadata).to_arrow_schema().names)
 
 
 def _compute_segment_boundaries(metadata: pq.FileMetaData) -> list[int]:
