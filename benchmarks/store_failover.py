@@ -44,7 +44,9 @@ async def save_jobs(index, endpoints):
             await store.acquire_leadership(index)
             repository = await Repository.open(store)
             while True:
-                await repository.finish_job(create_status(str(repository.mark.revision)), b"{}")
+                await repository.finish_job(
+                    create_status(str(repository.store_revision.revision)), b"{}"
+                )
                 os.write(1, f"saved {time.time()} {index} {repository.epoch}\n".encode())
                 await asyncio.sleep(0.02)
 

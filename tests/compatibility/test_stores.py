@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from fewround import Fit
-from fewround.store.marks import MarkFile
+from fewround.store.revision_file import RevisionFile
 from tests.support.cluster import run_cluster, run_command
 from tests.support.fixtures import FORMAT_1, get_result_path, read_result
 
@@ -92,4 +92,4 @@ def test_stored_fit_recomputes_and_evaluates(cluster):
 
 def test_worker_remembers_the_store_revision():
     path = FORMAT_1 / "state/worker/first/store-mark.json"
-    assert MarkFile(path).mark.revision == json.loads(path.read_bytes())["revision"]
+    assert RevisionFile(path).latest.revision == json.loads(path.read_bytes())["revision"]

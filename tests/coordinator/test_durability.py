@@ -143,15 +143,16 @@ def test_old_store_does_not_serve_a_deleted_job(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("cluster", ["sqlite"], indirect=True)
-def test_coordinator_without_workers_serves_only_what_cannot_mislead(cluster):
+def test_coordinator_without_workers_serves_only_its_status(cluster):
     job_id = submit_fit(cluster)
-    expected = cluster.client.wait(job_id)
+    cluster.client.wait(job_id)
     kill_nodes(cluster)
     cluster.restart("coordinator-1")
     status = cluster.client.get_status()
     assert not status["is_store_confirmed"]
     assert [worker["state"] for worker in status["workers"]] == ["missing"] * 3
-    assert cluster.client.wait(job_id) == expected
+    for path in ("", f"/{job_id}", f"/{job_id}/result", f"/{job_id}/tables"):
+        assert read_error_code(cluster, f"/v1/jobs{path}") == "starting"
     creation = {"name": "other", "worker_count": 1}
     assert read_error_code(cluster, "/v1/datasets", creation) == "starting"
 
@@ -159,7 +160,7 @@ def test_coordinator_without_workers_serves_only_what_cannot_mislead(cluster):
     cluster.kill("coordinator-1")
     for path in store_directory.glob("store.sqlite*"):
         path.unlink()
-    cluster.restart("coordinator-1")  # its own mark reveals the empty store
+    cluster.restart("coordinator-1")  # its own revision reveals the empty store
     assert wait_for_response(cluster, "/v1/status") == "store_behind"
 
     cluster.kill("coordinator-1")
@@ -171,6 +172,32 @@ def test_coordinator_without_workers_serves_only_what_cannot_mislead(cluster):
         assert read_error_code(cluster, path) == "starting"
     cluster.restart("w0")
     assert wait_for_response(cluster, "/v1/jobs") == "store_behind"
+
+
+@pytest.mark.parametrize("cluster", ["sqlite"], indirect=True)
+def test_operator_confirms_the_store_for_one_term(cluster):
+    job_id = submit_fit(cluster)
+    expected = cluster.client.wait(job_id)
+    kill_nodes(cluster)
+    for _ in range(2):
+        cluster.restart("coordinator-1")
+        assert "fewround store confirm" in cluster.run_command("status").stdout
+        assert cluster.run_json("store", "confirm")["is_store_confirmed"]
+        assert cluster.client.wait(job_id) == expected
+        cluster.kill("coordinator-1")
+
+
+@pytest.mark.parametrize("cluster", ["sqlite"], indirect=True)
+def test_later_revision_overrides_an_operator_confirmation(cluster):
+    cluster.client.wait(submit_fit(cluster))
+    kill_nodes(cluster)
+    shutil.rmtree(cluster.get_node("coordinator-1").state_directory)
+    cluster.restart("coordinator-1")
+    cluster.client.confirm_store()
+    assert cluster.client.list_jobs() == []
+    cluster.restart("w0")
+    wait_until(lambda: read_error_code(cluster, "/v1/jobs") == "store_behind")
+    assert read_error_code(cluster, "/v1/store/confirm", {}) == "store_behind"
 
 
 @pytest.mark.parametrize("cluster", ["sqlite"], indirect=True)

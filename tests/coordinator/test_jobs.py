@@ -53,7 +53,7 @@ async def run_leader(store):
         await repository.create_dataset(DatasetCreation(name="claims", worker_count=1))
         await commit_files(repository, "a")
         connection = Connection()
-        leader = Leader("leader", repository, {"worker": connection}, 0.0, Mock(mark=None))
+        leader = Leader("leader", repository, {"worker": connection}, 0.0, Mock(latest=None))
         task = asyncio.create_task(leader.run())
         leader.handle_message(connection, Registration(None, ()), 0)
         while not leader._is_confirmed:
@@ -174,14 +174,14 @@ async def test_unfinished_jobs_are_limited(tmp_path, monkeypatch):
 
 
 @run_in_event_loop
-async def test_nothing_is_served_after_a_later_mark_or_the_end_of_the_term(tmp_path):
+async def test_nothing_is_served_after_a_later_revision_or_the_end_of_the_term(tmp_path):
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         pass
     with pytest.raises(ApiError, match="ended"):
         leader.check_serving()
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         leader.handle_message(
-            Mock(), Registration(replace(leader.repository.mark, revision=999), ()), 0
+            Mock(), Registration(replace(leader.repository.store_revision, revision=999), ()), 0
         )
         with pytest.raises(ApiError, match="later state"):  # before the store has been asked
             leader.check_serving(Access.NONE)

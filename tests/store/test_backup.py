@@ -46,7 +46,7 @@ class Site:
 
 
 async def create_backup(site, path):
-    """Back up a running store, and return a mark from after the backup."""
+    """Back up a running store, and return a revision from after the backup."""
     async with site.open_repository() as repository:
         await repository.create_dataset(DatasetCreation(name="claims", worker_count=1))
         inventories = {"a": Inventory((create_file("x"), create_file("y")))}
@@ -55,7 +55,7 @@ async def create_backup(site, path):
         await repository.save_job(create_status("running", "running"), SUBMISSION)
         assert await site.run_command("backup", path, "--json") == 0
         await repository.finish_job(create_status("later"), b"{}")
-        return repository.mark
+        return repository.store_revision
 
 
 @pytest.mark.parametrize("etcd_role", ["source", "target"])
@@ -66,21 +66,21 @@ async def test_backup_moves_between_stores(tmp_path, empty_etcd, etcd_role, caps
         for role in ("source", "target")
     )
     backup = tmp_path / "backup.zip"
-    mark = await create_backup(source, backup)
+    store_revision = await create_backup(source, backup)
     assert json.loads(capsys.readouterr().out) == {"dataset_count": 1, "job_count": 2}
     assert backup.stat().st_mode & 0o777 == 0o600
     assert await target.run_command("restore", backup) == 0
     async with target.open_repository() as repository:
-        assert not repository.is_behind(mark)
+        assert not repository.is_behind(store_revision)
         assert set(repository.jobs) == {"finished", "running"}
         assert await repository.load_result("finished") == RESULT
         assert await repository.load_submission("running") == SUBMISSION
         snapshot_id = repository.datasets["claims"].latest_snapshot
         snapshot = await repository.load_snapshot("claims", snapshot_id)
         assert [block.path for block in snapshot.blocks] == ["x", "y"]
-        restored_mark = repository.mark
+        restored_revision = repository.store_revision
     async with source.open_repository() as repository:
-        assert repository.is_behind(restored_mark)
+        assert repository.is_behind(restored_revision)
 
 
 @pytest.mark.parametrize("uses_etcd", [False, True])
@@ -143,11 +143,11 @@ async def test_interrupted_restore_is_not_served_and_can_be_repeated(tmp_path, m
 
 @run_in_event_loop
 async def test_empty_store_is_behind_until_it_is_accepted(tmp_path):
-    mark = await create_backup(Site(tmp_path / "lost"), tmp_path / "backup.zip")
+    store_revision = await create_backup(Site(tmp_path / "lost"), tmp_path / "backup.zip")
     site = Site(tmp_path / "empty")
     assert await site.run_command("backup", tmp_path / "backup.zip") == 1
     async with site.open_repository() as repository:
-        assert repository.is_behind(mark)
+        assert repository.is_behind(store_revision)
     assert await site.run_command("restore", "--accept-current") == 0
     async with site.open_repository() as repository:
-        assert not repository.is_behind(mark)
+        assert not repository.is_behind(store_revision)

@@ -109,11 +109,11 @@ async def test_sqlite_log_cut_at_any_length_has_a_prefix_of_the_writes(tmp_path)
 @run_in_event_loop
 async def test_ordinary_operation_is_one_transaction(create_store):
     async with open_repository(create_store()) as repository:
-        revision = repository.mark.revision
+        revision = repository.store_revision.revision
         await repository.create_dataset(DatasetCreation(name="claims", worker_count=1))
         blocks = dict(itertools.islice(BLOCKS.items(), 800))
         await repository.commit_snapshot(repository.datasets["claims"], blocks, "a")
         await repository.save_job(create_status("job", "running"), SUBMISSION)
         await repository.finish_job(create_status("job"), RESULT[:500_000])
         await repository.delete_job("job")
-        assert repository.mark.revision == revision + 5
+        assert repository.store_revision.revision == revision + 5

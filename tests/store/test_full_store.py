@@ -57,6 +57,14 @@ async def test_full_etcd(tmp_path):
         assert "alarms" not in cluster.call("maintenance/alarm")
 
 
+@run_in_event_loop
+async def test_etcd_without_a_quota_accepts_writes(tmp_path):
+    with run_etcd(tmp_path, quota_backend_bytes=-1) as cluster:
+        async with open_repository(EtcdStore(cluster.endpoints)) as repository:
+            await repository.finish_job(create_status("job"), create_result(0))
+            assert await repository.load_result("job") == create_result(0)
+
+
 def raise_space_alarm(cluster):
     """Fill etcd with old revisions of one key, as a client that never compacts does."""
     request = {"key": "eA==", "value": b64encode(bytes(2**20)).decode()}

@@ -41,7 +41,7 @@ async def test_jobs_and_results_survive_into_the_next_term(create_store):
         await first.finish_job(create_status("large"), LARGE_RESULT)
     async with open_repository(create_store()) as second:
         assert second.epoch == first.epoch + 1
-        assert second.mark.revision > first.mark.revision
+        assert second.store_revision.revision > first.store_revision.revision
         assert second.jobs == first.jobs
         assert await second.load_submission("running") == SUBMISSION
         assert await second.load_result("small") == b"{}"
@@ -180,20 +180,20 @@ async def test_dataset_settings_are_fixed_by_the_first_snapshot(tmp_path):
 @run_in_event_loop
 async def test_old_copy_is_behind_however_many_writes_follow(tmp_path):
     async with open_repository(SqliteStore(tmp_path / "current")) as current:
-        shared_mark = current.mark
+        shared_revision = current.store_revision
         shutil.copytree(tmp_path / "current", tmp_path / "old")
         await current.finish_job(create_status("lost"), b"{}")
-        marks = [current.mark]
+        store_revisions = [current.store_revision]
     async with open_repository(SqliteStore(tmp_path / "current")) as current:
-        marks.append(current.mark)
-        assert not any(map(current.is_behind, [shared_mark, *marks]))
+        store_revisions.append(current.store_revision)
+        assert not any(map(current.is_behind, [shared_revision, *store_revisions]))
     async with open_repository(SqliteStore(tmp_path / "old")) as old:
         for number in range(5):
             await old.finish_job(create_status(f"job-{number}"), b"{}")
-        assert not old.is_behind(shared_mark)
-        assert all(map(old.is_behind, marks))
+        assert not old.is_behind(shared_revision)
+        assert all(map(old.is_behind, store_revisions))
     async with open_repository(SqliteStore(tmp_path / "empty")) as empty:
-        assert empty.is_behind(shared_mark)
+        assert empty.is_behind(shared_revision)
 
 
 @run_in_event_loop

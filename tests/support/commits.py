@@ -47,10 +47,10 @@ class Dataset:
         if isinstance(options.get("files"), list):
             options["files"] = dict.fromkeys(options["files"])
         repository, request = self.open_repository(), CommitRequest(**options)
-        mark = repository.mark
+        store_revision = repository.store_revision
         outcome = self.run(commit_dataset(repository, "claims", request, create_inventories(disks)))
         assert outcome.status == status, outcome
-        assert status in ("committed", "unchanged") or repository.mark == mark
+        assert status in ("committed", "unchanged") or repository.store_revision == store_revision
         assert outcome.snapshot == repository.datasets["claims"].latest_snapshot
         assert (outcome.snapshot != outcome.previous_snapshot) == (status == "committed")
         return outcome

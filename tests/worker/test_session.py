@@ -32,7 +32,7 @@ from fewround.protocol.packing import (
     unpack_ranges,
     unpack_sums,
 )
-from fewround.store.marks import MarkFile
+from fewround.store.revision_file import RevisionFile
 from fewround.worker import session
 from fewround.worker.inventories import InventoryService
 from tests.support.stores import run_in_event_loop
@@ -136,11 +136,11 @@ def test_version_names_one_inventory_after_an_oversized_first_inventory(monkeypa
 
 @pytest.mark.parametrize("content", [b"", b'{"store_id": "\xff'])
 @run_in_event_loop
-async def test_corrupt_mark_file_counts_as_an_empty_disk(tmp_path, content):
-    (tmp_path / "mark").write_bytes(content)
-    marks = MarkFile(tmp_path / "mark")
-    assert marks.mark is None
-    assert marks.record_mark(StoreRevision("store", 0.0, "term", 1))
+async def test_corrupt_revision_file_counts_as_an_empty_disk(tmp_path, content):
+    (tmp_path / "store_revision").write_bytes(content)
+    revision_file = RevisionFile(tmp_path / "store_revision")
+    assert revision_file.latest is None
+    assert revision_file.record_revision(StoreRevision("store", 0.0, "term", 1))
 
 
 def test_protocol_version_depends_on_every_nested_field():

@@ -125,7 +125,7 @@ def format_status(status: dict[str, Any]) -> str:
     ]
     if status.get("is_store_confirmed") is False:
         lines.append(
-            "No worker has confirmed that the store is current. Jobs and commits wait until one "
-            "connects."
+            "No worker has confirmed that the store is current, so this status may be old and "
+            "other requests wait. If no worker will connect, run `fewround store confirm`."
         )
     return "\n".join(lines)

@@ -43,6 +43,7 @@ COMMANDS = {
     "worker": ("node_commands", "Run a worker."),
     "store backup": ("store_commands", "Copy the datasets, jobs and results to a file."),
     "store restore": ("store_commands", "Restore a backup, or accept an old or empty store."),
+    "store confirm": ("store_commands", "Declare the store current when no worker will connect."),
 }
 
 

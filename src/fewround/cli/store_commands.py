@@ -1,4 +1,4 @@
-"""`fewround store backup` and `fewround store restore`."""
+"""`fewround store backup`, `restore` and `confirm`."""
 
 import asyncio
 from argparse import ArgumentParser, Namespace
@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from fewround.cli.arguments import UsageError
+from fewround.cli.arguments import UsageError, add_client_arguments, create_client
 from fewround.cli.node_commands import add_coordinator_arguments, load_coordinator_configuration
 from fewround.cli.output import check_output_path, print_document
 from fewround.client.errors import ClientError
@@ -65,6 +65,17 @@ def run_store_restore(arguments: Namespace) -> int:
             return await restore_backup(store, archive, arguments.overwrite)
 
     return _run_operation(arguments, restore_store, "The store is ready for coordinators, with")
+
+
+def add_store_confirm_arguments(parser: ArgumentParser) -> None:
+    add_client_arguments(parser)
+
+
+def run_store_confirm(arguments: Namespace) -> int:
+    status = create_client(arguments).confirm_store()
+    text = f"The store is confirmed until the term of {status['leader']} ends."
+    print_document(status, text, arguments.json)
+    return 0
 
 
 async def _acquire_leadership(store: Store) -> None:

@@ -123,6 +123,10 @@ class Client:
     def get_status(self) -> Document:
         return self._send("GET", "/v1/status")
 
+    def confirm_store(self) -> Document:
+        """Declare the store current when no worker will connect, and return the status."""
+        return self._send("POST", "/v1/store/confirm")
+
     def create_dataset(
         self, name: str, worker_count: int, replica_count: int = 1, worker_local_paths: bool = False
     ) -> Document:

@@ -26,16 +26,17 @@ def create_client_routes() -> list[web.RouteDef]:
     return [
         web.post("/v1/jobs", require_leader(_submit_job)),
         web.get("/v1/jobs", require_leader(_list_jobs)),
-        web.get("/v1/jobs/{job_id}", require_leader(_get_job, Access.STORED)),
-        web.get("/v1/jobs/{job_id}/result", require_leader(_get_result, Access.STORED)),
+        web.get("/v1/jobs/{job_id}", require_leader(_get_job)),
+        web.get("/v1/jobs/{job_id}/result", require_leader(_get_result)),
         web.post("/v1/jobs/{job_id}/cancel", require_leader(_cancel_job)),
         web.delete("/v1/jobs/{job_id}", require_leader(_delete_job)),
-        web.post("/v1/datasets", require_leader(_create_dataset, Access.STORED)),
+        web.post("/v1/datasets", require_leader(_create_dataset, Access.STATUS)),
         web.get("/v1/datasets", require_leader(_list_datasets)),
         web.get("/v1/datasets/{name}", require_leader(_get_dataset)),
         web.post("/v1/datasets/{name}/commits", require_leader(_commit_dataset)),
         web.delete("/v1/datasets/{name}/workers/{worker}", require_leader(_retire_worker)),
-        web.get("/v1/status", require_leader(_get_status, Access.STORED)),
+        web.get("/v1/status", require_leader(_get_status, Access.STATUS)),
+        web.post("/v1/store/confirm", require_leader(_confirm_store, Access.STATUS)),
     ]
 
 
@@ -50,12 +51,12 @@ async def _list_jobs(request: web.Request, leader: Leader) -> web.Response:
 
 
 async def _get_job(request: web.Request, leader: Leader) -> web.Response:
-    job_id = _get_job_id(request, leader)
+    job_id = request.match_info["job_id"]
     return create_json_response(await leader.jobs.wait_for_job(job_id, _read_query(request).wait))
 
 
 async def _get_result(request: web.Request, leader: Leader) -> web.Response:
-    status = await leader.jobs.wait_for_job(_get_job_id(request, leader), _read_query(request).wait)
+    status = await leader.jobs.wait_for_job(request.match_info["job_id"], _read_query(request).wait)
     if status.status not in FINAL_STATES:
         return create_json_response(status, web.HTTPAccepted.status_code)
     return create_json_response(await leader.jobs.load_result(status.job_id))
@@ -71,7 +72,8 @@ async def _delete_job(request: web.Request, leader: Leader) -> web.Response:
 
 
 async def _create_dataset(request: web.Request, leader: Leader) -> web.Response:
-    if leader.list_members():  # a new installation may create its datasets before any worker runs
+    # A new installation may create its datasets before any worker runs.
+    if any(dataset.latest_snapshot for dataset in leader.repository.datasets.values()):
         leader.check_serving()
     creation: DatasetCreation = await _read_body(request, DatasetCreation, {})
     await leader.repository.create_dataset(creation)
@@ -114,6 +116,11 @@ async def _get_status(_: web.Request, leader: Leader) -> web.Response:
     return create_json_response(leader.describe_cluster())
 
 
+async def _confirm_store(_: web.Request, leader: Leader) -> web.Response:
+    leader.confirm_store()
+    return create_json_response(leader.describe_cluster())
+
+
 async def _describe_dataset(leader: Leader, name: str) -> web.Response:
     inventories = await leader.driver.scan_dataset(name)
     return create_json_response(await describe_dataset(leader.repository, name, inventories))
@@ -121,15 +128,6 @@ async def _describe_dataset(leader: Leader, name: str) -> web.Response:
 
 def _get_dataset_name(request: web.Request, leader: Leader) -> str:
     return catalog.get_dataset(leader.repository, request.match_info["name"]).name
-
-
-def _get_job_id(request: web.Request, leader: Leader) -> str:
-    """A final job never changes, so it is served even if no worker runs."""
-    job_id = request.match_info["job_id"]
-    job = leader.repository.jobs.get(job_id)
-    if job is None or job.status not in FINAL_STATES:
-        leader.check_serving()
-    return job_id
 
 
 def _read_query(request: web.Request) -> _Query:

@@ -33,8 +33,8 @@ from fewround.protocol.messages import (
     Scan,
     WorkerMessage,
 )
-from fewround.store.marks import MARK_FILE_NAME, MarkFile
 from fewround.store.repository import Repository
+from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 
 _TICK_SECONDS = 0.025
 # The core's clock advances by at most this much per tick, so that a busy or paused coordinator
@@ -50,8 +50,8 @@ class Access(IntEnum):
     """What a term may serve. Only a node that saw a later state can reveal an old store."""
 
     NONE = auto()
-    STORED = auto()  # every running worker had time to report: the status and finished jobs
-    CURRENT = auto()  # and at least one has reported: everything
+    STATUS = auto()  # every running worker had time to report
+    CURRENT = auto()  # and a worker or an operator has confirmed the store: everything
 
 
 class Leader:
@@ -63,7 +63,7 @@ class Leader:
         repository: Repository,
         connections: Mapping[str, WorkerConnection],
         listening_since: float,
-        marks: MarkFile,
+        revision_file: RevisionFile,
     ) -> None:
         self.repository = repository
         self.driver = Driver(repository.epoch, self._send_message)
@@ -72,11 +72,11 @@ class Leader:
         self.commit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._name = name
         self._connections = connections
-        self._marks = marks
+        self._revision_file = revision_file
         self._grace_deadline = listening_since + RECONNECT_GRACE_SECONDS
         self._admitted: dict[str, WorkerConnection] = {}
         self._newer_node: str | None = None  # a node that has seen a later state of the store
-        self._has_later_mark = False  # either the store is old or this term has ended
+        self._has_later_revision = False  # either the store is old or this term has ended
         self._access = Access.NONE
         self._is_ended = False
         self._announcement: LeaderState | None = None
@@ -85,7 +85,7 @@ class Leader:
     async def run(self) -> None:
         """Serve until the store fails or the task is cancelled."""
         async with self._tasks:
-            self._check_mark(self._marks.mark, f"coordinator {self._name}")
+            self._check_revision(self._revision_file.latest, f"coordinator {self._name}")
             for connection in self._connections.values():
                 connection.send_message(RegistrationRequest())
             try:
@@ -103,12 +103,26 @@ class Leader:
                 f"The store is older than the state that {self._newer_node} has seen, so it "
                 "may lack jobs and commits. Start the coordinator on the current store, or stop "
                 "it and run `fewround store restore`. If that node came from another cluster, "
-                f"delete {MARK_FILE_NAME} in its state directory, and restart it and the leader.",
+                f"delete {REVISION_FILE_NAME} in its state directory, and restart it and the "
+                "leader.",
             )
-        if self._has_later_mark:
+        if self._has_later_revision:
             raise ApiError("not_leader", "a node has seen a later state of the store")
         if self._access < access:
-            raise ApiError("starting", "waiting for workers to confirm that the store is current")
+            message = "waiting for a worker to confirm that the store is current"
+            if self._access is Access.STATUS:
+                message += "; if none will connect, run `fewround store confirm`"
+            raise ApiError("starting", message)
+
+    def confirm_store(self) -> None:
+        """Serve everything for the rest of this term, unless a node reports a later revision.
+
+        The confirmation is not saved, because an old copy of the store would contain it too.
+        """
+        if not self._is_confirmed:
+            self._access = Access.CURRENT
+            logger.info("serving", worker_count=len(self._admitted))
+            self.jobs.resume_jobs()
 
     def handle_message(
         self, connection: WorkerConnection, message: WorkerMessage, byte_count: int
@@ -129,7 +143,7 @@ class Leader:
             self.driver.handle_event(WorkerDisconnected(connection.name))
 
     def broadcast_announcement(self) -> None:
-        """Start to tell the workers of a change in the store's position or in the active jobs.
+        """Start to tell the workers of a change in the store's revision or in the active jobs.
 
         One batch is sent now and one in each tick, so that no request waits for all of them.
         """
@@ -176,20 +190,22 @@ class Leader:
                 self._update_access()
             self.broadcast_announcement()
 
-    def _admit_worker(self, connection: WorkerConnection, hello: Registration) -> None:
-        self._check_mark(hello.mark, f"worker {connection.name}")
-        if not self._has_later_mark:
+    def _admit_worker(self, connection: WorkerConnection, registration: Registration) -> None:
+        self._check_revision(registration.store_revision, f"worker {connection.name}")
+        if not self._has_later_revision:
             self._admitted[connection.name] = connection
             self._uninformed.add(connection.name)
-            self.driver.handle_event(WorkerConnected(connection.name, hello.cached_block_ids))
+            self.driver.handle_event(
+                WorkerConnected(connection.name, registration.cached_block_ids)
+            )
 
-    def _check_mark(self, mark: StoreRevision | None, node: str) -> None:
-        if mark and self.repository.is_behind(mark):
-            self._has_later_mark = True
-            self._tasks.create_task(self._record_later_mark(node))
+    def _check_revision(self, store_revision: StoreRevision | None, node: str) -> None:
+        if store_revision and self.repository.is_behind(store_revision):
+            self._has_later_revision = True
+            self._tasks.create_task(self._record_later_revision(node))
 
-    async def _record_later_mark(self, node: str) -> None:
-        """Stop serving, unless the mark is a later leader's, in which case this term ends."""
+    async def _record_later_revision(self, node: str) -> None:
+        """Stop serving, or end this term if the revision is a later leader's."""
         await self.repository.confirm_leadership()
         if not self._newer_node:
             logger.error("store_behind", newer_node=node)
@@ -198,14 +214,12 @@ class Leader:
             job.task.cancel()
 
     def _update_access(self) -> None:
-        if self._has_later_mark or not self._has_heard_running_workers():
+        if self._has_later_revision or not self._has_heard_running_workers():
             self._access = Access.NONE
         elif not self._admitted:
-            self._access = Access.STORED
+            self._access = Access.STATUS
         else:
-            self._access = Access.CURRENT
-            logger.info("serving", worker_count=len(self._admitted))
-            self.jobs.resume_jobs()
+            self.confirm_store()
 
     def _has_heard_running_workers(self) -> bool:
         members = self.list_members()
@@ -218,13 +232,18 @@ class Leader:
 
     def _update_announcement(self) -> LeaderState | None:
         """Return None unless the store is known to be current."""
-        if not self._is_confirmed or self._has_later_mark:
+        if not self._is_confirmed or self._has_later_revision:
             return None
-        mark, job_ids, known = self.repository.mark, self.jobs.active.keys(), self._announcement
-        if known is None or known.mark != mark or job_ids != known.active_job_ids:
-            self._announcement = LeaderState(mark, frozenset(job_ids))
+        store_revision, job_ids = self.repository.store_revision, self.jobs.active.keys()
+        known = self._announcement
+        if (
+            known is None
+            or known.store_revision != store_revision
+            or job_ids != known.active_job_ids
+        ):
+            self._announcement = LeaderState(store_revision, frozenset(job_ids))
             self._uninformed = set(self._admitted)
-            self._marks.record_mark(mark)
+            self._revision_file.record_revision(store_revision)
         return self._announcement
 
     def _send_message(self, worker: str, message: CoordinatorMessage) -> int:

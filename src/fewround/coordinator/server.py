@@ -114,7 +114,7 @@ async def _export_metrics(request: web.Request) -> web.Response:
     coordinator = request.app[COORDINATOR]
     check_token(request, coordinator.configuration.client_tokens, "client")
     try:
-        cluster = coordinator.get_leader(Access.STORED).describe_cluster()
+        cluster = coordinator.get_leader(Access.STATUS).describe_cluster()
     except ApiError:
         cluster = None
     metrics.IS_LEADER.set(cluster is not None)

@@ -21,8 +21,8 @@ from fewround.store.interface import (
     StoreFullError,
     StoreUnavailableError,
 )
-from fewround.store.marks import MARK_FILE_NAME, MarkFile
 from fewround.store.repository import Repository
+from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 
 _TERM_RETRY_SECONDS = 0.2
 _OFFER_POLL_SECONDS = 0.25
@@ -38,7 +38,7 @@ class Coordinator:
         self.configuration = configuration
         self.leader: Leader | None = None
         self._store = store
-        self._marks = MarkFile(Path(configuration.state_directory, MARK_FILE_NAME))
+        self._revision_file = RevisionFile(Path(configuration.state_directory, REVISION_FILE_NAME))
         self._connections: dict[str, WorkerConnection] = {}
         self._listening_since = time.monotonic()
 
@@ -92,7 +92,9 @@ class Coordinator:
 
     async def _run_term(self, repository: Repository) -> None:
         name = self.configuration.name
-        leader = Leader(name, repository, self._connections, self._listening_since, self._marks)
+        leader = Leader(
+            name, repository, self._connections, self._listening_since, self._revision_file
+        )
         logger.info("term_started", epoch=repository.epoch)
         try:
             async with asyncio.TaskGroup() as tasks:

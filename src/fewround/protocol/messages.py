@@ -46,7 +46,7 @@ class Probe(_Message, frozen=True):
 class LeaderState(_Message, frozen=True):
     """The store's position, and the jobs whose state a worker should keep."""
 
-    mark: StoreRevision
+    store_revision: StoreRevision
     active_job_ids: frozenset[str]
 
 
@@ -77,7 +77,7 @@ class Cancellation(_Message, frozen=True):
 
 
 class Registration(_Message, frozen=True):
-    mark: StoreRevision | None
+    store_revision: StoreRevision | None
     cached_block_ids: tuple[str, ...]
 
 

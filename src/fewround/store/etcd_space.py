@@ -6,6 +6,7 @@ could lead or free space. Ordinary writes therefore stop at a share of the quota
 
 import asyncio
 import re
+import sys
 from contextlib import suppress
 
 import structlog
@@ -82,7 +83,8 @@ class EtcdSpace:
         match = re.search(r"^etcd_server_quota_backend_bytes (\S+)$", metrics, re.MULTILINE)
         if match is None:
             raise StoreUnavailableError("etcd reports no quota. Version 3.4 or later is required.")
-        return int(float(match[1]))
+        quota = int(float(match[1]))
+        return quota if quota > 0 else sys.maxsize  # a negative value disables the quota
 
     async def _measure_space(self) -> tuple[int, int]:
         quota, status = await asyncio.gather(

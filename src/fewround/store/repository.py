@@ -94,8 +94,8 @@ class Repository:
         return self._term.head.epoch
 
     @property
-    def mark(self) -> StoreRevision:
-        return self._term.mark
+    def store_revision(self) -> StoreRevision:
+        return self._term.store_revision
 
     @property
     def datasets(self) -> Mapping[str, DatasetRecord]:
@@ -105,9 +105,9 @@ class Repository:
     def jobs(self) -> Mapping[str, JobStatus]:
         return self._jobs
 
-    def is_behind(self, mark: StoreRevision) -> bool:
-        """Return whether `mark` is outside this store's history, as a later term's mark is."""
-        return self._term.is_behind(mark)
+    def is_behind(self, store_revision: StoreRevision) -> bool:
+        """Return whether `store_revision` is outside this store's history, as a later term's is."""
+        return self._term.is_behind(store_revision)
 
     async def confirm_leadership(self) -> None:
         """Return only if this object's state was current at some time during the call."""

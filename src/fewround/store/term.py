@@ -57,17 +57,17 @@ class Term:
         return term
 
     @property
-    def mark(self) -> StoreRevision:
+    def store_revision(self) -> StoreRevision:
         head = self.head
         return StoreRevision(head.store_id, head.created_at, head.term_id, head.revision)
 
-    def is_behind(self, mark: StoreRevision) -> bool:
+    def is_behind(self, store_revision: StoreRevision) -> bool:
         head = self.head
-        if mark.store_id != head.store_id:
-            return not (head.is_restored and head.created_at > mark.created_at)
-        if mark.term_id == head.term_id:
-            return mark.revision > head.revision
-        return mark.revision > self._last_revisions.get(mark.term_id, -1)
+        if store_revision.store_id != head.store_id:
+            return not (head.is_restored and head.created_at > store_revision.created_at)
+        if store_revision.term_id == head.term_id:
+            return store_revision.revision > head.revision
+        return store_revision.revision > self._last_revisions.get(store_revision.term_id, -1)
 
     async def confirm_leadership(self) -> None:
         await self._store.confirm_leadership()

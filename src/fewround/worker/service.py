@@ -18,7 +18,7 @@ from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.messages import CONNECT_PATH, MAXIMUM_RECONNECT_SECONDS, PING_SECONDS
 from fewround.storage.reader import BlockReader
 from fewround.storage.scanner import Scanner
-from fewround.store.marks import MARK_FILE_NAME, MarkFile
+from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 from fewround.tls import create_client_context
 from fewround.worker.inventories import InventoryService
 from fewround.worker.precompilation import compile_kernels
@@ -51,8 +51,8 @@ def run_worker(configuration: WorkerConfiguration) -> None:
 
 async def _serve(configuration: WorkerConfiguration, scanner: Scanner, reader: BlockReader) -> None:
     runner = TaskRunner(reader, configuration.thread_count or len(os.sched_getaffinity(0)))
-    marks = MarkFile(Path(configuration.state_directory, MARK_FILE_NAME))
-    worker = Worker(InventoryService(scanner, reader), reader, runner, marks)
+    revision_file = RevisionFile(Path(configuration.state_directory, REVISION_FILE_NAME))
+    worker = Worker(InventoryService(scanner, reader), reader, runner, revision_file)
     uses_tls = any(url.startswith("https:") for url in configuration.coordinators)
     context = create_client_context(configuration.ca_file) if uses_tls else True
     query = {

@@ -35,7 +35,7 @@ from fewround.protocol.messages import (
 )
 from fewround.protocol.packing import pack_sums, unpack_ranges
 from fewround.storage.reader import BlockReader
-from fewround.store.marks import MarkFile
+from fewround.store.revision_file import RevisionFile
 from fewround.worker.inventories import InventoryService
 from fewround.worker.runner import TaskRunner
 
@@ -47,7 +47,7 @@ class Worker:
     inventories: InventoryService
     reader: BlockReader
     runner: TaskRunner
-    marks: MarkFile
+    revision_file: RevisionFile
     leader_session: "Session | None" = None
 
 
@@ -91,12 +91,14 @@ class Session:
                 await self._send_message(Heartbeat())
             case RegistrationRequest():
                 cached_block_ids = tuple(worker.reader.list_cached_blocks())
-                await self._send_message(Registration(worker.marks.mark, cached_block_ids))
+                await self._send_message(
+                    Registration(worker.revision_file.latest, cached_block_ids)
+                )
                 self._group.create_task(self._send_heartbeats())
 
     def _record_announcement(self, announcement: LeaderState) -> None:
         worker = self._worker
-        if not worker.marks.record_mark(announcement.mark):
+        if not worker.revision_file.record_revision(announcement.store_revision):
             raise ConnectionError("a later leader has replaced this coordinator")
         if worker.leader_session and worker.leader_session is not self:
             worker.leader_session.cancel_requests()
