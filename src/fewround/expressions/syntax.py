@@ -49,8 +49,11 @@ _SYNTAX_HINTS = {
     r"[^=!<>]=[^=]": "write == to compare",
     r"<>": "write != for unequal",
     r"\b(AND|OR|NOT|IN)\b|&&|\|\|": "write and, or, not, in",
-    r"\b(class|from|as|return|global|lambda)\b": "enclose a column named class, from or another"
-    " Python keyword in backquotes",
+    r"\b(class|from|as|return|global|lambda)\b(?!\.\w+\s*\()": "enclose a column named class,"
+    " from or another Python keyword in backquotes",
+    r"\bas\.(factor|character|ordered)\s*\(": "write C(x) for a factor",
+    r"\bas\.(numeric|double|integer)\s*\(": "write x for a number, or lookup() to convert text",
+    r"\bis\.na\s*\(": "write isnull(x) to test for null",
 }
 _OPERATOR_HINTS: dict[type, str] = {
     ast.BitXor: "; write ** for a power",

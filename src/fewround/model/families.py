@@ -39,6 +39,11 @@ def log(value: Any) -> Any:
     return np.log(np.maximum(value, TINY))
 
 
+def _log_ratio(ratio: Any, excess: Any) -> Any:
+    """Return log(`ratio`), with the digits near 1 that only `excess` = `ratio` - 1 retains."""
+    return log(ratio) + (np.minimum(excess, 1.0) - (np.minimum(ratio, 2.0) - 1.0))
+
+
 @functools.singledispatch
 def multiply_lazily(factor: Any, compute: Callable[[], Any]) -> Any:
     """Return `factor * compute()`. Kernels skip `compute` for runs of rows whose factor is zero."""
@@ -103,7 +108,7 @@ def evaluate_negative_binomial(
     score = residual * shape * reciprocal
     expected = mean * shape * reciprocal
     gain = multiply_lazily(response, lambda: log(response * precision / ratio))
-    deviance = 2.0 * (gain - shape * log(ratio))
+    deviance = 2.0 * (gain - shape * _log_ratio(ratio, residual * reciprocal))
     return score, expected * ratio, expected, deviance, score * precision * residual
 
 
@@ -120,16 +125,26 @@ def saturate_poisson(response: FloatArray, weights: Any, _dispersion: float, _: 
 def saturate_binomial(response: FloatArray, weights: Any, _dispersion: float, _: float) -> Any:
     from scipy.special import gammaln
 
+    # The weights are trials. The binomial coefficient extends to fractional counts.
     failure = 1.0 - response
     entropy = response * log(response) + failure * log(failure)
-    return weights * (entropy - gammaln(response + 1.0) - gammaln(failure + 1.0))
+    orders = gammaln(weights * response + 1.0) + gammaln(weights * failure + 1.0)
+    return weights * entropy + (gammaln(weights + 1.0) - orders)
 
 
 def saturate_gamma(response: FloatArray, weights: Any, dispersion: float, _: float) -> Any:
+    shape = weights / dispersion
+    return 0.5 * log(shape / math.tau) - _compute_stirling_remainder(shape) - log(response)
+
+
+def _compute_stirling_remainder(value: Any) -> Any:
+    """Return log Γ(value) minus Stirling's approximation, without cancellation at large values."""
     from scipy.special import gammaln
 
-    shape = weights / dispersion
-    return shape * (log(shape) - 1.0) - gammaln(shape) - log(response)
+    small, reciprocal = np.minimum(value, 100.0), 1.0 / np.maximum(value, 100.0)
+    difference = gammaln(small) - (small - 0.5) * log(small) + small - 0.5 * math.log(math.tau)
+    series = reciprocal * (1 / 12 - reciprocal**2 * (1 / 360 - reciprocal**2 / 1260))
+    return np.where(value < 100.0, difference, series)
 
 
 def saturate_tweedie(response: FloatArray, weights: Any, dispersion: float, power: float) -> Any:
@@ -167,11 +182,9 @@ def saturate_gaussian(response: FloatArray, weights: Any, dispersion: float, _: 
 def saturate_negative_binomial(
     response: FloatArray, weights: Any, _dispersion: float, shape: float
 ) -> Any:
-    from scipy.special import gammaln
-
-    combinations = gammaln(response + shape) - gammaln(shape) - gammaln(response + 1.0)
-    kernel = response * log(response / shape) - (response + shape) * np.log1p(response / shape)
-    return weights * (combinations + kernel)
+    remainder = _compute_stirling_remainder(response + shape) - _compute_stirling_remainder(shape)
+    correction = remainder - 0.5 * np.log1p(response / shape)
+    return saturate_poisson(response, weights, 1.0, 0.0) + weights * correction
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -329,6 +342,8 @@ def get_family(specification: ModelSpecification) -> Family:
             " express. Pass the column as weights or as an offset.",
             ["exposure"],
         )
+    if specification.dispersion is not None:
+        family = replace(family, has_fixed_dispersion=specification.dispersion != "pearson")
     return _bind_parameter(family, specification)
 
 

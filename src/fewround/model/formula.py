@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression, create_column
+from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.syntax import (
     UnsupportedSyntaxError,
     bind_arguments,
@@ -23,6 +23,7 @@ from fewround.expressions.syntax import (
     translate_node,
 )
 from fewround.limits import MAXIMUM_FORMULA_LENGTH, MAXIMUM_PARAMETER_COUNT
+from fewround.model.consistency import check_exposure_is_not_offset, check_response_is_not_predictor
 from fewround.model.design import Input, Roles
 from fewround.model.families import get_family
 from fewround.model.term_algebra import Operand, OperandTerm, expand_formula
@@ -58,6 +59,7 @@ class FormulaTerm:
 class ParsedModel:
     roles: Roles
     terms: tuple[FormulaTerm, ...]
+    removed_columns: tuple[str, ...]  # of operands that `-` removes; they must still exist
 
     def list_components(self) -> list[Component]:
         return list(dict.fromkeys(item for term in self.terms for item in term.components))
@@ -73,7 +75,7 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
     get_family(specification)
     for name in ("formula", "exposure", "offset", "weights"):
         _check_text(name, getattr(specification, name))
-    left, right = expand_formula(specification.formula)
+    left, right, removed = expand_formula(specification.formula)
     if len(left) != 1 or len(left[0]) != 1:
         problem = "the left of ~ must be one response; write arithmetic inside I()"
         raise refuse_text(specification.formula, problem)
@@ -92,7 +94,13 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
         weights=_parse_role(specification.weights),
         where=parse_where(specification.where),
     )
-    model = ParsedModel(roles, tuple(terms))
+    removed_columns = list_columns(*(_parse_operand(operand).expression for operand in removed))
+    model = ParsedModel(roles, tuple(terms), tuple(removed_columns))
+    check_exposure_is_not_offset(roles.exposure, roles.offset)
+    check_response_is_not_predictor(
+        Input(response.name, response.expression),
+        (Input(item.name, item.expression) for item in model.list_components()),
+    )
     for name, count in Counter(item.name for item in model.list_components()).items():
         if count > 1:
             raise refuse_text(name, "it is both a column's name and an expression; write Q('name')")

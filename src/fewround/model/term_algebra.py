@@ -87,8 +87,11 @@ class _BudgetedResolver(DefaultOperatorResolver):  # type: ignore[misc]
         return terms
 
 
-def expand_formula(formula: str) -> tuple[list[OperandTerm], list[OperandTerm]]:
-    """Return the terms on each side of `~` in `formulaic`'s order. The intercept is `()`."""
+def expand_formula(formula: str) -> tuple[list[OperandTerm], list[OperandTerm], list[Operand]]:
+    """Return the terms on each side of `~` in `formulaic`'s order, and the removed operands.
+
+    The intercept is `()`. A removed operand is in the text but in no term.
+    """
     operands: dict[str, Operand] = {}
     parser = DefaultFormulaParser(operator_resolver=_BudgetedResolver(), feature_flags={"twosided"})
     try:
@@ -112,9 +115,11 @@ def expand_formula(formula: str) -> tuple[list[OperandTerm], list[OperandTerm]]:
     )
     if any(text not in operands for term in left + right for text in term):
         raise refuse_text(formula, "to multiply a term by a number, write I(2 * x)")
+    used = {text for term in left + right for text in term}
     return (
         [tuple(operands[text] for text in term) for term in left],
         [tuple(operands[text] for text in term) for term in sorted(right, key=len)],
+        [operand for text, operand in operands.items() if text not in used],
     )
 
 

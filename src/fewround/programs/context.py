@@ -35,8 +35,7 @@ class FitContext:
 
     @property
     def has_estimated_dispersion(self) -> bool:
-        is_quasi = self.design.specification.dispersion == "pearson"
-        return is_quasi or not self.family.has_fixed_dispersion
+        return not self.family.has_fixed_dispersion
 
     @property
     def can_be_separated(self) -> bool:
