@@ -16,8 +16,7 @@ from pathlib import Path
 from main_job import create_unseen_formula
 from support import DRIFT_LIMIT, Cluster, describe_exchanges, describe_seconds
 
-from fewround.results.comparison import compare_fits
-from fewround.results.verification import verify_result
+from fewround import Fit
 
 
 def time_fits(cluster, truth, arguments):
@@ -58,9 +57,11 @@ def check_fits(cluster, truth, arguments):
     shifts = []
     for path in paths:
         document = json.loads(path.read_text())
-        if problems := verify_result(document):
+        if problems := Fit(document).verify():
             raise AssertionError(f"{path}: {problems}")
-        shifts += [abs(row["shift"]) for row in compare_fits(reference, document)["coefficients"]]
+        shifts += [
+            abs(row["shift"]) for row in Fit(reference).compare(Fit(document))["coefficients"]
+        ]
     print(f"{len(paths)} fits differ from it by at most {max(shifts):.1e} SE")
     scores = [
         (row["estimate"] - truth["coefficients"][row["name"]]) / row["standard_error"]

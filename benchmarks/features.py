@@ -34,6 +34,7 @@ from support import (
     start_cluster,
 )
 
+from fewround import Fit
 from fewround.client.client import create_evaluation, create_recomputation
 from fewround.cluster.formats import format_toml
 from fewround.cluster.state import load_cluster
@@ -106,7 +107,7 @@ class FeatureBenchmark:
         claim_count = pc.sum(read_pooled_rows(data_root, DATASET)["claim_count"]).as_py()
         with start_cluster(data_root) as cluster:
             fit, _ = self.run_fit(cluster, case)
-            evaluation = create_evaluation(fit, None, (), None, None)
+            evaluation = create_evaluation(Fit(fit).result, None, (), None, None)
             runs = self.repeat_job(cluster, evaluation, "evaluate", fit["job_id"])
             for document, _ in (run for results in runs.values() for run in results):
                 is_right = math.isclose(document["deviance"], fit["deviance"], rel_tol=1e-5)
@@ -114,7 +115,7 @@ class FeatureBenchmark:
                     raise AssertionError(f"evaluation {document['job_id']} differs from its fit")
             print(f"evaluate: {describe_runs(runs)}\n    {describe_exchanges(document)}")
             words = ("verify", fit["job_id"], "--recompute")  # exits with 1 for a wrong fit
-            runs = self.repeat_job(cluster, create_recomputation(fit), *words)
+            runs = self.repeat_job(cluster, create_recomputation(Fit(fit).result), *words)
             for document, _ in runs["Python"] + runs["HTTP"]:
                 if not document["drift"] <= DRIFT_LIMIT:
                     raise AssertionError(f"the recomputed drift is {document['drift']}")

@@ -1,9 +1,11 @@
 """Pooled generalized linear model fits over Parquet files that stay on their workers."""
 
+import importlib
+from typing import TYPE_CHECKING
+
 __all__ = ["Client", "ClientError", "CommitRefusedError", "Fit", "RefusalError"]
 __version__ = "0.2.0"
 
-TYPE_CHECKING = False  # importing `typing` would slow the start of every command
 if TYPE_CHECKING:
     from fewround.client.client import Client
     from fewround.client.errors import ClientError, CommitRefusedError
@@ -23,6 +25,4 @@ def __getattr__(name: str) -> object:
     """Import a public name on first use."""
     if name not in _MODULES:
         raise AttributeError(f"module 'fewround' has no attribute {name!r}")
-    import importlib
-
     return getattr(importlib.import_module(_MODULES[name]), name)

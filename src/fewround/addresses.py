@@ -1,14 +1,14 @@
 """Base URLs of nodes, and the rule that only loopback traffic may be unencrypted."""
 
-import _socket  # `socket` adds nothing needed here, and 4 ms to every command
 import re
+import socket
 
 _URL_PATTERN = r"(https?)://(?:\[([0-9a-fA-F:]+)\]|([\w.-]+))(?::([0-9]{1,5}))?/?"
 
 
 def is_loopback(host: str) -> bool:
     try:
-        return _socket.inet_pton(_socket.AF_INET, host)[0] == 127
+        return socket.inet_pton(socket.AF_INET, host)[0] == 127
     except OSError:
         return host in ("localhost", "::1")
 

@@ -1,13 +1,8 @@
 """Atomic, durable replacement of a file. Every command imports this, so it avoids pathlib."""
 
-from __future__ import annotations
-
 import os
-
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from collections.abc import Callable
-    from typing import BinaryIO
+from collections.abc import Callable
+from typing import BinaryIO
 
 
 def write_atomically(path: str | os.PathLike[str], content: bytes, mode: int = 0o666) -> None:

@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 import ssl
+from typing import TYPE_CHECKING
 
-TYPE_CHECKING = False
 if TYPE_CHECKING:
     from fewround.configuration import CoordinatorConfiguration
 

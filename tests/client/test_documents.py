@@ -1,10 +1,16 @@
+"""Result files, as editors, shells and later releases write them."""
+
 import json
 
-from fewround.client.documents import parse_result
+import pytest
+
+from fewround import Fit
+from tests.support.fixtures import read_result
 
 
-def test_large_result_is_parsed_as_a_small_one_is():
-    for size in (2, 300):
-        covariance = [[(row + 1) / (column + 7) for column in range(size)] for row in range(size)]
-        document = {"status": "complete", "row_count": 2**40, "name": "é", "covariance": covariance}
-        assert parse_result(json.dumps(document).encode()) == document
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_encoding_and_unknown_fields_do_not_change_a_saved_fit(tmp_path, encoding):
+    document = read_result("poisson") | {"approved_by": "Zoë"}
+    (tmp_path / "fit.json").write_text(json.dumps(document, ensure_ascii=False), encoding)
+    Fit.load(tmp_path / "fit.json").save(tmp_path / "copy.json")
+    assert json.loads((tmp_path / "copy.json").read_bytes()) == document

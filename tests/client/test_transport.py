@@ -13,7 +13,6 @@ import pytest
 from fewround import Client, ClientError
 from fewround.addresses import parse_url
 from fewround.client import endpoint
-from fewround.client.endpoint import parse_response
 from fewround.cluster.ports import reserve_ports
 from tests.support.coordinator_stub import run_stub, write_configuration
 
@@ -51,7 +50,7 @@ def test_submission_to_a_leader_that_pauses_is_repeated_with_the_same_key(tmp_pa
 
 
 def test_slow_request_on_a_healthy_leader_outlasts_the_timeout(tmp_path, monkeypatch):
-    monkeypatch.setattr(endpoint, "SILENCE_SECONDS", 0.1)
+    monkeypatch.setattr(endpoint, "PENDING_INTERVAL_SECONDS", 0.1)
 
     def commit_slowly(*_):
         time.sleep(1)
@@ -93,11 +92,17 @@ def test_truncated_response_is_requested_again(tmp_path):
 
 
 def test_every_prefix_of_a_response_is_rejected():
-    response = b'HTTP/1.0 202 Accepted\r\nContent-Length: 8\r\nDate: x\r\n\r\n{"a": 1}'
-    assert parse_response(response) == (202, b'{"a": 1}')
-    for length in range(len(response)):
-        with pytest.raises(ConnectionError):
-            parse_response(response[:length])
+    response = b'HTTP/1.1 202 Accepted\r\nDate: x\r\nContent-Length: 10\r\n\r\n{"a": 100}'
+    lengths = iter(range(len(response) + 1))
+    with run_stub(lambda *_: response[: next(lengths)]) as stub:
+
+        def send_request():
+            return endpoint.Endpoint(stub.url, None).send_request("GET", "/", "", b"", lambda: None)
+
+        for _ in response:
+            with pytest.raises(ConnectionError):
+                send_request()
+        assert send_request() == (202, b'{"a": 100}')
 
 
 def test_outage_is_reported_and_then_raised_with_each_cause(tmp_path, closed_url):

@@ -3,15 +3,24 @@
 import pandas as pd
 import pytest
 
-from fewround import RefusalError
+from fewround import Fit, RefusalError
 from fewround.client.review_text import format_comparison
-from fewround.results.comparison import compare_blocks, compare_directories, compare_fits
+from fewround.protocol.results import ManifestBlock
+from fewround.results.comparison import compare_blocks, compare_directories
 from tests.support.fits import create_policies, fit_family, fit_statsmodels
 
 
 @pytest.fixture(scope="module")
 def policies():
     return create_policies()
+
+
+def compare_fits(first, second):
+    return Fit(first).compare(Fit(second))
+
+
+def create_blocks(*rows):
+    return [ManifestBlock(*row, workers=()) for row in rows]
 
 
 def compare(first_frame, first_terms, second_frame, second_terms):
@@ -92,9 +101,6 @@ def test_factor_without_a_common_level_is_refused(policies):
 
 
 def test_block_changes():
-    def create_blocks(*rows):
-        return [dict(zip(("id", "path", "row_count"), row, strict=True)) for row in rows]
-
     first = create_blocks(
         ("1", "a", 5), ("2", "b", 6), ("3", "c", 7), ("4", "d", 8), ("0", "x", 0), ("0", "y", 0)
     )
@@ -111,9 +117,6 @@ def test_block_changes():
 
 
 def test_directories_and_merged_levels_are_listed(policies):
-    def create_blocks(*rows):
-        return [dict(zip(("id", "path", "row_count"), row, strict=True)) for row in rows]
-
     first = create_blocks(("a", "m=1/x", 5), ("b", "m=2/k=1/x", 3), ("c", "m=3/x", 4))
     second = create_blocks(("d", "m=2/k=1/y", 1), ("e", "m=2/k=2/y", 2), ("c", "m=3/y", 4))
     changes = [list(entry.values()) for entry in compare_directories(first, second)]

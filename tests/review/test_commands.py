@@ -8,9 +8,11 @@ import re
 import urllib.error
 import urllib.request
 
+import msgspec
 import pytest
 
 from fewround import ClientError, Fit
+from fewround.protocol.specification import ModelSpecification
 from tests.support.cluster import run_cluster, run_command
 from tests.support.fits import create_policies, fit_statsmodels
 
@@ -119,10 +121,13 @@ def test_every_edit_or_deletion_of_a_checked_value_fails_verification(deployment
         p for p in list_paths(first.document) if re.fullmatch(CHECKED_PATH, "/".join(map(str, p)))
     ]
     assert len(paths) > 120
+    defaults = msgspec.to_builtins(ModelSpecification(formula=""))
     for (*parents, key), is_deletion in itertools.product(paths, (False, True)):
         container = edited = json.loads(json.dumps(first.document))
         for parent in parents:
             container = container[parent]
+        if is_deletion and parents == ["model"] and container[key] == defaults.get(key):
+            continue  # the model is unchanged, as in a result of a release without that option
         if is_deletion:
             del container[key]
         else:

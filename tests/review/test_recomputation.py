@@ -10,7 +10,6 @@ import pytest
 from fewround import RefusalError
 from fewround.passes.dense_sums import CHUNK_ROW_COUNT
 from fewround.programs.recomputation import recompute_fit
-from fewround.results.verification import measure_differences
 from tests.support.fits import (
     MODELS,
     create_policies,
@@ -52,7 +51,10 @@ def test_rows_without_weight_or_exposure_count_as_in_the_fit(policies):
     fit = fit_locally(frame, f"claims ~ {TERMS}", where="age > 20", **settings)
     result = run_program(recompute_fit(fit), split_frame(frame))
     assert result["row_count"] == (frame.age > 20).sum()
-    assert max(measure_differences(fit, result).values()) < 1e-3
+    for fitted, recomputed in zip(fit["coefficients"], result["coefficients"], strict=True):
+        assert recomputed["drift"] < 1e-3
+        assert fitted["standard_error"] == pytest.approx(recomputed["standard_error"], rel=1e-3)
+    assert fit["deviance"] == pytest.approx(result["deviance"], abs=1e-3)
 
 
 def test_gamma_response_far_below_its_mean_keeps_its_score(policies):

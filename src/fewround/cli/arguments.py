@@ -1,16 +1,11 @@
 """Argument parsing that the commands share."""
 
-from __future__ import annotations
-
 import argparse
 import re
+from typing import NoReturn
 
 from fewround.cli.output import print_notice
 from fewround.client.client import Client
-
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from typing import NoReturn
 
 
 class UsageError(Exception):

@@ -5,7 +5,6 @@ import signal
 import tempfile
 import time
 from pathlib import Path
-from typing import Any
 
 from fewround.cli.output import EXIT_FAILURE, print_document, print_notice
 from fewround.cli.progress import wait_with_progress
@@ -15,9 +14,9 @@ from fewround.cli.synthetic_commands import (
     report_as_usage_error,
 )
 from fewround.client.client import Client
-from fewround.client.documents import parse_complete_result
+from fewround.client.documents import require_complete_result
+from fewround.client.fit import Fit
 from fewround.client.submissions import create_fit_submission
-from fewround.client.summary import format_fit
 from fewround.client.text import format_count
 from fewround.cluster.local import start_cluster, stop_cluster
 from fewround.cluster.state import load_cluster
@@ -47,22 +46,22 @@ def run_demo(arguments: argparse.Namespace) -> int:
         )
         with report_as_usage_error():
             write_dataset(data_root, settings)
-        document, seconds = fit_on_cluster(data_root, Path(directory, "state"), settings.dataset)
+        fit, seconds = fit_on_cluster(data_root, Path(directory, "state"), settings.dataset)
         print_notice("Fitting the same rows in one process, with dense NumPy")
         table = read_pooled_rows(data_root, settings.dataset)
         pooled = fit_pooled(table, Population(settings).compute_coefficients())
-    drift = pooled.measure_drift({row["name"]: row["estimate"] for row in document["coefficients"]})
+    drift = pooled.measure_drift({row.name: row.estimate for row in fit.result.coefficients})
     text = (
-        f"{format_fit(document)}\n\nThe fit took {seconds:.2f} s from submission to result.\n"
+        f"{fit.summary()}\n\nThe fit took {seconds:.2f} s from submission to result.\n"
         f"Drift from an independent pooled fit: {drift:.1e} standard errors (limit {DRIFT_LIMIT})."
     )
-    print_document({"seconds": seconds, "drift": drift, "result": document}, text, arguments.json)
+    print_document(
+        {"seconds": seconds, "drift": drift, "result": fit.document}, text, arguments.json
+    )
     return 0 if drift <= DRIFT_LIMIT else EXIT_FAILURE
 
 
-def fit_on_cluster(
-    data_root: Path, state_directory: Path, dataset: str
-) -> tuple[dict[str, Any], float]:
+def fit_on_cluster(data_root: Path, state_directory: Path, dataset: str) -> tuple[Fit, float]:
     """Return the result and its seconds. No node is left running."""
     try:
         report = start_cluster(data_root, state_directory, on_notice=print_notice)
@@ -70,7 +69,7 @@ def fit_on_cluster(
         started_at = time.perf_counter()
         job = client.submit(create_fit_submission(dataset, MAIN_FORMULA, exposure="exposure"))
         content = wait_with_progress(client, job["job_id"])
-        return parse_complete_result(content), time.perf_counter() - started_at
+        return Fit(require_complete_result(content)), time.perf_counter() - started_at
     except BaseException as error:
         error.__notes__ = []  # they refer to a cluster that is about to be deleted
         raise

@@ -1,19 +1,19 @@
 """The text files that users pass to commands: TOML files, results and lists of paths."""
 
-from __future__ import annotations
-
+import math
 import os
 import re
+from collections.abc import Collection
+from typing import Any
+
+import msgspec
 
 from fewround.cli.arguments import UsageError
-from fewround.client.documents import load_document
-
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from collections.abc import Collection
-    from typing import Any
-
-    from fewround.cli.fit_command import Options
+from fewround.client.documents import decode_result, read_document
+from fewround.client.validation import reword_validation_error
+from fewround.errors import suggest_match
+from fewround.protocol.results import FitResult, ResultType
+from fewround.protocol.specification import ModelSpecification
 
 MAXIMUM_FILE_LENGTH = 2**25
 _CSV_PUNCTUATION = ' \t,;"'  # around the fields of a list that a spreadsheet saved
@@ -53,23 +53,25 @@ def read_toml_file(path: str, keys: Collection[str]) -> dict[str, Any]:
         raise UsageError(message) from error
     for key, value in table.items():
         if key not in keys:
-            from fewround.errors import suggest_match
-
-            remedy = suggest_match(key, keys)
+            hint = suggest_match(key, keys)
             if isinstance(value, dict):
-                remedy = f" Remove the header [{key}]."
-            raise UsageError(f"{path}: unknown key {key!r}.{remedy} The keys: {', '.join(keys)}.")
+                hint = f" Remove the header [{key}]."
+            raise UsageError(f"{path}: unknown key {key!r}.{hint} The keys: {', '.join(keys)}.")
     return table
 
 
-def read_model_file(path: str, options: Options) -> dict[str, Any]:
-    model = read_toml_file(path, options)
+def read_model_file(path: str, _: object = None) -> dict[str, Any]:
+    """Return the fields of `ModelSpecification` that the file sets."""
+    model = read_toml_file(path, ModelSpecification.__struct_fields__)
     for key, value in model.items():
-        if options[key][0] is str:
-            if not isinstance(value, str):
-                raise UsageError(f"{path}: {key} must be text in quotes, got {value!r}")
-        elif type(value) not in (int, float) or not abs(value) < 1e300:
-            raise UsageError(f"{path}: {key} must be a finite number without quotes, got {value!r}")
+        try:
+            msgspec.convert({"formula": "", key: value}, ModelSpecification)
+        except msgspec.ValidationError as error:
+            problem = reword_validation_error(str(error))
+            hint = "Write text in quotes, and numbers without quotes."
+            raise UsageError(f"{path}: {problem} {hint}") from None
+        if isinstance(value, float) and not math.isfinite(value):
+            raise UsageError(f"{path}: {key} must be a finite number, got {value!r}")
     return model
 
 
@@ -79,8 +81,12 @@ def is_file_name(reference: str) -> bool:
 
 
 def read_result_file(path: str, kind: str) -> dict[str, Any]:
+    return {"job_id": load_result_file(path, FitResult).job_id}
+
+
+def load_result_file(path: str, result_type: type[ResultType]) -> ResultType:
     try:
-        return load_document(path, kind)
+        return decode_result(read_document(path), result_type, path)
     except OSError as error:
         raise UsageError(f"cannot read {path}: {error.strerror}") from error
 

@@ -1,7 +1,5 @@
 """What commands write to the terminal and to files."""
 
-from __future__ import annotations
-
 import json
 import os
 import sys

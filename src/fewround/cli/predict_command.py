@@ -17,6 +17,7 @@ from fewround.cli.result_arguments import add_result_arguments, load_result
 from fewround.client.text import format_count
 from fewround.errors import RefusalError
 from fewround.files import stream_atomically
+from fewround.protocol.results import FitResult
 from fewround.results.csv_output import format_csv
 from fewround.results.scoring import Scorer
 from fewround.storage.partitions import parse_partitions
@@ -42,7 +43,7 @@ def add_predict_arguments(parser: ArgumentParser) -> None:
 
 def run_predict(arguments: Namespace) -> int:
     check_output_path(arguments.output)
-    scorer = Scorer(load_result(arguments.fit, arguments))
+    scorer = Scorer(load_result(arguments.fit, arguments, FitResult))
     path = Path(arguments.input)
     if not path.is_file():
         raise UsageError(f"{path} is not a file. Pass one Parquet or CSV file.")

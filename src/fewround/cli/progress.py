@@ -1,18 +1,12 @@
 """Live progress of a job on standard error."""
 
-from __future__ import annotations
-
 import sys
 import time
+from typing import Any
 
 from fewround.cli.output import ERASE_LINE, print_notice
+from fewround.client.client import Client
 from fewround.client.errors import ClientError
-
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from typing import Any
-
-    from fewround.client.client import Client
 
 
 def wait_with_progress(client: Client, job_id: str) -> bytes:

@@ -1,16 +1,12 @@
 """Arguments that name a result: a job id or a file."""
 
-from __future__ import annotations
+from argparse import ArgumentParser, Namespace
 
 from fewround.cli.arguments import add_client_arguments, create_client
-from fewround.cli.input_files import is_file_name, read_result_file
+from fewround.cli.input_files import is_file_name, load_result_file
 from fewround.cli.progress import wait_with_progress
-from fewround.client.documents import check_complete_result, parse_complete_result
-
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from argparse import ArgumentParser, Namespace
-    from typing import Any
+from fewround.client.documents import decode_result, require_complete_result
+from fewround.protocol.results import ResultType
 
 RESULT_HELP = "a job id, or a result file of `fewround fit --output`"
 
@@ -20,10 +16,9 @@ def add_result_arguments(parser: ArgumentParser) -> None:
     add_client_arguments(parser)
 
 
-def load_result(reference: str, arguments: Namespace, kind: str = "fit") -> dict[str, Any]:
+def load_result(reference: str, arguments: Namespace, result_type: type[ResultType]) -> ResultType:
     """Read a result file, or wait for the job with the id `reference`."""
     if is_file_name(reference):
-        return read_result_file(reference, kind)
-    document = parse_complete_result(wait_with_progress(create_client(arguments), reference))
-    check_complete_result(document, kind)
-    return document
+        return load_result_file(reference, result_type)
+    content = wait_with_progress(create_client(arguments), reference)
+    return decode_result(require_complete_result(content), result_type)

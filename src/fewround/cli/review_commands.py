@@ -1,9 +1,9 @@
 """Commands that check, compare, evaluate and present a fit."""
 
-from __future__ import annotations
-
 import os
 import sys
+from argparse import ArgumentParser, Namespace
+from typing import Any
 
 from fewround.cli.arguments import UsageError, add_client_arguments
 from fewround.cli.input_files import is_file_name
@@ -19,18 +19,18 @@ from fewround.cli.progress import wait_with_progress
 from fewround.cli.result_arguments import RESULT_HELP, add_result_arguments, load_result
 from fewround.cli.results import print_result
 from fewround.client.client import Client
-from fewround.client.documents import parse_complete_result
+from fewround.client.documents import decode_result, require_complete_result
 from fewround.client.errors import ClientError
-from fewround.client.fit import Fit
 from fewround.client.review_text import format_comparison, format_verification
 from fewround.client.submissions import create_evaluation, create_recomputation
+from fewround.protocol.results import (
+    EvaluationResult,
+    FitResult,
+    RecomputationResult,
+    convert_to_document,
+)
 
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from argparse import ArgumentParser, Namespace
-    from typing import Any
-
-OLD_SNAPSHOT_REMEDY = (
+OLD_SNAPSHOT_HINT = (
     "\nThese are the rows of the fit. If later commits have replaced them, cancel this job and pass"
     " `--snapshot latest`."
 )
@@ -47,7 +47,7 @@ def run_verify(arguments: Namespace) -> int:
     from fewround.results.verification import measure_differences, verify_result
 
     try:
-        fit = Fit(load_result(arguments.fit, arguments)).document
+        fit = load_result(arguments.fit, arguments, FitResult)
     except ClientError as error:
         if error.code != "invalid_result":
             raise
@@ -55,10 +55,11 @@ def run_verify(arguments: Namespace) -> int:
     problems = verify_result(fit)
     differences = None
     if arguments.recompute and not problems:
-        recomputation = parse_complete_result(run_job(create_recomputation(fit), arguments))
+        content = require_complete_result(run_job(create_recomputation(fit), arguments))
+        recomputation = decode_result(content, RecomputationResult)
         problems = verify_result(fit, recomputation)
         differences = measure_differences(fit, recomputation)
-    outcome = {"job_id": fit["job_id"], "problems": problems, "differences": differences}
+    outcome = {"job_id": fit.job_id, "problems": problems, "differences": differences}
     print_document(outcome, format_verification(fit, problems, differences), arguments.json)
     return EXIT_FAILURE if problems else 0
 
@@ -70,8 +71,12 @@ def add_compare_arguments(parser: ArgumentParser) -> None:
 
 
 def run_compare(arguments: Namespace) -> int:
-    first, second = (Fit(load_result(x, arguments)) for x in (arguments.first, arguments.second))
-    comparison = first.compare(second)
+    from fewround.results.comparison import compare_fits
+
+    first, second = (
+        load_result(x, arguments, FitResult) for x in (arguments.first, arguments.second)
+    )
+    comparison = compare_fits(first, second)
     print_document(comparison, format_comparison(comparison), arguments.json)
     return 0
 
@@ -84,7 +89,7 @@ def add_evaluate_arguments(parser: ArgumentParser) -> None:
 
 def run_evaluate(arguments: Namespace) -> int:
     check_output_path(arguments.output)
-    fit = Fit(load_result(arguments.fit, arguments))
+    fit = load_result(arguments.fit, arguments, FitResult)
     return print_result(evaluate_on_cluster(fit, arguments), arguments)
 
 
@@ -98,22 +103,28 @@ def add_report_arguments(parser: ArgumentParser) -> None:
 
 
 def run_report(arguments: Namespace) -> int:
+    from fewround.results.page import render_report
+
     has_selection = any([arguments.where, arguments.by, arguments.dataset, arguments.snapshot])
     if has_selection and arguments.evaluation:
         raise UsageError("--evaluation excludes --where, --by, --dataset and --snapshot.")
-    fit = Fit(load_result(arguments.fit, arguments))
+    fit = load_result(arguments.fit, arguments, FitResult)
     path = arguments.output or f"report-{os.path.basename(fit.job_id)}.html"  # noqa: PTH119
     check_output_path(path)
     evaluation = None
     if arguments.evaluation:
-        evaluation = load_result(arguments.evaluation, arguments, "evaluate")
+        evaluation = load_result(arguments.evaluation, arguments, EvaluationResult)
     elif has_selection or not is_file_name(arguments.fit):
-        evaluation = parse_complete_result(evaluate_on_cluster(fit, arguments))
-    write_output(path, fit.render_report(evaluation).encode())
+        content = require_complete_result(evaluate_on_cluster(fit, arguments))
+        evaluation = decode_result(content, EvaluationResult)
+    page = render_report(
+        convert_to_document(fit), convert_to_document(evaluation) if evaluation else None
+    )
+    write_output(path, page.encode())
     text = f"Wrote {path}."
     if evaluation is None:
         text += f" `fewround report {fit.job_id}` adds exposure and actual against expected."
-    evaluation_id = evaluation["job_id"] if evaluation else None
+    evaluation_id = evaluation.job_id if evaluation else None
     print_document({"path": path, "evaluation_job_id": evaluation_id}, text, arguments.json)
     return 0
 
@@ -128,7 +139,7 @@ def run_tables(arguments: Namespace) -> int:
     from fewround.results.rating_tables import list_rating_rows
 
     check_output_path(arguments.output)
-    fit = Fit(load_result(arguments.fit, arguments)).document
+    fit = load_result(arguments.fit, arguments, FitResult)
     if arguments.output is not None:
         write_output(arguments.output, format_rating_tables(fit))
     if arguments.json:
@@ -156,16 +167,16 @@ def add_selection_arguments(parser: ArgumentParser) -> None:
     )
 
 
-def evaluate_on_cluster(fit: Fit, arguments: Namespace) -> bytes:
+def evaluate_on_cluster(fit: FitResult, arguments: Namespace) -> bytes:
     selection = {key: getattr(arguments, key) for key in ("where", "by", "dataset", "snapshot")}
     has_own_rows = arguments.snapshot is None and arguments.dataset is None
-    remedy = OLD_SNAPSHOT_REMEDY if has_own_rows else ""
-    return run_job(create_evaluation(fit.document, **selection), arguments, remedy)
+    hint = OLD_SNAPSHOT_HINT if has_own_rows else ""
+    return run_job(create_evaluation(fit, **selection), arguments, hint)
 
 
-def run_job(submission: dict[str, Any], arguments: Namespace, delay_remedy: str = "") -> bytes:
+def run_job(submission: dict[str, Any], arguments: Namespace, delay_hint: str = "") -> bytes:
     def print_delay(notice: str) -> None:
-        print_notice(notice + delay_remedy * ("unreachable_blocks" in notice))
+        print_notice(notice + delay_hint * ("unreachable_blocks" in notice))
 
     client = Client(arguments.config, on_notice=print_delay)
     return wait_with_progress(client, client.submit(submission)["job_id"])

@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import json
 import os
+from collections.abc import Callable, Iterable, Mapping
+from typing import TYPE_CHECKING, Any
+from urllib.parse import quote
 
-from fewround.client.documents import parse_complete_result
 from fewround.client.errors import ClientError, CommitRefusedError
 from fewround.client.settings import create_transport
 from fewround.client.submissions import (
@@ -15,14 +17,11 @@ from fewround.client.submissions import (
     create_recomputation,
 )
 
-TYPE_CHECKING = False
+# Results are decoded with msgspec, whose import takes 25 ms. It is deferred until a job is running.
 if TYPE_CHECKING:
-    from collections.abc import Callable, Iterable, Mapping
-    from typing import Any
-
     from fewround.client.fit import Fit
 
-    Document = dict[str, Any]
+Document = dict[str, Any]
 
 POLL_SECONDS = 0.25  # the interval between progress reports; a result is returned at once
 
@@ -52,9 +51,10 @@ class Client:
 
     def get_fit(self, job_id: str) -> Fit:
         """Wait for a submitted fit. Raise `RefusalError` if it is refused."""
+        from fewround.client.documents import require_complete_result
         from fewround.client.fit import Fit
 
-        return Fit(parse_complete_result(self.wait(job_id)))
+        return Fit(require_complete_result(self.wait(job_id)))
 
     def evaluate(
         self,
@@ -66,16 +66,18 @@ class Client:
         snapshot: str | None = None,
     ) -> Document:
         """Return the deviance, lift, Gini and actual against expected of a fit or a job id."""
-        document = (self.get_fit(fit) if isinstance(fit, str) else fit).document
-        return self.run(create_evaluation(document, where, by, dataset, snapshot))
+        result = (self.get_fit(fit) if isinstance(fit, str) else fit).result
+        return self.run(create_evaluation(result, where, by, dataset, snapshot))
 
     def recompute(self, fit: Fit | str) -> Document:
         """Measure the drift of a fit or a job id by a dense pass, for `Fit.verify`."""
-        document = (self.get_fit(fit) if isinstance(fit, str) else fit).document
-        return self.run(create_recomputation(document))
+        result = (self.get_fit(fit) if isinstance(fit, str) else fit).result
+        return self.run(create_recomputation(result))
 
     def run(self, submission: Mapping[str, Any]) -> Document:
         """Submit a job of any kind and return its result. Raise `RefusalError` if it is refused."""
+        from fewround.client.documents import parse_complete_result
+
         return parse_complete_result(self.wait(self.submit(submission)["job_id"]))
 
     def submit(self, submission: Mapping[str, Any]) -> Document:
@@ -152,8 +154,6 @@ class Client:
 
         `files` lists paths, or maps each to its hash. `remove` and `reinstate` are globs.
         """
-        from collections.abc import Mapping
-
         if isinstance(files, str | os.PathLike):
             raise TypeError("files must be a list of paths, or a mapping from paths to hashes")
         if files is not None:
@@ -200,13 +200,9 @@ def encode_request(body: object) -> bytes:
 
 
 def quote_segment(text: str) -> str:
-    """Percent-encode one segment of a path. Job ids do not need the import of `urllib`."""
-    if text.isascii() and text.replace("-", "").isalnum():
-        return text
+    """Percent-encode one segment of a path."""
     if not text.strip("."):
         raise ClientError("invalid_request", f"{text!r} is not a valid name or job id")
-    from urllib.parse import quote
-
     return quote(text, safe="", errors="replace")
 
 

@@ -1,82 +1,86 @@
-"""Result documents, from a coordinator or from a file."""
-
-from __future__ import annotations
+"""Decoding of result documents, from a coordinator or from a file."""
 
 import json
 import os
+from typing import Any
+
+import msgspec
 
 from fewround.client.errors import ClientError
+from fewround.errors import RefusalError
+from fewround.protocol.results import FORMAT_VERSION, ResultType
 
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from typing import Any
-
-SUPPORTED_FORMAT_VERSION = 1
-_LARGE_RESULT_BYTES = 2**20  # from this size, msgspec repays its import
-REMEDY = "Write it again with `fewround show JOB --output FILE`."
+REWRITE_HINT = "Write it again with `fewround show JOB --output FILE`."
 
 
-def parse_result(content: bytes) -> dict[str, Any]:
-    """Parse a result as the coordinator sent it."""
-    if len(content) < _LARGE_RESULT_BYTES:
-        return dict(json.loads(content))
-    import msgspec
+class Header(msgspec.Struct):
+    """The fields that a finished job's document has in every status and format version."""
 
-    return msgspec.json.decode(content, type=dict)
+    format_version: int
+    job_id: str = ""
+    kind: str = ""
+    status: str = ""
+    reason: dict[str, Any] | None = None
+    error: str | None = None
 
 
-def load_document(path: str | os.PathLike[str], kind: str) -> dict[str, Any]:
-    """Return the result of a complete job of `kind`. Any other content is a `ClientError`."""
-    import msgspec
+def decode_header(content: bytes, source: str = "The result") -> Header:
+    try:
+        return msgspec.json.decode(content, type=Header)
+    except msgspec.ValidationError:
+        raise ClientError("invalid_result", f"{source} is not a fewround result.") from None
+    except (ValueError, RecursionError) as error:
+        message = f"{source} is truncated or is not JSON ({error}). {REWRITE_HINT}"
+        raise ClientError("invalid_result", message) from None
 
-    from fewround.protocol.results import EvaluationResult, FitResult
 
+def decode_result(
+    content: bytes, result_type: type[ResultType], source: str = "The result"
+) -> ResultType:
+    """Raise `ClientError` unless `content` is the result of a complete job of that type."""
+    header, kind = decode_header(content, source), result_type.__struct_config__.tag
+    job = f"{source}: job {header.job_id}"
+    if header.format_version != FORMAT_VERSION:
+        problem = f"format version {header.format_version}, which needs a later release of fewround"
+        raise ClientError("invalid_result", f"{job} has {problem}.")
+    if header.status != "complete":
+        reason = header.reason
+        cause = f" ({reason.get('code')}: {reason.get('message')})" if reason else ""
+        message = f"{job} has the status {header.status!r}, not 'complete'{cause}."
+        raise ClientError("invalid_result", message)
+    if header.kind != kind:
+        raise ClientError("invalid_result", f"{job} is of the kind {header.kind!r}, not {kind!r}.")
+    try:
+        return msgspec.json.decode(content, type=result_type)
+    except ValueError as error:
+        message = f"{source} is damaged ({error}). {REWRITE_HINT}"
+        raise ClientError("invalid_result", message) from None
+
+
+def read_document(path: str | os.PathLike[str]) -> bytes:
+    """Return a JSON file as UTF-8. An editor or a shell may have saved it in another encoding."""
     with open(path, "rb") as file:  # noqa: PTH123 (importing pathlib slows every command)
         content = file.read()
     try:
-        document = json.loads(content)
-    except (ValueError, RecursionError) as error:
-        message = f"{path} is truncated or is not JSON ({error}). {REMEDY}"
+        return content.decode(json.detect_encoding(content)).encode()
+    except UnicodeError as error:
+        message = f"{path} is truncated or is not JSON ({error}). {REWRITE_HINT}"
         raise ClientError("invalid_result", message) from None
-    if not isinstance(document, dict) or "format_version" not in document:
-        raise ClientError("invalid_result", f"{path} is not a fewround result.")
-    check_complete_result(document, kind, f"{path}: ")
-    try:
-        msgspec.convert(document, FitResult if kind == "fit" else EvaluationResult)
-    except msgspec.ValidationError as error:
-        raise ClientError("invalid_result", f"{path} is damaged ({error}). {REMEDY}") from None
-    return document
 
 
-def check_complete_result(document: dict[str, Any], kind: str, prefix: str = "") -> None:
-    """Raise `ClientError` unless `document` is the result of a complete job of `kind`."""
-    job = f"{prefix}job {document.get('job_id')}"
-    if (version := document.get("format_version")) != SUPPORTED_FORMAT_VERSION:
-        problem = f"{job} has format version {version}, which needs a later release of fewround"
-    elif (status := document.get("status")) != "complete":
-        problem = f"{job} has the status {status!r}, not 'complete'"
-        match document.get("reason"):
-            case {"code": code, "message": message}:
-                problem += f" ({code}: {message})"
-    elif (actual_kind := document.get("kind")) != kind:
-        problem = f"{job} is of the kind {actual_kind!r}, not {kind!r}"
-    else:
-        return
-    raise ClientError("invalid_result", problem + ".")
+def require_complete_result(content: bytes) -> bytes:
+    """Return a coordinator's result if the job is complete, and raise for any other status."""
+    header = decode_header(content)
+    if header.status == "complete":
+        return content
+    if reason := header.reason:
+        error = RefusalError(reason["code"], reason["message"], reason["terms"])
+        error.add_note(f"Job {header.job_id} was refused as {reason['code']}.")
+        raise error
+    outcome = "was cancelled" if header.status == "cancelled" else "failed"
+    cause = f": {header.error}" if header.error else ""
+    raise ClientError(header.status, f"job {header.job_id} {outcome}{cause}")
 
 
 def parse_complete_result(content: bytes) -> dict[str, Any]:
-    """Return the document of a complete job, and raise for any other final state."""
-    document = parse_result(content)
-    if document["status"] == "complete":
-        return document
-    if document["status"] == "refused":
-        from fewround.errors import RefusalError
-
-        reason = document["reason"]
-        error = RefusalError(reason["code"], reason["message"], reason["terms"])
-        error.add_note(f"Job {document['job_id']} was refused as {reason['code']}.")
-        raise error
-    outcome = "was cancelled" if document["status"] == "cancelled" else "failed"
-    cause = f": {document['error']}" if document.get("error") else ""
-    raise ClientError(document["status"], f"job {document['job_id']} {outcome}{cause}")
+    return msgspec.json.decode(require_complete_result(content), type=dict[str, Any])

@@ -1,23 +1,18 @@
-"""HTTP requests to one coordinator.
+"""HTTP requests to one coordinator: one per connection, without proxies or redirects."""
 
-Importing `http.client` and `socket` would double a command's start-up, so this module sends
-HTTP/1.0 on a `_socket`: one request per connection, no chunks, no proxies and no redirects. See
-journal/command-start-up.md.
-"""
-
-from __future__ import annotations
-
-import _socket
+import contextlib
+import http.client
+import queue
+import socket
 import sys
+import threading
+from collections.abc import Callable
 
-from fewround.addresses import format_authority, parse_url
-
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from collections.abc import Callable
+from fewround.addresses import parse_url
+from fewround.tls import create_client_context
 
 CONNECT_TIMEOUT_SECONDS = 3.0
-SILENCE_SECONDS = 1.0
+PENDING_INTERVAL_SECONDS = 1.0
 KEEPALIVE_INTERVAL_SECONDS = 1
 KEEPALIVE_PROBE_COUNT = 5
 
@@ -26,89 +21,70 @@ class Endpoint:
     def __init__(self, url: str, ca_file: str | None) -> None:
         self.url = url
         self._host, self._port, uses_tls = parse_url(url)
-        self._context = None
-        if uses_tls:
-            from fewround.tls import create_client_context
-
-            self._context = create_client_context(ca_file)
+        self._context = create_client_context(ca_file) if uses_tls else None
 
     def send_request(
-        self, method: str, path: str, headers: str, body: bytes, on_silence: Callable[[], None]
+        self, method: str, path: str, token: str, body: bytes, on_pending: Callable[[], None]
     ) -> tuple[int, bytes]:
         """Return the status code and the body of the response, or raise `OSError`.
 
-        `on_silence` is called after each `SILENCE_SECONDS` without data, and may raise to abort.
+        `on_pending` is called every `PENDING_INTERVAL_SECONDS`, and may raise to abort. The request
+        runs in a thread, because `http.client` cannot resume a read after a timeout.
         """
-        head = (
-            f"{method} {path} HTTP/1.0\r\nHost: {format_authority(self._host, self._port)}\r\n"
-            f"{headers}Content-Length: {len(body)}\r\n\r\n"
-        )
-        connection = self._connect()
+        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        headers["Content-Type"] = "application/json"
+        connection = self._open_connection()
+        stream = connection.sock
+        outcomes: queue.SimpleQueue[tuple[int, bytes] | Exception] = queue.SimpleQueue()
+
+        def run_request() -> None:
+            with contextlib.closing(connection):
+                try:
+                    connection.request(method, path, body, headers)
+                    outcomes.put(read_response(connection))
+                except Exception as error:
+                    outcomes.put(error)
+
+        threading.Thread(target=run_request, daemon=True).start()
         try:
-            connection.settimeout(SILENCE_SECONDS)
-            return parse_response(exchange_bytes(connection, head.encode() + body, on_silence))
-        finally:
-            connection.close()
+            while True:
+                with contextlib.suppress(queue.Empty):
+                    outcome = outcomes.get(timeout=PENDING_INTERVAL_SECONDS)
+                    break
+                on_pending()
+        except BaseException:
+            # This ends the thread. `SSLSocket.shutdown` would let it write without encryption.
+            with contextlib.suppress(OSError):
+                socket.socket.shutdown(stream, socket.SHUT_RDWR)
+            raise
+        if isinstance(outcome, Exception):
+            raise outcome
+        return outcome
 
-    def _connect(self) -> _socket.socket:
-        connection = open_connection(self._host, self._port)
-        if self._context is None:
-            return connection
-        return self._context.wrap_socket(connection, server_hostname=self._host)  # type: ignore[arg-type]
-
-
-def open_connection(host: str, port: int) -> _socket.socket:
-    """Try each address of `host`. It is passed as bytes, since a string imports the IDNA codec."""
-    for family, kind, _, _, address in _socket.getaddrinfo(
-        host.encode(), port, 0, _socket.SOCK_STREAM
-    ):
-        connection = _socket.socket(family, kind)
-        try:
-            connection.settimeout(CONNECT_TIMEOUT_SECONDS)
-            connection.setsockopt(_socket.IPPROTO_TCP, _socket.TCP_NODELAY, 1)
-            enable_keepalive(connection)
-            connection.connect(address)
-            return connection
-        except OSError as error:
-            connection.close()
-            failure = error
-    raise failure
+    def _open_connection(self) -> http.client.HTTPConnection:
+        connection = http.client.HTTPConnection(self._host, self._port, CONNECT_TIMEOUT_SECONDS)
+        if self._context is not None:
+            connection = http.client.HTTPSConnection(
+                self._host, self._port, timeout=CONNECT_TIMEOUT_SECONDS, context=self._context
+            )
+        connection.connect()
+        connection.sock.settimeout(None)
+        enable_keepalive(connection.sock)
+        return connection
 
 
-def enable_keepalive(connection: _socket.socket) -> None:
+def enable_keepalive(stream: socket.socket) -> None:
     """Detect a half-open connection, which a restarted coordinator's `/readyz` does not reveal."""
-    idle_option = getattr(_socket, "TCP_KEEPALIVE" if sys.platform == "darwin" else "TCP_KEEPIDLE")
-    connection.setsockopt(_socket.SOL_SOCKET, _socket.SO_KEEPALIVE, 1)
-    connection.setsockopt(_socket.IPPROTO_TCP, idle_option, KEEPALIVE_INTERVAL_SECONDS)
-    connection.setsockopt(_socket.IPPROTO_TCP, _socket.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS)
-    connection.setsockopt(_socket.IPPROTO_TCP, _socket.TCP_KEEPCNT, KEEPALIVE_PROBE_COUNT)
+    idle_option = getattr(socket, "TCP_KEEPALIVE" if sys.platform == "darwin" else "TCP_KEEPIDLE")
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    stream.setsockopt(socket.IPPROTO_TCP, idle_option, KEEPALIVE_INTERVAL_SECONDS)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, KEEPALIVE_PROBE_COUNT)
 
 
-def exchange_bytes(
-    connection: _socket.socket, request: bytes, on_silence: Callable[[], None]
-) -> bytes:
-    """Send `request`, and return all that arrives until the server closes the connection."""
-    unsent, received = memoryview(request), bytearray()
-    while True:
-        try:
-            while unsent:
-                unsent = unsent[connection.send(unsent[: 2**16]) :]
-            while chunk := connection.recv(2**18):
-                received += chunk
-            return bytes(received)
-        except TimeoutError as error:
-            if error.errno is not None:  # the kernel's timeout, which has ended the connection
-                raise
-            on_silence()
-
-
-def parse_response(response: bytes) -> tuple[int, bytes]:
+def read_response(connection: http.client.HTTPConnection) -> tuple[int, bytes]:
     """Return the status code and the body. A truncated response raises `ConnectionError`."""
-    head, separator, body = response.partition(b"\r\n\r\n")
-    status_line, *headers = head.lower().split(b"\r\n")
-    status_code = status_line[9:12]
-    if not (separator and status_line.startswith(b"http/1.") and status_code.isdigit()):
-        raise ConnectionError("the connection closed without an HTTP response")
-    if b"content-length: %d" % len(body) not in headers:
-        raise ConnectionError("the connection closed before the end of the response")
-    return int(status_code), body
+    with contextlib.suppress(http.client.HTTPException), connection.getresponse() as response:
+        if response.length is not None or response.chunked:  # otherwise its headers are truncated
+            return response.status, response.read()
+    raise ConnectionError("the connection closed without a complete HTTP response")

@@ -1,10 +1,6 @@
 """Errors of the client, other than the refusal of a job."""
 
-from __future__ import annotations
-
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from typing import Any
+from typing import Any
 
 
 class ClientError(Exception):

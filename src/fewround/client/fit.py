@@ -2,19 +2,21 @@
 
 from __future__ import annotations
 
-import json
 import os
+from functools import cached_property
+from typing import TYPE_CHECKING, Any
 
-from fewround.client.documents import check_complete_result, load_document
+import msgspec
+
+from fewround.client.documents import decode_result, read_document
+from fewround.client.summary import format_fit
 from fewround.files import write_atomically
+from fewround.protocol.results import FitResult, RecomputationResult, encode_json
 
-TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from typing import Any
-
     import pandas as pd
 
-    Document = dict[str, Any]
+Document = dict[str, Any]
 
 
 class Summary(str):
@@ -28,32 +30,37 @@ class Summary(str):
 
 
 class Fit:
-    """The result `document` of a complete fit. No method needs a cluster."""
+    """A complete fit, from its result as JSON or as a dictionary. No method needs a cluster."""
 
-    def __init__(self, document: Document) -> None:
-        check_complete_result(document, "fit")
-        self.document = document
-        self.job_id: str = document["job_id"]
-        self.nobs: int = document["row_count"]
-        self.df_resid: int = document["residual_degrees_of_freedom"]
-        self.deviance: float = document["deviance"]
-        self.null_deviance: float = document["null_deviance"]
-        self.pearson_chi2: float = document["pearson_chi2"]
-        self.scale: float = document["dispersion"]
-        self.llf: float | None = document["log_likelihood"]
-        self.aic: float | None = document["aic"]
-        self.bic: float | None = document["bic"]
+    def __init__(self, document: bytes | Document, source: str = "The result") -> None:
+        self._content = document if isinstance(document, bytes) else encode_json(document)
+        self.result = result = decode_result(self._content, FitResult, source)
+        self.job_id = result.job_id
+        self.nobs = result.row_count
+        self.df_resid = result.residual_degrees_of_freedom
+        self.deviance = result.deviance
+        self.null_deviance = result.null_deviance
+        self.pearson_chi2 = result.pearson_chi2
+        self.scale = result.dispersion
+        self.llf = result.log_likelihood
+        self.aic = result.aic
+        self.bic = result.bic
 
     def __repr__(self) -> str:
-        return f"<Fit {self.job_id}: {self.document['model']['formula']}>"
+        return f"<Fit {self.job_id}: {self.result.model.formula}>"
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Fit:
         """Read a file of `save`, `fewround fit --output` or `fewround show --output`."""
-        return cls(load_document(path, "fit"))
+        return cls(read_document(path), os.fspath(path))
 
     def save(self, path: str | os.PathLike[str]) -> None:
-        write_atomically(path, json.dumps(self.document, separators=(",", ":")).encode())
+        write_atomically(path, encode_json(self.document))
+
+    @cached_property
+    def document(self) -> Document:
+        """The whole result, with any fields that `result` does not have."""
+        return msgspec.json.decode(self._content, type=Document)
 
     @property
     def params(self) -> pd.Series[float]:
@@ -86,13 +93,11 @@ class Fit:
         import pandas as pd
 
         names = self.params.index
-        return pd.DataFrame(self.document["covariance"], index=names, columns=names)
+        return pd.DataFrame(self.result.covariance, index=names, columns=names)
 
     def summary(self) -> Summary:
         """Return the text that `fewround fit` prints."""
-        from fewround.client.summary import format_fit
-
-        return Summary(format_fit(self.document))
+        return Summary(format_fit(self.result))
 
     def predict(self, frame: Any) -> pd.Series[float]:
         """Return the mean response of each row, with the model's exposure and offset columns.
@@ -105,7 +110,7 @@ class Fit:
         from fewround.results.scoring import Scorer
 
         index = frame.index if isinstance(frame, pd.DataFrame) else None
-        return pd.Series(Scorer(self.document).predict_frame(frame), index=index, dtype=float)
+        return pd.Series(Scorer(self.result).predict_frame(frame), index=index, dtype=float)
 
     def get_rating_tables(self) -> pd.DataFrame:
         """Return the rows that `fewround tables` writes."""
@@ -113,13 +118,13 @@ class Fit:
 
         from fewround.results.rating_tables import list_rating_rows
 
-        return pd.DataFrame(list_rating_rows(self.document))
+        return pd.DataFrame(list_rating_rows(self.result))
 
     def compare(self, second: Fit) -> Document:
         """Return what changed from this fit to `second`, as `fewround compare --json` prints."""
         from fewround.results.comparison import compare_fits
 
-        return compare_fits(self.document, second.document)
+        return compare_fits(self.result, second.result)
 
     def verify(self, recomputation: Document | None = None) -> list[str]:
         """Return the problems that `fewround verify` finds: none for an intact result.
@@ -128,7 +133,10 @@ class Fit:
         """
         from fewround.results.verification import verify_result
 
-        return verify_result(self.document, recomputation)
+        if recomputation is None:
+            return verify_result(self.result)
+        recomputed = decode_result(encode_json(recomputation), RecomputationResult)
+        return verify_result(self.result, recomputed)
 
     def render_report(self, evaluation: Document | None = None) -> str:
         """Return the HTML report. `evaluation` is the result of `Client.evaluate`."""
@@ -139,5 +147,5 @@ class Fit:
     def _get_series(self, key: str) -> pd.Series[float]:
         import pandas as pd
 
-        entries = self.document["coefficients"]
-        return pd.Series({entry["name"]: entry[key] for entry in entries}, dtype=float)
+        entries = self.result.coefficients
+        return pd.Series({entry.name: getattr(entry, key) for entry in entries}, dtype=float)

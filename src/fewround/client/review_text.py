@@ -1,15 +1,14 @@
 """The text forms of a verification, a comparison and an evaluation."""
 
-from __future__ import annotations
+from typing import Any
+
+import msgspec
 
 from fewround.client.summary import format_merged_level
 from fewround.client.text import escape_text, format_count, format_table, format_value
+from fewround.protocol.results import EvaluationResult, FitResult, Group, MergedLevel
 
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from typing import Any
-
-    Document = dict[str, Any]
+Document = dict[str, Any]
 
 LISTED_BLOCK_COUNT = 10
 LISTED_DIRECTORY_COUNT = 40
@@ -22,21 +21,21 @@ GROUP_COLUMNS = {
 }
 
 
-def format_verification(fit: Document, problems: list[str], differences: Document | None) -> str:
+def format_verification(fit: FitResult, problems: list[str], differences: Document | None) -> str:
     if problems:
         lines = [f"  {escape_text(problem)}" for problem in problems]
-        return "\n".join([f"Job {fit['job_id']} FAILED verification:", *lines])
-    manifest = fit["manifest"]
+        return "\n".join([f"Job {fit.job_id} FAILED verification:", *lines])
+    manifest = fit.manifest
     text = (
-        f"Job {fit['job_id']} is verified: in {format_count(len(manifest['rounds']), 'round')},"
-        f" each of {format_count(manifest['snapshot_row_count'], 'row')}"
-        f" in {format_count(len(manifest['blocks']), 'block')} contributed exactly once,"
+        f"Job {fit.job_id} is verified: in {format_count(len(manifest.rounds), 'round')},"
+        f" each of {format_count(manifest.snapshot_row_count, 'row')}"
+        f" in {format_count(len(manifest.blocks), 'block')} contributed exactly once,"
         " at the round's estimate."
     )
     if differences is not None:
         text += (
             f"\nThe dense pass measured a drift of {differences['drift']:.2g} standard errors"
-            f" (certified bound {manifest['diagnostics']['drift_bound']:.2g}). Standard errors are"
+            f" (certified bound {manifest.diagnostics.drift_bound:.2g}). Standard errors are"
             f" within {differences['standard_error']:.3%}, and the deviance within"
             f" {differences['deviance']:.2g}."
         )
@@ -61,7 +60,7 @@ def format_comparison(comparison: Document) -> str:
     changes += [
         f"In the {side} fit, {format_merged_level(merge)}."
         for side in ("first", "second")
-        for merge in comparison[side]["merged_levels"]
+        for merge in msgspec.convert(comparison[side]["merged_levels"], list[MergedLevel])
     ]
     sections = [
         format_table(["Fit", "Job", "Dataset", "Snapshot", "Rows", "Deviance"], fits, 4),
@@ -116,35 +115,38 @@ def format_block_changes(blocks: Document) -> str:
     return "\n".join(lines)
 
 
-def format_evaluation(evaluation: Document) -> str:
+def format_evaluation(evaluation: EvaluationResult) -> str:
     sections = [
-        format_groups(table["name"], table["groups"])
-        for table in sorted(evaluation["tables"], key=lambda table: not table["is_in_model"])
+        format_groups(table.name, table.groups)
+        for table in sorted(evaluation.tables, key=lambda table: not table.is_in_model)
     ]
-    sections.append(format_groups("Lift, by predicted rate", evaluation["lift"]))
-    where = f" where {evaluation['where']}" if evaluation["where"] else ""
+    sections.append(format_groups("Lift, by predicted rate", evaluation.lift))
+    where = f" where {evaluation.where}" if evaluation.where else ""
     figures = [
-        f"Deviance {evaluation['deviance']:,.2f}",
-        f"actual {evaluation['actual']:,.1f}",
-        f"expected {evaluation['expected']:,.1f}",
+        f"Deviance {evaluation.deviance:,.2f}",
+        f"actual {evaluation.actual:,.1f}",
+        f"expected {evaluation.expected:,.1f}",
     ]
-    if evaluation["ratio"] is not None:
-        figures.append(f"actual/expected {evaluation['ratio']:.4f}")
-    if evaluation["gini"] is not None:
-        figures.append(f"Gini {evaluation['gini']:.4f}")
+    if evaluation.ratio is not None:
+        figures.append(f"actual/expected {evaluation.ratio:.4f}")
+    if evaluation.gini is not None:
+        figures.append(f"Gini {evaluation.gini:.4f}")
     summary = (
-        f"Job {evaluation['job_id']} evaluated job {evaluation['fit_job_id']} on"
-        f" {format_count(evaluation['row_count'], 'row')} of dataset"
-        f" {evaluation['manifest']['dataset']}{where}"
+        f"Job {evaluation.job_id} evaluated job {evaluation.fit_job_id} on"
+        f" {format_count(evaluation.row_count, 'row')} of dataset"
+        f" {evaluation.manifest.dataset}{where}"
     )
     return "\n\n".join([*sections, f"{escape_text(summary)}\n{', '.join(figures)}"])
 
 
-def format_groups(title: str, groups: list[Document]) -> str:
+def format_groups(title: str, groups: list[Group]) -> str:
     rows = [
         [
-            str(group["label"]),
-            *(format_value(group[key], style) for key, (_, style) in GROUP_COLUMNS.items()),
+            str(group.label),
+            *(
+                format_value(getattr(group, key), style)
+                for key, (_, style) in GROUP_COLUMNS.items()
+            ),
         ]
         for group in groups
     ]

@@ -1,17 +1,12 @@
-"""Reading of cluster.json. It avoids msgspec and pathlib, whose imports slow every command."""
-
-from __future__ import annotations
+"""Reading of cluster.json, without msgspec, which a command imports only after its submission."""
 
 import json
 import os
+from collections.abc import Callable
 
 from fewround.client.endpoint import Endpoint
 from fewround.client.errors import ClientError
 from fewround.client.transport import Transport
-
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from collections.abc import Callable
 
 
 def create_transport(

@@ -1,12 +1,7 @@
 """Plain-text tables, in which labels from the data cannot control a terminal."""
 
-from __future__ import annotations
-
 import time
-
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence
 
 
 def escape_text(text: str) -> str:

@@ -1,18 +1,14 @@
 """Delivery of requests to the leader, through restarts, pauses and changes of leader."""
 
-from __future__ import annotations
-
 import json
+import threading
 import time
+from collections.abc import Callable, Sequence
+from queue import Empty, SimpleQueue
 
 from fewround.client.endpoint import Endpoint
 from fewround.client.errors import ClientError
 from fewround.client.validation import reword_validation_error
-
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from collections.abc import Callable, Sequence
-    from queue import SimpleQueue
 
 PROBE_INTERVAL_SECONDS = 0.25
 SEARCH_SECONDS = 2.0
@@ -22,6 +18,17 @@ NOTICE_SECONDS = 1.0
 FIRST_CONTACT_TIMEOUT_SECONDS = 10.0
 # Only a leader sends these. It may serve the request, and otherwise states the reason.
 UNREADY_LEADER_CODES = ("store_behind", "starting")
+
+
+class Outage:
+    """The period since the leader last showed that it was serving a request."""
+
+    def __init__(self) -> None:
+        self.reset()
+
+    def reset(self) -> None:
+        self.started_at = time.monotonic()
+        self.is_reported = False
 
 
 class Transport:
@@ -35,7 +42,7 @@ class Transport:
         on_notice: Callable[[str], None],
     ) -> None:
         self._endpoints = endpoints
-        self._headers = f"Authorization: Bearer {token}\r\nContent-Type: application/json\r\n"
+        self._token = token
         self._timeout = timeout
         self._on_notice = on_notice
         self._leader = endpoints[0] if len(endpoints) == 1 else None
@@ -72,7 +79,7 @@ class Transport:
         self._leader = leader
         try:
             status_code, content = leader.send_request(
-                method, path, self._headers, body, check_leader
+                method, path, self._token, body, check_leader
             )
         except OSError as error:
             self._problems[leader.url] = describe_connection_error(error)
@@ -93,17 +100,14 @@ class Transport:
 
         The probes are repeated while some are pending, since a standby may become the leader.
         """
-        import queue
-        import threading
-
-        leaders: SimpleQueue[Endpoint] = queue.SimpleQueue()
+        leaders: SimpleQueue[Endpoint] = SimpleQueue()
         deadline = time.monotonic() + SEARCH_SECONDS
         while time.monotonic() < deadline:
             for endpoint in self._endpoints:
                 threading.Thread(target=self._probe, args=(endpoint, leaders), daemon=True).start()
             try:
                 return leaders.get(timeout=PROBE_INTERVAL_SECONDS)
-            except queue.Empty:
+            except Empty:
                 continue
         return None
 
@@ -141,17 +145,6 @@ class Transport:
         if seconds > NOTICE_SECONDS and not outage.is_reported:
             outage.is_reported = True
             self._on_notice(f"Waiting for a coordinator ({problems})")
-
-
-class Outage:
-    """The period since the leader last showed that it was serving a request."""
-
-    def __init__(self) -> None:
-        self.reset()
-
-    def reset(self) -> None:
-        self.started_at = time.monotonic()
-        self.is_reported = False
 
 
 def describe_connection_error(error: OSError) -> str:

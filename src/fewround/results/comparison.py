@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
 
+import msgspec
 import numpy as np
 from numpy.polynomial import Polynomial
 
@@ -20,6 +21,7 @@ from fewround.expressions.nodes import Expression
 from fewround.model.design import Design, Factor, Term, Variable
 from fewround.model.saved import load_model
 from fewround.protocol.aggregate import Label
+from fewround.protocol.results import FitResult, ManifestBlock
 
 Document = dict[str, Any]
 # A variable's column, independent of its spelling: a multiplier and powers of expressions.
@@ -44,9 +46,9 @@ class _Contrast:
 class _Side:
     """One fit, indexed for the evaluation of contrasts."""
 
-    def __init__(self, fit: Document, basis: Design | None = None) -> None:
+    def __init__(self, fit: FitResult, basis: Design | None = None) -> None:
         self.design, self.coefficients = load_model(fit)
-        self.covariance = np.array(fit["covariance"])
+        self.covariance = np.array(fit.covariance)
         self.substitutions = _relate_polynomials(self.design, basis) if basis else {}
         self.level_indices = {
             factor.expression: {level: index for index, level in enumerate(factor.levels)}
@@ -126,7 +128,7 @@ class _Side:
         }
 
 
-def compare_fits(first: Document, second: Document) -> Document:
+def compare_fits(first: FitResult, second: FitResult) -> Document:
     """Return the changes from `first` to `second`, with shifts in standard errors of `first`."""
     before = _Side(first)
     after = _Side(second, basis=before.design)
@@ -134,7 +136,8 @@ def compare_fits(first: Document, second: Document) -> Document:
     names: dict[_Contrast, str] = {}
     for contrast, name in itertools.chain(*(s.list_contrasts(factors) for s in (before, after))):
         names.setdefault(contrast, name)
-    is_same_link = first["model"]["link"] == second["model"]["link"]
+    is_same_link = first.model.link == second.model.link
+    old_model, new_model = msgspec.to_builtins((first.model, second.model))
     coefficients = []
     for contrast, name in names.items():
         old, new = (side.evaluate_contrast(contrast, factors) for side in (before, after))
@@ -147,35 +150,33 @@ def compare_fits(first: Document, second: Document) -> Document:
         "first": _summarize_fit(first),
         "second": _summarize_fit(second),
         "model_changes": {
-            key: {"first": first["model"].get(key), "second": second["model"].get(key)}
-            for key in first["model"] | second["model"]
-            if first["model"].get(key) != second["model"].get(key)
+            key: {"first": old_model.get(key), "second": new_model.get(key)}
+            for key in old_model | new_model
+            if old_model.get(key) != new_model.get(key)
         },
         "references": references,
         "coefficients": coefficients,
-        "blocks": compare_blocks(first["manifest"]["blocks"], second["manifest"]["blocks"]),
-        "directories": compare_directories(
-            first["manifest"]["blocks"], second["manifest"]["blocks"]
-        ),
+        "blocks": compare_blocks(first.manifest.blocks, second.manifest.blocks),
+        "directories": compare_directories(first.manifest.blocks, second.manifest.blocks),
     }
 
 
-def compare_blocks(first: list[Document], second: list[Document]) -> Document:
+def compare_blocks(first: list[ManifestBlock], second: list[ManifestBlock]) -> Document:
     """Match blocks by identity, then the others by path."""
-    first_paths, second_paths = ({b["id"]: b["path"] for b in side} for side in (first, second))
-    only_first = {block["path"]: block for block in first if block["id"] not in second_paths}
-    only_second = {block["path"]: block for block in second if block["id"] not in first_paths}
+    first_paths, second_paths = ({b.id: b.path for b in side} for side in (first, second))
+    only_first = {block.path: block for block in first if block.id not in second_paths}
+    only_second = {block.path: block for block in second if block.id not in first_paths}
 
     def describe(path: str) -> Document:
         sides = (("first", only_first), ("second", only_second))
-        counts = {f"{n}_row_count": side[path]["row_count"] for n, side in sides if path in side}
+        counts = {f"{n}_row_count": side[path].row_count for n, side in sides if path in side}
         return {"path": path, **counts}
 
-    unchanged = {(b["id"], b["path"]) for b in first} & {(b["id"], b["path"]) for b in second}
+    unchanged = {(b.id, b.path) for b in first} & {(b.id, b.path) for b in second}
     renamed = [
-        {"first_path": first_paths[block["id"]], "path": block["path"]}
+        {"first_path": first_paths[block.id], "path": block.path}
         for block in second
-        if block["id"] in first_paths and (block["id"], block["path"]) not in unchanged
+        if block.id in first_paths and (block.id, block.path) not in unchanged
     ]
     return {
         "added": [describe(path) for path in only_second if path not in only_first],
@@ -186,14 +187,14 @@ def compare_blocks(first: list[Document], second: list[Document]) -> Document:
     }
 
 
-def compare_directories(first: list[Document], second: list[Document]) -> list[Document]:
+def compare_directories(first: list[ManifestBlock], second: list[ManifestBlock]) -> list[Document]:
     """List the top-level directories whose blocks differ, since Spark's file names are random."""
     sides: dict[str, tuple[dict[str, int], dict[str, int]]] = defaultdict(lambda: ({}, {}))
     for index, blocks in enumerate((first, second)):
         for block in blocks:
-            directory, separator, _ = block["path"].partition("/")
-            if separator and block["row_count"]:
-                sides[directory][index][block["id"]] = block["row_count"]
+            directory, separator, _ = block.path.partition("/")
+            if separator and block.row_count:
+                sides[directory][index][block.id] = block.row_count
     return [
         {"path": path, "first_row_count": sum(old.values()), "second_row_count": sum(new.values())}
         for path, (old, new) in sorted(sides.items())
@@ -201,9 +202,10 @@ def compare_directories(first: list[Document], second: list[Document]) -> list[D
     ]
 
 
-def _summarize_fit(fit: Document) -> Document:
-    summary = {key: fit[key] for key in ("job_id", "row_count", "deviance", "aic", "merged_levels")}
-    return summary | {key: fit["manifest"][key] for key in ("dataset", "snapshot")}
+def _summarize_fit(fit: FitResult) -> Document:
+    keys = ("job_id", "row_count", "deviance", "aic", "merged_levels")
+    summary: Document = msgspec.to_builtins({key: getattr(fit, key) for key in keys})
+    return summary | {"dataset": fit.manifest.dataset, "snapshot": fit.manifest.snapshot}
 
 
 def _find_common_factors(

@@ -7,10 +7,13 @@ from dataclasses import dataclass
 from statistics import NormalDist
 from typing import Any
 
+import msgspec
+
 from fewround.expressions.nodes import Expression
 from fewround.model.design import Design, Factor, Term, Variable, has_orthogonal_polynomial
 from fewround.model.saved import load_model
 from fewround.protocol.aggregate import Label
+from fewround.protocol.results import FitResult
 
 Document = dict[str, Any]
 
@@ -39,7 +42,8 @@ class RatingTable:
     is_polynomial: bool = False  # orthogonal, so the variable has no natural unit
 
 
-def list_rating_tables(fit: Document) -> list[RatingTable]:
+def list_rating_tables(fit: FitResult | Document) -> list[RatingTable]:
+    fit = msgspec.convert(fit, FitResult)
     design, _ = load_model(fit)
     tables = []
     for term in design.terms:
@@ -54,7 +58,9 @@ def list_rating_tables(fit: Document) -> list[RatingTable]:
             pairs = list(zip(factors, level_indices, strict=True))
             coefficient = None
             if index >= 0:
-                coefficient = {key: fit["coefficients"][index][key] * unit for key in _SCALED_KEYS}
+                coefficient = {
+                    key: getattr(fit.coefficients[index], key) * unit for key in _SCALED_KEYS
+                }
             notes = [] if coefficient else ["reference"]
             notes += [note for pair in pairs for note in _describe_level(*pair, len(pairs) > 1)]
             levels = tuple(factor.levels[level_index] for factor, level_index in pairs)
@@ -68,11 +74,11 @@ def list_rating_tables(fit: Document) -> list[RatingTable]:
     return tables + _list_offset_tables(design)
 
 
-def list_rating_rows(fit: Document) -> list[Document]:
+def list_rating_rows(fit: FitResult) -> list[Document]:
     """Return every table in one long form. Intervals are of the relativity, if there is one."""
     tables = list_rating_tables(fit)
     factor_count = max(1, *(len(table.factor_names) for table in tables))
-    has_relativities = fit["model"]["link"] != "identity"
+    has_relativities = fit.model.link != "identity"
     rows = []
     for table in tables:
         for cell in table.cells:
@@ -100,9 +106,9 @@ def exponentiate(value: float) -> float:
     return math.exp(value) if value < 709 else math.inf
 
 
-def _choose_unit(fit: Document, term: Term) -> float:
+def _choose_unit(fit: FitResult, term: Term) -> float:
     """Return a power of ten of the term's variable for which the relativities are representable."""
-    largest = max(abs(fit["coefficients"][i]["estimate"]) for i in term.parameter_indices if i >= 0)
+    largest = max(abs(fit.coefficients[i].estimate) for i in term.parameter_indices if i >= 0)
     return 1.0 if largest <= _LARGEST_UNSCALED_ESTIMATE else 10.0 ** -math.ceil(math.log10(largest))
 
 

@@ -16,16 +16,15 @@ from fewround.model.encoding import Encoder, create_scoring_design
 from fewround.model.families import get_family
 from fewround.model.saved import convert_to_working, load_model
 from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.results import FitResult
 from fewround.protocol.rows import Batch, Column
 from fewround.storage.partitions import Partitions, create_partition_column
-
-Document = dict[str, Any]
 
 
 class Scorer:
     """Scores tables with one fit. The fit's filter, response and weights are unused."""
 
-    def __init__(self, fit: Document) -> None:
+    def __init__(self, fit: FitResult) -> None:
         design, coefficients = load_model(fit)
         self._design = create_scoring_design(design)
         self._estimate = convert_to_working(design, coefficients)

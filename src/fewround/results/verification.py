@@ -7,8 +7,9 @@ from typing import Any
 
 import msgspec
 
-from fewround.errors import abbreviate_names
-from fewround.protocol.results import Coefficient, FitResult, RoundEntry
+from fewround.errors import RefusalError, abbreviate_names
+from fewround.model.saved import load_model
+from fewround.protocol.results import Coefficient, FitResult, RecomputationResult, RoundEntry
 from fewround.protocol.tokens import compute_estimate_digest
 from fewround.results.rating_tables import NORMAL_QUANTILE, exponentiate
 
@@ -21,29 +22,31 @@ DEVIANCE_RELATIVE_TOLERANCE = 1e-5
 DEVIANCE_ABSOLUTE_TOLERANCE = 0.02
 
 
-def verify_result(fit: Document, recomputation: Document | None = None) -> list[str]:
+def verify_result(
+    fit: FitResult | Document, recomputation: RecomputationResult | None = None
+) -> list[str]:
     """Return a sentence for each problem of a complete fit, and of its `recomputation`."""
-    try:
-        result = msgspec.convert(fit, FitResult)
-    except msgspec.ValidationError as error:
-        return [f"The document is incomplete: {error}."]
+    result = msgspec.convert(fit, FitResult)
     problems = [*_check_totals(result), *_check_coefficients(result)]
-    if fit["model"] != fit["design"]["specification"]:
-        problems.append("The model is not that of the design.")
+    try:
+        if result.model != load_model(result)[0].specification:
+            problems.append("The model is not that of the design.")
+    except RefusalError as error:
+        problems.append(str(error))
     for number, entry in enumerate(result.manifest.rounds, 1):
         problems += [f"Round {number}: {problem}" for problem in _check_round(result, entry)]
     if recomputation is not None:
-        problems += _check_recomputation(fit, recomputation)
+        problems += _check_recomputation(result, recomputation)
     return problems
 
 
-def measure_differences(fit: Document, recomputation: Document) -> dict[str, float]:
+def measure_differences(fit: FitResult, recomputation: RecomputationResult) -> dict[str, float]:
     """Return the drift, the standard errors' largest relative error and the deviance's error."""
-    pairs = list(zip(fit["coefficients"], recomputation["coefficients"], strict=True))
+    pairs = list(zip(fit.coefficients, recomputation.coefficients, strict=True))
     return {
-        "drift": max(abs(a["estimate"] - b["estimate"]) / b["standard_error"] for a, b in pairs),
-        "standard_error": max(abs(a["standard_error"] / b["standard_error"] - 1) for a, b in pairs),
-        "deviance": abs(fit["deviance"] - recomputation["deviance"]),
+        "drift": max(abs(a.estimate - b.estimate) / b.standard_error for a, b in pairs),
+        "standard_error": max(abs(a.standard_error / b.standard_error - 1) for a, b in pairs),
+        "deviance": abs(fit.deviance - recomputation.deviance),
     }
 
 
@@ -148,36 +151,36 @@ def _find_tiling_problem(ranges: list[tuple[int, int, str]], row_count: int) -> 
     return "rows are missing from" if position < row_count else None
 
 
-def _check_recomputation(fit: Document, recomputation: Document) -> Iterator[str]:
-    snapshot = recomputation["manifest"]["snapshot"]
-    names = [[entry["name"] for entry in side["coefficients"]] for side in (fit, recomputation)]
-    if snapshot != fit["manifest"]["snapshot"] or names[0] != names[1]:
-        yield f"Job {recomputation['job_id']} recomputed another model or snapshot."
+def _check_recomputation(fit: FitResult, recomputation: RecomputationResult) -> Iterator[str]:
+    snapshot = recomputation.manifest.snapshot
+    names = [[entry.name for entry in side.coefficients] for side in (fit, recomputation)]
+    if snapshot != fit.manifest.snapshot or names[0] != names[1]:
+        yield f"Job {recomputation.job_id} recomputed another model or snapshot."
         return
     listed, stored = (
-        {(block["path"], block["id"], block["row_count"]) for block in side["manifest"]["blocks"]}
+        {(block.path, block.id, block.row_count) for block in side.manifest.blocks}
         for side in (fit, recomputation)
     )
     if paths := sorted({path for path, *_ in listed ^ stored}):
         yield f"The blocks differ from those of the snapshot: {abbreviate_names(paths)}."
-    if recomputation["row_count"] != fit["row_count"]:
-        yield f"The workers have {recomputation['row_count']:,} rows, not {fit['row_count']:,}."
+    if recomputation.row_count != fit.row_count:
+        yield f"The workers have {recomputation.row_count:,} rows, not {fit.row_count:,}."
     differences = measure_differences(fit, recomputation)
-    bound = fit["manifest"]["diagnostics"]["drift_bound"]
-    if fit["manifest"]["diagnostics"]["is_exact_fit"]:  # its standard errors are rounding errors
-        scale = max(abs(entry["estimate"]) for entry in fit["coefficients"])
-        errors = [e["drift"] * e["standard_error"] for e in recomputation["coefficients"]]
+    bound = fit.manifest.diagnostics.drift_bound
+    if fit.manifest.diagnostics.is_exact_fit:  # its standard errors are rounding errors
+        scale = max(abs(entry.estimate) for entry in fit.coefficients)
+        errors = [e.drift * e.standard_error for e in recomputation.coefficients]
         if max(errors) <= EXACT_FIT_TOLERANCE * scale:
             differences |= {"drift": 0.0, "standard_error": 0.0}
     if not differences["drift"] <= bound * (1 + DRIFT_MEASUREMENT_ERROR):
-        name = max(recomputation["coefficients"], key=lambda entry: entry["drift"])["name"]
+        name = max(recomputation.coefficients, key=lambda entry: entry.drift).name
         yield (
             f"{name} is {differences['drift']:.3g} standard errors from the pooled fit, beyond the"
             f" certified bound {bound:.3g}."
         )
     if not differences["standard_error"] <= STANDARD_ERROR_TOLERANCE:
         yield f"A standard error is {differences['standard_error']:.1%} from the pooled one."
-    deviance = recomputation["deviance"]
+    deviance = recomputation.deviance
     limit = DEVIANCE_RELATIVE_TOLERANCE * abs(deviance) + DEVIANCE_ABSOLUTE_TOLERANCE
     if not differences["deviance"] <= limit:
-        yield f"The pooled deviance is {deviance:,.2f}, not {fit['deviance']:,.2f}."
+        yield f"The pooled deviance is {deviance:,.2f}, not {fit.deviance:,.2f}."
