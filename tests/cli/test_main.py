@@ -142,5 +142,5 @@ def test_failed_write_keeps_the_old_file(tmp_path, monkeypatch):
 def test_nightly_commands_import_no_slow_module(module):
     script = f"import sys, fewround.cli.main, fewround.cli.{module}; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
-    slow = {"aiohttp", "dataclasses", "logging", "numpy"}
+    slow = {"aiohttp", "dataclasses", "logging", "msgspec", "numpy"}
     assert slow.isdisjoint(modules)

@@ -1,18 +1,13 @@
 """`fewround dataset create`, `commit`, `show`, `list` and `retire`."""
 
-from __future__ import annotations
-
+from argparse import ArgumentParser, Namespace
 from collections import Counter
+from typing import Any
 
 from fewround.cli.arguments import add_client_arguments, create_client, parse_count, parse_row_count
 from fewround.cli.output import EXIT_REFUSED, print_document, print_notice
 from fewround.client.errors import CommitRefusedError
 from fewround.client.text import escape_text, format_count, format_time
-
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from argparse import ArgumentParser, Namespace
-    from typing import Any
 
 LISTED_LINE_COUNT = 20
 LOCATION_TITLES = {

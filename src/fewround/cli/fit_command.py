@@ -1,6 +1,8 @@
 """`fewround fit`."""
 
-from __future__ import annotations
+from argparse import ArgumentParser, Namespace
+from collections.abc import Callable
+from typing import Any
 
 from fewround.cli.arguments import (
     UsageError,
@@ -11,26 +13,20 @@ from fewround.cli.arguments import (
 )
 from fewround.cli.output import check_output_path, print_document
 from fewround.cli.progress import wait_with_progress
-from fewround.cli.results import print_result
 from fewround.client.submissions import create_fit_submission
 
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from argparse import ArgumentParser, Namespace
-    from collections.abc import Callable
-    from typing import Any
-
-    Options = dict[str, tuple[Callable[[str], object], str, str]]
+Options = dict[str, tuple[Callable[[str], object], str, str]]
 
 
 def parse_job_reference(text: str) -> str:
     """An argument type for a job id, or for the result file of a job."""
     from fewround.cli.input_files import is_file_name, read_result_file
+    from fewround.protocol.results import FitResult
 
-    return str(read_result_file(text, "fit")["job_id"]) if is_file_name(text) else text
+    return read_result_file(text, FitResult).job_id if is_file_name(text) else text
 
 
-# Each key has its type, its placeholder and its help. The model's keys are those of a model file.
+# Each key has its type, its placeholder and its help. These are the fields of `ModelSpecification`.
 MODEL_OPTIONS: Options = {
     "formula": (str, "FORMULA", "such as 'claims ~ C(region) + log(age)'"),
     "family": (
@@ -83,10 +79,12 @@ def run_fit(arguments: Namespace) -> int:
     check_output_path(arguments.output)
     client = create_client(arguments)
     job = client.submit(submission)
-    if not arguments.no_wait:
-        return print_result(wait_with_progress(client, job["job_id"]), arguments)
-    print_document(job, job["job_id"], arguments.json)
-    return 0
+    if arguments.no_wait:
+        print_document(job, job["job_id"], arguments.json)
+        return 0
+    from fewround.cli.results import print_result  # imports msgspec while the job runs
+
+    return print_result(wait_with_progress(client, job["job_id"]), arguments)
 
 
 def collect_model(arguments: Namespace) -> dict[str, Any]:
@@ -94,7 +92,7 @@ def collect_model(arguments: Namespace) -> dict[str, Any]:
     if arguments.model is not None:
         from fewround.cli.input_files import read_model_file
 
-        model = read_model_file(arguments.model, MODEL_OPTIONS) | model
+        model = read_model_file(arguments.model) | model
     if "formula" not in model:
         raise UsageError("the model has no formula: pass --formula, or a --model file that has one")
     return model

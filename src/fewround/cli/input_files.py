@@ -12,7 +12,7 @@ from fewround.cli.arguments import UsageError
 from fewround.client.documents import decode_result, read_document
 from fewround.client.validation import reword_validation_error
 from fewround.errors import suggest_match
-from fewround.protocol.results import FitResult, ResultType
+from fewround.protocol.results import ResultType
 from fewround.protocol.specification import ModelSpecification
 
 MAXIMUM_FILE_LENGTH = 2**25
@@ -60,7 +60,7 @@ def read_toml_file(path: str, keys: Collection[str]) -> dict[str, Any]:
     return table
 
 
-def read_model_file(path: str, _: object = None) -> dict[str, Any]:
+def read_model_file(path: str) -> dict[str, Any]:
     """Return the fields of `ModelSpecification` that the file sets."""
     model = read_toml_file(path, ModelSpecification.__struct_fields__)
     for key, value in model.items():
@@ -80,11 +80,7 @@ def is_file_name(reference: str) -> bool:
     return "." in reference or os.sep in reference or os.path.isfile(reference)  # noqa: PTH113
 
 
-def read_result_file(path: str, kind: str) -> dict[str, Any]:
-    return {"job_id": load_result_file(path, FitResult).job_id}
-
-
-def load_result_file(path: str, result_type: type[ResultType]) -> ResultType:
+def read_result_file(path: str, result_type: type[ResultType]) -> ResultType:
     try:
         return decode_result(read_document(path), result_type, path)
     except OSError as error:

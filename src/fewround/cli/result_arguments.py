@@ -3,7 +3,7 @@
 from argparse import ArgumentParser, Namespace
 
 from fewround.cli.arguments import add_client_arguments, create_client
-from fewround.cli.input_files import is_file_name, load_result_file
+from fewround.cli.input_files import is_file_name, read_result_file
 from fewround.cli.progress import wait_with_progress
 from fewround.client.documents import decode_result, require_complete_result
 from fewround.protocol.results import ResultType
@@ -19,6 +19,6 @@ def add_result_arguments(parser: ArgumentParser) -> None:
 def load_result(reference: str, arguments: Namespace, result_type: type[ResultType]) -> ResultType:
     """Read a result file, or wait for the job with the id `reference`."""
     if is_file_name(reference):
-        return load_result_file(reference, result_type)
+        return read_result_file(reference, result_type)
     content = wait_with_progress(create_client(arguments), reference)
     return decode_result(require_complete_result(content), result_type)

@@ -9,9 +9,10 @@ from msgspec import Raw, Struct
 from msgspec.structs import replace
 
 from fewround.coordinator.core.events import AcceptedContribution, ResumeProgram
-from fewround.protocol.api import FORMAT_VERSION, JobStatus
+from fewround.protocol.api import JobStatus
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange
+from fewround.protocol.results import FORMAT_VERSION
 
 ROUND_NAME = "round"
 # A status is one record of the store, and every status stays in memory.

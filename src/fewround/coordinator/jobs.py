@@ -8,9 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
-import msgspec
 import structlog
-import xxhash
 from msgspec.structs import replace
 
 from fewround.coordinator import catalog, metrics
@@ -24,6 +22,7 @@ from fewround.errors import Reason, RefusalError
 from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
 from fewround.protocol.api import FINAL_STATES, AnySubmission, FitSubmission, JobStatus
 from fewround.protocol.datasets import Snapshot
+from fewround.protocol.submission_digests import compute_submission_digest
 from fewround.store.interface import (
     ConflictError,
     LeadershipLostError,
@@ -71,7 +70,7 @@ class JobService:
         self._driver = driver
         self._create_task = create_task
         self._submission_lock = asyncio.Lock()
-        self._latest_result = ("", b"")  # its client is about to ask for it
+        self._latest_result = ("", b"")  # a cache for the request that follows its job
         # The order of the jobs depends on the clocks of earlier leaders, so it only breaks ties.
         jobs = sorted(
             repository.jobs.values(), key=lambda job: job.status not in _UNSUCCESSFUL_STATES
@@ -137,7 +136,7 @@ class JobService:
         if status.status in FINAL_STATES:  # a write could follow a deletion, and undo it
             return status
         status = replace(status, status="cancelled")
-        await self._finish_job(status, encode_document(status, {}))
+        await self._save_final_status(status, encode_document(status, {}))
         if job := self.active.get(job_id):
             job.task.cancel()
         return self.get_status(job_id)
@@ -152,7 +151,7 @@ class JobService:
             del self._job_ids_by_key[status.idempotency_key]
 
     def _find_equivalent_job(self, status: JobStatus) -> JobStatus | None:
-        """Return the job that a repeated idempotency key stands for, unless it must start again."""
+        """Return the job that a repeated idempotency key stands for, unless it must run again."""
         key = status.idempotency_key
         earlier = self._repository.jobs.get(self._job_ids_by_key.get(key, "")) if key else None
         if earlier is None or earlier.status in ("cancelled", "failed"):
@@ -194,7 +193,7 @@ class JobService:
         content = content or encode_document(status, {})
         while True:
             try:
-                return await self._finish_job(status, content)
+                return await self._save_final_status(status, content)
             except StoreFullError as error:
                 message = f"The result cannot be saved yet. {error}"
                 job.store_problem = Reason("limit_exceeded", message, True, ())
@@ -236,9 +235,9 @@ class JobService:
         added_ids = latest.block_indices.keys() - snapshot.block_indices.keys()
         return _SetDifference(committed_ids, added_ids)
 
-    async def _finish_job(self, status: JobStatus, content: bytes) -> None:
+    async def _save_final_status(self, status: JobStatus, content: bytes) -> None:
         status = replace(abbreviate_status(status), finished_at=time.time())
-        with suppress(ConflictError):  # the first final status stands
+        with suppress(ConflictError):  # the first final status is kept
             await self._repository.finish_job(status, content)
             self._latest_result = (status.job_id, content)
             metrics.FINISHED_JOBS.labels(status.status).inc()
@@ -248,8 +247,6 @@ class JobService:
 
 
 def _create_status(submission: AnySubmission, snapshot_id: str) -> JobStatus:
-    # Scheduling settings may differ between retries of one request.
-    request = replace(submission, priority=0, delay_timeout=0.0)
     return JobStatus(
         job_id=secrets.token_hex(8),
         kind=str(submission.__struct_config__.tag),
@@ -260,5 +257,5 @@ def _create_status(submission: AnySubmission, snapshot_id: str) -> JobStatus:
         formula=submission.model.formula[:1000] if isinstance(submission, FitSubmission) else None,
         priority=submission.priority,
         idempotency_key=submission.idempotency_key,
-        submission_digest=xxhash.xxh3_64_hexdigest(msgspec.json.encode(request)),
+        submission_digest=compute_submission_digest(submission),
     )

@@ -8,8 +8,6 @@ from fewround.errors import Reason
 from fewround.protocol.datasets import DatasetName, RowCount
 from fewround.protocol.specification import FitOptions, ModelSpecification
 
-FORMAT_VERSION = 1
-
 IdempotencyKey = Annotated[str, Meta(min_length=1, max_length=200)]
 Identifier = Annotated[str, Meta(max_length=200)]  # of a job or a snapshot
 WorkerCount = Annotated[int, Meta(ge=1, le=10**6)]

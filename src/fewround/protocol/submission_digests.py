@@ -1,0 +1,34 @@
+"""The digest that tells a repeated submission from another one with the same idempotency key."""
+
+import msgspec
+import xxhash
+from msgspec import Struct, structs
+
+from fewround.protocol.api import AnySubmission
+
+# Stores of format version 1 have digests that include these fields even at their defaults. Any
+# other field is omitted at its default, so that a new option changes no stored digest.
+_FORMAT_1_FIELDS = frozenset(
+    {"snapshot", "priority", "idempotency_key", "delay_timeout", "options", "start", "design_from"}
+    | {"family", "link", "power", "shape", "exposure", "offset", "weights", "where", "dispersion"}
+    | {"tolerance", "order", "by"}
+)
+
+
+def compute_submission_digest(submission: AnySubmission) -> str:
+    # Scheduling settings may differ between retries of one request.
+    request = structs.replace(submission, priority=0, delay_timeout=0.0)
+    fields = {"kind": request.__struct_config__.tag, **_select_fields(request)}
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(fields))
+
+
+def _select_fields(struct: Struct) -> dict[str, object]:
+    selected = {}
+    for field in structs.fields(struct):
+        value = getattr(struct, field.name)
+        default = field.default
+        if field.default_factory is not msgspec.NODEFAULT:
+            default = field.default_factory()
+        if field.name in _FORMAT_1_FIELDS or value != default:
+            selected[field.name] = _select_fields(value) if isinstance(value, Struct) else value
+    return selected
