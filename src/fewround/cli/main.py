@@ -10,6 +10,7 @@ import sys
 from fewround import __version__
 from fewround.cli.arguments import CommandParser, UsageError
 from fewround.cli.output import EXIT_FAILURE, EXIT_REFUSED, EXIT_USAGE, print_json, print_notice
+from fewround.cli.overwriting import check_output_argument
 from fewround.client.errors import ClientError
 
 # Only the module of the selected command is imported. For the command "dataset show" it defines
@@ -76,7 +77,9 @@ def run_command(words: list[str]) -> int:
     parser = CommandParser(f"fewround {name}", summary)
     getattr(module, f"add_{identifier}_arguments")(parser)
     parser.add_argument("--json", action="store_true", help="print JSON instead of text")
-    arguments = parser.parse_command(words[len(name.split()) :])
+    words = words[len(name.split()) :]
+    arguments = parser.parse_command(words)
+    check_output_argument(arguments, words)
     exit_code: int = getattr(module, f"run_{identifier}")(arguments)
     return exit_code
 

@@ -11,6 +11,7 @@ import msgspec
 from fewround.cli.arguments import UsageError, add_client_arguments, create_client
 from fewround.cli.node_commands import add_coordinator_arguments, load_coordinator_configuration
 from fewround.cli.output import check_output_path, print_document
+from fewround.cli.overwriting import check_distinct_output
 from fewround.client.errors import ClientError
 from fewround.client.text import format_count
 from fewround.store.backup import (
@@ -22,6 +23,7 @@ from fewround.store.backup import (
 )
 from fewround.store.factory import open_store
 from fewround.store.interface import Store, StoreError, StoreUnavailableError
+from fewround.store.sqlite import DATABASE_NAME
 
 _LEADERSHIP_TIMEOUT_SECONDS = 8  # longer than the lease of a coordinator that was just killed
 
@@ -29,13 +31,23 @@ _Operation = Callable[[Store], Awaitable[StoreContent]]
 
 
 def add_store_backup_arguments(parser: ArgumentParser) -> None:
-    parser.add_argument("file", type=Path, metavar="FILE", help="written atomically")
+    parser.add_argument("output", metavar="FILE", help="written atomically")
     add_coordinator_arguments(parser)
 
 
 def run_store_backup(arguments: Namespace) -> int:
-    check_output_path(arguments.file)
-    return _run_operation(arguments, partial(write_backup, path=arguments.file), "The backup has")
+    check_output_path(arguments.output)
+    configuration = load_coordinator_configuration(arguments.config, arguments.state_dir)
+    inputs = [
+        value
+        for key, value in msgspec.structs.asdict(configuration).items()
+        if key.endswith("_file")
+    ]
+    inputs += map(str, Path(configuration.state_directory).glob(f"{DATABASE_NAME}*"))
+    check_distinct_output(arguments.output, inputs)
+    return _run_operation(
+        arguments, partial(write_backup, path=Path(arguments.output)), "The backup has"
+    )
 
 
 def add_store_restore_arguments(parser: ArgumentParser) -> None:

@@ -1,0 +1,34 @@
+"""The rule that no command overwrites a file that it reads."""
+
+import os
+from argparse import Namespace
+from collections.abc import Iterable
+
+from fewround.cli.arguments import UsageError
+
+_NAME_ARGUMENTS = ("dataset", "job", "column")  # never paths, even if a file has that name
+
+
+def check_output_argument(arguments: Namespace, words: list[str]) -> None:
+    """Refuse an `output` that is the same file as another of the command's `words`.
+
+    The words are compared, because parsing may replace a path by the file's content.
+    """
+    if (output := getattr(arguments, "output", None)) is None:
+        return
+    paths = [word.partition("=")[2] if word.startswith("--") else word for word in words]
+    for value in (output, *(getattr(arguments, name, None) for name in _NAME_ARGUMENTS)):
+        if value in paths:
+            paths.remove(value)
+    check_distinct_output(output, [*paths, os.environ.get("FEWROUND_CONFIG")])
+
+
+def check_distinct_output(output: str, inputs: Iterable[str | None]) -> None:
+    """Raise `UsageError` if `output` is one of `inputs`, by any spelling or link."""
+    if not os.path.exists(output):  # noqa: PTH110
+        return
+    for path in inputs:
+        if path and os.path.exists(path) and os.path.samefile(path, output):  # noqa: PTH110, PTH121
+            raise UsageError(
+                f"the output {output} would overwrite the input {path}. Use another name."
+            )
