@@ -26,11 +26,11 @@ from fewround.parquet.page_headers import (
     parse_pages,
 )
 from fewround.storage.checksums import READ_BYTES
-from fewround.storage.compilation import compile_decoders
 from fewround.storage.merging import iterate_merged_batches
 from fewround.storage.reader import BlockReader
 from fewround.storage.scanner import Scanner
 from fewround.synthetic.generator import generate_table
+from fewround.worker.precompilation import compile_kernels
 
 # By name: the rows per file (None for a single file) and the options of the writer.
 LAYOUTS = {
@@ -157,7 +157,7 @@ def main():
     parser.add_argument("--rows", type=int, default=4 * 10**6)
     parser.add_argument("--repeats", type=int, default=5)
     arguments = parser.parse_args()
-    compile_decoders()
+    compile_kernels()
     table = generate_table(arguments.rows, claim_rate=0.005)
     table = table.drop_columns(["policy_id", "claim_amount"])
     print("Nanoseconds per row: best, median, worst")

@@ -18,7 +18,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from threadpoolctl import threadpool_limits
 
-from fewround.kernels.compilation import compile_kernels
 from fewround.kernels.selection import select_rows
 from fewround.kernels.sums import compute_gradient, compute_sums
 from fewround.model.design import Design, EncodedBatch
@@ -26,6 +25,7 @@ from fewround.model.encoding import iterate_encoded_batches
 from fewround.model.families import Family, get_family
 from fewround.synthetic.generator import generate_table
 from fewround.synthetic.portfolio import FACTORS, MAIN_FORMULA, TERRITORY_FORMULA
+from fewround.worker.precompilation import compile_kernels
 from tests.support.batches import FAMILY_OPTIONS, compute_dense_sums, draw_estimate
 from tests.support.designs import bind_tables
 from tests.support.rows import create_source

@@ -14,11 +14,11 @@ from hypothesis import strategies as st
 
 from fewround.errors import RefusalError
 from fewround.kernels import predictor, sums
-from fewround.kernels.compilation import compile_kernels
 from fewround.kernels.predictor import compute_predictor
 from fewround.kernels.sums import compute_gradient, compute_sums
 from fewround.kernels.tile import TILE_ROW_COUNT
 from fewround.protocol.rows import Column
+from fewround.worker.precompilation import compile_kernels
 from tests.support.batches import (
     FAMILY_OPTIONS,
     build_matrix,

@@ -303,10 +303,13 @@ def test_decoding_compiles_nothing_after_warm_up_and_imports_no_pandas(data):
     script = f"""
 import sys
 from numba.core import event
+from fewround.columns import row_loops
 from fewround.storage import compilation
 from fewround.storage import scanner as inventory
 from fewround.storage import reader
-compilation.compile_decoders()
+compilation.compile_metadata_parsers()
+compilation.compile_page_decoders()
+row_loops.compile_row_loops()
 scanner = inventory.Scanner({str(data.root / "data")!r}, {str(data.root / "state")!r})
 with event.install_recorder("numba:compiler_lock") as recorder:
     for file in scanner.scan("claims").files:

@@ -1,6 +1,7 @@
 """A short-lived process that forks local nodes, so that workers share its imports and kernels.
 
 It reads a JSON list of [role, name] from standard input. The state directory is its argument.
+Each line of its output is a notice for the user.
 """
 
 import fcntl
@@ -40,7 +41,7 @@ def launch_workers(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
     from fewround.worker.precompilation import compile_kernels
     from fewround.worker.service import run_worker
 
-    compile_kernels()
+    compile_kernels(partial(print, flush=True))
     gc.freeze()
     gc.enable()
     worker_count = len(cluster.layout.worker_names)

@@ -25,7 +25,9 @@ LAUNCHER_ENVIRONMENT = {
 }
 
 
-def start_nodes(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
+def start_nodes(
+    cluster: LocalCluster, nodes: list[LocalNode], on_notice: Callable[[str], None] = print
+) -> None:
     """Start `nodes` without waiting for them to be ready, and record their pids."""
     members = {member.name: member for member in cluster.list_etcd_members()}
     survivors = [member for member in members.values() if has_data(member)]
@@ -40,29 +42,35 @@ def start_nodes(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
             "so the others have no quorum. Restore a backup with `fewround store restore`."
         )
     try:
-        run_launcher(cluster, [node for node in nodes if node not in emptied])
+        run_launcher(cluster, [node for node in nodes if node not in emptied], on_notice)
         for node in emptied:
             replace_member(members[node.name], survivors[0])
-            run_launcher(cluster, [node])
+            run_launcher(cluster, [node], on_notice)
     finally:
         cluster.save_client_configuration()
 
 
-def run_launcher(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
+def run_launcher(
+    cluster: LocalCluster, nodes: list[LocalNode], on_notice: Callable[[str], None]
+) -> None:
     if not nodes:
         return
-    launcher = subprocess.run(
+    with subprocess.Popen(
         [sys.executable, "-P", "-m", "fewround.cluster.launcher", str(cluster.root)],
-        input=json.dumps([(node.role, node.name) for node in nodes]),
-        capture_output=True,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
         text=True,
         env=os.environ | LAUNCHER_ENVIRONMENT,
         umask=0o077,
-    )
+    ) as launcher:
+        assert launcher.stdin and launcher.stdout
+        with launcher.stdin:
+            json.dump([(node.role, node.name) for node in nodes], launcher.stdin)
+        for line in launcher.stdout:
+            on_notice(line.rstrip())
     if launcher.returncode != 0:
-        raise ClusterError(
-            f"the launcher of the nodes exited with code {launcher.returncode}:\n{launcher.stderr}"
-        )
+        raise ClusterError(f"the launcher of the nodes exited with code {launcher.returncode}")
 
 
 def stop_nodes(nodes: list[LocalNode]) -> None:

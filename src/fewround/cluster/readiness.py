@@ -31,7 +31,7 @@ def start_stopped_nodes(cluster: LocalCluster, on_notice: Callable[[str], None])
         if stopped:
             counts = Counter(node.role for node in stopped)
             on_notice(f"Starting nodes: {', '.join(f'{counts[role]} {role}' for role in counts)}")
-            start_nodes(cluster, stopped)
+            start_nodes(cluster, stopped, on_notice)
             started += stopped
         pending = list_unready_nodes(cluster, list(dict.fromkeys(pending + stopped)))
         if not pending:

@@ -11,7 +11,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fewround.columns.memory import allocate_array, copy_array
-from fewround.compilation import compile_function
+from fewround.columns.row_loops import find_used_entries, gather_entries
 from fewround.protocol.rows import Column, ColumnKind
 
 Nulls = NDArray[np.bool_] | None
@@ -100,25 +100,14 @@ def create_dictionary_column(
     kind: ColumnKind, indices: NDArray[Any], dictionary: NDArray[Any], nulls: Nulls
 ) -> Column:
     """Drop the unused entries of `dictionary`. A null row must repeat the index of another row."""
-    is_used = np.zeros(len(dictionary), np.bool_)
-    used_count = _mark_used_entries(indices, is_used)
+    is_used = find_used_entries(indices, len(dictionary))
+    used_count = int(np.count_nonzero(is_used))
     dtype = select_index_dtype(used_count)
     if used_count < len(dictionary) or dtype != indices.dtype:
         new_indices = (is_used.cumsum() - 1).astype(dtype)
-        indices = gather_values(new_indices, indices)
+        indices = gather_entries(new_indices, indices, allocate_array)
         dictionary = dictionary[is_used]
     return Column(kind, indices, dictionary, nulls, is_dictionary_exact=True)
-
-
-def gather_values(
-    dictionary: NDArray[Any], indices: NDArray[Any], output: NDArray[Any] | None = None
-) -> NDArray[Any]:
-    """Return `dictionary[indices]` for valid unsigned `indices`, without widening them first."""
-    if output is None:
-        output = allocate_array(len(indices), dictionary.dtype)
-    word_dtype = f"u{dictionary.itemsize}"  # one compiled function serves all types of a width
-    _gather_words(dictionary.view(word_dtype), indices, output.view(word_dtype))
-    return output
 
 
 def slice_column(column: Column, start: int, stop: int) -> Column:
@@ -177,25 +166,6 @@ def count_column_bytes(column: Column) -> int:
     if column.kind == "string" and column.dictionary is not None:
         byte_count += sum(map(sys.getsizeof, column.dictionary))
     return byte_count
-
-
-@compile_function
-def _gather_words(dictionary: NDArray[Any], indices: NDArray[Any], output: NDArray[Any]) -> None:
-    for row in range(len(indices)):
-        output[row] = dictionary[indices[row]]
-
-
-@compile_function
-def _mark_used_entries(indices: NDArray[Any], is_used: NDArray[np.bool_]) -> int:
-    """Return the number of distinct `indices`, reading only until every entry has occurred."""
-    used_count = 0
-    for index in indices:
-        if not is_used[index]:
-            is_used[index] = True
-            used_count += 1
-            if used_count == len(is_used):
-                break
-    return used_count
 
 
 def _is_text(arrow_type: pa.DataType) -> bool:

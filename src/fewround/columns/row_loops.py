@@ -1,5 +1,6 @@
 """Compiled loops for the row operations that cost several nanoseconds per row in NumPy."""
 
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -8,7 +9,7 @@ from numba.core import cgutils
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
-from fewround.compilation import compile_loop, prefetch_address
+from fewround.jit import define_allocating_kernel, define_kernel, prefetch_address
 
 _TILE_ROW_COUNT = 2048
 _SPARSE_INTERVAL = 16  # hardware prefetchers do not follow indices that are further apart
@@ -22,9 +23,13 @@ def _view_bits(array: NDArray[Any]) -> NDArray[Any]:
     return view
 
 
-def gather_entries(entries: NDArray[Any], indices: NDArray[Any]) -> NDArray[Any]:
+def gather_entries(
+    entries: NDArray[Any],
+    indices: NDArray[Any],
+    allocate: Callable[[int, Any], NDArray[Any]] = np.empty,
+) -> NDArray[Any]:
     """Return `entries[indices]` for numeric `entries` and valid, unsigned `indices`."""
-    output = np.empty(len(indices), entries.dtype)
+    output = allocate(len(indices), entries.dtype)
     is_sparse = indices.itemsize == 4 and len(entries) > _SPARSE_INTERVAL * len(indices)
     gather = _gather_sparse if is_sparse else _gather
     gather(_view_bits(entries), _view_bits(indices), output.view(f"u{entries.itemsize}"))
@@ -78,7 +83,7 @@ def compile_row_loops() -> None:
     compute_hashes(np.zeros(1, np.uint64), 0)
 
 
-@compile_loop
+@define_kernel
 def _gather(entries: NDArray[Any], indices: NDArray[Any], output: NDArray[Any]) -> None:
     for row in range(len(indices)):
         output[row] = entries[indices[row]]
@@ -94,14 +99,14 @@ def _prefetch_entry(_: Any, entries: Any, _index: Any) -> Any:
     return types.void(entries, types.intp), generate
 
 
-@compile_loop
+@define_kernel
 def _gather_sparse(entries: NDArray[Any], indices: NDArray[Any], output: NDArray[Any]) -> None:
     for row in range(len(indices)):
         _prefetch_entry(entries, indices[min(row + _PREFETCH_DISTANCE, len(indices) - 1)])
         output[row] = entries[indices[row]]
 
 
-@compile_loop
+@define_allocating_kernel
 def _list_true_indices(
     mask: NDArray[np.uint8], words: NDArray[np.uint64], indices: NDArray[np.uint32]
 ) -> None:
@@ -125,7 +130,7 @@ def _list_true_indices(
         count += np.uint32(mask[row] != 0)
 
 
-@compile_loop
+@define_kernel
 def _mark_entries(indices: NDArray[Any], is_used: NDArray[np.bool_]) -> None:
     used_count = 0  # of the leading entries
     for start in range(0, len(indices), _TILE_ROW_COUNT):
@@ -137,7 +142,7 @@ def _mark_entries(indices: NDArray[Any], is_used: NDArray[np.bool_]) -> None:
             return
 
 
-@compile_loop
+@define_kernel
 def _mix_bits(bits: NDArray[np.uint64], increment: np.uint64, hashes: NDArray[np.uint32]) -> None:
     for row in range(len(bits)):
         state = bits[row] + increment
@@ -146,7 +151,7 @@ def _mix_bits(bits: NDArray[np.uint64], increment: np.uint64, hashes: NDArray[np
         hashes[row] = (state ^ (state >> np.uint64(31))) >> np.uint64(32)
 
 
-@compile_loop
+@define_kernel
 def _count_thresholds(
     values: NDArray[Any],
     thresholds: NDArray[np.float64],

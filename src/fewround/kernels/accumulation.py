@@ -2,8 +2,8 @@
 
 import math
 
+from fewround.jit import define_inline
 from fewround.kernels.intrinsics import Pointer, advance_pointer
-from fewround.kernels.jit import define_inline
 from fewround.kernels.layout import FIRST_LANE, FIRST_TABLE, SECOND_LANE, Plan
 from fewround.kernels.predictor import count_predictor_steps, get_run, locate_run
 from fewround.kernels.prefetching import Queue

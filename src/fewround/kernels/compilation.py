@@ -1,7 +1,8 @@
-"""Compiling every kernel ahead of its first use."""
+"""Compiling every kernel ahead of its first use. No design or dtype needs another."""
 
 import numpy as np
 
+from fewround.kernels.losses import compile_loss
 from fewround.kernels.predictor import compute_predictor
 from fewround.kernels.sums import compute_sums
 from fewround.model.design import Design, EncodedBatch, Term
@@ -9,17 +10,24 @@ from fewround.model.families import FAMILIES
 from fewround.protocol.rows import Column
 from fewround.protocol.specification import ModelSpecification
 
+_DESIGN = Design(
+    specification=ModelSpecification(formula="y ~ 1"),
+    factors=(),
+    variables=(),
+    terms=(Term(name="1", factor_indices=(), variable_index=None, parameter_indices=(0,)),),
+    parameter_names=("Intercept",),
+)
+_BATCH = EncodedBatch(1, (), (), Column("float", np.ones(1)), None, None, None)
 
-def compile_kernels() -> None:
-    """Compile every kernel, or load it from the cache. No design or dtype needs another."""
-    design = Design(
-        specification=ModelSpecification(formula="y ~ 1"),
-        factors=(),
-        variables=(),
-        terms=(Term(name="1", factor_indices=(), variable_index=None, parameter_indices=(0,)),),
-        parameter_names=("Intercept",),
-    )
-    batch = EncodedBatch(1, (), (), Column("float", np.ones(1)), None, None, None)
-    compute_predictor(design, np.zeros(1), batch)
+
+def compile_predictor() -> None:
+    compute_predictor(_DESIGN, np.zeros(1), _BATCH)
+
+
+def compile_sums() -> None:
+    compute_sums(_DESIGN, FAMILIES[0], np.zeros(1), [_BATCH])
+
+
+def compile_losses() -> None:
     for family in FAMILIES:
-        compute_sums(design, family, np.zeros(1), [batch])
+        compile_loss(family.name)

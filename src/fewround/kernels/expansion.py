@@ -3,8 +3,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.jit import define_inline, define_kernel
 from fewround.kernels.intrinsics import Pointer, advance_pointer, get_pointer
-from fewround.kernels.jit import define_inline, define_kernel
 from fewround.kernels.layout import (
     FIRST_FEATURE,
     GROUP_LANE,

@@ -6,8 +6,8 @@ from typing import Any
 from numba import types
 from numba.core import cgutils
 
+from fewround.jit import compile_callback
 from fewround.kernels.intrinsics import Pointer, define_intrinsic
-from fewround.kernels.jit import compile_callback
 from fewround.kernels.tile import (
     COLUMN_STRIDE,
     EXPECTED,

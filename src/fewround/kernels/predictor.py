@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.columns.operations import get_values
+from fewround.jit import define_inline, define_kernel
 from fewround.kernels.columns import (
     compile_reader,
     describe_columns,
@@ -14,7 +15,6 @@ from fewround.kernels.columns import (
     resolve_descriptors,
 )
 from fewround.kernels.intrinsics import Pointer, advance_pointer, call_address, get_pointer
-from fewround.kernels.jit import define_inline, define_kernel
 from fewround.kernels.layout import (
     CELL_COUNT,
     CENTER,

@@ -10,10 +10,9 @@ import numpy as np
 from numba import types
 from numpy.typing import NDArray
 
-from fewround.compilation import prefetch_address
+from fewround.jit import define_inline, prefetch_address
 from fewround.kernels.columns import ITEM_SIZE, VALUES, get_descriptor
 from fewround.kernels.intrinsics import Pointer, advance_pointer, get_pointer
-from fewround.kernels.jit import define_inline
 from fewround.kernels.tile import TILE_ROW_COUNT
 from fewround.kernels.vector_ir import load_scalar
 

@@ -11,7 +11,7 @@ from llvmlite import ir
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
-from fewround.compilation import compile_function
+from fewround.jit import define_kernel, define_subroutine
 
 Bytes = NDArray[np.uint8]
 
@@ -67,7 +67,7 @@ def _spread_group(typing_context: Any, word: Any, bit_width: Any) -> Any:
     return numba.int64(numba.int64, numba.int64), generate_code
 
 
-@compile_function
+@define_subroutine
 def read_word(data: Bytes, position: int) -> int:
     """Return the 8 little-endian bytes at `position`, with zeros for those after the end."""
     if position + 8 <= len(data):
@@ -78,7 +78,7 @@ def read_word(data: Bytes, position: int) -> int:
     return word
 
 
-@compile_function
+@define_kernel
 def read_varint(data: Bytes, position: int) -> tuple[int, int]:
     """Return an unsigned integer and the next position, which exceeds `len(data)` on failure."""
     value = 0
@@ -93,7 +93,7 @@ def read_varint(data: Bytes, position: int) -> tuple[int, int]:
     return 0, len(data) + 1
 
 
-@compile_function
+@define_kernel
 def decode_runs(data: Bytes, bit_width: int, output: Bytes, item_size: int, count: int) -> bool:
     """Write `count` integers of `item_size` bytes to `output`; return whether `data` was valid."""
     if bit_width > 8 * item_size or count * item_size + PADDING_BYTES > len(output):
@@ -127,7 +127,7 @@ def decode_runs(data: Bytes, bit_width: int, output: Bytes, item_size: int, coun
     return True
 
 
-@compile_function
+@define_subroutine
 def _unpack_run(
     data: Bytes, position: int, bit_width: int, output: Bytes, size: int, index: int, count: int
 ) -> None:

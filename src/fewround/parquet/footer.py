@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.compilation import compile_function
+from fewround.jit import define_kernel
 from fewround.parquet.bit_packing import ZERO, Bytes
 from fewround.parquet.thrift import ABSENT, Fields, create_fields, parse_struct, read_list_header
 
@@ -49,7 +49,7 @@ def locate_chunks(footer: Bytes, group_count: int, column_count: int) -> NDArray
     return locations
 
 
-@compile_function
+@define_kernel
 def _fill_row_counts(
     footer: Bytes, row_counts: NDArray[np.int64], fields: Fields
 ) -> tuple[int, int, int]:
@@ -69,7 +69,7 @@ def _fill_row_counts(
     return group_count, 0, 0
 
 
-@compile_function
+@define_kernel
 def _fill_locations(footer: Bytes, locations: NDArray[np.int64], fields: Fields) -> None:
     parse_struct(footer, ZERO, fields)
     group_count, _, group_position = read_list_header(footer, fields[0, _ROW_GROUPS])

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.columns.memory import allocate_array
-from fewround.compilation import compile_function
+from fewround.jit import define_subroutine
 from fewround.parquet.bit_packing import ZERO, Bytes, load_word, read_word
 
 # A slot is 0, or a label's code times 2**32 plus 1 plus its position in the text. The text has
@@ -33,7 +33,7 @@ def get_label_entries(slots: Slots, text: Bytes) -> tuple[Bytes, int]:
     return text[: slots[_TEXT_SIZE]], int(slots[_LABEL_COUNT])
 
 
-@compile_function
+@define_subroutine
 def encode_labels(data: Bytes, slots: Slots, text: Bytes, codes: NDArray[np.uint32]) -> int:
     """Fill `codes` from the strings in `data`, and return the position after the last one.
 
@@ -77,14 +77,14 @@ def encode_labels(data: Bytes, slots: Slots, text: Bytes, codes: NDArray[np.uint
     return position
 
 
-@compile_function
+@define_subroutine
 def _create_mask(byte_count: int) -> int:
     """Return a word whose first `byte_count` bytes are set. Two shifts avoid one by 64 bits."""
     shift = 4 * min(max(byte_count, 0), 8)
     return ~(-1 << shift << shift)
 
 
-@compile_function
+@define_subroutine
 def _hash_suffix(data: Bytes, start: int, stop: int, digest: int) -> int:
     for position in range(start, stop, 8):
         word = read_word(data, position) & _create_mask(stop - position)
@@ -92,7 +92,7 @@ def _hash_suffix(data: Bytes, start: int, stop: int, digest: int) -> int:
     return digest
 
 
-@compile_function
+@define_subroutine
 def _is_suffix_equal(data: Bytes, position: int, text: Bytes, start: int, size: int) -> bool:
     for offset in range(_PREFIX_BYTES, size, 8):
         difference = read_word(data, position + offset) ^ load_word(text, start + offset)

@@ -13,9 +13,9 @@ from fewround.columns.construction import (
     create_dictionary_column,
     create_null_column,
     create_numeric_column,
-    gather_values,
 )
 from fewround.columns.memory import allocate_array, copy_array
+from fewround.columns.row_loops import gather_entries
 from fewround.parquet.bit_packing import PADDING_BYTES, Bytes, read_varint
 from fewround.parquet.footer import PHYSICAL_TYPES, SNAPPY, UNCOMPRESSED, ZSTD
 from fewround.parquet.labels import NO_LABEL_TABLE, create_label_table, get_label_entries
@@ -82,7 +82,8 @@ class DecodedPages(NamedTuple):
             positions = (~nulls).cumsum(dtype=np.uint32)
             np.maximum(positions, 1, out=positions)
             positions -= 1
-            values = gather_values(values[np.count_nonzero(self.levels[:start]) :], positions)
+            entries = values[np.count_nonzero(self.levels[:start]) :]
+            values = gather_entries(entries, positions, allocate_array)
             nulls = nulls if nulls.any() else None
         elif self.row_count > stop - start:
             values = copy_array(values[start:stop], values.dtype)

@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.compilation import compile_function
+from fewround.jit import define_kernel, define_subroutine
 from fewround.parquet.bit_packing import ZERO, Bytes
 from fewround.parquet.thrift import ABSENT, Fields, create_fields, parse_struct
 
@@ -40,7 +40,7 @@ def parse_pages(data: Bytes, is_optional: bool) -> tuple[Pages, int]:
     return pages[:page_count], position
 
 
-@compile_function
+@define_kernel
 def _fill_pages(data: Bytes, is_optional: bool, pages: Pages, fields: Fields) -> tuple[int, int]:
     page_count, position = ZERO, ZERO
     while page_count < len(pages):
@@ -53,7 +53,7 @@ def _fill_pages(data: Bytes, is_optional: bool, pages: Pages, fields: Fields) ->
     return page_count, position
 
 
-@compile_function
+@define_subroutine
 def _describe_page(
     header: NDArray[np.int64],
     details: NDArray[np.int64],

@@ -13,7 +13,7 @@ from numba import types
 from numpy.typing import NDArray
 from zstandard.backend_cffi import ffi, lib  # type: ignore[attr-defined]
 
-from fewround.compilation import compile_function
+from fewround.jit import define_kernel, define_subroutine
 from fewround.parquet.bit_packing import ONE, ZERO, Bytes, decode_runs, read_varint, read_word
 from fewround.parquet.labels import Slots, encode_labels
 from fewround.parquet.page_headers import (
@@ -54,7 +54,7 @@ class _ZstdContext(threading.local):
 ZSTD_CONTEXT = _ZstdContext()
 
 
-@compile_function
+@define_kernel
 def decode_pages(
     data: Bytes,
     pages: Pages,
@@ -118,7 +118,7 @@ def decode_pages(
     return (index_count, value_count) if is_valid else (-1, -1)
 
 
-@compile_function
+@define_kernel
 def decode_chunk_values(
     data: Bytes,
     pages: Pages,
@@ -187,7 +187,7 @@ def decode_chunk_values(
     return value_count
 
 
-@compile_function
+@define_subroutine
 def _look_up(
     entries: Bytes, indices: Bytes, index_size: int, output: Bytes, value_size: int, count: int
 ) -> bool:
@@ -198,7 +198,7 @@ def _look_up(
     return _gather_checked(entries.view(np.uint64), indices, index_size, output.view(np.uint64))
 
 
-@compile_function
+@define_subroutine
 def _gather_checked(
     entries: NDArray[Any], indices: Bytes, index_size: int, output: NDArray[Any]
 ) -> bool:
@@ -211,7 +211,7 @@ def _gather_checked(
     return True
 
 
-@compile_function
+@define_subroutine
 def _decompress_body(context: int, is_compressed: bool, body: Bytes, target: Bytes) -> bool:
     """Return whether `body` fills `target` exactly."""
     if not is_compressed:
@@ -221,7 +221,7 @@ def _decompress_body(context: int, is_compressed: bool, body: Bytes, target: Byt
     return bool(size == len(target))
 
 
-@compile_function
+@define_subroutine
 def _decode_levels(data: Bytes, levels: Bytes, start: int, count: int, has_nulls: bool) -> int:
     """Count a page's rows that are not null, or return -1. Write `levels` only if needed."""
     header, position = read_varint(data, ZERO)
@@ -237,7 +237,7 @@ def _decode_levels(data: Bytes, levels: Bytes, start: int, count: int, has_nulls
     return present_count
 
 
-@compile_function
+@define_subroutine
 def _copy_bytes(source: Bytes, target: Bytes, byte_count: int) -> bool:
     if byte_count > min(len(source), len(target)):
         return False

@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.compilation import compile_function
+from fewround.jit import define_subroutine
 from fewround.parquet.bit_packing import Bytes, read_varint, read_word
 
 Fields = NDArray[np.int64]
@@ -22,7 +22,7 @@ def create_fields() -> Fields:
     return np.empty((_MAXIMUM_DEPTH, _REMAINING_COUNT + 1), np.int64)
 
 
-@compile_function
+@define_subroutine
 def parse_struct(data: Bytes, position: int, fields: Fields) -> int:
     """Return the position after the struct at `position`, or -1 if it is invalid.
 
@@ -64,7 +64,7 @@ def parse_struct(data: Bytes, position: int, fields: Fields) -> int:
     return -1
 
 
-@compile_function
+@define_subroutine
 def read_list_header(data: Bytes, position: int) -> tuple[int, int, int]:
     """Return a list's length, its element type and the next position, which is -1 on failure."""
     if not 0 <= position < len(data):
@@ -77,7 +77,7 @@ def read_list_header(data: Bytes, position: int) -> tuple[int, int, int]:
     return count, element_type, position
 
 
-@compile_function
+@define_subroutine
 def _read_value(data: Bytes, position: int, type_code: int) -> tuple[int, int]:
     """Return a value and the next position, which for a list or struct is that of its content."""
     if type_code <= _FALSE:

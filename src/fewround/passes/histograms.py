@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.compilation import compile_loop
+from fewround.jit import define_allocating_kernel
 from fewround.protocol.aggregate import FloatArray
 
 TOTAL_NAMES = ("row_count", "exposure", "actual", "expected")
@@ -15,7 +15,7 @@ SCORE_BIN_COUNT = 2047  # odd, so that equal scores at the center are far from a
 Indices = NDArray[np.uint32]
 
 
-@compile_loop
+@define_allocating_kernel
 def add_rows(totals: FloatArray, indices: Indices, rows: FloatArray) -> None:
     """Add row `i` of `rows` to row `indices[i]` of `totals`. Both have four columns."""
     target, source = totals.reshape(-1), rows.reshape(-1)
@@ -29,7 +29,7 @@ def add_rows(totals: FloatArray, indices: Indices, rows: FloatArray) -> None:
         target[index + one], target[index + two], target[index + three] = exposure, actual, expected
 
 
-@compile_loop
+@define_allocating_kernel
 def find_bands(edges: FloatArray, values: FloatArray) -> Indices:
     """Count the `EDGE_COUNT` sorted `edges` that are at most each value. NaN gets one more."""
     indices = np.zeros(len(values), np.uint32)
@@ -43,7 +43,7 @@ def find_bands(edges: FloatArray, values: FloatArray) -> Indices:
     return indices
 
 
-@compile_loop
+@define_allocating_kernel
 def find_score_bins(scores: FloatArray, center: float, scale: float) -> Indices:
     """Map the real line to the bins in order. Half of them are within `scale` of `center`."""
     indices = np.empty(len(scores), np.uint32)

@@ -3,7 +3,6 @@
 import numpy as np
 import pyarrow.compute  # noqa: F401 (Arrow would import it during the first cast)
 
-from fewround.columns.construction import create_dictionary_column, gather_values
 from fewround.parquet.bit_packing import read_varint
 from fewround.parquet.footer import list_row_groups, locate_chunks
 from fewround.parquet.labels import NO_LABEL_TABLE
@@ -11,18 +10,16 @@ from fewround.parquet.page_headers import parse_pages
 from fewround.parquet.pages import decode_chunk_values, decode_pages
 
 
-def compile_decoders() -> None:
-    """Compile or load every specialization. It starts no thread, so the process may then fork."""
+def compile_metadata_parsers() -> None:
     data = np.zeros(1, np.uint8)
     read_varint(data, 0)
     list_row_groups(data)
     locate_chunks(data, 1, 1)
-    pages, _ = parse_pages(data, True)
+    parse_pages(data, True)
+
+
+def compile_page_decoders() -> None:
+    data, pages = np.zeros(1, np.uint8), np.zeros((0, 0), np.int64)
     decode_pages(data, pages, 0, data, data, data, 1, data, 1, data, *NO_LABEL_TABLE)
     buffers = (data, data, data, data, data, 1, data)
     decode_chunk_values(data, pages, np.zeros(0, np.int64), 0, *buffers, *NO_LABEL_TABLE)
-    for index_dtype in (np.uint8, np.uint16, np.uint32):
-        indices = np.zeros(1, index_dtype)
-        create_dictionary_column("integer", indices, data, None)
-        for word_dtype in (np.uint8, np.uint16, np.uint32, np.uint64):
-            gather_values(np.zeros(1, word_dtype), indices)
