@@ -71,13 +71,12 @@ def run_predict(arguments: Namespace) -> int:
         stream_atomically(arguments.output, lambda file: write_tables(file, score_tables()))
     except ValueError as error:  # of the input's path, column names or encoding
         raise RefusalError("invalid_value", f"Cannot read {path}: {error}", [str(path)]) from error
-    print_summary(arguments, sum(row_counts), dict(scorer.fallback_row_counts))
+    print_summary(arguments, sum(row_counts), scorer)
     return 0
 
 
-def print_summary(
-    arguments: Namespace, row_count: int, fallback_row_counts: dict[str, int]
-) -> None:
+def print_summary(arguments: Namespace, row_count: int, scorer: Scorer) -> None:
+    fallback_row_counts, extrapolation = dict(scorer.fallback_row_counts), scorer.extrapolation
     path = arguments.output
     lines = [f"Wrote {row_count:,} rows with the column {arguments.column!r} to {path}."]
     lines += [
@@ -85,7 +84,17 @@ def print_summary(
         for name, count in fallback_row_counts.items()
         if count
     ]
-    document = {"path": path, "row_count": row_count, "fallback_row_counts": fallback_row_counts}
+    lines += [
+        f"{name}: {format_count(count, 'row')} outside the fitted range."
+        for name, count in extrapolation.row_counts.items()
+    ]
+    document = {
+        "path": path,
+        "row_count": row_count,
+        "fallback_row_counts": fallback_row_counts,
+        "extrapolated_row_count": extrapolation.row_count,
+        "extrapolated_row_counts": dict(extrapolation.row_counts),
+    }
     print_document(document, "\n".join(lines), arguments.json)
 
 

@@ -64,12 +64,25 @@ def format_comparison(comparison: Document) -> str:
     ]
     sections = [
         format_table(["Fit", "Job", "Dataset", "Snapshot", "Rows", "Deviance"], fits, 4),
+        format_deviance_test(comparison["deviance_test"]),
         "\n".join(map(escape_text, changes)),
         format_shifts(comparison["coefficients"]),
         format_directory_changes(comparison["directories"]),
         format_block_changes(comparison["blocks"]),
     ]
     return "\n\n".join(filter(None, sections))
+
+
+def format_deviance_test(test: Document | None) -> str:
+    if test is None:
+        return ""
+    return (
+        f"Deviance test: the {test['larger']} fit lowers the deviance by"
+        f" {test['deviance_change']:,.2f} with"
+        f" {format_count(test['degrees_of_freedom'], 'more parameter')}. At its dispersion of"
+        f" {test['dispersion']:.6g}, chi-squared is {test['statistic']:,.2f} and the p-value"
+        f" {test['p_value']:.3g}."
+    )
 
 
 def format_shifts(coefficients: list[Document]) -> str:
@@ -121,7 +134,9 @@ def format_evaluation(evaluation: EvaluationResult) -> str:
         for table in sorted(evaluation.tables, key=lambda table: not table.is_in_model)
     ]
     sections.append(format_groups("Lift, by predicted rate", evaluation.lift))
-    where = f" where {evaluation.where}" if evaluation.where else ""
+    row_filter = escape_text(f"Filter: {evaluation.where or 'none'}")
+    if excluded_row_count := evaluation.manifest.excluded_row_count:
+        row_filter += f" (excludes {format_count(excluded_row_count, 'row')})"
     figures = [
         f"Deviance {evaluation.deviance:,.2f}",
         f"actual {evaluation.actual:,.1f}",
@@ -134,9 +149,10 @@ def format_evaluation(evaluation: EvaluationResult) -> str:
     summary = (
         f"Job {evaluation.job_id} evaluated job {evaluation.fit_job_id} on"
         f" {format_count(evaluation.row_count, 'row')} of dataset"
-        f" {evaluation.manifest.dataset}{where}"
+        f" {evaluation.manifest.dataset}"
     )
-    return "\n\n".join([*sections, f"{escape_text(summary)}\n{', '.join(figures)}"])
+    footer = "\n".join([escape_text(summary), row_filter, ", ".join(figures)])
+    return "\n\n".join([*sections, footer])
 
 
 def format_groups(title: str, groups: list[Group]) -> str:

@@ -22,6 +22,7 @@ from fewround.model.design import Design, Factor, Term, Variable
 from fewround.model.saved import load_model
 from fewround.protocol.aggregate import Label
 from fewround.protocol.results import FitResult, ManifestBlock
+from fewround.results.deviance_test import compute_deviance_test
 
 Document = dict[str, Any]
 # A variable's column, independent of its spelling: a multiplier and powers of expressions.
@@ -154,6 +155,7 @@ def compare_fits(first: FitResult, second: FitResult) -> Document:
             for key in old_model | new_model
             if old_model.get(key) != new_model.get(key)
         },
+        "deviance_test": compute_deviance_test((first, before.design), (second, after.design)),
         "references": references,
         "coefficients": coefficients,
         "blocks": compare_blocks(first.manifest.blocks, second.manifest.blocks),

@@ -18,6 +18,7 @@ from fewround.model.saved import convert_to_working, load_model
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FitResult
 from fewround.protocol.rows import Batch, Column
+from fewround.results.extrapolation import ExtrapolationCounter
 from fewround.storage.partitions import Partitions, create_partition_column
 
 
@@ -31,6 +32,7 @@ class Scorer:
         self.fallback_row_counts = Counter(  # of all the tables so far
             {factor.name: 0 for factor in design.factors if factor.fallback_index is not None}
         )
+        self.extrapolation = ExtrapolationCounter(design)
         self._encoder = Encoder(self._design, fallback_row_counts=self.fallback_row_counts)
         self.column_names = self._encoder.column_names
 
@@ -59,7 +61,22 @@ class Scorer:
                 )
             raise RefusalError(errors[0].code, "\n".join(lines), [error.column for error in errors])
         predictor = compute_predictor(self._design, self._estimate, batch)
-        return np.asarray(get_family(self._design.specification).compute_mean(predictor))
+        with np.errstate(over="ignore", invalid="ignore"):
+            means = np.asarray(get_family(self._design.specification).compute_mean(predictor))
+        self.extrapolation.add_batch(batch)
+        self._check_finite(means)
+        return means
+
+    def _check_finite(self, means: FloatArray) -> None:
+        if indices := np.flatnonzero(~np.isfinite(means)).tolist():
+            offset = self._design.roles.offset
+            names = [*self.extrapolation.row_counts, *([offset.name] if offset else [])]
+            message = (
+                f"The prediction is not finite in {len(indices):,} of {len(means):,} rows, first in"
+                f" row {indices[0] + 1:,}. Check {' and '.join(names) or 'the exposure'} for values"
+                " far outside the fitted range, or limit the term with clip() and fit again."
+            )
+            raise RefusalError("invalid_value", message, names)
 
     def predict_frame(self, frame: Any) -> FloatArray:
         """Score an Arrow table, or whatever `pandas.DataFrame` accepts."""

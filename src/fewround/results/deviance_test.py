@@ -1,0 +1,64 @@
+"""The analysis of deviance of two nested fits, as in R's `anova(..., test = "Chisq")`."""
+
+from typing import Any
+
+from msgspec import structs
+
+from fewround.model.design import Design
+from fewround.protocol.results import FitResult
+from fewround.results.nesting import ModelSpace
+
+# With any other model setting, such as a penalty, a change of the deviance is not chi-squared.
+_LIKELIHOOD_SETTINGS = {"family", "link", "power", "shape"}
+_ROW_SETTINGS = {"formula", "exposure", "offset", "weights", "where", "dispersion"}
+
+
+def compute_deviance_test(
+    first: tuple[FitResult, Design], second: tuple[FitResult, Design]
+) -> dict[str, Any] | None:
+    """Return the test of the smaller model at the larger one's dispersion, or None if invalid."""
+    from scipy.special import chdtrc
+
+    (smaller, smaller_design), (larger, larger_design) = sorted(
+        (first, second), key=lambda side: len(side[0].coefficients)
+    )
+    degrees_of_freedom = len(larger.coefficients) - len(smaller.coefficients)
+    if (
+        not degrees_of_freedom
+        or larger.manifest.diagnostics.is_exact_fit
+        or not all(map(_is_maximum_likelihood, (smaller, larger)))
+        or _describe_likelihood(*first) != _describe_likelihood(*second)
+        or not ModelSpace(larger_design, larger.merged_levels).contains(
+            ModelSpace(smaller_design, smaller.merged_levels)
+        )
+    ):
+        return None
+    change = max(smaller.deviance - larger.deviance, 0.0)
+    statistic = change / larger.dispersion
+    error_bound = sum(fit.manifest.diagnostics.deviance_error_bound for fit in (smaller, larger))
+    return {
+        "larger": "first" if larger is first[0] else "second",
+        "deviance_change": change,
+        "deviance_change_error_bound": error_bound,
+        "degrees_of_freedom": degrees_of_freedom,
+        "dispersion": larger.dispersion,
+        "statistic": statistic,
+        "p_value": float(chdtrc(degrees_of_freedom, statistic)),
+    }
+
+
+def _is_maximum_likelihood(fit: FitResult) -> bool:
+    settings = {name for name, value in structs.asdict(fit.model).items() if value}
+    return settings <= _LIKELIHOOD_SETTINGS | _ROW_SETTINGS
+
+
+def _describe_likelihood(fit: FitResult, design: Design) -> list[object]:
+    """Return the distribution and the rows, whatever their paths and the spelling of roles."""
+    roles = design.roles
+    inputs = (roles.response, roles.exposure, roles.offset, roles.weights, roles.where)
+    return [
+        {name: getattr(fit.model, name) for name in _LIKELIHOOD_SETTINGS},
+        [item and item.expression for item in inputs],
+        sorted(block.id for block in fit.manifest.blocks if block.row_count),
+        fit.row_count,
+    ]
