@@ -6,7 +6,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from fewround.errors import RefusalError
-from fewround.tabular.table_files import CsvFormat, read_table
+from fewround.tabular.csv_cells import CsvFormat
+from fewround.tabular.table_files import read_table
 
 CLEAN = "region,code,value,count\nNA,01,1234.5,0\nÎle,10,-0.25,2\n"
 EXPECTED = pa.table(
@@ -95,7 +96,7 @@ def test_type_comes_from_all_cells(read_text, cells, expected):
         ("a\n5%\n7%\n", "'5%' in row 2"),
         ("a;b\n1.234;1\n", "--decimal"),
         ('a,b\n"1,234",1\n', "--decimal"),
-        ("a\n01/02/2024\n", "YYYY-MM-DD"),
+        ("a\n01/02/2024\n", "--date-format"),
         ("a,b,a\n1,2,3\n", "'a' occurs more than once"),
         ('a,b\n1,"x\n2,y\n3,z\n', "quotation mark"),
         (b"PAR1\x15\x04truncated", "Parquet"),
@@ -110,3 +111,94 @@ def test_format_is_recognized_by_content(tmp_path):
     pq.write_table(EXPECTED, tmp_path / "rows.csv")
     (tmp_path / "rows.csv.gz").write_bytes(gzip.compress(CLEAN.encode()))
     assert read_table(tmp_path / "rows.csv") == read_table(tmp_path / "rows.csv.gz") == EXPECTED
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        "12/25/2023|1/3/2024",
+        "25/12/2023|03/01/2024",
+        "25-12-2023|3-1-2024",
+        "25.12.2023|03.01.2024",
+        "25.12.23|03.01.24",
+        "12/25/23|1/3/24",
+        "12/25/2023 0:00|1/3/2024 12:00:00 AM",
+        "25-Dec-23|03-Jan-24",
+        "25DEC2023|03JAN2024",
+        "December 25, 2023|Jan 3, 2024",
+        "25 déc. 2023|3 janvier 2024",
+        "25. Dezember 2023|3. Jan. 2024",
+        "2023-12-25T00:00:00.000|2024-1-3",
+    ],
+)
+def test_unambiguous_dates_are_dates(read_text, cells):
+    text = "key;x\n" + "".join(f"k;{cell}\n" for cell in [*cells.split("|"), "", "NA"])
+    expected = [datetime.date(2023, 12, 25), datetime.date(2024, 1, 3), None, None]
+    assert read_text(text)["x"].to_pylist() == expected
+
+
+@pytest.mark.parametrize(
+    ("cell", "date_format", "expected"),
+    [
+        ("01/02/2024", "%d/%m/%Y", datetime.date(2024, 2, 1)),
+        ("01/02/2024", "%m/%d/%Y", datetime.date(2024, 1, 2)),
+        ("01.02.2024", "%m.%d.%Y", datetime.date(2024, 1, 2)),
+        ("20240201", "%Y%m%d", datetime.date(2024, 2, 1)),
+        ("01/02/2024 1:30 PM", "%d/%m/%Y", datetime.datetime(2024, 2, 1, 13, 30)),
+        ("9999-12-31 23:59:59.25", "%d/%m/%Y", datetime.datetime(9999, 12, 31, 23, 59, 59, 250000)),
+    ],
+)
+def test_date_format_settles_a_date(read_text, cell, date_format, expected):
+    table = read_text(f"x,count\n{cell},7\n", date_formats=[date_format])
+    assert table.to_pylist() == [{"x": expected, "count": 7}]
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        ("x\n01/02/2024\n03/04/2024\n", "'01/02/2024' in row 2 of column 'x' is ambiguous"),
+        ("x\n24-01-13\n", "is ambiguous"),
+        ("x\n25/12/2023\n26/12/2023\n12/27/2023\n", "'12/27/2023' in row 4"),
+        ("x\n28.02.2023\n01.03.2023\n29.02.2023\n", "'29.02.2023' in row 4"),
+        ("x\n2024-01-01\n2024-01-02\noffen\n", "'offen' in row 4"),
+        ("x\n25-Dec-55\n", "no century"),
+        ("x\tclaims\n12.500\t0\n950\t1\n", "'12.500' in row 2.*--decimal"),
+        ("tariff;x\n1.2;12.500\n2.1;950\n", "'12.500' in row 2.*--decimal"),
+        ("month;x\n10.2024;1,250\n", "'1,250' in row 2.*--decimal"),
+        ('covers,x\n"1,2",1.125\n', "'1.125' in row 2.*--decimal"),
+        ("tariff;x\n1.2;0,5\n", "decimal point, but '0,5'"),
+        ("x\n" + "k. A.\n" * 9 + "12\n13.5\n", "'k. A.' in row 2"),
+        ("x\n" + "-\n" * 9 + "12\n", "'-' in row 2"),
+        ("region;years;claims\nNord;10,5;1\nSud;20,5;3\n合計;31;4\n", "sum .* 'years', 'claims'"),
+        ("id,x\n7,1.5\n8,2\nSomme,3.5\n", "sum .* 'x'"),
+        ("age,power,x\n" + "40,5,0.33\n" * 30 + "40,5,9.9\n", "sum .* 'x'"),
+    ],
+)
+def test_ambiguous_value_is_refused_with_its_cause(read_text, content, message):
+    with pytest.raises(RefusalError, match=message):
+        read_text(content)
+
+
+def test_date_that_contradicts_the_date_format_is_refused(read_text):
+    with pytest.raises(RefusalError, match=r"'12/25/2023' in row 2.*\(%d/%m/%Y\)"):
+        read_text("x\n12/25/2023\n", date_formats=["%d/%m/%Y"])
+
+
+def test_look_alikes_are_not_refused(read_text):
+    assert read_text("x\n1.125\n")["x"].to_pylist() == [1.125]
+    assert read_text("x;y\n1.125;0,5\n")["x"].to_pylist() == [1125]
+    assert read_text("x\n40-47-84\n1.2.10\n")["x"].type == pa.string()
+    assert read_text("x\n1\nA\nB\n")["x"].type == pa.string()
+    assert len(read_text("id,name\n1,a\n2,b\n3,c\n")) == 3
+    assert len(read_text("area,claims\nA,1\nB,1\nA,2\n")) == 3
+    assert len(read_text("area,claims\nA,1\nB,1\nC,2\n", keeps_last_row=True)) == 3
+    assert read_text("a,b\n").column_names == ["a", "b"]
+
+
+def test_cells_of_several_blocks_keep_their_rows(read_text, monkeypatch):
+    monkeypatch.setattr("fewround.tabular.csv_cells.BLOCK_BYTES", 256)
+    expected = pa.table({"x": range(1000), "label": [f"a\n{index % 7}" for index in range(1000)]})
+    text = "".join(f'{row["x"]},"{row["label"]}"\n' for row in expected.to_pylist())
+    assert read_text("x,label\n" + text) == expected
+    with pytest.raises(RefusalError, match="quotation mark"):
+        read_text('x,label\n1,"a\n' + "2,b\n" * 1000)

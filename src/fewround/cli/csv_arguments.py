@@ -1,9 +1,13 @@
 """The options of commands that read a user's CSV file."""
 
 import argparse
+import re
+from datetime import UTC, datetime
 
 from fewround.cli.arguments import parse_count
-from fewround.tabular.table_files import CsvFormat
+from fewround.tabular.csv_cells import CsvFormat
+
+SAMPLE_TIME = datetime(2024, 12, 31, tzinfo=UTC)
 
 
 def add_csv_arguments(parser: argparse.ArgumentParser) -> None:
@@ -20,6 +24,17 @@ def add_csv_arguments(parser: argparse.ArgumentParser) -> None:
         choices=(".", ","),
         metavar="MARK",
         help="the decimal mark, . or , (default: as in the numeric columns)",
+    )
+    group.add_argument(
+        "--date-format",
+        type=parse_date_format,
+        action="append",
+        default=[],
+        metavar="FORMAT",
+        help="the format of ambiguous dates, such as %%d/%%m/%%Y (repeatable)",
+    )
+    group.add_argument(
+        "--keep-last-row", action="store_true", help="read a last row that looks like totals"
     )
     group.add_argument(
         "--skip-lines", type=parse_count, default=0, metavar="N", help="the lines before the header"
@@ -40,11 +55,24 @@ def parse_delimiter(text: str) -> str:
     return delimiter
 
 
+def parse_date_format(text: str) -> str:
+    try:
+        is_valid = datetime.strptime(SAMPLE_TIME.strftime(text), text).year == SAMPLE_TIME.year
+    except (ValueError, re.error):
+        is_valid = False
+    if not is_valid:
+        message = f"expected a strptime format with a year, such as %d/%m/%Y, got {text!r}"
+        raise argparse.ArgumentTypeError(message)
+    return text
+
+
 def create_csv_format(arguments: argparse.Namespace) -> CsvFormat:
     return CsvFormat(
         encoding=arguments.encoding,
         delimiter=arguments.delimiter,
         decimal_mark=arguments.decimal,
+        date_formats=arguments.date_format,
+        keeps_last_row=arguments.keep_last_row,
         skipped_line_count=arguments.skip_lines,
         text_columns=arguments.text,
     )

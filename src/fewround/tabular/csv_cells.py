@@ -1,0 +1,150 @@
+"""Splits a CSV file into columns of text, with pyarrow's reader."""
+
+import codecs
+import csv
+import io
+import itertools
+import re
+import shutil
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass
+from functools import reduce
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+from msgspec import Struct
+
+DELIMITERS = (",", ";", "\t", "|")
+DELIMITER_DECLARATION = r'(?i)"?sep=([\t -~])"?\s*'  # Excel's line before the header
+ENCODING_HINT = (
+    "Save it as CSV in UTF-8 or as Parquet, or pass --encoding, such as cp1252 or utf-16."
+)
+BLOCK_BYTES = 2**23  # also the limit for one row
+
+
+class CsvFormat(Struct, frozen=True, kw_only=True):
+    """How a CSV file is written. None selects what the file itself shows."""
+
+    encoding: str = "utf-8"
+    delimiter: str | None = None
+    decimal_mark: str | None = None
+    date_formats: Sequence[str] = ()  # in the syntax of strptime
+    skipped_line_count: int = 0  # before the header
+    keeps_last_row: bool = False  # even if it looks like a row of totals
+    text_columns: Collection[str] = ()  # kept as text even if they look like numbers
+    typed_columns: Collection[str] | None = None  # if given, every other column is kept as text
+
+
+@dataclass(frozen=True, slots=True)
+class Cells:
+    """One column of trimmed text. Conversions work on `values`, once per distinct cell."""
+
+    name: str
+    values: pa.StringArray
+    indices: pa.Int32Array  # into `values`, one per row
+
+    def describe_first(self, is_reported: pa.BooleanArray) -> str:
+        """Quote the first cell whose entry in `values` `is_reported`. The header is row 1."""
+        row = pc.index(is_reported.take(self.indices), True).as_py()
+        value = self.values[self.indices[row].as_py()].as_py()
+        return f"{value!r} in row {row + 2} of column {self.name!r}"
+
+    def is_majority(self, is_counted: pa.BooleanArray) -> bool:
+        """Return whether `is_counted` is true for most of the rows for which it is not null."""
+        return bool((pc.mean(is_counted.take(self.indices)).as_py() or 0) > 0.5)
+
+
+def match_values(values: pa.Array, pattern: str) -> pa.BooleanArray:
+    return pc.match_substring_regex(values, f"^(?:{pattern})$")
+
+
+def has_only_matches(values: pa.Array, pattern: str) -> bool:
+    """Return whether all values that are not null match. Most mismatches are found early."""
+    parts = (values[:100], values[100:])
+    return all(pc.all(match_values(part, pattern), min_count=0).as_py() for part in parts)
+
+
+def read_cells(path: Path, csv_format: CsvFormat) -> tuple[list[Cells], str]:
+    """Return the columns, without blank rows, and the delimiter."""
+    body = io.BytesIO()
+    try:
+        with io.TextIOWrapper(pa.input_stream(path), csv_format.encoding) as text:
+            names, delimiter = read_header(text, csv_format)
+            shutil.copyfileobj(text, codecs.getwriter("utf-8")(body))
+    except (UnicodeError, LookupError) as error:
+        raise ValueError(f"{error}. {ENCODING_HINT}") from error
+    # pyarrow accepts a quoted cell that is never closed. Such a cell absorbs this blank row too.
+    body.write(f'\n""{delimiter * (len(names) - 1)}\n'.encode())
+    chunked_columns = parse_rows(body.getvalue(), delimiter, len(names)).columns
+    body.close()
+    columns = []
+    for name in names:
+        column = chunked_columns.pop(0).combine_chunks()
+        columns.append(Cells(name, pc.utf8_trim_whitespace(column.dictionary), column.indices))
+    is_filled = reduce(pc.or_, (pc.not_equal(c.values, "").take(c.indices) for c in columns))
+    if is_filled[-1].as_py():
+        row = len(is_filled) + 1
+        raise ValueError(f"a quotation mark in row {row} is never closed. Correct the row.")
+    for index, cells in enumerate(columns):
+        columns[index] = Cells(cells.name, cells.values, cells.indices.filter(is_filled))
+    return columns, delimiter
+
+
+def read_header(text: Iterator[str], csv_format: CsvFormat) -> tuple[list[str], str]:
+    """Consume the lines up to the header. Return its trimmed names and the delimiter."""
+    lines = (line.removeprefix("\ufeff") for line in text)
+    filled_lines = (
+        line
+        for line in itertools.islice(lines, csv_format.skipped_line_count, None)
+        if line.strip(f' "\n{"".join(DELIMITERS)}')
+    )
+    header = next(filled_lines, "")
+    if declaration := re.fullmatch(DELIMITER_DECLARATION, header):
+        header = next(filled_lines, "")
+    if not header:
+        raise ValueError("the file has no header line.")
+    if "\0" in header:
+        raise ValueError(f"it has NUL characters in {csv_format.encoding}. {ENCODING_HINT}")
+    delimiter = csv_format.delimiter or (declaration[1] if declaration else None)
+    delimiter = delimiter or max(
+        DELIMITERS, key=lambda mark: len(next(csv.reader([header], delimiter=mark)))
+    )
+    names = next(csv.reader(itertools.chain([header], text), delimiter=delimiter))
+    return [name.strip() for name in names], delimiter
+
+
+def parse_rows(body: bytes, delimiter: str, column_count: int) -> pa.Table:
+    """Return the rows below the header as dictionary-encoded text."""
+    if b"\0" in body:
+        raise ValueError(f"it has NUL characters. {ENCODING_HINT}")
+    invalid_rows = []
+
+    def handle_invalid_row(row: pyarrow.csv.InvalidRow) -> str:
+        if row.text.replace(delimiter, "").strip():
+            invalid_rows.append(row)
+            return "error"
+        return "skip"
+
+    types = {str(index): pa.dictionary(pa.int32(), pa.string()) for index in range(column_count)}
+    try:
+        return pyarrow.csv.read_csv(
+            pa.BufferReader(body),
+            # Threads would leave an invalid row without a number.
+            pyarrow.csv.ReadOptions(
+                column_names=list(types), block_size=BLOCK_BYTES, use_threads=False
+            ),
+            pyarrow.csv.ParseOptions(
+                delimiter=delimiter, newlines_in_values=True, invalid_row_handler=handle_invalid_row
+            ),
+            pyarrow.csv.ConvertOptions(column_types=types),
+        )
+    except pa.ArrowInvalid as error:
+        if not invalid_rows:
+            raise ValueError(f"a quotation mark is probably never closed ({error}).") from error
+        raise ValueError(
+            f"row {invalid_rows[0].number + 1} has {invalid_rows[0].actual_columns} fields and the "
+            f"header (row 1) has {column_count}, with delimiter {delimiter!r}. Correct the row, "
+            "or pass --delimiter, or --skip-lines if a title precedes the header."
+        ) from error

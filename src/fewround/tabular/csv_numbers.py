@@ -1,0 +1,96 @@
+"""Numbers in CSV cells: the file's decimal mark, and the conversion of a column."""
+
+from collections.abc import Iterable
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from fewround.tabular.csv_cells import Cells, has_only_matches, match_values
+
+GROUP_MARKS = {".": r"[,' \x{a0}\x{202f}\x{2019}]", ",": r"[.' \x{a0}\x{202f}\x{2019}]"}
+SIGN = r"[-+\x{2212}]?"
+PLAIN_INTEGER = r"0|-?[1-9]\d*"
+CODE = r"0\d+"
+FRACTION = r"\d*[.,]\d+"
+UNIT = r"[\p{Sc}%()\s\x{a0}\x{202f}]|EUR|USD|GBP|CHF"
+DECORATED_NUMBER = rf"({UNIT}|[-+\x{{2212}}])*[.,]?\d([\d.,' \x{{a0}}\x{{202f}}]*\d)?({UNIT}|-)*"
+AMBIGUOUS_NUMBER = rf"{SIGN}[1-9]\d{{0,2}}[.,]\d{{3}}"
+CONVENTIONAL_MARKS = {",": ".", ";": ","}  # by delimiter
+
+
+def get_number_pattern(decimal_mark: str) -> str:
+    whole = rf"(0|[1-9]\d*|[1-9]\d{{0,2}}({GROUP_MARKS[decimal_mark]}\d{{3}})+)"
+    digits = rf"({whole}([{decimal_mark}]\d*)?|[{decimal_mark}]\d+)([eE][-+]?\d+)?"
+    return rf"{SIGN}({digits}|(?i:inf|infinity))"
+
+
+def detect_decimal_mark(columns: Iterable[Cells], delimiter: str) -> str:
+    """Return the decimal mark, or raise ValueError if the values of a column depend on a guess.
+
+    A version such as 1.2 or a list such as 1,2 looks like a fraction. Other columns therefore
+    settle a column of values such as 1.250 only if the delimiter's convention agrees with them.
+    """
+    examples: dict[str, str] = {}  # by the only mark under which their column is numeric
+    ambiguous_columns = []
+    for cells in columns:
+        if has_only_matches(cells.values, PLAIN_INTEGER):
+            continue
+        marks = [m for m in GROUP_MARKS if has_only_matches(cells.values, get_number_pattern(m))]
+        if len(marks) == 1:
+            examples[marks[0]] = cells.describe_first(match_values(cells.values, ".*[.,].*"))
+        elif marks and pc.any(match_values(cells.values, AMBIGUOUS_NUMBER)).as_py():
+            ambiguous_columns.append(cells)
+    hint = "Pass --decimal with the file's decimal mark, . or ,"
+    if len(examples) == 2:
+        raise ValueError(
+            f"{examples['.']} implies a decimal point, but {examples[',']} a decimal comma. "
+            f"{hint} and --text with the name of a column that has labels."
+        )
+    for cells in ambiguous_columns:
+        has_comma = pc.any(pc.match_substring(cells.values, ",")).as_py()
+        is_standard = delimiter == "," and not examples and not has_comma
+        if not is_standard and list(examples) != [CONVENTIONAL_MARKS.get(delimiter)]:
+            cell = cells.describe_first(match_values(cells.values, AMBIGUOUS_NUMBER))
+            raise ValueError(f"{cell} has a decimal mark or a thousands separator. {hint}")
+    return next(iter(examples), ".")
+
+
+def convert_numbers(cells: Cells, decimal_mark: str) -> pa.Array | None:
+    """Return `cells.values` as numbers, or None for labels. Raises ValueError for a mixture."""
+    values = cells.values
+    if has_only_matches(values, PLAIN_INTEGER):
+        return convert_integers(values)
+    pattern = get_number_pattern(decimal_mark)
+    if not has_only_matches(values, pattern):
+        check_labels(cells, match_values(values, pattern), decimal_mark)
+        return None
+    plain = pc.replace_substring_regex(values, rf"^\+|{GROUP_MARKS[decimal_mark]}", "")
+    plain = pc.replace_substring(pc.replace_substring(plain, decimal_mark, "."), "\u2212", "-")
+    is_integer = has_only_matches(plain, r"-?\d+")
+    return convert_integers(plain) if is_integer else plain.cast(pa.float64())
+
+
+def convert_integers(values: pa.Array) -> pa.Array | None:
+    try:
+        return values.cast(pa.int64())
+    except pa.ArrowInvalid:  # identifiers beyond 64 bits, which float64 would round
+        return None
+
+
+def check_labels(cells: Cells, is_number: pa.BooleanArray, decimal_mark: str) -> None:
+    """Raise ValueError if the column is more likely numbers with placeholders than labels.
+
+    Placeholders may fill most rows, but in any language they are few distinct words.
+    """
+    values = cells.values
+    has_codes = pc.any(match_values(values, CODE)).as_py()
+    if has_codes and not pc.any(match_values(values, FRACTION)).as_py():
+        return
+    is_numeric = pc.or_(is_number, match_values(values, DECORATED_NUMBER))
+    is_word = pc.and_not(pc.match_substring_regex(values, r"[\pL\pN]"), is_numeric)
+    if is_numeric.true_count > is_word.true_count or cells.is_majority(is_numeric):
+        raise ValueError(
+            f"{cells.describe_first(pc.invert(is_number))} is not a plain number with decimal mark "
+            f"{decimal_mark!r}, but the column looks numeric. Correct the value, leave a missing "
+            f"one empty, or pass --text {cells.name!r} if the column has labels."
+        )
