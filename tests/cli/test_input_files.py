@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from fewround.cli.arguments import UsageError
-from fewround.cli.fit_command import MODEL_OPTIONS
+from fewround.cli.fit_command import MODEL_OPTIONS, MODEL_PARSERS
 from fewround.cli.input_files import read_file_list, read_model_file
 from fewround.protocol.specification import ModelSpecification
 from tests.support.fuzzing import scale_count
@@ -34,7 +34,7 @@ def test_options_cover_the_whole_specification():
     [MODEL_TEXT, "\ufeff" + MODEL_TEXT, *(MODEL_TEXT.replace("\n", end) for end in ("\r\n", "\r"))],
 )
 def test_model_file_variants_give_the_same_model(write_file, text):
-    assert read_model_file(write_file(text)) == MODEL
+    assert read_model_file(write_file(text), MODEL_PARSERS) == MODEL
 
 
 @pytest.mark.parametrize(
@@ -44,9 +44,9 @@ def test_model_file_variants_give_the_same_model(write_file, text):
         ('Formula = "y ~ x"', "Did you mean 'formula'"),
         ('[model]\nformula = "y ~ x"', r"Remove the header \[model\]"),
         ("formula = y ~ x", "not valid TOML.*line 1"),
-        ('power = "1,5"', "power must be a number.*without quotes"),
-        ("power = nan", "power must be a finite number"),
-        ("power = true", "power must be a number"),
+        ('power = "1,5"', "power: expected a finite number"),
+        ("power = nan", "power: expected a finite number"),
+        ("power = true", "power: expected a finite number"),
         ("weights = 2020-01-01", "weights must be text"),
         ("formula = " + "[" * 5000, "not valid TOML"),
         ("a . 'b'.\"c\"." * 1000 + "d = 1", "many dots"),
@@ -58,7 +58,7 @@ def test_model_file_variants_give_the_same_model(write_file, text):
 )
 def test_model_file_error_names_its_cause(write_file, content, expected):
     with pytest.raises(UsageError, match=expected):
-        read_model_file(write_file(content))
+        read_model_file(write_file(content), MODEL_PARSERS)
 
 
 def test_mutated_model_file_is_valid_or_a_usage_error(write_file):
@@ -72,7 +72,7 @@ def test_mutated_model_file_is_valid_or_a_usage_error(write_file):
             index = generator.randrange(len(content))
             content[index : index + generator.randint(0, 4)] = generator.choice(fragments)
         try:
-            model = read_model_file(write_file(bytes(content)))
+            model = read_model_file(write_file(bytes(content)), MODEL_PARSERS)
         except UsageError:
             continue
         msgspec.json.decode(msgspec.json.encode({"formula": ""} | model), type=ModelSpecification)

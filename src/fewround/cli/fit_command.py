@@ -11,6 +11,7 @@ from fewround.cli.arguments import (
     create_client,
     parse_finite_number,
 )
+from fewround.cli.input_files import is_file_name, read_model_file, read_result_file
 from fewround.cli.output import check_output_path, print_document
 from fewround.cli.progress import wait_with_progress
 from fewround.client.submissions import create_fit_submission
@@ -20,7 +21,6 @@ Options = dict[str, tuple[Callable[[str], object], str, str]]
 
 def parse_job_reference(text: str) -> str:
     """An argument type for a job id, or for the result file of a job."""
-    from fewround.cli.input_files import is_file_name, read_result_file
     from fewround.protocol.results import FitResult
 
     return read_result_file(text, FitResult).job_id if is_file_name(text) else text
@@ -43,6 +43,7 @@ MODEL_OPTIONS: Options = {
     "where": (str, "CONDITION", "selects rows, such as 'year >= 2020'"),
     "dispersion": (str, "pearson", "estimate the dispersion, for quasi-likelihood errors"),
 }
+MODEL_PARSERS = {key: option[0] for key, option in MODEL_OPTIONS.items()}
 JOB_OPTIONS: Options = {
     "snapshot": (str, "ID|latest", "fit this snapshot, and ignore uncommitted files"),
     "tolerance": (parse_finite_number, "NUMBER", "the drift in standard errors (default: 0.01)"),
@@ -90,9 +91,7 @@ def run_fit(arguments: Namespace) -> int:
 def collect_model(arguments: Namespace) -> dict[str, Any]:
     model = {key: value for key in MODEL_OPTIONS if (value := getattr(arguments, key)) is not None}
     if arguments.model is not None:
-        from fewround.cli.input_files import read_model_file
-
-        model = read_model_file(arguments.model) | model
+        model = read_model_file(arguments.model, MODEL_PARSERS) | model
     if "formula" not in model:
         raise UsageError("the model has no formula: pass --formula, or a --model file that has one")
     return model

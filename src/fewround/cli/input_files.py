@@ -1,19 +1,17 @@
 """The text files that users pass to commands: TOML files, results and lists of paths."""
 
-import math
+from __future__ import annotations
+
 import os
 import re
-from collections.abc import Collection
-from typing import Any
-
-import msgspec
+from argparse import ArgumentTypeError
+from collections.abc import Callable, Collection, Mapping
+from typing import TYPE_CHECKING, Any
 
 from fewround.cli.arguments import UsageError
-from fewround.client.documents import decode_result, read_document
-from fewround.client.validation import reword_validation_error
-from fewround.errors import suggest_match
-from fewround.protocol.results import ResultType
-from fewround.protocol.specification import ModelSpecification
+
+if TYPE_CHECKING:  # `fit --model` imports msgspec only after its submission
+    from fewround.protocol.results import ResultType
 
 MAXIMUM_FILE_LENGTH = 2**25
 _CSV_PUNCTUATION = ' \t,;"'  # around the fields of a list that a spreadsheet saved
@@ -53,6 +51,8 @@ def read_toml_file(path: str, keys: Collection[str]) -> dict[str, Any]:
         raise UsageError(message) from error
     for key, value in table.items():
         if key not in keys:
+            from fewround.errors import suggest_match
+
             hint = suggest_match(key, keys)
             if isinstance(value, dict):
                 hint = f" Remove the header [{key}]."
@@ -60,18 +60,16 @@ def read_toml_file(path: str, keys: Collection[str]) -> dict[str, Any]:
     return table
 
 
-def read_model_file(path: str) -> dict[str, Any]:
-    """Return the fields of `ModelSpecification` that the file sets."""
-    model = read_toml_file(path, ModelSpecification.__struct_fields__)
+def read_model_file(path: str, parsers: Mapping[str, Callable[[str], object]]) -> dict[str, Any]:
+    """`parsers` has the argument type of each key's option, which also parses the key's value."""
+    model = read_toml_file(path, parsers)
     for key, value in model.items():
+        if parsers[key] is str and not isinstance(value, str):
+            raise UsageError(f"{path}: {key} must be text in quotes, got {value!r}")
         try:
-            msgspec.convert({"formula": "", key: value}, ModelSpecification)
-        except msgspec.ValidationError as error:
-            problem = reword_validation_error(str(error))
-            hint = "Write text in quotes, and numbers without quotes."
-            raise UsageError(f"{path}: {problem} {hint}") from None
-        if isinstance(value, float) and not math.isfinite(value):
-            raise UsageError(f"{path}: {key} must be a finite number, got {value!r}")
+            model[key] = parsers[key](str(value))
+        except (ArgumentTypeError, ValueError) as error:
+            raise UsageError(f"{path}: {key}: {error}") from None
     return model
 
 
@@ -81,6 +79,8 @@ def is_file_name(reference: str) -> bool:
 
 
 def read_result_file(path: str, result_type: type[ResultType]) -> ResultType:
+    from fewround.client.documents import decode_result, read_document
+
     try:
         return decode_result(read_document(path), result_type, path)
     except OSError as error:
