@@ -12,7 +12,7 @@ from fewround.programs.recomputation import recompute_fit
 from fewround.synthetic.generator import generate_table
 from fewround.synthetic.portfolio import MAIN_FORMULA
 from tests.support.fits import fit_locally
-from tests.support.rows import create_source, run_program
+from tests.support.rows import compute_reply, create_source, run_program
 
 ROW_COUNT = 1_000_000
 REPEAT_COUNT = 7
@@ -31,7 +31,7 @@ def main() -> None:
         costs = []
         for _ in range(REPEAT_COUNT):
             started_at = time.process_time()
-            exchange.request.compute(source)
+            compute_reply(exchange.request, source)
             costs.append((time.process_time() - started_at) * 1e9 / ROW_COUNT)
         costs.sort()
         print(f"{exchange.name:<11} {costs[0]:7.1f} {costs[len(costs) // 2]:7.1f} {costs[-1]:7.1f}")

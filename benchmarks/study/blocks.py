@@ -8,32 +8,27 @@ import numpy as np
 
 from fewround.columns.operations import get_values
 from fewround.kernels.selection import select_rows
+from fewround.passes.execution import run_request
 from fewround.passes.local_fits import PilotRequest
 from fewround.passes.round import RoundRequest
-from fewround.passes.sampling import (
-    Sample,
-    Subsample,
-    compute_minimum_interval,
-    draw_sample,
-    get_stored_sample,
-    plan_task_sample,
-    store_sample,
-)
+from fewround.passes.row_cache import RowCache, get_encoding_key
+from fewround.passes.sampling import Sample, Sampler, SampleRequest, Subsample
 from fewround.passes.score import ScoreRequest
 from fewround.passes.summary import SummaryRequest
-from fewround.protocol.aggregate import Aggregate, merge_aggregates
+from fewround.protocol.aggregate import merge_aggregates, pack_result, unpack_result
 from fewround.protocol.codec import encode_value
 from fewround.protocol.rows import Column
 
 BATCH_ROW_COUNT = 2**20
 
 
-class RowBlock:
-    """Encoded rows. Every request runs as it does on a worker."""
+class RowBlock(RowCache):
+    """Encoded rows, as their own cache. Every request runs as it does on a worker."""
 
     def __init__(self, rows, indices):
+        super().__init__()
         self.row_count = len(indices)
-        self.memo = {}
+        self.seed = int(indices[0]) if len(indices) else 0
         self.read_row_count = 0
         self.batches = [
             select_rows(rows, indices[start : start + BATCH_ROW_COUNT])
@@ -43,16 +38,18 @@ class RowBlock:
     def check_interrupt(self):
         pass
 
-    def read_batches(self):
+    def iterate_encoded_batches(self, source, design):
         self.read_row_count += self.row_count
-        yield from self.batches
+        return (((self.seed, index), batch) for index, batch in enumerate(self.batches))
 
     def draw_sample(self, design, sampling):
-        return draw_sample(design, sampling, self, self.batches)
+        sampler = Sampler(design, sampling, self.row_count)
+        for index, batch in enumerate(self.batches):
+            sampler.add_batch(batch, (self.seed, index))
+        return sampler.create_sample()
 
     def compute(self, request):
-        with np.errstate(all="ignore"):
-            return request.aggregate_rows(self, self.read_batches())
+        return run_request(request, self, self)
 
 
 class CellBlock(RowBlock):
@@ -71,10 +68,11 @@ class CellBlock(RowBlock):
 
     def draw_sample(self, design, sampling):
         generator, rows = np.random.default_rng(self.seed), self.batches[0]
-        interval, claim_share, claim_quota = plan_task_sample(design, sampling, self)
+        sampler = Sampler(design, sampling, self.row_count)
+        interval = sampler.interval
         is_claim = get_values(rows.response) > 0
         claim_count, claim_interval = self.frequencies @ is_claim, 1
-        if claim_count > max(claim_quota, claim_share * self.row_count):
+        if claim_count > max(sampler.claim_allowance, sampler.claim_share * self.row_count):
             claim_interval = math.ceil(claim_count * interval / self.row_count)
         intervals = np.where(is_claim, float(claim_interval), float(interval))
         remaining = generator.binomial(self.frequencies, 1 / intervals)
@@ -87,26 +85,23 @@ class CellBlock(RowBlock):
             weights = (counts * intervals)[indices]
             batch = replace(select_rows(rows, indices), weights=Column("float", weights))
             leaves.append(Subsample(batch, weights) if len(indices) else None)
-        return store_sample(self, Sample(sampling, leaves))
+        return Sample(leaves)
 
     def compute(self, request):
-        if not isinstance(request, SummaryRequest | PilotRequest):
+        if not isinstance(request, SampleRequest):
             return super().compute(request)
-        sample = get_stored_sample(self, request.sampling)
-        if sample is None:
-            self.read_row_count += self.row_count
-            sample = self.draw_sample(request.design, request.sampling)
+        key = (get_encoding_key(request.design), request.sampling)
+        if key != self.sample_key:
+            self.read_row_count += 0 if request.reads_all_rows else self.row_count
+            self.sample_key, self.sample = key, self.draw_sample(request.design, request.sampling)
+        result = unpack_result(super().compute(request), request.create_result())
         if isinstance(request, PilotRequest):
-            reply = super().compute(request)
-            counts = reply.sums["counts"]
-            counts[2:] *= self.sampled_row_count / max(counts[2], 1)
-            return reply
-        interval = compute_minimum_interval(request.design, request.sampling, self)
-        exact = Aggregate(
-            sums={"exact": np.array([self.row_count, self.row_count, 0.0])},
-            maxima={"minimum_interval": interval},
-        )
-        return merge_aggregates([exact, request.summarize_sample(sample, self)])
+            scale = self.sampled_row_count / max(result.sample_row_count, 1)
+            result.sample_row_count *= scale
+            result.evaluated_row_count *= scale
+        elif isinstance(request, SummaryRequest):
+            result.informative_row_count = result.observation_count = self.row_count
+        return pack_result(result)
 
 
 @dataclass
@@ -137,7 +132,7 @@ class Driver:
 
     def discard_samples(self):
         for block in self.blocks:
-            block.memo.clear()
+            block.sample_key = None
 
     def _compute_replies(self, request, cost):
         if isinstance(request, SummaryRequest | PilotRequest | ScoreRequest):

@@ -39,7 +39,6 @@ def compute_averages(problem, anchor, blocks):
     means, pass_counts, failure_rates = np.zeros((3, len(anchor))), np.zeros(3), np.zeros(3)
     for block in blocks:
         leaves = block.draw_sample(problem.design, sampling).leaves
-        block.memo.clear()
         level_counts = np.array([count_level_rows(problem, leaf) for leaf in leaves])
         tree = fitter.fit_tree(leaves, fitter.evaluate_leaves(leaves, anchor))
         for depth, fits in enumerate(tree):

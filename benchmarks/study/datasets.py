@@ -13,7 +13,6 @@ from scipy import special, stats
 
 from benchmarks.study.blocks import CellBlock, Driver, RowBlock
 from fewround.model.design import Design
-from fewround.model.encoding import iterate_encoded_batches
 from fewround.model.families import get_family
 from fewround.programs.binding import bind_design
 from fewround.protocol.specification import ModelSpecification
@@ -21,7 +20,7 @@ from fewround.synthetic.generator import Population, create_random, label_codes
 from fewround.synthetic.layout import divide_rows
 from fewround.synthetic.portfolio import FACTORS, MAIN_FORMULA, REGION
 from fewround.synthetic.settings import Settings
-from tests.support.rows import create_source, run_program
+from tests.support.rows import create_source, iterate_encoded_batches, run_program
 
 REAL_DATA_DIRECTORY = Path(__file__).parents[3] / "shared" / "data"
 FAMILY_OPTIONS = {

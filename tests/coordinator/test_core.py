@@ -73,14 +73,14 @@ class Scenario:
                 job_id=job_id,
                 request=b"",
                 digest="digest",
-                sum_shapes={"total": ()},
+                reply_shape=(1, 0),
                 accepts_quorum=accepts_quorum,
             )
         )
 
     def complete_task(self, worker, task=None, total=1.0):
         task = task or self.tasks[worker][-1]
-        aggregate = Aggregate(sums={"total": np.array(total)})
+        aggregate = Aggregate(sums=np.array([total], float).ravel())
         message = Contribution(task.token, task.index, count_rows(task.ranges), 0.0, aggregate)
         self.handle_event(events.MessageReceived(worker, message))
 
@@ -281,8 +281,8 @@ def test_sums_beyond_the_memory_limit_are_added_on_arrival(monkeypatch):
     for index, worker in enumerate("zxwy"):
         scenario.complete_task(worker, total=10.0**index)
     aggregates = [entry.aggregate for entry in scenario.outputs[0].contributions]
-    assert sum(bool(aggregate.sums) for aggregate in aggregates) == 2
-    assert merge_aggregates(aggregates).sums == {"total": 1111}
+    assert sum(aggregate.sums.size for aggregate in aggregates) == 2
+    assert merge_aggregates(aggregates).sums.tolist() == [1111]
 
 
 def test_slow_worker_with_fewer_rows_is_not_hedged_while_it_is_on_time():

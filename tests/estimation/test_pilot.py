@@ -4,9 +4,9 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fewround.model.encoding import iterate_encoded_batches
 from fewround.passes import sampling
 from fewround.passes.local_fits import EXTRAPOLATION_WEIGHTS
+from fewround.passes.row_cache import RowCache
 from fewround.passes.settings import Settings
 from fewround.programs.fit import fit_model
 from fewround.programs.sampling_interval import choose_sampling
@@ -27,7 +27,12 @@ from tests.support.portfolios import (
     get_values,
     split_rows,
 )
-from tests.support.rows import create_source, run_program
+from tests.support.rows import (
+    compute_reply,
+    create_source,
+    draw_sample,
+    run_program,
+)
 
 SAMPLED = Settings(sampling_interval=40, minimum_sample_row_count=1)
 
@@ -49,9 +54,8 @@ def measure_pilot_drift(result):
 
 def draw_leaves(frame, formula="y ~ x", settings=SAMPLED):
     design, source = bind_tables(formula, frame).design, create_source(frame, batch_row_count=9000)
-    batches = iterate_encoded_batches(design, source)
     plan = choose_sampling(settings, len(frame))
-    return sampling.draw_sample(design, plan, source, batches).leaves
+    return draw_sample(design, plan, source).leaves
 
 
 @pytest.mark.parametrize("order", [0, 1, 2])
@@ -109,27 +113,27 @@ def test_sample_of_common_claims_is_bounded_by_memory(monkeypatch):
     assert total == pytest.approx(frame.y.sum(), rel=0.1)
 
 
-@pytest.mark.parametrize("keeps_memo", [True, False])
-def test_rows_are_read_for_the_pilot_only_if_the_sample_is_lost(keeps_memo):
+@pytest.mark.parametrize("keeps_cache", [True, False])
+def test_rows_are_read_for_the_pilot_only_if_the_sample_is_lost(keeps_cache):
     frame, names = create_frame("poisson", 20_000), []
     source = create_source(frame)
     iterate_batches = source.iterate_batches
 
     def compute_replies(exchange):
-        def record_pass(column_names):
+        def record_pass(*arguments):
             names.append(exchange.name)
-            yield from iterate_batches(column_names)
+            yield from iterate_batches(*arguments)
 
         source.iterate_batches = record_pass
-        if not keeps_memo:
-            source.memo.clear()
-        return [exchange.request.compute(source)]
+        if not keeps_cache:
+            source.cache = RowCache()
+        return [compute_reply(exchange.request, source)]
 
     result = drive_fit(ModelSpecification(formula=FORMULA), SAMPLED, compute_replies)
 
     check_against_oracle(result, fit_dense(frame, FORMULA))
-    assert ("pilot" in names) != keeps_memo
-    assert not any(isinstance(value, sampling.Sample) for value in source.memo.values())
+    assert ("pilot" in names) != keeps_cache
+    assert source.cache.sample is None
 
 
 def test_quorum_without_any_row_of_two_levels_still_gives_a_good_start():
@@ -138,7 +142,7 @@ def test_quorum_without_any_row_of_two_levels_still_gives_a_good_start():
 
     def compute_replies(exchange):
         responders = sources[1:-1] if exchange.accepts_quorum else sources
-        return [exchange.request.compute(source) for source in responders]
+        return [compute_reply(exchange.request, source) for source in responders]
 
     result = drive_fit(ModelSpecification(formula=FORMULA), Settings(), compute_replies)
 
@@ -168,7 +172,7 @@ def test_a_fit_of_60_parameters_moves_under_200_kilobytes_per_worker():
     source, sizes = create_source(generate_table(100_000, claim_rate=0.2)), []
 
     def compute_replies(exchange):
-        reply = exchange.request.compute(source)
+        reply = compute_reply(exchange.request, source)
         sizes.extend(len(encode_value(message)) for message in (exchange.request, reply))
         return [reply]
 
@@ -198,3 +202,15 @@ def test_manifest_counts_the_passes_of_local_fits():
         for settings in (Settings(pass_limit=1), Settings(order=0, pass_limit=2))
     ]
     assert [pilot["evaluated_row_count"] for pilot in pilots] == [6_000, 12_000]
+
+
+def test_blocks_of_equal_size_and_period_draw_different_samples():
+    def draw_months(block_id):
+        frame = pd.DataFrame({"y": 0.0, "month": np.arange(12_000) % 12})
+        design = bind_tables("y ~ month", frame, family="gaussian").design
+        sample = draw_sample(
+            design, choose_sampling(SAMPLED, len(frame)), create_source(frame, block_id)
+        )
+        return np.concatenate([leaf.batch.variables[0].values for leaf in sample.leaves]).tolist()
+
+    assert draw_months("a") == draw_months("a") != draw_months("b")

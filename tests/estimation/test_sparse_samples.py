@@ -5,8 +5,7 @@ import pandas as pd
 import pytest
 
 from fewround.columns.row_loops import find_true_indices, gather_entries
-from fewround.model.encoding import iterate_encoded_batches
-from fewround.passes.sampling import draw_sample
+from fewround.passes.row_cache import RowCache
 from fewround.passes.score import ScoreRequest
 from fewround.passes.settings import Settings
 from fewround.programs.context import create_fit_context
@@ -25,7 +24,11 @@ from tests.support.portfolios import (
     get_round_count,
     split_rows,
 )
-from tests.support.rows import create_source, run_program
+from tests.support.rows import (
+    create_source,
+    draw_sample,
+    run_program,
+)
 
 SPARSE = Settings(sampling_interval=20, minimum_sample_row_count=1)
 CLAIMS_FORMULA = "y ~ C(a) + x"
@@ -43,8 +46,7 @@ def draw_levels(frame, family="poisson"):
     """Return the level index and the weight of each sampled row."""
     design = bind_tables(CLAIMS_FORMULA, frame, family=family).design
     source = create_source(frame, batch_row_count=40_000)
-    sampling, batches = choose_sampling(SPARSE, len(frame)), iterate_encoded_batches(design, source)
-    leaves = draw_sample(design, sampling, source, batches).leaves
+    leaves = draw_sample(design, choose_sampling(SPARSE, len(frame)), source).leaves
     levels = np.concatenate([leaf.batch.factors[0].values for leaf in leaves])
     return levels, np.concatenate([leaf.batch.weights.values for leaf in leaves])
 
@@ -125,8 +127,8 @@ def test_score_round_approaches_the_estimate_with_or_without_the_sample(family):
 
     sampled_share = measure_remaining_share()
     for source in sources:
-        source.memo.clear()
-    assert measure_remaining_share() < sampled_share < 0.5
+        source.cache = RowCache()
+    assert measure_remaining_share() == sampled_share < 0.5
 
 
 def test_rounds_recover_from_a_score_round_that_overflows():

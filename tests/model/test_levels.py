@@ -14,7 +14,7 @@ from fewround.passes.levels import LevelsRequest
 from fewround.programs.binding import bind_design, rebind_design
 from fewround.protocol.specification import ModelSpecification
 from tests.support.designs import bind_tables, create_table, encode_tables, get_refusal
-from tests.support.rows import create_partition_source, create_source, run_program
+from tests.support.rows import compute_reply, create_partition_source, create_source, run_program
 
 
 def get_names(formula, *tables, **options):
@@ -120,7 +120,7 @@ def test_level_limit_is_checked_before_labels_leave_a_worker():
     table = create_table(id=[f"secret{index}" for index in range(2001)])
     request = next(bind_design(ModelSpecification(formula="y ~ id"))).request
     assert isinstance(request, LevelsRequest)
-    aggregate = request.compute(create_source(table, batch_row_count=500))
+    aggregate = compute_reply(request, create_source(table, batch_row_count=500))
     assert [error.code for error in aggregate.errors] == ["limit_exceeded"]
     assert "secret" not in repr(aggregate)
     assert get_refusal("y ~ id", table[:1500], table[1500:]).reason.code == "limit_exceeded"

@@ -8,11 +8,10 @@ import pyarrow as pa
 import pytest
 
 from fewround.columns.operations import get_values
-from fewround.model.encoding import iterate_encoded_batches
 from fewround.programs.binding import bind_design
 from fewround.protocol.specification import ModelSpecification
 from tests.support.designs import bind_tables, create_table, encode_tables, get_refusal
-from tests.support.rows import create_source, run_program
+from tests.support.rows import compute_reply, create_source, iterate_encoded_batches, run_program
 
 TABLE = create_table(
     y=[0, 1, 2, 3],
@@ -181,7 +180,7 @@ def test_all_errors_of_a_pass_are_reported_without_values():
 def test_error_counts_add_up_over_batches():
     source = create_source(create_table(x=[None, 1.0, 2.0] * 10), "block", batch_row_count=4)
     request = next(bind_design(ModelSpecification(formula="y ~ x + I(x ** 2)"))).request
-    assert [(item.block_id, item.row_count) for item in request.compute(source).errors] == [
+    assert [(item.block_id, item.row_count) for item in compute_reply(request, source).errors] == [
         ("block", 10)
     ]
 
@@ -277,7 +276,7 @@ def test_sql_and_r_spellings_get_a_hint(formula, where, expected):
 
 
 def test_condition_is_evaluated_once_per_source(monkeypatch):
-    monkeypatch.setattr("fewround.model.encoding._MEMO_BYTES", 0)
+    monkeypatch.setattr("fewround.passes.row_cache._MAXIMUM_ENCODED_BYTES", 0)
     source = create_source(create_table(y=range(1, 22), x=range(21)), batch_row_count=9)
 
     def list_responses(design):

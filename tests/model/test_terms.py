@@ -5,8 +5,8 @@ import pandas as pd
 import pytest
 
 from fewround.columns.operations import get_values
-from fewround.model import encoding
 from fewround.model.design import get_coefficient_transform
+from fewround.passes import row_cache
 from tests.support.designs import (
     bind_tables,
     create_table,
@@ -14,7 +14,7 @@ from tests.support.designs import (
     encode_tables,
     get_refusal,
 )
-from tests.support.rows import create_source
+from tests.support.rows import create_source, iterate_encoded_batches
 
 
 @pytest.mark.parametrize("options", [{}, {"right": False}, {"include_lowest": True}])
@@ -165,7 +165,7 @@ def test_usual_model_binds_in_one_exchange_and_is_encoded_without_copies():
     design = bind_tables("y ~ a*x + C(k) + log(n)", table, exposure="e", exchanges=exchanges).design
     assert [exchange.name for exchange in exchanges] == ["levels"]
     source = create_source(table)
-    (batch,) = encoding.iterate_encoded_batches(design, source)
+    (batch,) = iterate_encoded_batches(design, source)
     columns = (*batch.factors, *batch.variables, batch.response, batch.exposure)
     for name, column in zip("akxnye", columns, strict=True):
         assert np.shares_memory(column.values, source.get_column(name, 0, 3).values)
@@ -173,14 +173,14 @@ def test_usual_model_binds_in_one_exchange_and_is_encoded_without_copies():
 
 @pytest.mark.parametrize(("limit", "expected_pass_count"), [(2**30, 1), (5000, 2)])
 def test_selected_rows_are_retained_within_a_limit(monkeypatch, limit, expected_pass_count):
-    monkeypatch.setattr(encoding, "_MEMO_BYTES", limit)
+    monkeypatch.setattr(row_cache, "_MAXIMUM_ENCODED_BYTES", limit)
     table = create_table(x=np.arange(3000.0))
     design = bind_tables("y ~ x", table, where="x % 2 == 0").design
     source, passes = create_source(table, batch_row_count=500), []
     iterate_batches = source.iterate_batches
-    source.iterate_batches = lambda names: passes.append(names) or iterate_batches(names)
+    source.iterate_batches = lambda *options: passes.append(options) or iterate_batches(*options)
     for _ in range(2):
-        batches = encoding.iterate_encoded_batches(design, source)
+        batches = iterate_encoded_batches(design, source)
         assert np.concatenate([get_values(b.variables[0]) for b in batches]).tolist() == list(
             range(0, 3000, 2)
         )

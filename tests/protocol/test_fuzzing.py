@@ -41,8 +41,8 @@ def samples():
     formula = "y ~ C(a, fallback=1) + cut(x, [-inf, 0, inf]) + poly(z, 2)"
     fit_blocks([create_frame("gamma")], formula, "gamma", where="w > 1", exchanges=exchanges)
     aggregate = Aggregate(
-        sums={"hessian": np.ones((2, 3))},
-        maxima={"x": 1.0},
+        sums=np.ones(6),
+        maxima=[1.0],
         labels={"area": {"A", 2, None}},
         errors=[DataError("null_value", "x", "problem")],
     )

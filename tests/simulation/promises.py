@@ -45,7 +45,7 @@ class ExchangeAudit:
             return
         for entry in list(accepted)[self.checked_count :]:
             require(
-                entry.aggregate.sums["checksum"] == compute_checksum(self.request, entry.ranges),
+                entry.aggregate.sums[0] == compute_checksum(self.request, entry.ranges),
                 "promise 2: a contribution was computed for another request or other rows",
             )
             for block_id, start, stop in entry.ranges:
@@ -71,7 +71,7 @@ class ExchangeAudit:
                 f"the pilot closed with only {row_count} rows",
             )
         else:
-            total = sum(entry.aggregate.sums["checksum"] for entry in contributions)
+            total = sum(entry.aggregate.sums[0] for entry in contributions)
             require(
                 total == compute_checksum(self.request, self.whole_ranges),
                 "promise 4: an exchange closed without every row",

@@ -41,7 +41,7 @@ class SimulatedWorker:
             if not self.has_rows(block_id, start, stop):
                 return TaskFailure(task.token, task.index, block_id, "no such file")
         checksum = compute_checksum(bytes(task.request), task.ranges)
-        aggregate = Aggregate(sums={"checksum": np.array(float(checksum))})
+        aggregate = Aggregate(sums=np.array([float(checksum)]))
         return Contribution(
             task.token, task.index, count_rows(task.ranges), self.seconds_per_task, aggregate
         )

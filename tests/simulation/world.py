@@ -178,7 +178,7 @@ class World:
             job_id=job_id,
             request=request.encode(),
             digest=request,
-            sum_shapes={"checksum": ()},
+            reply_shape=(1, 0),
             accepts_quorum=accepts_quorum,
         )
         self.handle_event(leader, event)

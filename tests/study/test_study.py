@@ -56,8 +56,7 @@ def test_compressed_form_has_the_sums_and_the_sample_of_its_rows():
 
     request = RoundRequest(design, np.linspace(-0.2, 0.2, len(design.parameter_names)), 0.0)
     expected, actual = (block.compute(request).sums for block in blocks)
-    for name, sums in expected.items():
-        assert actual[name] == pytest.approx(sums, rel=1e-9, abs=1e-6)
+    assert actual == pytest.approx(expected, rel=1e-9, abs=1e-6)
 
     sampling = choose_sampling(Settings(sampling_interval=8), len(indices))
     expected, actual = (

@@ -8,10 +8,9 @@ import pytest
 from fewround.columns.operations import get_float_values, get_values
 from fewround.errors import RefusalError
 from fewround.model.design import Design
-from fewround.model.encoding import iterate_encoded_batches
 from fewround.programs.binding import bind_design
 from fewround.protocol.specification import ModelSpecification
-from tests.support.rows import create_source, run_program
+from tests.support.rows import create_source, iterate_encoded_batches, run_program
 
 
 def bind_tables(formula, *tables, frozen=None, exchanges=None, **options):

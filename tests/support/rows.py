@@ -1,19 +1,20 @@
 """Runs statistical programs on in-memory tables, without a cluster."""
 
-import itertools
-
 import pandas as pd
 import pyarrow as pa
+import xxhash
 
 from fewround.columns.construction import convert_column
 from fewround.errors import RefusalError
-from fewround.protocol.aggregate import Aggregate, merge_aggregates
+from fewround.passes.execution import run_request
+from fewround.passes.row_cache import RowCache
+from fewround.passes.sampling import Sampler
+from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.rows import Batch
 from fewround.storage.partitions import create_partition_column
 
 _decode_aggregate = create_decoder(Aggregate).decode
-_block_numbers = itertools.count()
 
 
 class TableSource:
@@ -21,13 +22,13 @@ class TableSource:
 
     def __init__(self, table, block_id, batch_row_count):
         self.row_count = table.num_rows
-        self.memo = {}
+        self.cache = RowCache()
         self.block_id = block_id
         self._table = table
         self._batch_row_count = batch_row_count
         self._columns = {}
 
-    def iterate_batches(self, column_names):
+    def iterate_batches(self, column_names, merges_blocks=True):
         available = self._table.column_names
         for start in range(0, self.row_count, self._batch_row_count):
             row_count = min(self._batch_row_count, self.row_count - start)
@@ -60,7 +61,10 @@ def create_source(table, block_id=None, batch_row_count=2**20):
     """Return a source for a `pyarrow.Table` or a `pandas.DataFrame`."""
     if isinstance(table, pd.DataFrame):
         table = pa.Table.from_pandas(table, preserve_index=False)
-    return TableSource(table, block_id or f"block-{next(_block_numbers)}", batch_row_count)
+    content = f"{table.num_rows} {table.slice(0, 8)}"  # the id seeds the block's sample
+    return TableSource(
+        table, block_id or xxhash.xxh3_64_hexdigest(content.encode()), batch_row_count
+    )
 
 
 def create_partition_source(table, name, text):
@@ -69,6 +73,21 @@ def create_partition_source(table, name, text):
     source = create_source(table.append_column(name, pa.nulls(len(table))))
     source._columns[name, 0] = create_partition_column(text, len(table))
     return source
+
+
+def compute_reply(request, source):
+    return run_request(request, source, source.cache)
+
+
+def iterate_encoded_batches(design, source):
+    return (batch for _, batch in source.cache.iterate_encoded_batches(source, design))
+
+
+def draw_sample(design, sampling, source):
+    sampler = Sampler(design, sampling, source.row_count)
+    for seed, batch in source.cache.iterate_encoded_batches(source, design):
+        sampler.add_batch(batch, seed)
+    return sampler.create_sample()
 
 
 def run_program(program, sources, exchanges=None):
@@ -85,10 +104,10 @@ def run_program(program, sources, exchanges=None):
         if exchanges is not None:
             exchanges.append(exchange)
         request = create_decoder(type(exchange.request)).decode(encode_value(exchange.request))
-        replies = [_decode_aggregate(encode_value(request.compute(source))) for source in sources]
+        replies = [
+            _decode_aggregate(encode_value(compute_reply(request, source))) for source in sources
+        ]
         aggregate = merge_aggregates(replies)
         if aggregate.errors:
             raise DataRefusalError(aggregate.errors)
-        for reply in replies:
-            shapes = {name: array.shape for name, array in reply.sums.items()}
-            assert shapes == dict(request.get_sum_shapes())
+        assert {reply.shape for reply in replies} == {pack_result(request.create_result()).shape}

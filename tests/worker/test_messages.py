@@ -21,15 +21,13 @@ DECODING_ERRORS = (msgspec.DecodeError, ValueError)
 
 
 def create_contribution(value):
-    aggregate = Aggregate(
-        sums={"hessian": np.full((2, 3), value)}, minima={"x": 1.0}, labels={"area": {"A", 2}}
-    )
+    aggregate = Aggregate(sums=np.full(6, value), maxima=[1.0], labels={"area": {"A", 2}})
     return Contribution(Token(1, "job", 2, "digest"), 0, 10, 0.1, aggregate)
 
 
 def test_contribution_round_trips():
     decoded = decode_worker_message(encode_value(create_contribution(0.1)))
-    np.testing.assert_array_equal(decoded.aggregate.sums["hessian"], np.full((2, 3), 0.1))
+    np.testing.assert_array_equal(decoded.aggregate.sums, np.full(6, 0.1))
     assert decoded.aggregate.labels == {"area": {"A", 2}}
 
 

@@ -7,10 +7,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fewround.passes.contract import ColumnRequest
 from fewround.programs.binding import bind_design
-from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import Task, Token, count_rows
+from fewround.protocol.rows import Batch
 from fewround.protocol.specification import ModelSpecification
 from fewround.storage.cache import ColumnCache
 from fewround.worker import runner
@@ -81,13 +82,18 @@ class BlockingReader:
     def iterate_batches(self, dataset, block_id, start, stop, column_names):
         if block_id == "blocked":
             self.is_released.wait(60)
-        yield None
+        yield Batch(block_id, start, stop - start, {}, ())
 
 
-class ReadingRequest:
-    def compute(self, source):
-        list(source.iterate_batches([]))
-        return Aggregate()
+class ReadingRequest(ColumnRequest, frozen=True):
+    def create_result(self):
+        return ()
+
+    def list_columns(self):
+        return []
+
+    def add_batch(self, result, batch):
+        pass
 
 
 @pytest.fixture
@@ -145,7 +151,7 @@ async def test_error_in_merged_small_files_names_its_block(tmp_path):
 async def test_core_stays_reserved_between_the_tasks_of_a_job_of_higher_priority(
     reader, monkeypatch, ending
 ):
-    monkeypatch.setattr(runner, "_PARKING_SECONDS", 60 if ending == "job ends" else 0.01)
+    monkeypatch.setattr(runner, "_RESERVATION_SECONDS", 60 if ending == "job ends" else 0.01)
     task_runner = TaskRunner(reader, core_count=1)
     await task_runner.run_task(create_task("a", priority=1, job_id="urgent"))
     ordinary = asyncio.create_task(task_runner.run_task(create_task("a")))

@@ -9,7 +9,6 @@ import numpy as np
 import pytest
 
 from fewround import passes
-from fewround.passes.encoded_rows import DesignRequest
 from fewround.passes.registry import AnyRequest, compute_protocol_version
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import encode_value
@@ -27,10 +26,7 @@ from fewround.protocol.messages import (
 )
 from fewround.protocol.packing import (
     pack_ranges,
-    pack_shapes,
-    pack_sums,
     unpack_ranges,
-    unpack_sums,
 )
 from fewround.store.revision_file import RevisionFile
 from fewround.worker import session
@@ -79,15 +75,6 @@ async def test_task_packed_for_an_earlier_inventory_is_requested_again():
     assert decode_worker_message(socket.send_bytes.call_args.args[0]) == TaskRequest(token, 3)
 
 
-def test_packed_sums_keep_their_values_and_reveal_another_shape():
-    sums = {"b": np.arange(6.0).reshape(3, 2).T, "a": np.array(7.0), "c": np.zeros((0, 2))}
-    shapes = {name: array.shape for name, array in sums.items()}
-    packed = pack_sums(sums)
-    np.testing.assert_equal(unpack_sums(packed, shapes), sums)
-    assert {name: array.shape for name, array in packed.items()} == pack_shapes(shapes)
-    assert pack_shapes(shapes | {"b": (3, 2)}) != pack_shapes(shapes)
-
-
 def test_inventories_arrive_intact_and_cost_only_their_changes():
     generator, sender, receiver = random.Random(0), InventoryDeltas(), InventoryDeltas()
     files = {f"{index:04d}": FileEntry(f"{index:04d}", f"{index:032x}", 1) for index in range(900)}
@@ -108,7 +95,7 @@ def test_inventories_arrive_intact_and_cost_only_their_changes():
 
 def test_oversized_reply_is_replaced_by_its_reason(monkeypatch):
     monkeypatch.setattr(session, "MAXIMUM_MESSAGE_BYTES", 1000)
-    aggregate = Aggregate(sums={"hessian": np.zeros(200)})
+    aggregate = Aggregate(sums=np.zeros(200))
     content = session.encode_message(Contribution(Token(1, "job", 0, ""), 0, 1, 0.0, aggregate))
     assert decode_worker_message(content).aggregate.errors[0].code == "limit_exceeded"
     inventory = Inventory((FileEntry("a", "0" * 32, 1),) * 100)
@@ -153,9 +140,11 @@ def test_protocol_version_depends_on_every_nested_field():
 
 
 def test_registry_lists_every_request():
-    for module in pkgutil.iter_modules(passes.__path__, "fewround.passes."):
-        importlib.import_module(module.name)
-    defined = {*Request.__subclasses__(), *DesignRequest.__subclasses__()} - {DesignRequest}
-    assert {kind for kind in defined if kind.__module__.startswith("fewround.")} == set(
-        AnyRequest.__args__
-    )
+    defined = {
+        value
+        for entry in pkgutil.iter_modules(passes.__path__, "fewround.passes.")
+        for value in vars(importlib.import_module(entry.name)).values()
+        if isinstance(value, type) and issubclass(value, Request)
+        if value.create_result is not Request.create_result
+    }
+    assert defined == set(AnyRequest.__args__)

@@ -16,10 +16,10 @@ from fewround.coordinator.driver import Driver
 from fewround.coordinator.programs import Document, advance_program
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
+from fewround.protocol.aggregate import NO_SUMS, pack_result
 from fewround.protocol.api import JobStatus, Progress
 from fewround.protocol.codec import encode_value
 from fewround.protocol.exchange import Exchange, Program
-from fewround.protocol.packing import pack_shapes
 from fewround.protocol.tokens import compute_estimate_digest
 
 _MAXIMUM_TASK_REQUEST_BYTES = MAXIMUM_MESSAGE_BYTES * 7 // 8  # the rest is for row ranges
@@ -62,7 +62,7 @@ class Execution:
     async def _run_program(self) -> Document:
         job, snapshot = self._job, self._job.snapshot
         started_at, start_time = time.time(), time.perf_counter()
-        step = await asyncio.to_thread(advance_program, self._program, None, {}, snapshot)
+        step = await asyncio.to_thread(advance_program, self._program, None, snapshot)
         start = await self._driver.wait_for_start(job.job_id)
         holders = {
             "name": "holders",
@@ -77,12 +77,9 @@ class Execution:
         while isinstance(step, Exchange):
             records.append(await self._run_exchange(step))
             aggregates = [entry.aggregate for entry in records[-1].closure.contributions]
-            shapes = step.request.get_sum_shapes()
-            step = await asyncio.to_thread(
-                advance_program, self._program, aggregates, shapes, snapshot
-            )
+            step = await asyncio.to_thread(advance_program, self._program, aggregates, snapshot)
             for aggregate in aggregates:
-                aggregate.sums.clear()  # the records outlive the arrays, which can be large
+                aggregate.sums = NO_SUMS  # the records outlive the arrays, which can be large
 
         exchanges, rounds = describe_exchanges(records, snapshot)
         manifest: dict[str, Any] = {
@@ -122,7 +119,7 @@ class Execution:
                 job_id=job_id,
                 request=request,
                 digest=f"{xxhash.xxh3_64_hexdigest(request)}/{estimate_digest}",
-                sum_shapes=pack_shapes(exchange.request.get_sum_shapes()),
+                reply_shape=pack_result(exchange.request.create_result()).shape,
                 accepts_quorum=exchange.accepts_quorum,
             )
         )

@@ -12,7 +12,6 @@ from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates
 from fewround.protocol.api import AnySubmission, EvaluationSubmission, FitSubmission
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange, Program
-from fewround.protocol.packing import Shapes, unpack_sums
 
 # The code of a refusal with several kinds of error is the first of these that occurs.
 _CODE_ORDER: tuple[ReasonCode, ...] = ("invalid_model", "limit_exceeded", "null_value")
@@ -41,16 +40,15 @@ def create_program(submission: AnySubmission, fits: Mapping[str, Document]) -> P
 
 
 def advance_program(
-    program: Program, aggregates: Sequence[Aggregate] | None, shapes: Shapes, snapshot: Snapshot
+    program: Program, aggregates: Sequence[Aggregate] | None, snapshot: Snapshot
 ) -> Exchange | Document:
     """Resume `program` with the sum of the packed `aggregates`, or start it if they are None."""
     try:
         if aggregates is None:
             return next(program)
-        if errors := [error for aggregate in aggregates for error in aggregate.errors]:
-            raise _describe_data_errors(errors, snapshot)
         merged = merge_aggregates(aggregates)
-        merged.sums = unpack_sums(merged.sums, shapes)
+        if merged.errors:
+            raise _describe_data_errors(merged.errors, snapshot)
         return program.send(merged)
     except StopIteration as stop:
         document: Document = stop.value

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -95,32 +95,65 @@ class _Pass(NamedTuple):
     totals: FloatArray  # a row of `TOTAL_COUNT` for the model, and one for the null model
 
 
+class SumsAccumulator:
+    """Adds batches, of about `row_count` rows in all, to the tables of one layout.
+
+    `with_expected` requests `Sums.expected_hessian`, and `null_intercept` requests `Sums.null`.
+    Without `with_hessian` it takes about half the time, and only `compute_gradient` is valid.
+    An estimate that overflows gives non-finite sums.
+    """
+
+    def __init__(
+        self,
+        design: Design,
+        family: Family,
+        estimate: FloatArray,
+        row_count: int | None,
+        *,
+        with_hessian: bool = True,
+        with_expected: bool = False,
+        null_intercept: float | None = None,
+    ) -> None:
+        self._layout = layout = get_layout(design, row_count)
+        self._with_expected = with_expected
+        self._row_count = 0
+        copy_count, tables = 0, np.zeros((1, layout.effect_count))
+        if with_hessian:
+            copy_count = 2 if with_expected and not family.is_canonical else 1
+            tables = allocate_aligned(copy_count * layout.table_size).reshape(copy_count, -1)
+        self._state = _start_pass(layout, family, estimate, copy_count, tables, null_intercept)
+
+    def add_batch(self, batch: EncodedBatch) -> None:
+        roles = (batch.response, batch.exposure, batch.offset, batch.weights)
+        descriptors, _arrays = describe_batch(self._layout, batch, roles)
+        if not _accumulate_batch(self._layout.plan, self._state, descriptors, int(batch.row_count)):
+            raise ValueError(INVALID_LEVEL_MESSAGE)
+        self._row_count += batch.row_count
+
+    def compute_sums(self) -> Sums:
+        expansions = [expand_tables(self._layout, copy) for copy in self._state.tables]
+        gradient, hessian = expansions[0]
+        expected = expansions[-1][1] if self._with_expected else None
+        (_, _, deviance, pearson), null_totals = self._state.totals.tolist()
+        null = NullSums(*null_totals[:3]) if len(self._state.null_estimate) else None
+        return Sums(self._row_count, gradient, hessian, expected, deviance, pearson, null)
+
+    def compute_gradient(self) -> FloatArray:
+        layout = self._layout
+        scores = self._state.tables[0].take(layout.effect_indices)
+        gradient = np.bincount(layout.effect_parameters, scores, layout.parameter_count)
+        return np.asarray(gradient, np.float64)
+
+
 def compute_sums(
     design: Design,
     family: Family,
     estimate: FloatArray,
     batches: Iterable[EncodedBatch],
-    *,
-    row_count: int | None = None,
-    with_expected: bool = False,
-    null_intercept: float | None = None,
+    **options: Any,
 ) -> Sums:
-    """Sum over the rows of `batches`. An estimate that overflows gives non-finite sums.
-
-    `row_count` is the approximate number of rows in an iterator; it only selects the layout.
-    `with_expected` requests `Sums.expected_hessian`, and `null_intercept` requests `Sums.null`.
-    """
-    layout = _choose_layout(design, batches, row_count)
-    copy_count = 2 if with_expected and not family.is_canonical else 1
-    tables = allocate_aligned(copy_count * layout.table_size).reshape(copy_count, -1)
-    state = _start_pass(layout, family, estimate, copy_count, tables, null_intercept)
-    row_count = _accumulate_batches(layout, state, batches)
-    expansions = [expand_tables(layout, copy) for copy in tables]
-    gradient, hessian = expansions[0]
-    expected = expansions[-1][1] if with_expected else None
-    (_, _, deviance, pearson), null_totals = state.totals.tolist()
-    null = None if null_intercept is None else NullSums(*null_totals[:3])
-    return Sums(row_count, gradient, hessian, expected, deviance, pearson, null)
+    """Sum over the rows of `batches`. `options` are those of `SumsAccumulator`."""
+    return _add_batches(design, family, estimate, batches, **options).compute_sums()
 
 
 def compute_gradient(
@@ -128,36 +161,27 @@ def compute_gradient(
     family: Family,
     estimate: FloatArray,
     batches: Iterable[EncodedBatch],
-    *,
     row_count: int | None = None,
 ) -> FloatArray:
-    """Return `Sums.gradient` alone, in about half the time of `compute_sums`."""
-    layout = _choose_layout(design, batches, row_count)
-    tables = np.zeros((1, layout.effect_count))
-    _accumulate_batches(layout, _start_pass(layout, family, estimate, 0, tables, None), batches)
-    scores = tables[0].take(layout.effect_indices)
-    gradient = np.bincount(layout.effect_parameters, scores, layout.parameter_count)
-    return np.asarray(gradient, np.float64)
+    """Return `Sums.gradient` alone."""
+    sums = _add_batches(design, family, estimate, batches, row_count, with_hessian=False)
+    return sums.compute_gradient()
 
 
-def _choose_layout(
-    design: Design, batches: Iterable[EncodedBatch], row_count: int | None
-) -> Layout:
+def _add_batches(
+    design: Design,
+    family: Family,
+    estimate: FloatArray,
+    batches: Iterable[EncodedBatch],
+    row_count: int | None = None,
+    **options: Any,
+) -> SumsAccumulator:
     if isinstance(batches, Sequence):
         row_count = sum(batch.row_count for batch in batches)
-    return get_layout(design, row_count)
-
-
-def _accumulate_batches(layout: Layout, state: _Pass, batches: Iterable[EncodedBatch]) -> int:
-    """Add `batches` to `state`, and return their row count."""
-    row_count = 0
+    accumulator = SumsAccumulator(design, family, estimate, row_count, **options)
     for batch in batches:
-        roles = (batch.response, batch.exposure, batch.offset, batch.weights)
-        descriptors, _arrays = describe_batch(layout, batch, roles)
-        if not _accumulate_batch(layout.plan, state, descriptors, int(batch.row_count)):
-            raise ValueError(INVALID_LEVEL_MESSAGE)
-        row_count += batch.row_count
-    return row_count
+        accumulator.add_batch(batch)
+    return accumulator
 
 
 def _start_pass(

@@ -1,10 +1,7 @@
 """Conversion of batches to the columns that kernels read. Plain columns are not copied."""
 
-import threading
-import weakref
 from collections import Counter
-from collections.abc import Iterator, Sequence
-from typing import Any, ClassVar
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -18,16 +15,13 @@ from fewround.columns.operations import (
     index_column,
     is_entirely_null,
 )
-from fewround.errors import RefusalError, abbreviate_names
+from fewround.errors import abbreviate_names
 from fewround.model.design import Design, EncodedBatch, Factor, Input
 from fewround.model.families import get_family
 from fewround.model.selection import ColumnPlan, Selection
 from fewround.protocol.aggregate import DataError
-from fewround.protocol.rows import Batch, Column, RowSource
+from fewround.protocol.rows import Batch, Column
 
-_MEMO_BYTES = 128 * 2**20  # for the process
-_SMALL_BATCH_ROW_COUNT = 2**14  # fixed costs exceed the kernel's time for fewer rows
-_COLUMN_OVERHEAD_BYTES = 400
 _NO_ROWS = Column("integer", np.zeros(0, np.uint8))
 
 
@@ -53,11 +47,9 @@ class Encoder:
         self._plan = ColumnPlan(design.roles, expressions)
         self.column_names = self._plan.names
 
-    def encode(
-        self, batch: Batch, memo: dict[Any, Any] | None = None
-    ) -> tuple[EncodedBatch, list[DataError]]:
+    def encode(self, batch: Batch) -> tuple[EncodedBatch, list[DataError]]:
         """Return the selected rows, or no rows and every error."""
-        selection = Selection(batch, self._plan, self._checks_values, memo)
+        selection = Selection(batch, self._plan, self._checks_values)
         if selection.row_count:
             factors = [factor.encode(selection) for factor in self._factors]
             variables = [selection.evaluate_number(item) for item in self._variables]
@@ -153,59 +145,3 @@ class _FactorEncoder:
 def create_scoring_design(design: Design) -> Design:
     """Return `design` for rows to be scored: all are selected, and their response is zero."""
     return replace(design, roles=replace(design.roles, response=None, weights=None, where=None))
-
-
-def iterate_encoded_batches(design: Design, source: RowSource) -> Iterator[EncodedBatch]:
-    """Yield the selected rows of the snapshot to which `design` was bound, in non-empty batches.
-
-    Blocks are immutable and binding has validated them, so their values are not checked again.
-    """
-    key = (_BatchMemo, design.factors, design.variables, design.roles)
-    if key in source.memo:
-        for encoded in source.memo[key].batches:
-            source.check_interrupt()
-            yield encoded
-        return
-    encoder = Encoder(design, checks_values=False)
-    memo: _BatchMemo | None = _BatchMemo()
-    for batch in source.iterate_batches(encoder.column_names):
-        encoded, errors = encoder.encode(batch, source.memo)
-        if errors:
-            raise RefusalError(errors[0].code, errors[0].problem, [errors[0].column])
-        if not encoded.row_count:
-            continue
-        is_costly = design.roles.where or batch.row_count < _SMALL_BATCH_ROW_COUNT
-        if not (memo and is_costly and memo.add_batch(encoded)):
-            memo = None
-        yield encoded
-    if memo:
-        source.memo[key] = memo
-
-
-class _BatchMemo:
-    """The encoded rows of a source that is costly to encode: filtered, or in small batches."""
-
-    _instances: ClassVar["weakref.WeakSet[_BatchMemo]"] = weakref.WeakSet()
-    _lock = threading.Lock()
-
-    def __init__(self) -> None:
-        self.batches: list[EncodedBatch] = []
-        self._byte_count = 0
-
-    def add_batch(self, batch: EncodedBatch) -> bool:
-        """Return whether the memos of all threads and jobs are still within their limit."""
-        self.batches.append(batch)
-        self._byte_count += _count_bytes(batch)
-        with self._lock:
-            self._instances.add(self)
-            return sum(memo._byte_count for memo in self._instances) <= _MEMO_BYTES
-
-
-def _count_bytes(batch: EncodedBatch) -> int:
-    roles = filter(None, (batch.response, batch.exposure, batch.offset, batch.weights))
-    return sum(
-        column.values.nbytes
-        + (0 if column.dictionary is None else column.dictionary.nbytes)
-        + _COLUMN_OVERHEAD_BYTES
-        for column in (*batch.factors, *batch.variables, *roles)
-    )

@@ -67,14 +67,7 @@ class ColumnPlan:
 class Selection:
     """Evaluates inputs on the selected rows. A method that returns None has recorded an error."""
 
-    def __init__(
-        self,
-        batch: Batch,
-        plan: ColumnPlan,
-        checks_values: bool = True,
-        memo: dict[Any, Any] | None = None,
-    ) -> None:
-        """`memo` is that of the batch's source. It keeps the outcome of `where`, a bit per row."""
+    def __init__(self, batch: Batch, plan: ColumnPlan, checks_values: bool = True) -> None:
         self.errors: list[DataError] = []
         self.mistyped_columns: set[str] = set()
         self.row_count = batch.row_count
@@ -84,7 +77,7 @@ class Selection:
         self._unusable_names: set[str] = set()
         row_indices = None
         if plan.roles.where is not None:
-            is_selected = self._select_rows(batch, plan, {} if memo is None else memo)
+            is_selected = self._select_rows(batch, plan)
             row_indices = find_true_indices(is_selected)
             self.row_count = len(row_indices)
         if self.row_count:  # excluded rows may even lack a column
@@ -126,18 +119,16 @@ class Selection:
                 "invalid_model", name, f"There is no column {name!r}.{remedy}", self.row_count
             )
 
-    def _select_rows(
-        self, batch: Batch, plan: ColumnPlan, memo: dict[Any, Any]
-    ) -> NDArray[np.bool_]:
+    def _select_rows(self, batch: Batch, plan: ColumnPlan) -> NDArray[np.bool_]:
         where = plan.roles.where
         assert where is not None
-        key = (where, plan.roles.text_columns, batch.block_id, batch.start, batch.row_count)
-        if key in memo:
-            return np.unpackbits(memo[key], count=batch.row_count).view(np.bool_)
+        key = (where, plan.roles.text_columns)
+        if key in batch.masks:
+            return np.unpackbits(batch.masks[key], count=batch.row_count).view(np.bool_)
         self._columns = self._read_columns(batch, plan, plan.condition_names)
         is_selected = self._evaluate_condition(where)
         if not self.errors:
-            memo[key] = np.packbits(is_selected)
+            batch.masks[key] = np.packbits(is_selected)
         return is_selected
 
     def _evaluate_condition(self, where: Input) -> NDArray[np.bool_]:

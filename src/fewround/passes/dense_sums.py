@@ -4,16 +4,17 @@ It shares the decoding and encoding of rows with the fit, and nothing after them
 are deliberately written a second time, from the variance functions.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
 from fewround.model.design import Design, EncodedBatch
-from fewround.model.encoding import iterate_encoded_batches
-from fewround.protocol.aggregate import Aggregate, FloatArray
-from fewround.protocol.exchange import Request
-from fewround.protocol.rows import Column, RowSource
+from fewround.passes.contract import DesignRequest
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.rows import Column
 from fewround.protocol.specification import ModelSpecification
 
 CHUNK_ROW_COUNT = 2**14  # with shorter NumPy calls, threads mostly wait for the interpreter lock
@@ -53,31 +54,43 @@ class _DenseMatrix:
         return product
 
 
-class DenseSumsRequest(Request, frozen=True):
+@dataclass(slots=True)
+class DenseSums:
+    score: FloatArray
+    observed: FloatArray
+    expected: FloatArray | None  # None if it equals `observed`
+    row_count: int = 0
+    observation_count: int = 0
+    deviance: float = 0.0
+    pearson: float = 0.0
+
+
+class DenseSumsRequest(DesignRequest[DenseSums], frozen=True):
     """The sums at `estimate`, in working parameters."""
 
-    design: Design
     estimate: FloatArray
 
-    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
-        size = len(self.design.parameter_names)
-        shapes = {"score": (size,), "observed": (size, size), "totals": (4,)}
-        if self.design.specification.family not in CANONICAL_FAMILIES:
-            shapes["expected"] = (size, size)
-        return shapes
+    def create_result(self) -> DenseSums:
+        size = len(self.estimate)
+        is_canonical = self.design.specification.family in CANONICAL_FAMILIES
+        expected = None if is_canonical else np.zeros((size, size))
+        return DenseSums(np.zeros(size), np.zeros((size, size)), expected)
 
-    def compute(self, source: RowSource) -> Aggregate:
-        sums = {name: np.zeros(shape) for name, shape in self.get_sum_shapes().items()}
+    @contextmanager
+    def accumulate(
+        self, result: DenseSums, row_count: int
+    ) -> Iterator[Callable[[EncodedBatch], None]]:
         matrix = _DenseMatrix(self.design)
-        with np.errstate(all="ignore"):  # the caller refuses sums that are not finite
-            for batch in iterate_encoded_batches(self.design, source):
-                for start in range(0, batch.row_count, CHUNK_ROW_COUNT):
-                    stop = min(start + CHUNK_ROW_COUNT, batch.row_count)
-                    self._add_chunk(sums, matrix, batch, slice(start, stop))
-        return Aggregate(sums=sums)
+
+        def add_batch(batch: EncodedBatch) -> None:
+            for start in range(0, batch.row_count, CHUNK_ROW_COUNT):
+                stop = min(start + CHUNK_ROW_COUNT, batch.row_count)
+                self._add_chunk(result, matrix, batch, slice(start, stop))
+
+        yield add_batch
 
     def _add_chunk(
-        self, sums: dict[str, FloatArray], matrix: _DenseMatrix, batch: EncodedBatch, rows: slice
+        self, sums: DenseSums, matrix: _DenseMatrix, batch: EncodedBatch, rows: slice
     ) -> None:
         size = len(self.estimate)
         entries = list(self._iterate_terms(batch, rows))
@@ -92,17 +105,19 @@ class DenseSumsRequest(Request, frozen=True):
         score, observed, expected, deviance, pearson = _evaluate_rows(
             self.design.specification, response, predictor
         )
-        counts = (len(weights), int(np.count_nonzero(exposure)))
-        sums["totals"] += (*counts, weights @ deviance, weights @ pearson)
-        if "expected" in sums:
+        sums.row_count += len(weights)
+        sums.observation_count += int(np.count_nonzero(exposure))
+        sums.deviance += weights @ deviance
+        sums.pearson += weights @ pearson
+        if sums.expected is not None:
             product = matrix.multiply(entries, np.sqrt(weights * expected))
-            sums["expected"] += product[:size, :size]
+            sums.expected += product[:size, :size]
         # With the working residual as one more column, the same product also gives the score.
         roots = np.sqrt(weights * observed)
         residuals = np.where(roots > 0, score / observed, 0.0)
         product = matrix.multiply([*entries, (size + 1, residuals)], roots)
-        sums["observed"] += product[:size, :size]
-        sums["score"] += product[:size, size + 1]
+        sums.observed += product[:size, :size]
+        sums.score += product[:size, size + 1]
 
     def _iterate_terms(self, batch: EncodedBatch, rows: slice) -> Iterator[Entry]:
         for term in self.design.terms:

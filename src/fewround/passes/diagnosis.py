@@ -1,6 +1,6 @@
 """The exact cross products and cell counts that explain a refusal."""
 
-from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -12,46 +12,43 @@ from fewround.model.matrices import (
     pack_triangle,
 )
 from fewround.model.predictor_bounds import IndexArray
+from fewround.passes.contract import DesignRequest
 from fewround.passes.encoded_rows import (
-    DesignRequest,
     compute_cross_products,
     count_sides,
     find_informative_rows,
     find_sides,
 )
-from fewround.protocol.aggregate import Aggregate
-from fewround.protocol.rows import RowSource
+from fewround.protocol.aggregate import FloatArray
 
 
-class DiagnosisRequest(DesignRequest, frozen=True):
-    """Returns X'X, and per cell of each indicator term the number of rows, in all and by side."""
+@dataclass(slots=True)
+class DiagnosisResult:
+    gram: FloatArray  # X'X, as a packed triangle
+    cell_counts: FloatArray  # the rows in each cell of the indicator terms: all, then by side
+    side_counts: FloatArray
 
-    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
+
+class DiagnosisRequest(DesignRequest[DiagnosisResult], frozen=True):
+    def create_result(self) -> DiagnosisResult:
         side_count = count_sides(get_family(self.design.specification))
         cell_count = sum(len(term.parameter_indices) for term in list_indicator_terms(self.design))
-        return {
-            "gram": get_triangle_shape(len(self.design.parameter_names)),
-            "cell_counts": (1 + side_count, cell_count),
-            "side_counts": (side_count,),
-        }
+        gram = np.zeros(get_triangle_shape(len(self.design.parameter_names)))
+        return DiagnosisResult(gram, np.zeros((1 + side_count, cell_count)), np.zeros(side_count))
 
-    def aggregate_rows(self, source: RowSource, batches: Iterator[EncodedBatch]) -> Aggregate:
-        family = get_family(self.design.specification)
-        sums = {name: np.zeros(shape) for name, shape in self.get_sum_shapes().items()}
-        for batch in batches:
-            weights = find_informative_rows(batch).astype(np.float64)
-            products = compute_cross_products(self.design, batch, weights, weights)
-            sums["gram"] += pack_triangle(products.hessian)
-            sides = find_sides(family, batch)
-            sums["side_counts"] += [np.count_nonzero(side) for side in sides]
-            start = 0
-            for term in list_indicator_terms(self.design):
-                cells, size = self._find_cells(term, batch), len(term.parameter_indices)
-                counts = sums["cell_counts"][:, start : start + size]
-                counts[0] += np.bincount(cells, weights, size)
-                counts[1:] += [np.bincount(cells[side], minlength=size) for side in sides]
-                start += size
-        return Aggregate(sums=sums)
+    def add_batch(self, result: DiagnosisResult, batch: EncodedBatch) -> None:
+        weights = find_informative_rows(batch).astype(np.float64)
+        products = compute_cross_products(self.design, batch, weights, weights)
+        result.gram += pack_triangle(products.hessian)
+        sides = find_sides(get_family(self.design.specification), batch)
+        result.side_counts += [np.count_nonzero(side) for side in sides]
+        start = 0
+        for term in list_indicator_terms(self.design):
+            cells, size = self._find_cells(term, batch), len(term.parameter_indices)
+            counts = result.cell_counts[:, start : start + size]
+            counts[0] += np.bincount(cells, weights, size)
+            counts[1:] += [np.bincount(cells[side], minlength=size) for side in sides]
+            start += size
 
     def _find_cells(self, term: Term, batch: EncodedBatch) -> IndexArray:
         cells = np.zeros(batch.row_count, dtype=np.intp)

@@ -1,6 +1,6 @@
-"""What the estimator's requests share: encoded rows, and simple statistics of them."""
+"""Simple statistics of encoded rows, which several passes share."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import replace
 
 import numpy as np
@@ -11,26 +11,9 @@ from fewround.columns.operations import get_values
 from fewround.kernels.selection import can_be_zero
 from fewround.kernels.sums import Sums, compute_gradient, compute_sums
 from fewround.model.design import Design, EncodedBatch, Term
-from fewround.model.encoding import iterate_encoded_batches
 from fewround.model.families import FAMILIES_BY_NAME, Family
-from fewround.protocol.aggregate import Aggregate, FloatArray
-from fewround.protocol.exchange import Request
-from fewround.protocol.rows import Column, RowSource
-
-
-class DesignRequest(Request, frozen=True):
-    """A computation over the encoded rows of a design."""
-
-    design: Design
-
-    def compute(self, source: RowSource) -> Aggregate:
-        # An overflow is an outcome that each request handles, not a fault.
-        with np.errstate(all="ignore"):
-            return self.aggregate_rows(source, iterate_encoded_batches(self.design, source))
-
-    def aggregate_rows(self, source: RowSource, batches: Iterator[EncodedBatch]) -> Aggregate:
-        """Return the aggregate of `batches`: the selected rows of `source`, read lazily."""
-        raise NotImplementedError
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.rows import Column
 
 
 def create_null_design(design: Design) -> Design:
@@ -118,11 +101,3 @@ def compute_column_sums(design: Design, batch: EncodedBatch, values: FloatArray)
 def are_finite(arrays: Iterable[FloatArray]) -> bool:
     """Return whether `arrays` are small enough that a sum over all workers is finite."""
     return all(array.min() > -1e300 and array.max() < 1e300 for array in arrays)
-
-
-def replace_overflow(sums: dict[str, FloatArray]) -> dict[str, FloatArray]:
-    """Return `sums` with an "overflow_count" of 0, or zeros with a count of 1."""
-    if are_finite(sums.values()):
-        return sums | {"overflow_count": np.zeros(1)}
-    zeros = {name: np.zeros_like(array) for name, array in sums.items()}
-    return zeros | {"overflow_count": np.ones(1)}

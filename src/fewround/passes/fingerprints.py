@@ -1,46 +1,45 @@
 """A hash of a set of rows that does not depend on their order, their files or their encoding."""
 
-from collections import Counter
-from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import ClassVar
 
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from fewround.protocol.aggregate import Aggregate, DataError
-from fewround.protocol.exchange import Request
-from fewround.protocol.rows import MERGED_ID_PREFIX, Batch, Column, RowSource
+from fewround.passes.contract import ColumnRequest
+from fewround.protocol.aggregate import Aggregate, Label, unpack_result
+from fewround.protocol.rows import Batch, Column
 
 FINGERPRINT_MODULUS = 2**64
 
 Hashes = NDArray[np.uint64]
 
 
-class FingerprintRequest(Request, frozen=True):
-    """Sums the hashes of each block's rows, as the label "FIRST_ROW:SUM" under the block's id."""
+@dataclass(slots=True)
+class Fingerprints:
+    batch_sums: dict[str, set[Label]] = field(default_factory=dict)  # "FIRST_ROW:SUM" by block id
 
-    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
-        return {}
 
-    def compute(self, source: RowSource) -> Aggregate:
-        names: set[str] = set()
-        for batch in source.iterate_batches([]):
-            if batch.block_id.startswith(MERGED_ID_PREFIX):  # the worker repeats without merging
-                return Aggregate(errors=[DataError("invalid_value", "", "", batch.block_id)])
-            names.update(batch.column_names)
-        first_rows: dict[str, int] = {}
-        sums: Counter[str] = Counter()
-        for batch in source.iterate_batches(sorted(names)):
-            first_rows.setdefault(batch.block_id, batch.start)
-            sums[batch.block_id] += int(_hash_rows(batch).sum())
-        return Aggregate(labels={key: {f"{first_rows[key]}:{sums[key]}"} for key in sums})
+class FingerprintRequest(ColumnRequest[Fingerprints], frozen=True):
+    merges_blocks: ClassVar[bool] = False
+
+    def create_result(self) -> Fingerprints:
+        return Fingerprints()
+
+    def list_columns(self) -> None:
+        return None
+
+    def add_batch(self, result: Fingerprints, batch: Batch) -> None:
+        label = f"{batch.start}:{_hash_rows(batch).sum()}"
+        result.batch_sums.setdefault(batch.block_id, set()).add(label)
 
 
 def read_fingerprints(aggregate: Aggregate) -> dict[str, int]:
     """Return each block's fingerprint. Fingerprints add up modulo `FINGERPRINT_MODULUS`."""
     return {
         block_id: sum(int(str(label).partition(":")[2]) for label in labels) % FINGERPRINT_MODULUS
-        for block_id, labels in aggregate.labels.items()
+        for block_id, labels in unpack_result(aggregate, Fingerprints()).batch_sums.items()
     }
 
 

@@ -2,8 +2,10 @@
 
 import itertools
 import math
-from collections.abc import Container, Mapping, Sequence
-from typing import Any, Literal
+from collections.abc import Callable, Container, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from typing import Literal
 
 import numpy as np
 from msgspec import Struct
@@ -21,13 +23,12 @@ from fewround.columns.operations import (
 )
 from fewround.expressions.nodes import list_columns, resolve_alternatives
 from fewround.limits import MAXIMUM_LABEL_LENGTH, MAXIMUM_LEVEL_COUNT
-from fewround.model.design import Design, Input, Roles
-from fewround.model.encoding import iterate_encoded_batches
+from fewround.model.design import EncodedBatch, Input, Roles
 from fewround.model.families import get_family
 from fewround.model.selection import ColumnPlan, Selection
-from fewround.protocol.aggregate import Aggregate, DataError, Label
-from fewround.protocol.exchange import Request
-from fewround.protocol.rows import Batch, Column, RowSource
+from fewround.passes.contract import ColumnRequest, DesignRequest
+from fewround.protocol.aggregate import DataError, FloatArray, Label, Range
+from fewround.protocol.rows import Batch, Column
 from fewround.protocol.specification import ModelSpecification
 
 _SAMPLE_ROW_COUNT = 256  # per batch; only centres and scales, which no result depends on, use it
@@ -52,12 +53,27 @@ def resolve_roles(roles: Roles, column_names: Container[str]) -> Roles:
     return replace(roles, **resolved)
 
 
-class LevelsRequest(Request, frozen=True):
-    """Validates the selected rows and summarizes each probe, under its index `i`.
+@dataclass(slots=True)
+class ProbeSummary:
+    levels: set[Label] = field(default_factory=set)  # of a factor, with None for null
+    kinds: set[Label] = field(default_factory=set)
+    extremes: Range = field(default_factory=Range)  # of a number
+    total: float = 0.0  # this and `square_total` are estimates
+    square_total: float = 0.0
 
-    sums     "rows": selected and excluded; "moments": estimated sums of values and of squares
-    extremes "i"
-    labels   "levels:i", with None for null; "kinds:i"; "column:NAME": its kinds, or "absent"
+
+@dataclass(slots=True)
+class LevelsResult:
+    probes: tuple[ProbeSummary, ...]
+    selected_row_count: int = 0
+    excluded_row_count: int = 0
+    # By column: its kinds, "absent", "null", "partition" for an integer directory, or "deferred".
+    column_kinds: dict[str, set[Label]] = field(default_factory=dict)
+    errors: list[DataError] = field(default_factory=list)
+
+
+class LevelsRequest(ColumnRequest[LevelsResult], frozen=True):
+    """Validates the selected rows and summarizes each probe.
 
     Whether a partition value such as `12` is text depends on the other blocks. With
     `defers_type_errors`, a type error in such a column adds the kind "deferred" instead.
@@ -68,29 +84,30 @@ class LevelsRequest(Request, frozen=True):
     probes: tuple[Probe, ...]
     defers_type_errors: bool
 
-    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
-        return {"rows": (2,), "moments": (len(self.probes), 2)}
+    def create_result(self) -> LevelsResult:
+        return LevelsResult(tuple(ProbeSummary() for _ in self.probes))
 
-    def compute(self, source: RowSource) -> Aggregate:
-        summary = _Summary(self)
-        for batch in source.iterate_batches(summary.column_names):
-            summary.add_batch(batch, source.memo)
-        return summary.finish()
+    def list_columns(self) -> list[str]:
+        return ColumnPlan(self.roles, [probe.input.expression for probe in self.probes]).names
+
+    @contextmanager
+    def accumulate(self, result: LevelsResult, row_count: int) -> Iterator[Callable[[Batch], None]]:
+        yield _Validator(self, result).add_batch
+        row_counts: dict[DataError, int] = {}  # each block's batches are added up
+        for error in result.errors:
+            key = replace(error, row_count=0)
+            row_counts[key] = row_counts.get(key, 0) + error.row_count
+        result.errors = [replace(key, row_count=count) for key, count in row_counts.items()]
 
 
-class _Summary:
-    def __init__(self, request: LevelsRequest) -> None:
+class _Validator:
+    def __init__(self, request: LevelsRequest, result: LevelsResult) -> None:
         self._request = request
+        self._result = result
         self._family = get_family(request.specification)
         self._plans: dict[frozenset[str], tuple[ColumnPlan, list[Input]]] = {}
-        self._sums = {name: np.zeros(shape) for name, shape in request.get_sum_shapes().items()}
-        self._aggregate = Aggregate(sums=self._sums)
-        self._column_kinds: set[tuple[str, str]] = set()
-        self._levels: list[set[Label]] = [set() for _ in request.probes]
-        self._kinds: list[set[Label]] = [set() for _ in request.probes]
         self._oversized: set[int] = set()
-        expressions = [probe.input.expression for probe in request.probes]
-        self.column_names = ColumnPlan(request.roles, expressions).names
+        self._column_names = request.list_columns()
 
     def _get_plan(self, batch: Batch) -> tuple[ColumnPlan, list[Input]]:
         key = frozenset(batch.columns)
@@ -103,37 +120,40 @@ class _Summary:
             self._plans[key] = ColumnPlan(roles, [item.expression for item in inputs]), inputs
         return self._plans[key]
 
-    def add_batch(self, batch: Batch, memo: dict[Any, Any]) -> None:
+    def add_batch(self, batch: Batch) -> None:
         plan, inputs = self._get_plan(batch)
-        selection = Selection(batch, plan, memo=memo)
-        self._sums["rows"] += (selection.row_count, batch.row_count - selection.row_count)
+        selection = Selection(batch, plan)
+        self._result.selected_row_count += selection.row_count
+        self._result.excluded_row_count += batch.row_count - selection.row_count
         if selection.row_count:
             selection.evaluate_roles(plan.roles, self._family)
             for index, item in enumerate(inputs):
                 self._add_probe(selection, index, item)
         partition_names = self._add_column_kinds(
-            batch, self.column_names if selection.row_count else plan.condition_names
+            batch, self._column_names if selection.row_count else plan.condition_names
         )
         deferred = (partition_names & selection.mistyped_columns) - set(plan.roles.text_columns)
         if deferred and self._request.defers_type_errors:
-            self._column_kinds.update((name, "deferred") for name in deferred)
+            for name in deferred:
+                self._add_kind(name, "deferred")
         else:
-            self._aggregate.errors += selection.errors
+            self._result.errors += selection.errors
+
+    def _add_kind(self, name: str, kind: str) -> None:
+        self._result.column_kinds.setdefault(name, set()).add(kind)
 
     def _add_column_kinds(self, batch: Batch, names: Sequence[str]) -> set[str]:
         """Record the kinds of `names` and of partition columns. Return the integer partitions."""
         for name in names:
             column = batch.columns.get(name)
             if column is None:
-                self._column_kinds.add((name, "absent"))
+                self._add_kind(name, "absent")
             elif not column.is_partition:
-                self._column_kinds.add((name, "null" if is_entirely_null(column) else column.kind))
+                self._add_kind(name, "null" if is_entirely_null(column) else column.kind)
         partition_names = set()
         for name, column in batch.columns.items():
             if column.is_partition and not is_entirely_null(column):
-                self._column_kinds.add(
-                    (name, "partition" if column.kind == "integer" else "string")
-                )
+                self._add_kind(name, "partition" if column.kind == "integer" else "string")
                 if column.kind == "integer":
                     partition_names.add(name)
         return partition_names
@@ -144,10 +164,10 @@ class _Summary:
         if column is None:
             return
         if column.nulls is not None:
-            self._levels[index].add(None)
+            self._result.probes[index].levels.add(None)
             if is_entirely_null(column):
                 return
-        self._kinds[index].add(column.kind)
+        self._result.probes[index].kinds.add(column.kind)
         if probe.kind == "factor" or (probe.kind == "inferred" and column.kind == "string"):
             self._add_levels(selection, index, item, column)
         elif (column := selection.check_number(item, column)) and not selection.errors:
@@ -161,7 +181,7 @@ class _Summary:
         if len(entries) > MAXIMUM_LEVEL_COUNT:  # many entries can have the same label
             distinct = itertools.islice(set(entries.tolist()), MAXIMUM_LEVEL_COUNT + 1)
             entries = np.array(list(distinct), entries.dtype)
-        levels = self._levels[index]
+        levels = self._result.probes[index].levels
         added = set(convert_to_labels(column.kind, entries)) - levels
         if not added:
             return
@@ -179,37 +199,18 @@ class _Summary:
     def _refuse_levels(self, index: int, item: Input, problem: str) -> None:
         self._oversized.add(index)
         names = ", ".join(list_columns(item.expression))
-        self._aggregate.errors.append(DataError("limit_exceeded", names, problem))
+        self._result.errors.append(DataError("limit_exceeded", names, problem))
 
     def _add_statistics(self, index: int, column: Column) -> None:
-        key, aggregate = str(index), self._aggregate
-        minimum, maximum = get_range(column)
-        aggregate.minima[key] = min(minimum, aggregate.minima.get(key, minimum))
-        aggregate.maxima[key] = max(maximum, aggregate.maxima.get(key, maximum))
+        summary = self._result.probes[index]
+        summary.extremes.extend(*get_range(column))
         row_count = len(column.values)
         stride = (row_count // _SAMPLE_ROW_COUNT) | 1
         sample = column.values[::stride]
         sample = (sample if column.dictionary is None else column.dictionary[sample]).astype(float)
         weight = row_count / len(sample)
-        self._sums["moments"][index] += (sample.sum() * weight, sample.dot(sample) * weight)
-
-    def finish(self) -> Aggregate:
-        """Return the summary, or only the errors, with each block's batches added up."""
-        row_counts: dict[DataError, int] = {}
-        for error in self._aggregate.errors:
-            key = replace(error, row_count=0)
-            row_counts[key] = row_counts.get(key, 0) + error.row_count
-        if row_counts:
-            return Aggregate(
-                errors=[replace(key, row_count=count) for key, count in row_counts.items()]
-            )
-        labels = self._aggregate.labels
-        for name, kind in self._column_kinds:
-            labels.setdefault(f"column:{name}", set()).add(kind)
-        for index, (levels, kinds) in enumerate(zip(self._levels, self._kinds, strict=True)):
-            if levels:
-                labels |= {f"levels:{index}": levels, f"kinds:{index}": kinds}
-        return self._aggregate
+        summary.total += sample.sum() * weight
+        summary.square_total += sample.dot(sample) * weight
 
 
 def describe_level_limit(name: str) -> str:
@@ -219,56 +220,47 @@ def describe_level_limit(name: str) -> str:
     )
 
 
-class LevelTotalsRequest(Request, frozen=True):
+class LevelTotalsRequest(DesignRequest[tuple[FloatArray, ...]], frozen=True):
     """Sums, per level of each factor, the rows, the exposure and the rows with a claim.
 
     Exposure is multiplied by the weights, and is one per row if the model has neither.
     """
 
-    design: Design
+    def create_result(self) -> tuple[FloatArray, ...]:
+        return tuple(np.zeros((3, len(factor.levels))) for factor in self.design.factors)
 
-    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
-        return {factor.name: (3, len(factor.levels)) for factor in self.design.factors}
-
-    def compute(self, source: RowSource) -> Aggregate:
-        sums = {name: np.zeros(shape) for name, shape in self.get_sum_shapes().items()}
-        for batch in iterate_encoded_batches(self.design, source):
-            exposure = np.ones(batch.row_count)
-            for column in filter(None, (batch.exposure, batch.weights)):
-                exposure *= get_values(column)
-            claim_rows = np.flatnonzero((get_values(batch.response) != 0) & (exposure > 0))
-            for factor, column in zip(self.design.factors, batch.factors, strict=True):
-                levels, size = get_values(column).astype(np.intp), len(factor.levels)
-                sums[factor.name] += (
-                    np.bincount(levels, minlength=size),
-                    np.bincount(levels, exposure, size),
-                    np.bincount(levels[claim_rows], minlength=size),
-                )
-        return Aggregate(sums=sums)
+    def add_batch(self, result: tuple[FloatArray, ...], batch: EncodedBatch) -> None:
+        exposure = np.ones(batch.row_count)
+        for column in filter(None, (batch.exposure, batch.weights)):
+            exposure *= get_values(column)
+        claim_rows = np.flatnonzero((get_values(batch.response) != 0) & (exposure > 0))
+        for totals, column in zip(result, batch.factors, strict=True):
+            levels, size = get_values(column).astype(np.intp), totals.shape[1]
+            totals += (
+                np.bincount(levels, minlength=size),
+                np.bincount(levels, exposure, size),
+                np.bincount(levels[claim_rows], minlength=size),
+            )
 
 
-class MomentsRequest(Request, frozen=True):
+class MomentsRequest(DesignRequest[FloatArray], frozen=True):
     """Sums the powers 0 to `maximum_power` of each centred and scaled variable over all rows."""
 
-    design: Design
     maximum_power: int
 
-    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
-        return {"moments": (len(self.design.variables), self.maximum_power + 1)}
+    def create_result(self) -> FloatArray:
+        return np.zeros((len(self.design.variables), self.maximum_power + 1))
 
-    def compute(self, source: RowSource) -> Aggregate:
-        moments = np.zeros(self.get_sum_shapes()["moments"])
-        for batch in iterate_encoded_batches(self.design, source):
-            for sums, variable, column in zip(
-                moments, self.design.variables, batch.variables, strict=True
-            ):
-                entries = get_entries(column).astype(np.float64)
-                powers = np.ones(len(entries))
-                if column.dictionary is not None:
-                    powers *= np.bincount(column.values, minlength=len(entries))
-                    entries, powers = entries[powers > 0], powers[powers > 0]
-                entries = (entries - variable.center) / variable.scale
-                for exponent in range(len(sums)):
-                    sums[exponent] += powers.sum()
-                    powers *= entries
-        return Aggregate(sums={"moments": moments})
+    def add_batch(self, result: FloatArray, batch: EncodedBatch) -> None:
+        for sums, variable, column in zip(
+            result, self.design.variables, batch.variables, strict=True
+        ):
+            entries = get_entries(column).astype(np.float64)
+            powers = np.ones(len(entries))
+            if column.dictionary is not None:
+                powers *= np.bincount(column.values, minlength=len(entries))
+                entries, powers = entries[powers > 0], powers[powers > 0]
+            entries = (entries - variable.center) / variable.scale
+            for exponent in range(len(sums)):
+                sums[exponent] += powers.sum()
+                powers *= entries

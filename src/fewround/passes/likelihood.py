@@ -1,28 +1,30 @@
 """The part of the log-likelihood that depends on the dispersion."""
 
-from collections.abc import Iterator, Mapping
-
-import numpy as np
+import math
+from dataclasses import dataclass
 
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.model.design import EncodedBatch
 from fewround.model.families import get_family
-from fewround.passes.encoded_rows import DesignRequest
-from fewround.protocol.aggregate import Aggregate
-from fewround.protocol.rows import RowSource
+from fewround.passes.contract import DesignRequest
 
 
-class LikelihoodRequest(DesignRequest, frozen=True):
-    """Returns the saturated log-likelihood, and the number of tasks in which it is not finite."""
+@dataclass(slots=True)
+class LikelihoodResult:
+    saturated_log_likelihood: float = 0.0
+    overflow_count: int = 0  # the batches whose sum is not finite
 
+
+class LikelihoodRequest(DesignRequest[LikelihoodResult], frozen=True):
     dispersion: float
 
-    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
-        return {"saturated": (2,)}
+    def create_result(self) -> LikelihoodResult:
+        return LikelihoodResult()
 
-    def aggregate_rows(self, source: RowSource, batches: Iterator[EncodedBatch]) -> Aggregate:
+    def add_batch(self, result: LikelihoodResult, batch: EncodedBatch) -> None:
         family = get_family(self.design.specification)
-        total = compute_saturated_log_likelihood(family, self.dispersion, batches)
-        return Aggregate(
-            sums={"saturated": np.array([total, 0] if np.isfinite(total) else [0, 1.0])}
-        )
+        total = compute_saturated_log_likelihood(family, self.dispersion, [batch])
+        if math.isfinite(total):
+            result.saturated_log_likelihood += total
+        else:
+            result.overflow_count += 1

@@ -1,21 +1,21 @@
 """Ridge fits of a worker's rows and of their nested sub-blocks, combined by extrapolation."""
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from typing import ClassVar
 
 import numpy as np
 from scipy.linalg.lapack import dposv, dpotrs
 
 from fewround.kernels.sums import compute_sums
-from fewround.model.design import Design, EncodedBatch
+from fewround.model.design import Design
 from fewround.model.families import Family, get_family
 from fewround.model.matrices import get_triangle_shape, pack_triangle
 from fewround.model.predictor_bounds import PredictorBounds, create_predictor_bounds
-from fewround.passes.encoded_rows import DesignRequest, are_finite
-from fewround.passes.sampling import Sampling, Subsample, draw_sample, get_stored_sample
+from fewround.passes.encoded_rows import are_finite
+from fewround.passes.sampling import Sample, SampleRequest, Subsample
 from fewround.passes.settings import Settings
-from fewround.protocol.aggregate import Aggregate, FloatArray
-from fewround.protocol.rows import RowSource
+from fewround.protocol.aggregate import FloatArray
 
 # By order: the weights of the block, of the sum of its halves and of the sum of its quarters.
 # They add up to 1, and cancel errors that grow as the number of fits (order 1) and its square (2).
@@ -109,47 +109,46 @@ class LocalFitter:
         return step * (_PREDICTOR_STEP_LIMIT / max(bound(step), _PREDICTOR_STEP_LIMIT))
 
 
-def sum_pairs(fits: Sequence[LocalFit], anchor: FloatArray) -> dict[str, FloatArray]:
-    """Add the linear models g - H (θ - estimate) of the fits' scores, centred at the anchor."""
-    size = len(anchor)
-    hessian, gradient, moment, spread = np.zeros((size, size)), np.zeros(size), np.zeros(size), 0.0
-    for fit in fits:
-        fit_hessian, displacement = fit.hessians.sum(axis=0), fit.estimate - anchor
-        hessian += fit_hessian
-        gradient += fit.gradients.sum(axis=0)
-        moment += fit_hessian @ displacement
-        spread += displacement @ fit_hessian @ displacement
-    return {
-        "hessian": pack_triangle(hessian),
-        "gradient": gradient,
-        "moment": moment,
-        "spread": np.array(spread),
-    }
+@dataclass(slots=True)
+class PairSums:
+    """A weighted sum of the linear models g - H (θ - estimate) of fits' scores."""
+
+    hessian: FloatArray  # Σ H, as a packed triangle
+    gradient: FloatArray  # Σ g
+    moment: FloatArray  # Σ H d, where d is a fit's estimate minus the anchor
+    spread: float = 0.0  # Σ d'H d
+
+    def add_fit(self, fit: LocalFit, anchor: FloatArray, weight: float = 1.0) -> None:
+        hessian, displacement = weight * fit.hessians.sum(axis=0), fit.estimate - anchor
+        self.hessian += pack_triangle(hessian)
+        self.gradient += weight * fit.gradients.sum(axis=0)
+        self.moment += hessian @ displacement
+        self.spread += float(displacement @ hessian @ displacement)
 
 
-class PilotRequest(DesignRequest, frozen=True):
-    """Returns the pair at the anchor and then, if there are local fits, the extrapolated pair."""
+@dataclass(slots=True)
+class PilotResult:
+    pairs: tuple[PairSums, ...]  # at the anchor and then, if there are local fits, extrapolated
+    fit_count: int = 0
+    unconverged_fit_count: int = 0
+    sample_row_count: int = 0
+    evaluated_row_count: int = 0  # sampled rows times the passes over them
 
-    sampling: Sampling
+
+class PilotRequest(SampleRequest[PilotResult], frozen=True):
     settings: Settings
     anchor: FloatArray
     claim_information: float
+    reads_all_rows: ClassVar[bool] = False
 
-    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
+    def create_result(self) -> PilotResult:
         size, count = len(self.anchor), 2 if self.settings.pass_limit > 1 else 1
-        return {
-            "hessian": (count, *get_triangle_shape(size)),
-            "gradient": (count, size),
-            "moment": (count, size),
-            "spread": (count,),
-            # Local fits, those that did not converge, sampled rows, and rows times their passes.
-            "counts": (4,),
-        }
+        hessians = np.zeros((count, *get_triangle_shape(size)))
+        return PilotResult(tuple(PairSums(h, np.zeros(size), np.zeros(size)) for h in hessians))
 
-    def aggregate_rows(self, source: RowSource, batches: Iterator[EncodedBatch]) -> Aggregate:
-        sample = get_stored_sample(source, self.sampling) or draw_sample(
-            self.design, self.sampling, source, batches
-        )
+    def add_sample(
+        self, result: PilotResult, sample: Sample, check_interrupt: Callable[[], None]
+    ) -> None:
         fitter = LocalFitter(
             self.design,
             get_family(self.design.specification),
@@ -157,22 +156,19 @@ class PilotRequest(DesignRequest, frozen=True):
             self.anchor,
             self.settings,
             self.claim_information,
-            source.check_interrupt,
+            check_interrupt,
         )
-        sums = {name: np.zeros(shape) for name, shape in self.get_sum_shapes().items()}
         start = fitter.evaluate_leaves(sample.leaves, self.anchor)
         if start is None:
-            return Aggregate(sums=sums)
+            return
         row_counts = np.array([leaf.batch.row_count if leaf else 0 for leaf in sample.leaves])
-        sums["counts"][2:] = row_counts.sum()
-        for name, value in sum_pairs([start], self.anchor).items():
-            sums[name][0] = value
+        result.sample_row_count = result.evaluated_row_count = int(row_counts.sum())
+        result.pairs[0].add_fit(start, self.anchor)
         if self.settings.pass_limit > 1:
             weights = EXTRAPOLATION_WEIGHTS[self.settings.order]
             for weight, fits in zip(weights, fitter.fit_tree(sample.leaves, start), strict=True):
-                for name, value in sum_pairs(fits, self.anchor).items():
-                    sums[name][1] += weight * value
-                sums["counts"][:2] += len(fits), sum(not fit.is_converged for fit in fits)
-                fit_row_counts = row_counts.reshape(len(fits), -1).sum(axis=1)
-                sums["counts"][3] += fit_row_counts @ [fit.pass_count - 1 for fit in fits]
-        return Aggregate(sums=sums)
+                for fit, counts in zip(fits, row_counts.reshape(len(fits), -1), strict=True):
+                    result.pairs[1].add_fit(fit, self.anchor, weight)
+                    result.fit_count += 1
+                    result.unconverged_fit_count += not fit.is_converged
+                    result.evaluated_row_count += int(counts.sum()) * (fit.pass_count - 1)

@@ -1,10 +1,9 @@
 """The passes over the rows that evaluate a fit."""
 
-from collections.abc import Iterator, Mapping
-from dataclasses import replace
+from collections.abc import Iterator
+from dataclasses import dataclass, field, replace
 
 import numpy as np
-from msgspec import structs
 
 from fewround.columns.operations import (
     get_entries,
@@ -15,10 +14,11 @@ from fewround.columns.operations import (
 from fewround.expressions.nodes import resolve_alternatives
 from fewround.kernels.predictor import compute_predictor
 from fewround.kernels.sums import compute_sums
-from fewround.model.design import Design, EncodedBatch, Input, Roles, Term
-from fewround.model.encoding import iterate_encoded_batches
+from fewround.model.design import EncodedBatch, Input, Roles
 from fewround.model.families import get_family
 from fewround.model.selection import ColumnPlan, Selection
+from fewround.passes.contract import ColumnRequest, DesignRequest
+from fewround.passes.encoded_rows import create_null_design
 from fewround.passes.histograms import (
     EDGE_COUNT,
     SCORE_BIN_COUNT,
@@ -28,105 +28,118 @@ from fewround.passes.histograms import (
     find_bands,
     find_score_bins,
 )
-from fewround.protocol.aggregate import Aggregate, FloatArray
-from fewround.protocol.exchange import Request
-from fewround.protocol.rows import Column, RowSource
+from fewround.protocol.aggregate import FloatArray, Label, Range
+from fewround.protocol.rows import Batch, Column
 
 CHUNK_ROW_COUNT = 2**14  # the totals of so many rows stay in the L2 cache
-_INTERCEPT = Term(name="Intercept", factor_indices=(), variable_index=None, parameter_indices=(0,))
 
 
-class ColumnRangeRequest(Request, frozen=True):
-    """Finds the kinds and the finite extremes of each input, under its index, and the columns.
+@dataclass(slots=True)
+class ColumnRanges:
+    kinds: tuple[set[Label], ...]  # by input
+    extremes: tuple[Range, ...]  # by input, of its finite values
+    columns: set[Label] = field(default_factory=set)
+    partition_columns: set[Label] = field(default_factory=set)  # an integer directory in some block
+    string_columns: set[Label] = field(default_factory=set)  # text in some block
 
-    It reports no errors: the exchange that follows validates the rows. The labels "partition"
-    and "string" list the columns that some block has as an integer directory or as text.
-    """
+
+class ColumnRangeRequest(ColumnRequest[ColumnRanges], frozen=True):
+    """It reports no errors: the exchange that follows validates the rows."""
 
     roles: Roles
     inputs: tuple[Input, ...]
 
-    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
-        return {}
+    def create_result(self) -> ColumnRanges:
+        return ColumnRanges(tuple(set() for _ in self.inputs), tuple(Range() for _ in self.inputs))
 
-    def compute(self, source: RowSource) -> Aggregate:
-        aggregate = Aggregate(labels={"columns": set(), "partition": set(), "string": set()})
-        plan = ColumnPlan(self.roles, [item.expression for item in self.inputs])
-        for batch in source.iterate_batches(plan.names):
-            selection = Selection(batch, plan)
-            aggregate.labels["columns"].update(batch.columns)
-            for name, stored in batch.columns.items():
-                if stored.kind == "string":
-                    aggregate.labels["string"].add(name)
-                elif stored.is_partition and not is_entirely_null(stored):
-                    aggregate.labels["partition"].add(name)
-            for index, item in enumerate(self.inputs if selection.row_count else ()):
-                resolved = Input(item.name, resolve_alternatives(item.expression, batch.columns))
-                column = selection.evaluate_input(resolved, allows_nulls=True)
-                if column is None or not is_entirely_null(column):
-                    kind = "invalid" if column is None else column.kind
-                    aggregate.labels.setdefault(str(index), set()).add(kind)
-                    if column is not None and kind in ("integer", "float"):
-                        _extend_range(aggregate, str(index), column)
-        return aggregate
+    def list_columns(self) -> list[str]:
+        return self._create_plan().names
+
+    def _create_plan(self) -> ColumnPlan:
+        return ColumnPlan(self.roles, [item.expression for item in self.inputs])
+
+    def add_batch(self, result: ColumnRanges, batch: Batch) -> None:
+        selection = Selection(batch, self._create_plan())
+        result.columns.update(batch.columns)
+        for name, stored in batch.columns.items():
+            if stored.kind == "string":
+                result.string_columns.add(name)
+            elif stored.is_partition and not is_entirely_null(stored):
+                result.partition_columns.add(name)
+        for index, item in enumerate(self.inputs if selection.row_count else ()):
+            resolved = Input(item.name, resolve_alternatives(item.expression, batch.columns))
+            column = selection.evaluate_input(resolved, allows_nulls=True)
+            if column is None or not is_entirely_null(column):
+                result.kinds[index].add("invalid" if column is None else column.kind)
+                if column is not None and column.kind in ("integer", "float"):
+                    _extend_range(result.extremes[index], column)
 
 
-class ScoreRangeRequest(Request, frozen=True):
-    """Finds the extremes and the first two moments of the score: the predictor at unit exposure."""
+@dataclass(slots=True)
+class ScoreRanges:
+    """A row's score is its predictor at unit exposure."""
 
-    design: Design
+    scores: Range = field(default_factory=Range)
+    responses: Range = field(default_factory=Range)
+    total: float = 0.0
+    square_total: float = 0.0
+
+
+class ScoreRangeRequest(DesignRequest[ScoreRanges], frozen=True):
     estimate: FloatArray
 
-    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
-        return {"moments": (2,)}
+    def create_result(self) -> ScoreRanges:
+        return ScoreRanges()
 
-    def compute(self, source: RowSource) -> Aggregate:
-        aggregate = Aggregate(sums={"moments": np.zeros(2)})
-        for batch in iterate_encoded_batches(self.design, source):
-            scores = compute_predictor(self.design, self.estimate, replace(batch, exposure=None))
-            aggregate.sums["moments"] += (scores.sum(), scores @ scores)
-            _extend_range(aggregate, "score", Column("float", scores))
-            _extend_range(aggregate, "response", batch.response)
-        return aggregate
+    def add_batch(self, result: ScoreRanges, batch: EncodedBatch) -> None:
+        scores = compute_predictor(self.design, self.estimate, replace(batch, exposure=None))
+        result.total += scores.sum()
+        result.square_total += float(scores @ scores)
+        _extend_range(result.scores, Column("float", scores))
+        _extend_range(result.responses, batch.response)
 
 
-class EvaluationRequest(Request, frozen=True):
-    """Sums `TOTAL_NAMES` by score bin, by level of every factor, and by band.
+@dataclass(slots=True)
+class EvaluationTotals:
+    """Each array has a row for each group and a column for each of `TOTAL_NAMES`."""
 
-    The last variables of `design` are banded, one per row of `edges`. They may have nulls.
-    """
+    scores: FloatArray  # by score bin
+    levels: tuple[FloatArray, ...]  # of each factor
+    bands: tuple[FloatArray, ...]  # of each banded variable
+    deviance: float = 0.0
 
-    design: Design
+
+class EvaluationRequest(DesignRequest[EvaluationTotals], frozen=True):
+    """The last variables of `design` are banded, one per row of `edges`. They may have nulls."""
+
     estimate: FloatArray
     edges: FloatArray
     score_center: float
     score_scale: float
 
-    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
-        sizes = {f"levels:{i}": len(factor.levels) for i, factor in enumerate(self.design.factors)}
-        sizes |= {f"bands:{index}": EDGE_COUNT + 2 for index in range(len(self.edges))}
-        sizes["scores"] = SCORE_BIN_COUNT
-        return {name: (size, len(TOTAL_NAMES)) for name, size in sizes.items()} | {"deviance": (1,)}
+    def create_result(self) -> EvaluationTotals:
+        width = len(TOTAL_NAMES)
+        return EvaluationTotals(
+            np.zeros((SCORE_BIN_COUNT, width)),
+            tuple(np.zeros((len(factor.levels), width)) for factor in self.design.factors),
+            tuple(np.zeros((EDGE_COUNT + 2, width)) for _ in self.edges),
+        )
 
-    def compute(self, source: RowSource) -> Aggregate:
-        sums = {name: np.zeros(shape) for name, shape in self.get_sum_shapes().items()}
-        for batch in iterate_encoded_batches(self.design, source):
-            scores = compute_predictor(self.design, self.estimate, replace(batch, exposure=None))
-            sums["deviance"] += self._compute_deviance(batch, scores)
-            for start in range(0, batch.row_count, CHUNK_ROW_COUNT):
-                rows = slice(start, start + CHUNK_ROW_COUNT)
-                totals = self._compute_row_totals(batch, scores[rows], rows)
-                bins = find_score_bins(scores[rows], self.score_center, self.score_scale)
-                add_rows(sums["scores"], bins, totals)
-                for name, indices in self._iterate_groupings(batch, rows):
-                    add_rows(sums[name], indices, totals)
-        return Aggregate(sums=sums)
+    def add_batch(self, result: EvaluationTotals, batch: EncodedBatch) -> None:
+        scores = compute_predictor(self.design, self.estimate, replace(batch, exposure=None))
+        result.deviance += self._compute_deviance(batch, scores)
+        for start in range(0, batch.row_count, CHUNK_ROW_COUNT):
+            rows = slice(start, start + CHUNK_ROW_COUNT)
+            totals = self._compute_row_totals(batch, scores[rows], rows)
+            bins = find_score_bins(scores[rows], self.score_center, self.score_scale)
+            add_rows(result.scores, bins, totals)
+            groupings = self._iterate_groupings(batch, rows)
+            for table, indices in zip((*result.levels, *result.bands), groupings, strict=True):
+                add_rows(table, indices, totals)
 
     def _compute_deviance(self, batch: EncodedBatch, scores: FloatArray) -> float:
         """Run the fit's kernel on a model whose only input is `scores`, as its offset."""
-        design = structs.replace(
-            self.design, factors=(), variables=(), terms=(_INTERCEPT,), parameter_names=("",)
-        )
+        design = create_null_design(self.design)
         rows = replace(batch, factors=(), variables=(), offset=Column("float", scores))
         return compute_sums(design, get_family(design.specification), np.zeros(1), [rows]).deviance
 
@@ -143,14 +156,14 @@ class EvaluationRequest(Request, frozen=True):
         np.multiply(weights, mean, out=totals[:, 3])
         return totals
 
-    def _iterate_groupings(self, batch: EncodedBatch, rows: slice) -> Iterator[tuple[str, Indices]]:
-        for index, column in enumerate(batch.factors):
+    def _iterate_groupings(self, batch: EncodedBatch, rows: slice) -> Iterator[Indices]:
+        for column in batch.factors:
             levels = column.values[rows]
             if column.dictionary is not None:
                 levels = column.dictionary.take(levels)
-            yield f"levels:{index}", levels.astype(np.uint32)
+            yield levels.astype(np.uint32)
         banded = batch.variables[len(batch.variables) - len(self.edges) :]
-        for index, (edges, column) in enumerate(zip(self.edges, banded, strict=True)):
+        for edges, column in zip(self.edges, banded, strict=True):
             if column.dictionary is not None and len(column.dictionary) < CHUNK_ROW_COUNT:
                 bands = find_bands(edges, get_entries(column).astype(np.float64))
                 bands = bands.take(column.values[rows])
@@ -158,19 +171,18 @@ class EvaluationRequest(Request, frozen=True):
                 bands = find_bands(edges, _read_rows(column, rows).copy())  # a writable array
             if column.nulls is not None:
                 bands[column.nulls[rows]] = EDGE_COUNT + 1
-            yield f"bands:{index}", bands
+            yield bands
 
 
 def _read_rows(column: Column, rows: slice) -> FloatArray:
     return get_float_values(Column(column.kind, column.values[rows], column.dictionary))
 
 
-def _extend_range(aggregate: Aggregate, key: str, column: Column) -> None:
+def _extend_range(extremes: Range, column: Column) -> None:
     entries = np.array(column.bounds) if column.bounds else get_used_entries(column)
     minimum, maximum = float(entries.min()), float(entries.max())
     if not np.isfinite([minimum, maximum]).all():
         entries = get_used_entries(column)
         entries = entries[np.isfinite(entries)]
         minimum, maximum = (float(entries.min()), float(entries.max())) if len(entries) else (0, 0)
-    aggregate.minima[key] = min(minimum, aggregate.minima.get(key, minimum))
-    aggregate.maxima[key] = max(maximum, aggregate.maxima.get(key, maximum))
+    extremes.extend(minimum, maximum)

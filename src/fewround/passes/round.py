@@ -1,51 +1,59 @@
 """A round: the sums over all rows at one estimate."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
 
 import numpy as np
 
-from fewround.kernels.sums import compute_sums
+from fewround.kernels.sums import SumsAccumulator
 from fewround.model.design import EncodedBatch
 from fewround.model.families import get_family
 from fewround.model.matrices import get_triangle_shape, pack_triangle
-from fewround.passes.encoded_rows import DesignRequest, replace_overflow
-from fewround.passes.sampling import discard_sample
-from fewround.protocol.aggregate import Aggregate, FloatArray
-from fewround.protocol.rows import RowSource
+from fewround.passes.contract import DesignRequest
+from fewround.passes.encoded_rows import are_finite
+from fewround.protocol.aggregate import FloatArray
 
 
-class RoundRequest(DesignRequest, frozen=True):
+@dataclass(slots=True)
+class RoundResult:
+    gradient: FloatArray
+    hessians: FloatArray  # packed triangles: the observed information, then any other expected one
+    deviance: float = 0.0
+    pearson: float = 0.0
+    overflow_count: int = 0  # if it is positive, the fields above are incomplete
+    null_sums: tuple[float, float, float] = (0.0, 0.0, 0.0)  # gradient, Hessian and deviance
+
+
+class RoundRequest(DesignRequest[RoundResult], frozen=True):
     estimate: FloatArray
     null_intercept: float | None  # None omits the null model, which is a sixth of a pass
 
-    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
+    def create_result(self) -> RoundResult:
         size = len(self.estimate)
         matrix_count = 1 if get_family(self.design.specification).is_canonical else 2
-        return {
-            "gradient": (size,),
-            "hessians": (matrix_count, *get_triangle_shape(size)),  # observed, then expected
-            "statistics": (2,),
-            "null": (3,),
-            "overflow_count": (1,),
-        }
+        return RoundResult(np.zeros(size), np.zeros((matrix_count, *get_triangle_shape(size))))
 
-    def aggregate_rows(self, source: RowSource, batches: Iterator[EncodedBatch]) -> Aggregate:
-        discard_sample(source)
+    @contextmanager
+    def accumulate(
+        self, result: RoundResult, row_count: int
+    ) -> Iterator[Callable[[EncodedBatch], None]]:
         family = get_family(self.design.specification)
-        result = compute_sums(
+        accumulator = SumsAccumulator(
             self.design,
             family,
             self.estimate,
-            batches,
-            row_count=source.row_count,
+            row_count,
             with_expected=not family.is_canonical,
             null_intercept=self.null_intercept,
         )
-        matrices = [m for m in (result.hessian, result.expected_hessian) if m is not None]
-        sums = {
-            "gradient": result.gradient,
-            "hessians": np.array([pack_triangle(matrix) for matrix in matrices]),
-            "statistics": np.array([result.deviance, result.pearson]),
-        }
-        null = np.array(result.null or (0.0, 0.0, 0.0))
-        return Aggregate(sums=replace_overflow(sums) | {"null": null})
+        yield accumulator.add_batch
+        sums = accumulator.compute_sums()
+        matrices = [m for m in (sums.hessian, sums.expected_hessian) if m is not None]
+        hessians = np.array([pack_triangle(matrix) for matrix in matrices])
+        if are_finite([sums.gradient, hessians, np.array([sums.deviance, sums.pearson])]):
+            result.gradient, result.hessians = sums.gradient, hessians
+            result.deviance, result.pearson = sums.deviance, sums.pearson
+        else:
+            result.overflow_count = 1
+        result.null_sums = sums.null or result.null_sums

@@ -4,8 +4,9 @@ The sample only selects the starting point of the rounds, so it never affects th
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable
 from dataclasses import dataclass, replace
+from typing import ClassVar
 
 import numpy as np
 from msgspec import Struct
@@ -16,9 +17,10 @@ from fewround.columns.row_loops import find_true_indices, gather_entries
 from fewround.kernels.selection import RowIndices, concatenate_batches, mark_other_rows, select_rows
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.families import Family, get_family
+from fewround.passes.contract import DesignRequest
 from fewround.passes.rare_levels import RareRowFinder
-from fewround.protocol.aggregate import FloatArray
-from fewround.protocol.rows import Column, RowSource
+from fewround.protocol.aggregate import FloatArray, Result
+from fewround.protocol.rows import Column
 
 MAXIMUM_SAMPLE_BYTES = 160 * 2**20
 # Claims are all kept up to this pooled count and share, because a rare level has few of them.
@@ -26,7 +28,6 @@ _POOLED_CLAIM_COUNT = 2_000_000
 _CLAIM_SHARE = 0.1
 # A task also keeps this many claims per sampled row, for files in which the claims are adjacent.
 _CLAIM_QUOTA = 2
-_MEMO_KEY = "estimation.sample"
 
 
 class Sampling(Struct, frozen=True, kw_only=True):
@@ -52,60 +53,60 @@ class Subsample:
 
 @dataclass(frozen=True, slots=True)
 class Sample:
-    sampling: Sampling
     leaves: list[Subsample | None]  # None for a leaf without rows
 
 
-def get_stored_sample(source: RowSource, sampling: Sampling) -> Sample | None:
-    sample: Sample | None = source.memo.get(_MEMO_KEY)
-    return sample if sample is not None and sample.sampling == sampling else None
+class SampleRequest(DesignRequest[Result], frozen=True):
+    """A pass with a final step on a sample of its rows, which is drawn once for a job."""
+
+    sampling: Sampling
+    # False skips `accumulate`, so that no row is read if the sample is cached.
+    reads_all_rows: ClassVar[bool] = True
+
+    def add_sample(
+        self, result: Result, sample: Sample, check_interrupt: Callable[[], None]
+    ) -> None:
+        """`check_interrupt` is to be called between steps that take as long as a batch."""
+        raise NotImplementedError
 
 
-def store_sample(source: RowSource, sample: Sample) -> Sample:
-    source.memo[_MEMO_KEY] = sample
-    return sample
-
-
-def discard_sample(source: RowSource) -> None:
-    source.memo.pop(_MEMO_KEY, None)
-
-
-def compute_minimum_interval(design: Design, sampling: Sampling, source: RowSource) -> int:
-    """Return the smallest interval at which a sample of `source` fits in memory."""
+def compute_minimum_interval(design: Design, sampling: Sampling, row_count: int) -> int:
+    """Return the smallest interval at which a sample of `row_count` rows fits in memory."""
     row_bytes = 2 * len(design.factors) + 8 * (len(design.variables) + 4)
-    row_count = min(source.row_count, sampling.pooled_row_count)
+    row_count = min(row_count, sampling.pooled_row_count)
     return max(math.ceil(row_count * row_bytes / MAXIMUM_SAMPLE_BYTES), 1)
 
 
-def plan_task_sample(
-    design: Design, sampling: Sampling, source: RowSource
-) -> tuple[int, float, int]:
-    """Return the interval for `source`, and the share and count of claims that it keeps whole."""
-    minimum_interval = compute_minimum_interval(design, sampling, source)
-    interval = min(sampling.interval, source.row_count // sampling.minimum_row_count)
-    interval = max(interval, minimum_interval)
-    claim_share = min(
-        _POOLED_CLAIM_COUNT / sampling.pooled_row_count, _CLAIM_SHARE, 1 / minimum_interval
-    )
-    return interval, claim_share, _CLAIM_QUOTA * source.row_count // interval
+class Sampler:
+    """Draws the sample of a task that has `row_count` rows before `where` selects any."""
 
+    def __init__(self, design: Design, sampling: Sampling, row_count: int) -> None:
+        minimum_interval = compute_minimum_interval(design, sampling, row_count)
+        interval = min(sampling.interval, row_count // sampling.minimum_row_count)
+        self.interval = max(interval, minimum_interval)
+        # The share of a batch, and the count in the task, up to which all claims are kept.
+        self.claim_share = min(
+            _POOLED_CLAIM_COUNT / sampling.pooled_row_count, _CLAIM_SHARE, 1 / minimum_interval
+        )
+        self.claim_allowance = _CLAIM_QUOTA * row_count // self.interval
+        self._family = get_family(design.specification)
+        self._parts: list[list[Subsample]] = [[] for _ in range(sampling.leaf_count)]
+        self._finder = RareRowFinder(design, self.interval)
 
-def draw_sample(
-    design: Design, sampling: Sampling, source: RowSource, batches: Iterable[EncodedBatch]
-) -> Sample:
-    """Sample `batches`, which are the rows of `source`, and store the result in its memo."""
-    discard_sample(source)
-    interval, claim_share, claim_allowance = plan_task_sample(design, sampling, source)
-    family, generator = get_family(design.specification), np.random.default_rng(source.row_count)
-    parts: list[list[Subsample]] = [[] for _ in range(sampling.leaf_count)]
-    finder = RareRowFinder(design, interval)
-    for batch in batches:
-        allowance = max(claim_allowance, int(claim_share * batch.row_count))
-        is_claim = _mark_claims(family, batch) if interval > 1 else np.zeros(batch.row_count, bool)
-        strata = _draw_strata(is_claim, finder.find_rows(batch), interval, allowance, generator)
-        claim_allowance -= len(strata[-1].indices)
-        _divide_strata(batch, strata, parts, generator)
-    return store_sample(source, Sample(sampling, list(map(_join_parts, parts))))
+    def add_batch(self, batch: EncodedBatch, seed: int) -> None:
+        """`seed` must differ between batches, or periodic rows would all be sampled alike."""
+        generator, interval = np.random.default_rng(seed), self.interval
+        allowance = max(self.claim_allowance, int(self.claim_share * batch.row_count))
+        is_claim = (
+            np.zeros(batch.row_count, bool) if interval == 1 else _mark_claims(self._family, batch)
+        )
+        rare_rows = self._finder.find_rows(batch)
+        strata = _draw_strata(is_claim, rare_rows, interval, allowance, generator)
+        self.claim_allowance -= len(strata[-1].indices)
+        _divide_strata(batch, strata, self._parts, generator)
+
+    def create_sample(self) -> Sample:
+        return Sample(list(map(_join_parts, self._parts)))
 
 
 def _draw_indices(count: int, interval: int, generator: np.random.Generator) -> RowIndices:

@@ -1,38 +1,50 @@
 """The score of all rows, with the Hessian of the sample."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
 
-from fewround.kernels.sums import compute_gradient, compute_sums
+import numpy as np
+
+from fewround.kernels.sums import SumsAccumulator, compute_sums
 from fewround.model.design import EncodedBatch
 from fewround.model.families import get_family
-from fewround.model.matrices import (
-    get_triangle_shape,
-    pack_triangle,
-)
-from fewround.passes.encoded_rows import DesignRequest, replace_overflow
-from fewround.passes.sampling import Sampling, get_stored_sample
-from fewround.protocol.aggregate import Aggregate, FloatArray
-from fewround.protocol.rows import RowSource
+from fewround.model.matrices import get_triangle_shape, pack_triangle
+from fewround.passes.encoded_rows import are_finite
+from fewround.passes.sampling import Sample, SampleRequest
+from fewround.protocol.aggregate import FloatArray
 
 
-class ScoreRequest(DesignRequest, frozen=True):
-    """A task that does not have the pilot's sample of its rows returns their exact Hessian."""
+@dataclass(slots=True)
+class ScoreResult:
+    gradient: FloatArray
+    hessian: FloatArray  # a packed triangle
+    overflow_count: int = 0  # if it is positive, the other fields are incomplete
 
-    sampling: Sampling
+
+class ScoreRequest(SampleRequest[ScoreResult], frozen=True):
     estimate: FloatArray
 
-    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
+    def create_result(self) -> ScoreResult:
         size = len(self.estimate)
-        return {"gradient": (size,), "hessian": get_triangle_shape(size), "overflow_count": (1,)}
+        return ScoreResult(np.zeros(size), np.zeros(get_triangle_shape(size)))
 
-    def aggregate_rows(self, source: RowSource, batches: Iterator[EncodedBatch]) -> Aggregate:
-        model = (self.design, get_family(self.design.specification), self.estimate)
-        sample = get_stored_sample(source, self.sampling)
-        if sample is None:
-            exact = compute_sums(*model, batches, row_count=source.row_count)
-            gradient, hessian = exact.gradient, exact.hessian
+    @contextmanager
+    def accumulate(
+        self, result: ScoreResult, row_count: int
+    ) -> Iterator[Callable[[EncodedBatch], None]]:
+        family = get_family(self.design.specification)
+        sums = SumsAccumulator(self.design, family, self.estimate, row_count, with_hessian=False)
+        yield sums.add_batch
+        result.gradient = sums.compute_gradient()
+
+    def add_sample(
+        self, result: ScoreResult, sample: Sample, check_interrupt: Callable[[], None]
+    ) -> None:
+        family = get_family(self.design.specification)
+        batches = [leaf.batch for leaf in sample.leaves if leaf]
+        hessian = compute_sums(self.design, family, self.estimate, batches).hessian
+        if are_finite([result.gradient, hessian]):
+            result.hessian = pack_triangle(hessian)
         else:
-            hessian = compute_sums(*model, [leaf.batch for leaf in sample.leaves if leaf]).hessian
-            gradient = compute_gradient(*model, batches, row_count=source.row_count)
-        sums = {"gradient": gradient, "hessian": pack_triangle(hessian)}
-        return Aggregate(sums=replace_overflow(sums))
+            result.gradient, result.overflow_count = np.zeros_like(self.estimate), 1

@@ -1,6 +1,8 @@
-"""Draws the sample and returns its cross products."""
+"""Exact row counts, and the cross products of the sample."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -12,7 +14,6 @@ from fewround.model.design import EncodedBatch
 from fewround.model.families import Family, get_family
 from fewround.model.matrices import get_triangle_shape, pack_triangle
 from fewround.passes.encoded_rows import (
-    DesignRequest,
     compute_column_sums,
     compute_cross_products,
     count_informative_rows,
@@ -22,59 +23,75 @@ from fewround.passes.encoded_rows import (
 )
 from fewround.passes.sampling import (
     Sample,
-    Sampling,
+    SampleRequest,
     Subsample,
     compute_minimum_interval,
-    draw_sample,
 )
-from fewround.protocol.aggregate import Aggregate, merge_aggregates
-from fewround.protocol.rows import RowSource
+from fewround.protocol.aggregate import FloatArray, Range
 
 # exp(offset - offset_center) is formed only within this range, where its products are finite.
 OFFSET_LIMIT = 200.0
 
 
-class SummaryRequest(DesignRequest, frozen=True):
-    sampling: Sampling
+@dataclass(slots=True)
+class SummaryResult:
+    """See `programs.summary.Summary`. Matrices are packed triangles."""
+
+    gram: FloatArray
+    response_sums: FloatArray
+    offset_sums: FloatArray
+    interval_sums: FloatArray
+    side_grams: FloatArray
+    side_counts: FloatArray
+    informative_row_count: int = 0
+    observation_count: int = 0
+    saturated_log_likelihood: float = 0.0
+    weight_total: float = 0.0
+    response_total: float = 0.0
+    offset_total: float = 0.0
+    prior_weight_total: float = 0.0
+    offsets: Range = field(default_factory=Range)  # of the sample, with a log link
+    minimum_intervals: Range = field(default_factory=Range)  # of the tasks
+
+
+class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
     offset_center: float = 0.0
 
-    def get_sum_shapes(self) -> Mapping[str, tuple[int, ...]]:
+    def create_result(self) -> SummaryResult:
         size = len(self.design.parameter_names)
         side_count = count_sides(get_family(self.design.specification))
-        return {
-            "exact": (3,),
-            "gram": get_triangle_shape(size),
-            "vectors": (3, size),
-            "totals": (4,),
-            "side_grams": (side_count, *get_triangle_shape(size)),
-            "side_counts": (side_count,),
-        }
+        grams, vectors = np.zeros((1 + side_count, *get_triangle_shape(size))), np.zeros((3, size))
+        return SummaryResult(
+            grams[0], vectors[0], vectors[1], vectors[2], grams[1:], np.zeros(side_count)
+        )
 
-    def aggregate_rows(self, source: RowSource, batches: Iterator[EncodedBatch]) -> Aggregate:
+    @contextmanager
+    def accumulate(
+        self, result: SummaryResult, row_count: int
+    ) -> Iterator[Callable[[EncodedBatch], None]]:
         family = get_family(self.design.specification)
-        sums = {name: np.zeros(shape) for name, shape in self.get_sum_shapes().items()}
+        interval = compute_minimum_interval(self.design, self.sampling, row_count)
+        result.minimum_intervals.extend(interval, interval)
 
-        def observe_batches() -> Iterator[EncodedBatch]:
-            for batch in batches:
-                sums["exact"][0] += count_informative_rows(batch)
-                sums["exact"][1] += count_observations(batch)
-                if not family.has_dispersion_parameter:
-                    sums["exact"][2] += compute_saturated_log_likelihood(family, 1.0, [batch])
-                yield batch
+        def add_batch(batch: EncodedBatch) -> None:
+            result.informative_row_count += count_informative_rows(batch)
+            result.observation_count += count_observations(batch)
+            if not family.has_dispersion_parameter:
+                saturated = compute_saturated_log_likelihood(family, 1.0, [batch])
+                result.saturated_log_likelihood += saturated
 
-        sample = draw_sample(self.design, self.sampling, source, observe_batches())
-        interval = compute_minimum_interval(self.design, self.sampling, source)
-        exact = Aggregate(sums=sums, maxima={"minimum_interval": float(interval)})
-        return merge_aggregates([exact, self.summarize_sample(sample, source)])
+        yield add_batch
 
-    def summarize_sample(self, sample: Sample, source: RowSource) -> Aggregate:
-        family, parts = get_family(self.design.specification), []
+    def add_sample(
+        self, result: SummaryResult, sample: Sample, check_interrupt: Callable[[], None]
+    ) -> None:
+        family = get_family(self.design.specification)
         for leaf in filter(None, sample.leaves):
-            source.check_interrupt()
-            parts += [self._sum_responses(family, leaf), self._sum_sides(family, leaf)]
-        return merge_aggregates(parts)
+            check_interrupt()
+            self._add_responses(result, family, leaf)
+            self._add_sides(result, family, leaf)
 
-    def _sum_responses(self, family: Family, leaf: Subsample) -> Aggregate:
+    def _add_responses(self, result: SummaryResult, family: Family, leaf: Subsample) -> None:
         batch = leaf.batch
         response = get_float_values(batch.response)
         offset = None if batch.offset is None else get_float_values(batch.offset)
@@ -84,37 +101,31 @@ class SummaryRequest(DesignRequest, frozen=True):
         )
         if not base.all():
             weights, base = weights * (base > 0), np.where(base > 0, base, 1.0)
-        prior_weight_total, maxima = weights.sum(), {}
+        result.prior_weight_total += weights.sum()
         if family.link == "log":
             if offset is not None:
-                maxima["offset"] = float(offset.max())
+                result.offsets.extend(offset.min(), offset.max())
                 offset = np.clip(offset - self.offset_center, -OFFSET_LIMIT, OFFSET_LIMIT)
                 base = base * np.exp(offset)
             response, weights, offset = response / base, weights * base, None
         elif batch.exposure is not None:
             offset = np.log(base) + (0.0 if offset is None else offset)
         sums = compute_cross_products(self.design, batch, weights, response)
-        interval_sums = compute_column_sums(self.design, batch, weights * (leaf.intervals - 1))
-        vectors = np.array([sums.gradient, sums.gradient * 0.0, interval_sums])
-        totals = [weights.sum(), weights @ response, 0.0, prior_weight_total]
-        if offset is not None:
-            vectors[1] = compute_column_sums(self.design, batch, weights * offset)
-            totals[2] = weights @ offset
-        return Aggregate(
-            sums={
-                "gram": pack_triangle(sums.hessian),
-                "vectors": vectors,
-                "totals": np.array(totals),
-            },
-            maxima=maxima,
+        result.gram += pack_triangle(sums.hessian)
+        result.response_sums += sums.gradient
+        result.interval_sums += compute_column_sums(
+            self.design, batch, weights * (leaf.intervals - 1)
         )
+        result.weight_total += weights.sum()
+        result.response_total += float(weights @ response)
+        if offset is not None:
+            result.offset_sums += compute_column_sums(self.design, batch, weights * offset)
+            result.offset_total += float(weights @ offset)
 
-    def _sum_sides(self, family: Family, leaf: Subsample) -> Aggregate:
-        grams, counts = [], []
-        for is_on_side in find_sides(family, leaf.batch):
+    def _add_sides(self, result: SummaryResult, family: Family, leaf: Subsample) -> None:
+        for side, is_on_side in enumerate(find_sides(family, leaf.batch)):
             indices = find_true_indices(is_on_side)
             rows, weights = select_rows(leaf.batch, indices), leaf.intervals[indices]
             sums = compute_cross_products(self.design, rows, weights, weights, len(is_on_side))
-            grams.append(pack_triangle(sums.hessian))
-            counts.append(weights.sum())
-        return Aggregate(sums={"side_grams": np.array(grams), "side_counts": np.array(counts)})
+            result.side_grams[side] += pack_triangle(sums.hessian)
+            result.side_counts[side] += weights.sum()

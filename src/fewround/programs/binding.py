@@ -1,6 +1,6 @@
 """The program that turns a model's text into a `Design` for the pooled rows."""
 
-from collections.abc import Generator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -12,7 +12,7 @@ from fewround.model.coding import CodedTerm, code_terms
 from fewround.model.design import Design, Factor, Input, Term
 from fewround.model.formula import Component, parse_factor, parse_model, parse_where
 from fewround.passes.levels import MomentsRequest, Probe
-from fewround.programs.column_statistics import ColumnStatistics, survey_inputs
+from fewround.programs.column_statistics import ColumnStatistics, summarize_inputs
 from fewround.programs.levels import (
     check_known_labels,
     check_label_types,
@@ -26,8 +26,7 @@ from fewround.programs.variables import (
     plan_variables,
     raise_to_power,
 )
-from fewround.protocol.aggregate import Aggregate
-from fewround.protocol.exchange import Exchange
+from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.specification import ModelSpecification
 
 
@@ -43,7 +42,7 @@ class BoundDesign:
 
 def bind_design(
     specification: ModelSpecification, frozen: Design | None = None
-) -> Generator[Exchange, Aggregate, BoundDesign]:
+) -> Steps[BoundDesign]:
     """Validate the selected rows and fix the state of every term, or take it from `frozen`.
 
     The exchange "levels" always runs. "level_totals" follows for a fallback or `most_exposure`,
@@ -52,25 +51,29 @@ def bind_design(
     model = parse_model(specification)
     components = {component.name: component for component in model.list_components()}
     roles = replace(model.roles, text_columns=frozen.roles.text_columns if frozen else ())
-    survey = yield from survey_inputs(specification, roles, _list_probes(model.list_components()))
+    statistics = yield from summarize_inputs(
+        specification, roles, _list_probes(model.list_components())
+    )
     design = Design(
         specification=specification,
         factors=(),
         variables=(),
         terms=(),
         parameter_names=(),
-        roles=survey.roles,
+        roles=statistics.roles,
     )
-    numeric = [component for name, component in components.items() if name not in survey.factors]
+    numeric = [
+        component for name, component in components.items() if name not in statistics.factors
+    ]
     _check_frozen_kinds(numeric, frozen)
     observed = tuple(
         create_observed_factor(components[name], summary)
-        for name, summary in survey.factors.items()
+        for name, summary in statistics.factors.items()
     )
     factors, merged_levels = yield from choose_levels(
         replace(design, factors=observed), components, frozen
     )
-    polynomials = yield from _fit_polynomials(design, numeric, survey, frozen)
+    polynomials = yield from _fit_polynomials(design, numeric, statistics, frozen)
     columns = {
         component.name: _list_numeric_columns(component, polynomials) for component in numeric
     }
@@ -79,14 +82,16 @@ def bind_design(
     design = replace(
         design, factors=factors, parameter_names=tuple(parameter_names), polynomials=polynomials
     )
-    plans = plan_variables(coded_terms, columns, survey.numbers)
-    design = yield from _add_terms(design, coded_terms, plans, survey)
-    return BoundDesign(design, survey.selected_row_count, survey.excluded_row_count, merged_levels)
+    plans = plan_variables(coded_terms, columns, statistics.numbers)
+    design = yield from _add_terms(design, coded_terms, plans, statistics)
+    return BoundDesign(
+        design, statistics.selected_row_count, statistics.excluded_row_count, merged_levels
+    )
 
 
 def rebind_design(
     design: Design, where: str | None, extra_factors: Sequence[str] = ()
-) -> Generator[Exchange, Aggregate, BoundDesign]:
+) -> Steps[BoundDesign]:
     """Validate the rows that `where` selects for a fitted design, whose parameters stay the same.
 
     `where` replaces the design's own. Each of `extra_factors`, a column's name or an expression,
@@ -101,42 +106,42 @@ def rebind_design(
     probes += [Probe(Input(item.name, item.expression), "factor", True) for item in extras]
     probes += [Probe(Input(item.name, item.expression), "number") for item in design.variables]
     specification = replace(design.specification, where=where)
-    survey = yield from survey_inputs(
+    statistics = yield from summarize_inputs(
         specification, replace(design.roles, where=parse_where(where)), probes
     )
     for factor in design.factors:
         component = Component(
             name=factor.name, expression=factor.expression, missing_label=factor.missing_label
         )
-        observed = create_observed_factor(component, survey.factors[factor.name])
+        observed = create_observed_factor(component, statistics.factors[factor.name])
         check_label_types(observed, factor.levels)
         if factor.fallback_index is None:
             check_known_labels(factor.name, observed.levels, factor.levels)
     variables = tuple(
         replace(
             item,
-            minimum=survey.numbers[item.expression].minimum,
-            maximum=survey.numbers[item.expression].maximum,
+            minimum=statistics.numbers[item.expression].minimum,
+            maximum=statistics.numbers[item.expression].maximum,
         )
         for item in design.variables
     )
-    factors = (*design.factors, *(_create_extra_factor(item, survey) for item in extras))
+    factors = (*design.factors, *(_create_extra_factor(item, statistics) for item in extras))
     design = replace(
         design,
         specification=specification,
-        roles=survey.roles,
+        roles=statistics.roles,
         factors=factors,
         variables=variables,
     )
-    return BoundDesign(design, survey.selected_row_count, survey.excluded_row_count, [])
+    return BoundDesign(design, statistics.selected_row_count, statistics.excluded_row_count, [])
 
 
-def _create_extra_factor(component: Component, survey: ColumnStatistics) -> Factor:
+def _create_extra_factor(component: Component, statistics: ColumnStatistics) -> Factor:
     missing_label = "(null)" if component.missing_label is None else component.missing_label
     labelled = Component(
         name=component.name, expression=component.expression, missing_label=missing_label
     )
-    return create_observed_factor(labelled, survey.factors[component.name])
+    return create_observed_factor(labelled, statistics.factors[component.name])
 
 
 def _list_probes(components: Sequence[Component]) -> list[Probe]:
@@ -169,23 +174,26 @@ def _check_frozen_kinds(numeric: Sequence[Component], frozen: Design | None) -> 
 
 
 def _fit_polynomials(
-    design: Design, numeric: Sequence[Component], survey: ColumnStatistics, frozen: Design | None
-) -> Generator[Exchange, Aggregate, dict[str, tuple[Expression, ...]]]:
+    design: Design,
+    numeric: Sequence[Component],
+    statistics: ColumnStatistics,
+    frozen: Design | None,
+) -> Steps[dict[str, tuple[Expression, ...]]]:
     known = frozen.polynomials if frozen else {}
     polynomials = {item.name: known[item.name] for item in numeric if item.name in known}
     components = [item for item in numeric if item.kind == "polynomial" and item.name not in known]
     if components:
         variables = tuple(
-            survey.numbers[item.expression].create_variable(Input(item.name, item.expression), True)
+            statistics.numbers[item.expression].create_variable(
+                Input(item.name, item.expression), True
+            )
             for item in components
         )
         maximum_power = 2 * max(item.degree for item in components)
-        aggregate = yield Exchange(
+        sums = yield from run_exchange(
             "moments", MomentsRequest(replace(design, variables=variables), maximum_power)
         )
-        for item, variable, moments in zip(
-            components, variables, aggregate.sums["moments"], strict=True
-        ):
+        for item, variable, moments in zip(components, variables, sums, strict=True):
             polynomials[item.name] = create_orthogonal_polynomials(variable, item.degree, moments)
     return polynomials
 
@@ -210,19 +218,19 @@ def _add_terms(
     design: Design,
     coded_terms: Sequence[CodedTerm],
     plans: Sequence[VariablePlan | None],
-    survey: ColumnStatistics,
-) -> Generator[Exchange, Aggregate, Design]:
+    statistics: ColumnStatistics,
+) -> Steps[Design]:
     if not coded_terms:
         raise RefusalError("invalid_model", "The model has no parameters. Add an intercept.")
     indices = {plan: index for index, plan in enumerate(dict.fromkeys(filter(None, plans)))}
-    numbers = survey.numbers
+    numbers = statistics.numbers
     if probes := [
         Probe(plan.input, "number") for plan in indices if plan.input.expression not in numbers
     ]:
         roles = replace(design.roles, response=None, exposure=None, offset=None, weights=None)
         numbers = (
             numbers
-            | (yield from survey_inputs(design.specification, roles, probes, "ranges")).numbers
+            | (yield from summarize_inputs(design.specification, roles, probes, "ranges")).numbers
         )
     terms = tuple(
         Term(

@@ -1,7 +1,7 @@
 """The pooled summary of inputs: one exchange, and the checks that need every block's reply."""
 
 import math
-from collections.abc import Generator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -11,9 +11,9 @@ from fewround.errors import RefusalError, abbreviate_names
 from fewround.expressions.nodes import Expression, resolve_alternatives
 from fewround.model.design import Input, Roles, Variable
 from fewround.model.selection import MAXIMUM_MAGNITUDE
-from fewround.passes.levels import LevelsRequest, Probe, resolve_roles
-from fewround.protocol.aggregate import Aggregate, Label
-from fewround.protocol.exchange import Exchange
+from fewround.passes.levels import LevelsRequest, Probe, ProbeSummary, resolve_roles
+from fewround.protocol.aggregate import Label
+from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.specification import ModelSpecification
 
 
@@ -54,19 +54,15 @@ class ColumnStatistics:
     factors: dict[str, LabelSummary]  # by the probe's name
 
 
-def survey_inputs(
+def summarize_inputs(
     specification: ModelSpecification, roles: Roles, probes: Sequence[Probe], name: str = "levels"
-) -> Generator[Exchange, Aggregate, ColumnStatistics]:
+) -> Steps[ColumnStatistics]:
     """Validate the selected rows and summarize `probes`."""
     defers_type_errors = True
     while True:
         request = LevelsRequest(specification, roles, tuple(probes), defers_type_errors)
-        aggregate = yield Exchange(name, request)
-        kinds = {
-            key.removeprefix("column:"): labels
-            for key, labels in aggregate.labels.items()
-            if key.startswith("column:")
-        }
+        result = yield from run_exchange(name, request)
+        kinds = result.column_kinds
         text_columns = {key for key in kinds if {"partition", "string"} <= kinds[key]}
         if not text_columns.issubset(roles.text_columns):
             roles = replace(roles, text_columns=tuple(sorted({*text_columns, *roles.text_columns})))
@@ -75,23 +71,23 @@ def survey_inputs(
         else:
             break
     _check_column_kinds(kinds)
-    selected_row_count, excluded_row_count = map(int, aggregate.sums["rows"])
+    selected_row_count, excluded_row_count = result.selected_row_count, result.excluded_row_count
     if not selected_row_count:
         raise _refuse_empty_selection(roles, excluded_row_count)
     column_names = {key for key in kinds if "absent" not in kinds[key]}
-    survey = ColumnStatistics(
+    statistics = ColumnStatistics(
         resolve_roles(roles, column_names), selected_row_count, excluded_row_count, {}, {}
     )
-    for index, probe in enumerate(probes):
+    for probe, summary in zip(probes, result.probes, strict=True):
         expression = resolve_alternatives(probe.input.expression, column_names)
-        if str(index) in aggregate.minima:
-            survey.numbers[expression] = _summarize_number(aggregate, index, selected_row_count)
-            _check_spread(probe.input, survey.numbers[expression])
+        if summary.extremes:
+            statistics.numbers[expression] = _summarize_number(summary, selected_row_count)
+            _check_spread(probe.input, statistics.numbers[expression])
         else:
-            labels = aggregate.labels[f"levels:{index}"]
-            label_kinds = aggregate.labels[f"kinds:{index}"]
-            survey.factors[probe.input.name] = LabelSummary(expression, labels, label_kinds)
-    return survey
+            statistics.factors[probe.input.name] = LabelSummary(
+                expression, summary.levels, summary.kinds
+            )
+    return statistics
 
 
 def _check_column_kinds(kinds: dict[str, set[Label]]) -> None:
@@ -127,9 +123,9 @@ def _refuse_empty_selection(roles: Roles, excluded_row_count: int) -> RefusalErr
     return RefusalError("invalid_model", message, ["where"])
 
 
-def _summarize_number(aggregate: Aggregate, index: int, row_count: int) -> NumberSummary:
-    minimum, maximum = aggregate.minima[str(index)], aggregate.maxima[str(index)]
-    mean, mean_square = (aggregate.sums["moments"][index] / row_count).tolist()
+def _summarize_number(summary: ProbeSummary, row_count: int) -> NumberSummary:
+    minimum, maximum = summary.extremes.minimum, summary.extremes.maximum
+    mean, mean_square = summary.total / row_count, summary.square_total / row_count
     variance, spread = mean_square - mean * mean, maximum - minimum
     # The variance is lost to rounding if the values are far from zero or the sample is constant.
     deviation = math.sqrt(variance) if variance > 1e-12 * mean_square else spread / 4

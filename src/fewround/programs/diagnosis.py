@@ -5,7 +5,7 @@ a well-posed fit does not pay for it, and no refusal rests on the sample.
 """
 
 import math
-from collections.abc import Generator, Iterable
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -20,14 +20,14 @@ from fewround.model.matrices import (
 )
 from fewround.model.predictor_bounds import IndexArray, PredictorBounds
 from fewround.passes.diagnosis import DiagnosisRequest, list_indicator_terms
-from fewround.protocol.aggregate import Aggregate, FloatArray
-from fewround.protocol.exchange import Exchange
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps, run_exchange
 
 
-def diagnose_design(design: Design) -> Generator[Exchange, Aggregate, None]:
+def diagnose_design(design: Design) -> Steps[None]:
     """Refuse the design if all rows confirm aliasing, a separated cell or ill-conditioning."""
-    sums = (yield Exchange("diagnosis", DiagnosisRequest(design))).sums
-    row_counts, *side_counts = sums["cell_counts"]
+    sums = yield from run_exchange("diagnosis", DiagnosisRequest(design))
+    row_counts, *side_counts = sums.cell_counts
     if not row_counts.all():
         names = _name_cells(design, np.flatnonzero(row_counts == 0))
         raise RefusalError(
@@ -37,7 +37,7 @@ def diagnose_design(design: Design) -> Generator[Exchange, Aggregate, None]:
             " the term.",
             names,
         )
-    decomposition = Decomposition(unpack_triangle(sums["gram"]))
+    decomposition = Decomposition(unpack_triangle(sums.gram))
     if decomposition.condition_bound >= ALIASING_CONDITION:
         names = _name_parameters(design, decomposition.find_dependent_columns(ALIASING_CONDITION))
         raise RefusalError(
@@ -46,7 +46,7 @@ def diagnose_design(design: Design) -> Generator[Exchange, Aggregate, None]:
             f" {abbreviate_names(names)}. Remove one of the terms, or group their levels.",
             names,
         )
-    _check_sides(design, side_counts, sums["side_counts"])
+    _check_sides(design, side_counts, sums.side_counts)
     if not decomposition.is_well_conditioned:
         raise create_conditioning_refusal(design, decomposition)
 

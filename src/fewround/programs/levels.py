@@ -1,6 +1,6 @@
 """The choice of each factor's levels, reference and fallback."""
 
-from collections.abc import Generator, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -13,8 +13,8 @@ from fewround.model.families import get_family
 from fewround.model.formula import Component
 from fewround.passes.levels import LevelTotalsRequest, describe_level_limit
 from fewround.programs.column_statistics import LabelSummary
-from fewround.protocol.aggregate import Aggregate, FloatArray, Label
-from fewround.protocol.exchange import Exchange
+from fewround.protocol.aggregate import FloatArray, Label
+from fewround.protocol.exchange import Steps, run_exchange
 
 
 def create_observed_factor(component: Component, summary: LabelSummary) -> Factor:
@@ -45,7 +45,7 @@ def create_observed_factor(component: Component, summary: LabelSummary) -> Facto
 
 def choose_levels(
     observed: Design, components: Mapping[str, Component], frozen: Design | None
-) -> Generator[Exchange, Aggregate, tuple[tuple[Factor, ...], list[dict[str, Any]]]]:
+) -> Steps[tuple[tuple[Factor, ...], list[dict[str, Any]]]]:
     """Return the final factors of `observed`, and a record of each level merged into a fallback."""
     counted = tuple(
         factor
@@ -56,7 +56,8 @@ def choose_levels(
     totals: dict[str, FloatArray] = {}
     if counted:
         request = LevelTotalsRequest(replace(observed, factors=counted))
-        totals = (yield Exchange("level_totals", request)).sums
+        arrays = yield from run_exchange("level_totals", request)
+        totals = {factor.name: array for factor, array in zip(counted, arrays, strict=True)}
     merges_claim_free = get_family(observed.specification).lower_boundary == 0
     factors, merged_levels = [], []
     for factor in observed.factors:

@@ -1,18 +1,13 @@
 """The log-likelihood of a solution."""
 
-from collections.abc import Generator
-
 from fewround.passes.encoded_rows import create_null_design
 from fewround.passes.likelihood import LikelihoodRequest
 from fewround.programs.accuracy import Solution
 from fewround.programs.context import FitContext
-from fewround.protocol.aggregate import Aggregate
-from fewround.protocol.exchange import Exchange
+from fewround.protocol.exchange import Steps, run_exchange
 
 
-def compute_log_likelihood(
-    context: FitContext, solution: Solution
-) -> Generator[Exchange, Aggregate, float | None]:
+def compute_log_likelihood(context: FitContext, solution: Solution) -> Steps[float | None]:
     """Return the log-likelihood, or None if it is unbounded, as for an exact Gaussian fit."""
     family, summary = context.family, context.summary
     if not family.has_dispersion_parameter:
@@ -23,7 +18,8 @@ def compute_log_likelihood(
         solution.deviance, summary.informative_row_count, solution.dispersion
     )
     request = LikelihoodRequest(create_null_design(context.design), dispersion)
-    saturated, overflow_count = (yield Exchange("likelihood", request)).sums["saturated"].tolist()
-    if overflow_count:
+    result = yield from run_exchange("likelihood", request)
+    if result.overflow_count:
         return None
+    saturated = result.saturated_log_likelihood
     return family.compute_log_likelihood(solution.deviance, saturated, dispersion)

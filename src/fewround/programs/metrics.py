@@ -1,7 +1,7 @@
 """The program that measures how well a fit predicts a set of rows."""
 
 import math
-from collections.abc import Generator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -14,7 +14,14 @@ from fewround.model.design import Design, Input, Roles, Variable
 from fewround.model.formula import parse_factor, parse_where
 from fewround.model.saved import convert_to_working, load_model
 from fewround.passes.histograms import EDGE_COUNT
-from fewround.passes.metrics import ColumnRangeRequest, EvaluationRequest, ScoreRangeRequest
+from fewround.passes.metrics import (
+    ColumnRangeRequest,
+    ColumnRanges,
+    EvaluationRequest,
+    EvaluationTotals,
+    ScoreRangeRequest,
+    ScoreRanges,
+)
 from fewround.programs.binding import rebind_design
 from fewround.programs.metric_groups import (
     choose_edges,
@@ -23,8 +30,8 @@ from fewround.programs.metric_groups import (
     describe_group,
     merge_bands,
 )
-from fewround.protocol.aggregate import Aggregate, FloatArray
-from fewround.protocol.exchange import Exchange, Program
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Program, Steps, run_exchange
 
 MAXIMUM_BY_COUNT = 100
 MAXIMUM_UNBANDED_RANGE = 30  # integers within a narrower range are tabulated by value
@@ -48,26 +55,26 @@ def evaluate_fit(fit: dict[str, Any], where: str | None, by: Sequence[str]) -> P
     bound = yield from rebind_design(fitted, where, extra_factors)
     design = bound.design
     scored = replace(design, factors=fitted.factors)
-    ranges = yield Exchange("scores", ScoreRangeRequest(scored, estimate))
+    ranges = yield from run_exchange("scores", ScoreRangeRequest(scored, estimate))
     request = EvaluationRequest(
         replace(design, variables=(*design.variables, *(item.variable for item in bandings))),
         estimate,
         np.array([item.edges for item in bandings]).reshape(len(bandings), EDGE_COUNT),
         *_locate_scores(ranges, bound.selected_row_count),
     )
-    sums = (yield Exchange("evaluation", request)).sums
-    overall = describe_group(None, sums["scores"].sum(axis=0))
+    sums = yield from run_exchange("evaluation", request)
+    overall = describe_group(None, sums.scores.sum(axis=0))
     del overall["label"]
-    has_gini = ranges.minima["response"] >= 0 and overall["actual"] > 0
-    gini, gini_error_bound = compute_gini(sums["scores"]) if has_gini else (None, None)
+    has_gini = ranges.responses.minimum >= 0 and overall["actual"] > 0
+    gini, gini_error_bound = compute_gini(sums.scores) if has_gini else (None, None)
     return {
         "fit_job_id": fit["job_id"],
         "where": where,
         **overall,
-        "deviance": float(sums["deviance"][0]),
+        "deviance": sums.deviance,
         "gini": gini,
         "gini_error_bound": gini_error_bound,
-        "lift": compute_lift(sums["scores"]),
+        "lift": compute_lift(sums.scores),
         "tables": _list_tables(fitted, design, bandings, sums),
         "manifest": {"excluded_row_count": bound.excluded_row_count},
     }
@@ -75,7 +82,7 @@ def evaluate_fit(fit: dict[str, Any], where: str | None, by: Sequence[str]) -> P
 
 def _choose_groupings(
     design: Design, where: str | None, by: Sequence[str]
-) -> Generator[Exchange, Aggregate, tuple[list[_Banding], list[str]]]:
+) -> Steps[tuple[list[_Banding], list[str]]]:
     """Divide the model's numeric columns and `by` into those to band and those with levels."""
     names = list_columns(*(variable.expression for variable in design.variables))
     inputs = {create_column(name): Input(name, create_column(name)) for name in names}
@@ -91,19 +98,20 @@ def _choose_groupings(
         else:
             inputs[component.expression] = Input(text, component.expression)
     roles = Roles(where=parse_where(where), text_columns=design.roles.text_columns)
-    aggregate = (yield from _find_ranges(roles, tuple(inputs.values()))) if inputs else Aggregate()
+    if not inputs:
+        return [], categorical
+    ranges = yield from _find_ranges(roles, tuple(inputs.values()))
     bandings = []
-    for index, item in enumerate(inputs.values()):
-        kinds = aggregate.labels.get(str(index), set())
+    for item, kinds, extremes in zip(inputs.values(), ranges.kinds, ranges.extremes, strict=True):
         if not kinds or not kinds <= {"integer", "float"}:
             is_listed = item.name in by or kinds == {"boolean"}
             categorical += [item.name] if is_listed and item.expression not in known else []
             continue
-        minimum, maximum = aggregate.minima[str(index)], aggregate.maxima[str(index)]
+        minimum, maximum = extremes.minimum, extremes.maximum
         if kinds == {"integer"} and maximum - minimum < MAXIMUM_UNBANDED_RANGE:
             categorical += [] if item.expression in known else [item.name]
             continue
-        columns = {str(name) for name in aggregate.labels["columns"]}
+        columns = {str(name) for name in ranges.columns}
         variable = Variable(
             name=item.name,
             minimum=minimum,
@@ -116,39 +124,37 @@ def _choose_groupings(
     return bandings, categorical
 
 
-def _find_ranges(
-    roles: Roles, inputs: tuple[Input, ...]
-) -> Generator[Exchange, Aggregate, Aggregate]:
+def _find_ranges(roles: Roles, inputs: tuple[Input, ...]) -> Steps[ColumnRanges]:
     """Repeat the exchange if a directory such as `month=12` turns out to be text."""
-    aggregate = yield Exchange("columns", ColumnRangeRequest(roles, inputs))
-    names = set(map(str, aggregate.labels["partition"] & aggregate.labels["string"]))
+    ranges = yield from run_exchange("columns", ColumnRangeRequest(roles, inputs))
+    names = set(map(str, ranges.partition_columns & ranges.string_columns))
     if names.issubset(roles.text_columns):
-        return aggregate
+        return ranges
     roles = replace(roles, text_columns=tuple(sorted(names.union(roles.text_columns))))
-    return (yield Exchange("columns", ColumnRangeRequest(roles, inputs)))
+    return (yield from run_exchange("columns", ColumnRangeRequest(roles, inputs)))
 
 
-def _locate_scores(ranges: Aggregate, row_count: int) -> tuple[float, float]:
+def _locate_scores(ranges: ScoreRanges, row_count: int) -> tuple[float, float]:
     """Return the mean of the scores and twice their standard deviation."""
-    mean, mean_square = (ranges.sums["moments"] / row_count).tolist()
-    spread, variance = ranges.maxima["score"] - ranges.minima["score"], mean_square - mean * mean
+    mean, mean_square = ranges.total / row_count, ranges.square_total / row_count
+    spread, variance = ranges.scores.maximum - ranges.scores.minimum, mean_square - mean * mean
     if variance > 1e-12 * mean_square:
         return mean, 2 * math.sqrt(variance)
     return mean, max(spread, 1e-9 * abs(mean)) or 1.0  # rounding has erased the variance
 
 
 def _list_tables(
-    fitted: Design, design: Design, bandings: Sequence[_Banding], sums: dict[str, FloatArray]
+    fitted: Design, design: Design, bandings: Sequence[_Banding], sums: EvaluationTotals
 ) -> list[dict[str, Any]]:
     inputs: list[Any] = [*fitted.factors, *fitted.variables]
     model_columns = set(list_columns(*(item.expression for item in inputs)))
     tables = []
     for index, factor in enumerate(design.factors):
-        pairs = zip(factor.levels, sums[f"levels:{index}"], strict=True)
+        pairs = zip(factor.levels, sums.levels[index], strict=True)
         groups = [describe_group(label, totals) for label, totals in pairs if totals[0]]
         tables.append((factor.name, factor.expression, "levels", groups))
     for index, item in enumerate(bandings):
-        groups = merge_bands(sums[f"bands:{index}"], item.edges, item.variable.minimum)
+        groups = merge_bands(sums.bands[index], item.edges, item.variable.minimum)
         tables.append((item.variable.name, item.variable.expression, "bands", groups))
     return [
         {

@@ -1,7 +1,6 @@
 """The null deviance: the fit of an intercept and the offset, from sums that each round carries."""
 
 import math
-from collections.abc import Generator
 from dataclasses import dataclass
 
 import numpy as np
@@ -12,8 +11,7 @@ from fewround.passes.round import RoundRequest
 from fewround.programs.context import FitContext
 from fewround.programs.round_sums import NullSums, compute_deviance_change
 from fewround.programs.steps import get_variance_power, solve_shift
-from fewround.protocol.aggregate import Aggregate
-from fewround.protocol.exchange import Exchange
+from fewround.protocol.exchange import Steps, run_exchange
 
 _RELATIVE_ERROR = 1e-7
 _EXCHANGE_LIMIT = 60
@@ -56,14 +54,14 @@ def update_null_fit(context: FitContext, fit: NullFit, sums: NullSums) -> NullFi
     return NullFit(intercept, deviance, is_accurate, lower_limit, upper_limit)
 
 
-def complete_null_fit(context: FitContext, fit: NullFit) -> Generator[Exchange, Aggregate, NullFit]:
+def complete_null_fit(context: FitContext, fit: NullFit) -> Steps[NullFit]:
     """Continue a null fit that the rounds left inaccurate, reading no predictor column."""
     design = create_null_design(context.design)
     for _ in range(_EXCHANGE_LIMIT):
         if fit.is_accurate:
             return fit
         request = RoundRequest(design, np.array([fit.intercept]), fit.intercept)
-        sums = (yield Exchange("null_model", request)).sums["null"].tolist()
+        sums = (yield from run_exchange("null_model", request)).null_sums
         fit = update_null_fit(context, fit, NullSums(fit.intercept, *sums))
     raise RefusalError(
         "not_converged",

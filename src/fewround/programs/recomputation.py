@@ -9,7 +9,7 @@ from fewround.model.design import get_coefficient_transform
 from fewround.model.saved import convert_to_working, load_model
 from fewround.passes.dense_sums import DenseSumsRequest
 from fewround.protocol.aggregate import FloatArray
-from fewround.protocol.exchange import Exchange, Program
+from fewround.protocol.exchange import Program, run_exchange
 
 # A Newton step measures the drift to second order. Another pass follows a step, in standard
 # errors, within this range: a shorter one is accurate, and a longer one exceeds every tolerance.
@@ -24,14 +24,13 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
     estimate = claimed
     for _ in range(MAXIMUM_PASS_COUNT):
         request = DenseSumsRequest(design, convert_to_working(design, estimate))
-        sums = (yield Exchange("recompute", request)).sums
-        row_count, observation_count, deviance, pearson = sums["totals"].tolist()
+        sums = yield from run_exchange("recompute", request)
         dispersion = 1.0
         specification = design.specification
         if specification.dispersion or specification.family not in ("poisson", "binomial"):
-            dispersion = pearson / max(observation_count - len(claimed), 1)
-        working_step = _invert_information(sums["observed"]) @ sums["score"]
-        covariance = _invert_information(sums.get("expected", sums["observed"]))
+            dispersion = sums.pearson / max(sums.observation_count - len(claimed), 1)
+        working_step = _invert_information(sums.observed) @ sums.score
+        covariance = _invert_information(sums.observed if sums.expected is None else sums.expected)
         errors = np.sqrt(dispersion * np.sum((transform @ covariance) * transform, axis=1))
         errors = np.maximum(errors, 1e-150)  # an exact fit has no dispersion
         step = transform @ working_step
@@ -41,9 +40,9 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
     drifts = np.abs(claimed - estimate) / errors
     columns = (design.parameter_names, estimate.tolist(), errors.tolist(), drifts.tolist())
     return {
-        "row_count": round(row_count),
+        "row_count": sums.row_count,
         "drift": float(drifts.max()),
-        "deviance": deviance - float(working_step @ sums["score"]),
+        "deviance": sums.deviance - float(working_step @ sums.score),
         "dispersion": dispersion,
         "coefficients": [
             {"name": name, "estimate": value, "standard_error": error, "drift": drift}

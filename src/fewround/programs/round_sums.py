@@ -1,7 +1,6 @@
 """A round: the sums over all rows at one estimate."""
 
 import math
-from collections.abc import Generator
 from dataclasses import dataclass
 
 import numpy as np
@@ -10,8 +9,8 @@ from fewround.model.matrices import unpack_triangle
 from fewround.passes.round import RoundRequest
 from fewround.programs.context import FitContext
 from fewround.programs.steps import get_variance_power, solve_shift
-from fewround.protocol.aggregate import Aggregate, FloatArray
-from fewround.protocol.exchange import Exchange
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps, run_exchange
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,20 +39,20 @@ class NullSums:
 
 def evaluate_estimate(
     context: FitContext, estimate: FloatArray, null_intercept: float | None
-) -> Generator[Exchange, Aggregate, tuple[RoundSums | None, NullSums | None]]:
+) -> Steps[tuple[RoundSums | None, NullSums | None]]:
     """Run one round. The evaluation is None if a sum overflows at `estimate`."""
     request = RoundRequest(context.design, estimate, null_intercept)
     details = {"estimate": (context.transform @ estimate).tolist()}
-    sums = (yield Exchange("round", request, details=details)).sums
+    sums = yield from run_exchange("round", request, details=details)
     null = None
     if null_intercept is not None:
-        null = NullSums(null_intercept, *sums["null"].tolist())
-    if sums["overflow_count"][0]:
+        null = NullSums(null_intercept, *sums.null_sums)
+    if sums.overflow_count:
         return None, null
-    matrices = [unpack_triangle(triangle) for triangle in sums["hessians"]]
-    deviance, pearson = sums["statistics"].tolist()
+    matrices = [unpack_triangle(triangle) for triangle in sums.hessians]
+    deviance, pearson = sums.deviance, sums.pearson
     evaluation = RoundSums(
-        estimate, sums["gradient"], matrices[0], matrices[-1], deviance, pearson, deviance
+        estimate, sums.gradient, matrices[0], matrices[-1], deviance, pearson, deviance
     )
     return evaluation, null
 

@@ -3,8 +3,6 @@
 It has no certificate and only selects the estimate of the next round, which is a full one.
 """
 
-from collections.abc import Generator
-
 from fewround.model.matrices import (
     Decomposition,
     unpack_triangle,
@@ -13,19 +11,19 @@ from fewround.passes.sampling import Sampling
 from fewround.passes.score import ScoreRequest
 from fewround.programs.context import FitContext
 from fewround.programs.steps import adjust_step
-from fewround.protocol.aggregate import Aggregate, FloatArray
-from fewround.protocol.exchange import Exchange
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps, run_exchange
 
 
 def run_score_round(
     context: FitContext, sampling: Sampling, estimate: FloatArray
-) -> Generator[Exchange, Aggregate, FloatArray]:
+) -> Steps[FloatArray]:
     """Return the estimate after the round's step, or `estimate` if the sums give no step."""
     request = ScoreRequest(context.design, sampling, estimate)
     details = {"estimate": (context.transform @ estimate).tolist()}
-    sums = (yield Exchange("round", request, details=details)).sums
-    hessian = unpack_triangle(sums["hessian"])
+    sums = yield from run_exchange("round", request, details=details)
+    hessian = unpack_triangle(sums.hessian)
     decomposition = Decomposition(hessian)
-    if sums["overflow_count"][0] or not decomposition.is_well_conditioned:
+    if sums.overflow_count or not decomposition.is_well_conditioned:
         return estimate
-    return estimate + adjust_step(context, hessian, decomposition.solve(sums["gradient"]))
+    return estimate + adjust_step(context, hessian, decomposition.solve(sums.gradient))

@@ -1,6 +1,5 @@
 """The first exchange after the levels: it draws the sample and returns its cross products."""
 
-from collections.abc import Generator
 from dataclasses import dataclass
 
 from fewround.model.design import Design
@@ -9,8 +8,8 @@ from fewround.passes.sampling import (
     Sampling,
 )
 from fewround.passes.summary import OFFSET_LIMIT, SummaryRequest
-from fewround.protocol.aggregate import Aggregate, FloatArray
-from fewround.protocol.exchange import Exchange
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps, run_exchange
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,28 +43,26 @@ class Summary:
         return self.side_grams[self.side_counts.index(min(self.side_counts))]
 
 
-def summarize_rows(design: Design, sampling: Sampling) -> Generator[Exchange, Aggregate, Summary]:
+def summarize_rows(design: Design, sampling: Sampling) -> Steps[Summary]:
     offset_center = 0.0
-    aggregate = yield Exchange("summary", SummaryRequest(design, sampling))
-    if abs(aggregate.maxima.get("offset", 0.0)) > OFFSET_LIMIT / 2:
-        offset_center = aggregate.maxima["offset"]
-        aggregate = yield Exchange("summary", SummaryRequest(design, sampling, offset_center))
-    sums = aggregate.sums
-    weight_total, response_total, offset_total, prior_weight_total = sums["totals"].tolist()
+    sums = yield from run_exchange("summary", SummaryRequest(design, sampling))
+    if sums.offsets and abs(sums.offsets.maximum) > OFFSET_LIMIT / 2:
+        offset_center = sums.offsets.maximum
+        sums = yield from run_exchange("summary", SummaryRequest(design, sampling, offset_center))
     return Summary(
-        informative_row_count=round(sums["exact"][0]),
-        observation_count=round(sums["exact"][1]),
-        saturated_log_likelihood=float(sums["exact"][2]),
+        informative_row_count=sums.informative_row_count,
+        observation_count=sums.observation_count,
+        saturated_log_likelihood=sums.saturated_log_likelihood,
         offset_center=offset_center,
-        gram=unpack_triangle(sums["gram"]),
-        response_sums=sums["vectors"][0],
-        offset_sums=sums["vectors"][1],
-        interval_sums=sums["vectors"][2],
-        weight_total=weight_total,
-        response_total=response_total,
-        offset_total=offset_total,
-        prior_weight_total=prior_weight_total,
-        side_grams=tuple(map(unpack_triangle, sums["side_grams"])),
-        side_counts=tuple(sums["side_counts"].tolist()),
-        minimum_interval=round(aggregate.maxima.get("minimum_interval", 1.0)),
+        gram=unpack_triangle(sums.gram),
+        response_sums=sums.response_sums,
+        offset_sums=sums.offset_sums,
+        interval_sums=sums.interval_sums,
+        weight_total=sums.weight_total,
+        response_total=sums.response_total,
+        offset_total=sums.offset_total,
+        prior_weight_total=sums.prior_weight_total,
+        side_grams=tuple(map(unpack_triangle, sums.side_grams)),
+        side_counts=tuple(sums.side_counts.tolist()),
+        minimum_interval=round(sums.minimum_intervals.maximum),
     )

@@ -1,15 +1,32 @@
-"""What a worker returns for a set of rows, and how such results combine."""
+"""The typed result of a pass, and the flat form in which results travel and merge.
 
-from collections.abc import Sequence
+A result is a dataclass. The type of a field decides how the results of disjoint rows merge:
+
+    float, int, FloatArray              addition
+    Range                               the smallest interval that contains both
+    set, dict of sets                   union
+    list of DataError                   concatenation
+    dataclass, tuple, None              field by field
+"""
+
+import dataclasses
+import math
+import sys
+from collections.abc import Iterator, Sequence
+from typing import Any, TypeVar, cast
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from fewround.errors import ReasonCode
 
 FloatArray = NDArray[np.float64]
 Label = bool | int | float | str | None
+Result = TypeVar("Result")
+
+NO_SUMS = np.zeros(0)
+_NO_MAXIMUM = -sys.float_info.max  # messages have no infinities
 
 
 class DataError(Struct, frozen=True):
@@ -17,43 +34,113 @@ class DataError(Struct, frozen=True):
 
     code: ReasonCode
     column: str
-    problem: str  # a complete sentence, with the remedy, that is the same for every block
+    problem: str  # a complete sentence, with a hint, that is the same for every block
     block_id: str = ""  # empty if the problem is not specific to a block
     row_count: int = 0
 
 
-class Aggregate(Struct, kw_only=True):
-    """Named statistics of a set of rows. Every number is finite.
+@dataclasses.dataclass(slots=True)
+class Range:
+    """The extremes of a set of numbers. The range of no numbers is false."""
 
-    A key may be absent from `minima`, `maxima` and `labels`, for example if no row is selected.
-    An aggregate with `errors` needs no other field.
-    """
+    minimum: float = math.inf
+    maximum: float = -math.inf
 
-    sums: dict[str, FloatArray] = {}
-    minima: dict[str, float] = {}
-    maxima: dict[str, float] = {}
+    def __bool__(self) -> bool:
+        return self.minimum <= self.maximum
+
+    def extend(self, minimum: float, maximum: float) -> None:
+        self.minimum = min(self.minimum, float(minimum))
+        self.maximum = max(self.maximum, float(maximum))
+
+
+class Aggregate(Struct, array_like=True):
+    """A packed result. The coordinator's time per reply grows with its number of arrays."""
+
+    sums: FloatArray = field(default_factory=lambda: NO_SUMS)
+    maxima: list[float] = []  # a minimum is negated
     labels: dict[str, set[Label]] = {}
-    errors: list[DataError] = []
+    errors: list[DataError] = []  # an aggregate with errors needs no other field
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        return self.sums.size if self.sums.ndim == 1 else -1, len(self.maxima)
+
+    def is_finite(self) -> bool:
+        return bool(np.isfinite(self.sums).all()) and all(map(math.isfinite, self.maxima))
+
+
+def pack_result(result: object) -> Aggregate:
+    aggregate, arrays = Aggregate(), [NO_SUMS]
+    for index, leaf in enumerate(_iterate_leaves(result)):
+        if isinstance(leaf, Range):
+            aggregate.maxima += (-leaf.minimum, leaf.maximum) if leaf else (_NO_MAXIMUM,) * 2
+        elif isinstance(leaf, set | dict):
+            sets = leaf if isinstance(leaf, dict) else {"": leaf}
+            aggregate.labels |= {f"{index}:{key}": labels for key, labels in sets.items() if labels}
+        elif isinstance(leaf, list):
+            aggregate.errors += leaf
+        else:
+            arrays.append(np.ravel(leaf))
+    aggregate.sums = np.concatenate(arrays, dtype=np.float64)
+    return aggregate
+
+
+def unpack_result(aggregate: Aggregate, template: Result) -> Result:
+    """Return `aggregate` as a result with the fields and array shapes of `template`."""
+    leaves: list[Any] = []
+    maxima, position = iter(aggregate.maxima), 0
+    for index, leaf in enumerate(_iterate_leaves(template)):
+        if isinstance(leaf, Range):
+            leaves.append(Range(-next(maxima), next(maxima)) or Range())
+        elif isinstance(leaf, set):
+            leaves.append(aggregate.labels.get(f"{index}:", set()))
+        elif isinstance(leaf, dict):
+            prefix, items = f"{index}:", aggregate.labels.items()
+            leaves.append(
+                {key[len(prefix) :]: set_ for key, set_ in items if key.startswith(prefix)}
+            )
+        elif isinstance(leaf, list):
+            leaves.append(aggregate.errors)
+        else:
+            values = aggregate.sums[position : (position := position + np.size(leaf))]
+            is_array = isinstance(leaf, np.ndarray)
+            leaves.append(values.reshape(leaf.shape) if is_array else type(leaf)(values[0]))
+    return cast(Result, _replace_leaves(template, iter(leaves)))
 
 
 def merge_aggregates(aggregates: Sequence[Aggregate]) -> Aggregate:
     """Return the aggregate of the union of disjoint row sets, adding in the order given."""
-    merged = Aggregate()
-    minima, maxima = merged.minima, merged.maxima
+    merged = Aggregate(errors=[error for aggregate in aggregates for error in aggregate.errors])
+    if merged.errors:
+        return merged
     for aggregate in aggregates:
-        for name, array in aggregate.sums.items():
-            if name in merged.sums:
-                merged.sums[name] += array
-            else:
-                merged.sums[name] = np.array(array, dtype=np.float64)
-        for name, value in aggregate.minima.items():
-            if value < minima.setdefault(name, value):
-                minima[name] = value
-        for name, value in aggregate.maxima.items():
-            if value > maxima.setdefault(name, value):
-                maxima[name] = value
+        if not merged.sums.size:
+            merged.sums = aggregate.sums.copy()
+        elif aggregate.sums.size:
+            merged.sums += aggregate.sums
         if aggregate.labels != merged.labels:  # most workers have seen the same ones
             for name, labels in aggregate.labels.items():
                 merged.labels.setdefault(name, set()).update(labels)
-        merged.errors += aggregate.errors
+    merged.maxima = list(map(max, zip(*(item.maxima for item in aggregates), strict=True)))
     return merged
+
+
+def _list_children(node: Any) -> Sequence[Any] | None:
+    if dataclasses.is_dataclass(node) and not isinstance(node, Range):
+        return [getattr(node, item.name) for item in dataclasses.fields(node)]
+    return () if node is None else node if isinstance(node, tuple) else None
+
+
+def _iterate_leaves(node: Any) -> Iterator[Any]:
+    if (children := _list_children(node)) is None:
+        yield node
+    for child in children or ():
+        yield from _iterate_leaves(child)
+
+
+def _replace_leaves(node: Any, leaves: Iterator[Any]) -> Any:
+    if (children := _list_children(node)) is None:
+        return next(leaves)
+    values = tuple(_replace_leaves(child, leaves) for child in children)
+    return values if isinstance(node, tuple) else None if node is None else type(node)(*values)

@@ -106,7 +106,7 @@ class Contribution(_Message, frozen=True):
     aggregate: Aggregate
 
     def __post_init__(self) -> None:
-        numbers = (self.seconds, *self.aggregate.minima.values(), *self.aggregate.maxima.values())
+        numbers = (self.seconds, *self.aggregate.maxima)
         if not all(map(math.isfinite, numbers)):
             raise ValueError("contribution has a value that is not finite")
 

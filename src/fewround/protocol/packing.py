@@ -1,18 +1,15 @@
-"""Short forms for the wire: one bit for each file that both sides know, and sums as one array."""
+"""Short forms for the wire: one bit for each file that both sides know."""
 
-import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import compress
 from typing import TypeVar
 
 import numpy as np
 from msgspec import Struct
 
-from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.datasets import Inventory, RowRange
 
 _Item = TypeVar("_Item")
-Shapes = Mapping[str, tuple[int, ...]]
 
 
 class PackedRanges(Struct, frozen=True, array_like=True):
@@ -28,30 +25,6 @@ def pack_ranges(ranges: Sequence[RowRange], inventory: Inventory, version: str) 
 def unpack_ranges(packed: PackedRanges, inventory: Inventory) -> tuple[RowRange, ...]:
     """`inventory` must have the version that `packed` names."""
     return (*select_items(packed.file_bits, _list_file_ranges(inventory)), *packed.other_ranges)
-
-
-def pack_shapes(shapes: Shapes) -> dict[str, tuple[int, ...]]:
-    """Return the name and the shape of the packed array. Its name states all of `shapes`."""
-    name = repr([(name, tuple(map(int, shapes[name]))) for name in sorted(shapes)])
-    return {name: (sum(map(math.prod, shapes.values())),)} if shapes else {}
-
-
-def pack_sums(sums: Mapping[str, FloatArray]) -> dict[str, FloatArray]:
-    """The coordinator's time per reply grows with its number of arrays."""
-    return {
-        packed_name: np.concatenate([np.ravel(sums[name]) for name in sorted(sums)], dtype=float)
-        for packed_name in pack_shapes({name: np.shape(array) for name, array in sums.items()})
-    }
-
-
-def unpack_sums(packed: Mapping[str, FloatArray], shapes: Shapes) -> dict[str, FloatArray]:
-    sums = {}
-    for array in packed.values():
-        stop = 0
-        for name in sorted(shapes):
-            start, stop = stop, stop + math.prod(shapes[name])
-            sums[name] = array[start:stop].reshape(shapes[name])
-    return {name: sums[name] for name in shapes}
 
 
 def pack_items(items: Iterable[_Item], known: Iterable[_Item]) -> tuple[bytes, tuple[_Item, ...]]:

@@ -1,13 +1,15 @@
 """Rows as computations receive them on a worker. These types never cross the network."""
 
-from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Hashable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import Any, Literal, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 ColumnKind = Literal["integer", "float", "boolean", "string", "date", "timestamp", "unsupported"]
+
+ConditionMasks = dict[Hashable, NDArray[np.uint8]]  # by `where` condition: a bit for each row
 
 MERGED_ID_PREFIX = "merged:"  # of the `block_id` of a merged batch, which names no block
 
@@ -40,8 +42,7 @@ class Column:
 class Batch:
     """Rows `start` to `start + row_count` of a block. `row_count` is positive.
 
-    A worker may merge small blocks into one batch, which has a `block_id` of its own. If a data
-    error has that id, the worker repeats the computation with separate blocks.
+    A worker may merge small blocks into one batch, which has a `block_id` of its own.
     """
 
     block_id: str
@@ -49,6 +50,7 @@ class Batch:
     row_count: int
     columns: Mapping[str, Column]  # the requested columns that the block has
     column_names: Sequence[str]  # every column that the block has
+    masks: ConditionMasks = field(default_factory=dict)  # a cache that later passes may share
 
 
 class RowSource(Protocol):
@@ -57,15 +59,11 @@ class RowSource(Protocol):
     @property
     def row_count(self) -> int: ...
 
-    @property
-    def memo(self) -> dict[Any, Any]:
-        """Disposable state that later exchanges of the same job over the same rows may find."""
-
-    def iterate_batches(self, column_names: Sequence[str]) -> Iterator[Batch]:
+    def iterate_batches(self, column_names: Sequence[str], merges_blocks: bool) -> Iterator[Batch]:
         """Yield every row once, in the same order on each call."""
 
     def check_interrupt(self) -> None:
         """Block while a task of higher priority runs, and raise if this task is cancelled.
 
-        `iterate_batches` calls it; a pass over rows kept in `memo` calls it between batches.
+        `iterate_batches` calls it; a loop over cached rows calls it between batches.
         """

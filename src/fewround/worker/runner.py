@@ -7,19 +7,19 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
-import numpy as np
 import structlog
 
-from fewround.errors import RefusalError
+from fewround.passes.execution import run_request
 from fewround.passes.registry import decode_request
+from fewround.passes.row_cache import RowCache
 from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
-from fewround.protocol.rows import MERGED_ID_PREFIX, Batch
+from fewround.protocol.rows import Batch
 from fewround.storage.merging import iterate_block_batches, iterate_merged_batches
 from fewround.storage.reader import BlockReader, BlockUnavailableError
 from fewround.worker.priority import MAXIMUM_STREAMING_THREAD_COUNT, CoreQueue, QueueEntry
@@ -30,7 +30,7 @@ _THREAD_COST_ROWS = 500_000
 _READ_TIMEOUT_SECONDS = 120.0  # for one batch; heartbeats continue while a disk hangs
 # A job's cores stay idle this long for its next task, if only jobs of lower priority wait. A batch
 # of theirs cannot be interrupted, so it would delay every exchange. See journal/priority.md.
-_PARKING_SECONDS = 0.2
+_RESERVATION_SECONDS = 0.2
 _OVERFLOW = DataError(
     "invalid_value",
     "",
@@ -49,14 +49,12 @@ class _TaskRows:
     dataset: str
     ranges: Sequence[RowRange]
     row_count: int
-    memo: dict[Any, Any]
     entry: QueueEntry
     check_interrupt: Callable[[], None]
-    merges_blocks: bool = True
 
-    def iterate_batches(self, column_names: Sequence[str]) -> Iterator[Batch]:
+    def iterate_batches(self, column_names: Sequence[str], merges_blocks: bool) -> Iterator[Batch]:
         self.entry.reading_since = time.monotonic()
-        iterate = iterate_merged_batches if self.merges_blocks else iterate_block_batches
+        iterate = iterate_merged_batches if merges_blocks else iterate_block_batches
         for batch in iterate(self.reader, self.dataset, self.ranges, column_names):
             self.entry.reading_since = math.inf
             yield batch
@@ -73,20 +71,18 @@ class TaskRunner:
         # Paused tasks keep their threads, so with a limit the first entry could have none.
         self._executor = ThreadPoolExecutor(sys.maxsize)
         # By job id and row ranges.
-        self._memos: defaultdict[str, dict[tuple[RowRange, ...], dict[Any, Any]]] = defaultdict(
-            dict
-        )
-        self._parked_entries: dict[str, list[QueueEntry]] = {}  # by job id
+        self._row_caches: defaultdict[str, dict[tuple[RowRange, ...], RowCache]] = defaultdict(dict)
+        self._reserved_entries: dict[str, list[QueueEntry]] = {}  # by job id
         self._block_ids: defaultdict[str, set[str]] = defaultdict(set)  # by job id
 
     def retain_jobs(self, job_ids: Set[str]) -> None:
         """Free the state of every other job."""
-        for job_id in self._memos.keys() - job_ids:
-            del self._memos[job_id]
+        for job_id in self._row_caches.keys() - job_ids:
+            del self._row_caches[job_id]
         for job_id in self._block_ids.keys() - job_ids:
             del self._block_ids[job_id]
-        for job_id in self._parked_entries.keys() - job_ids:
-            self._release_entries(self._parked_entries.pop(job_id))
+        for job_id in self._reserved_entries.keys() - job_ids:
+            self._release_entries(self._reserved_entries.pop(job_id))
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
         row_count = count_rows(task.ranges)
@@ -98,7 +94,7 @@ class TaskRunner:
         # With one core, at most one batch for each job is in memory.
         is_limited = is_streaming and self._core_count > 1
         entries = [self._queue.add_entry(task.rank, is_limited) for _ in parts]
-        self._release_entries(self._parked_entries.pop(task.token.job_id, []))
+        self._release_entries(self._reserved_entries.pop(task.token.job_id, []))
         start_time, aggregates = time.perf_counter(), None
         try:
             request = decode_request(task.request)
@@ -121,10 +117,10 @@ class TaskRunner:
             if aggregates is None:
                 self._release_entries(entries)
             else:
-                self._parked_entries.setdefault(task.token.job_id, []).extend(entries)
+                self._reserved_entries.setdefault(task.token.job_id, []).extend(entries)
                 loop = asyncio.get_running_loop()
-                loop.call_later(_PARKING_SECONDS, self._release_entries, entries)
-        if aggregate.errors or not _is_finite(aggregate):
+                loop.call_later(_RESERVATION_SECONDS, self._release_entries, entries)
+        if aggregate.errors or not aggregate.is_finite():
             aggregate = Aggregate(errors=aggregate.errors or [_OVERFLOW])
         waited_seconds = max(entry.waited_seconds for entry in entries)
         seconds = time.perf_counter() - start_time - waited_seconds
@@ -139,32 +135,25 @@ class TaskRunner:
             self._queue.release_entry(entry)
 
     def _run_part(
-        self, task: Task, request: Request, ranges: tuple[RowRange, ...], entry: QueueEntry
+        self, task: Task, request: Request[Any], ranges: tuple[RowRange, ...], entry: QueueEntry
     ) -> asyncio.Future[Aggregate]:
         rows = _TaskRows(
             self._reader,
             task.dataset,
             ranges,
             count_rows(ranges),
-            self._memos[task.token.job_id].setdefault(ranges, {}),
             entry,
             partial(self._queue.wait_for_core, entry),
         )
-        return asyncio.wrap_future(self._executor.submit(self._compute, request, rows, entry))
+        cache = self._row_caches[task.token.job_id].setdefault(ranges, RowCache())
+        return asyncio.wrap_future(self._executor.submit(self._compute, request, rows, cache))
 
-    def _compute(self, request: Request, rows: _TaskRows, entry: QueueEntry) -> Aggregate:
+    def _compute(self, request: Request[Any], rows: _TaskRows, cache: RowCache) -> Aggregate:
         try:
             rows.check_interrupt()
-            aggregate = request.compute(rows)
-            if any(error.block_id.startswith(MERGED_ID_PREFIX) for error in aggregate.errors):
-                return request.compute(replace(rows, merges_blocks=False))  # names the blocks
-            return aggregate
-        except RefusalError as error:
-            reason = error.reason
-            errors = [DataError(reason.code, term, reason.message) for term in reason.terms or [""]]
-            return Aggregate(errors=errors)
+            return run_request(request, rows, cache)
         finally:
-            self._queue.reserve_core(entry)
+            self._queue.reserve_core(rows.entry)
 
 
 async def _wait_for_parts(
@@ -199,10 +188,3 @@ def divide_ranges(ranges: Sequence[RowRange], part_count: int) -> list[tuple[Row
             parts[index].append((block_id, start, start + count))
             start, position = start + count, position + count
     return [tuple(part) for part in parts if part]
-
-
-def _is_finite(aggregate: Aggregate) -> bool:
-    extremes = (*aggregate.minima.values(), *aggregate.maxima.values())
-    return all(map(math.isfinite, extremes)) and all(
-        np.isfinite(array).all() for array in aggregate.sums.values()
-    )

@@ -33,7 +33,7 @@ from fewround.protocol.messages import (
     WorkerMessage,
     decode_coordinator_message,
 )
-from fewround.protocol.packing import pack_sums, unpack_ranges
+from fewround.protocol.packing import unpack_ranges
 from fewround.storage.reader import BlockReader
 from fewround.store.revision_file import RevisionFile
 from fewround.worker.inventories import InventoryService
@@ -124,11 +124,7 @@ class Session:
         self._has_work.set()
 
     async def _run_task(self, task: Task) -> None:
-        reply = await self._worker.runner.run_task(task)
-        if isinstance(reply, Contribution):
-            aggregate = replace(reply.aggregate, sums=pack_sums(reply.aggregate.sums))
-            reply = replace(reply, aggregate=aggregate)
-        await self._send_message(reply)
+        await self._send_message(await self._worker.runner.run_task(task))
 
     async def _run_scan(self, scan: Scan) -> None:
         reply = await self._worker.inventories.answer_scan(scan)

@@ -1,6 +1,6 @@
 """The inputs and outputs of the coordinator core."""
 
-from collections.abc import Container, Mapping
+from collections.abc import Container
 
 from msgspec import Struct
 
@@ -53,7 +53,7 @@ class ExchangeRequested(Struct, frozen=True, kw_only=True):
     job_id: str
     request: bytes
     digest: str
-    sum_shapes: Mapping[str, tuple[int, ...]]
+    reply_shape: tuple[int, int]  # see `Aggregate.shape`
     accepts_quorum: bool
 
 

@@ -20,7 +20,7 @@ from fewround.coordinator.core.parts import Part
 from fewround.coordinator.core.row_coverage import Discard, RowCoverage
 from fewround.coordinator.core.scheduler import Candidate, Schedule
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
-from fewround.protocol.aggregate import Aggregate, FloatArray
+from fewround.protocol.aggregate import NO_SUMS, Aggregate, FloatArray
 from fewround.protocol.messages import (
     Cancellation,
     Contribution,
@@ -83,8 +83,8 @@ class ExchangeRun:
         self._failure_counts: Counter[str] = Counter()
         self._has_hedges = False
         self._repeated_task_count = 0  # the other tasks' times include decoding
-        self._reply_bytes = 8 * sum(map(math.prod, request.sum_shapes.values()))
-        self._held_sums: list[dict[str, FloatArray]] = []
+        self._reply_bytes = 8 * request.reply_shape[0]
+        self._held_sums: list[FloatArray] = []
         # The registry version that the tasks reflect; None once they need another review.
         self._scheduled_version: int | None = None
 
@@ -109,9 +109,9 @@ class ExchangeRun:
         if message.index in self.accepted:
             return Discard.DUPLICATE
         assignment = self._assignments[message.index]
-        shapes = {name: array.shape for name, array in message.aggregate.sums.items()}
         if not message.aggregate.errors and (
-            message.row_count != assignment.part.row_count or shapes != self._request.sum_shapes
+            message.row_count != assignment.part.row_count
+            or message.aggregate.shape != self._request.reply_shape
         ):
             problem = "its reply does not have the requested rows and arrays"
             self.record_failure(worker, TaskFailure(message.token, message.index, None, problem))
@@ -203,8 +203,8 @@ class ExchangeRun:
         if len(self._held_sums) * self._reply_bytes < _MAXIMUM_HELD_BYTES:
             self._held_sums.append(aggregate.sums)
             return
-        for name, total in self._held_sums[-1].items():
-            total += aggregate.sums.pop(name)
+        self._held_sums[-1] += aggregate.sums
+        aggregate.sums = NO_SUMS
 
     def _is_assigned(self, worker: str, message: Contribution | TaskFailure) -> bool:
         is_known = 0 <= message.index < len(self._assignments)

@@ -1,0 +1,50 @@
+"""What a pass provides: the rows that it reads, and how a batch of them adds to its result.
+
+A pass never iterates, starts a thread or keeps state between requests; `passes.execution` and the
+worker do. They choose which batches share a result: those of one block, or of many. A pass that
+ends with a step on a sample is a `passes.sampling.SampleRequest`.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from functools import partial
+from typing import ClassVar, Generic, TypeVar
+
+from fewround.model.design import Design, EncodedBatch
+from fewround.protocol.aggregate import Result
+from fewround.protocol.exchange import Request
+from fewround.protocol.rows import Batch
+
+Rows = TypeVar("Rows")
+
+
+class BatchRequest(Request[Result], Generic[Result, Rows], frozen=True):
+    """A pass defines `add_batch`, or `accumulate` if its batches share scratch state."""
+
+    def add_batch(self, result: Result, batch: Rows) -> None:
+        raise NotImplementedError
+
+    @contextmanager
+    def accumulate(self, result: Result, row_count: int) -> Iterator[Callable[[Rows], None]]:
+        """Yield the function that takes each batch, of at most `row_count` rows in all.
+
+        `result` must be complete when the context exits.
+        """
+        yield partial(self.add_batch, result)
+
+
+class ColumnRequest(BatchRequest[Result, Batch], frozen=True):
+    """A pass over stored columns."""
+
+    # False keeps small files out of merged batches, so that each batch names its block.
+    merges_blocks: ClassVar[bool] = True
+
+    def list_columns(self) -> Sequence[str] | None:
+        """Return the names of the columns to read, or None for all."""
+        raise NotImplementedError
+
+
+class DesignRequest(BatchRequest[Result, EncodedBatch], frozen=True):
+    """A pass over the selected rows of a bound design, in batches that are not empty."""
+
+    design: Design

@@ -1,0 +1,74 @@
+"""The row loop of every pass."""
+
+from contextlib import ExitStack
+from typing import Any
+
+import numpy as np
+
+from fewround.errors import RefusalError
+from fewround.passes.contract import ColumnRequest, DesignRequest
+from fewround.passes.row_cache import RowCache, get_encoding_key
+from fewround.passes.sampling import Sampler, SampleRequest
+from fewround.protocol.aggregate import Aggregate, DataError, pack_result
+from fewround.protocol.exchange import Request
+from fewround.protocol.rows import MERGED_ID_PREFIX, RowSource
+
+
+def run_request(request: Request[Any], source: RowSource, cache: RowCache) -> Aggregate:
+    """Return the result of the rows of `source`. `cache` must belong to the same rows."""
+    try:
+        # An overflow is an outcome that each pass or its caller handles, not a fault.
+        with np.errstate(all="ignore"):
+            if isinstance(request, ColumnRequest):
+                return _read_columns(request, source, cache, request.merges_blocks)
+            assert isinstance(request, DesignRequest)
+            return _read_encoded_rows(request, source, cache)
+    except RefusalError as error:
+        reason = error.reason
+        terms = reason.terms or [""]
+        return Aggregate(errors=[DataError(reason.code, term, reason.message) for term in terms])
+
+
+def _read_columns(
+    request: ColumnRequest[Any], source: RowSource, cache: RowCache, merges_blocks: bool
+) -> Aggregate:
+    result, names = request.create_result(), request.list_columns()
+    if names is None:
+        batches = source.iterate_batches([], merges_blocks)
+        names = sorted({name for batch in batches for name in batch.column_names})
+    with request.accumulate(result, source.row_count) as add_batch:
+        for batch in cache.iterate_batches(source, names, merges_blocks):
+            add_batch(batch)
+    aggregate = pack_result(result)
+    if any(error.block_id.startswith(MERGED_ID_PREFIX) for error in aggregate.errors):
+        return _read_columns(request, source, cache, False)  # so that each error names its file
+    return Aggregate(errors=aggregate.errors) if aggregate.errors else aggregate
+
+
+def _read_encoded_rows(
+    request: DesignRequest[Any], source: RowSource, cache: RowCache
+) -> Aggregate:
+    result, sampler = request.create_result(), None
+    sampled = request if isinstance(request, SampleRequest) else None
+    key = sampled and (get_encoding_key(request.design), sampled.sampling)
+    if key != cache.sample_key:  # a pass without a sample ends the need for the last one
+        cache.sample_key = cache.sample = None
+    sample = cache.sample
+    if sampled and sample is None:
+        sampler = Sampler(request.design, sampled.sampling, source.row_count)
+    with ExitStack() as stack:
+        add_batch = None
+        if not sampled or sampled.reads_all_rows:
+            add_batch = stack.enter_context(request.accumulate(result, source.row_count))
+        if add_batch or sampler:
+            for seed, batch in cache.iterate_encoded_batches(source, request.design):
+                if add_batch:
+                    add_batch(batch)
+                if sampler:
+                    sampler.add_batch(batch, seed)
+    if sampler:
+        sample = sampler.create_sample()
+        cache.sample_key, cache.sample = key, sample
+    if sampled and sample:
+        sampled.add_sample(result, sample, source.check_interrupt)
+    return pack_result(result)
