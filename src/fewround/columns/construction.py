@@ -11,6 +11,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fewround.columns.memory import allocate_array, copy_array
+from fewround.columns.operations import expand_entries, get_entries, is_entirely_null
 from fewround.columns.row_loops import find_used_entries, gather_entries
 from fewround.protocol.rows import Column, ColumnKind
 
@@ -137,11 +138,11 @@ def concatenate_columns(parts: Sequence[Column]) -> Column | None:
     labels: dict[str, int] = {}
     arrays = []
     for part in parts:
-        entries = part.dictionary
-        if entries is not None and part.kind == "string":
+        entries = get_entries(part)
+        if part.kind == "string":
             indices = [labels.setdefault(label, len(labels)) for label in entries.tolist()]
             entries = np.array(indices, np.uint32)
-        arrays.append(part.values if entries is None else entries.take(part.values))
+        arrays.append(expand_entries(part, entries))
     dtype = np.result_type(*{array.dtype for array in arrays})
     values = np.concatenate(arrays, out=allocate_array(sum(map(len, arrays)), dtype))
     if labels:
@@ -153,9 +154,9 @@ def concatenate_columns(parts: Sequence[Column]) -> Column | None:
 
 def _get_storage_type(column: Column) -> tuple[object, ...] | None:
     """Return what must be equal for a lossless concatenation, or None for a column of no values."""
-    if column.kind == "unsupported" or (column.nulls is not None and column.nulls.all()):
+    if column.kind == "unsupported" or is_entirely_null(column):
         return None
-    dtype = (column.values if column.dictionary is None else column.dictionary).dtype
+    dtype = get_entries(column).dtype
     can_widen = dtype.kind in "iu" and dtype != np.uint64
     return column.kind, column.is_partition, None if can_widen else dtype.str
 

@@ -25,11 +25,16 @@ def get_entries(column: Column) -> NDArray[Any]:
 
 def get_values(column: Column) -> NDArray[Any]:
     """Return each row's value."""
+    return expand_entries(column, get_entries(column))
+
+
+def expand_entries(column: Column, results: NDArray[Any]) -> NDArray[Any]:
+    """Given a result for each of `get_entries(column)`, return the result of each row."""
     if column.dictionary is None:
-        return column.values
-    if column.dictionary.dtype == object:
-        return column.dictionary.take(column.values)
-    return gather_entries(column.dictionary, column.values)
+        return results
+    if results.dtype == object:
+        return results.take(column.values)
+    return gather_entries(results, column.values)
 
 
 def get_float_values(column: Column) -> FloatArray:
@@ -44,7 +49,7 @@ def count_rows(column: Column, is_counted: NDArray[np.bool_]) -> int:
     """Count the rows that are not null and whose entry in `get_entries(column)` `is_counted`."""
     if not is_counted.any():
         return 0
-    rows = is_counted if column.dictionary is None else is_counted.take(column.values)
+    rows = expand_entries(column, is_counted)
     return int(np.count_nonzero(rows if column.nulls is None else rows & ~column.nulls))
 
 
@@ -52,8 +57,7 @@ def mark_nan_as_null(column: Column) -> Column:
     entries = get_entries(column)
     if entries.dtype.kind != "f" or column.bounds is not None or not np.isnan(entries.min()):
         return column
-    is_nan = np.isnan(entries)
-    rows = is_nan if column.dictionary is None else is_nan.take(column.values)
+    rows = expand_entries(column, np.isnan(entries))
     nulls = rows if column.nulls is None else rows | column.nulls
     return replace(column, nulls=nulls if nulls.any() else None, is_dictionary_exact=False)
 

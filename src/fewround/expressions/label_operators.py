@@ -1,6 +1,6 @@
 """Operators that map each distinct value of one operand to a label, a number or a flag."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -48,7 +48,8 @@ def _convert_keys(expression: Expression, column: Column, keys: Sequence[Label])
     return convert_to_labels("timestamp", np.array([time.values for time in times]))
 
 
-def _test_membership(expression: Expression, column: Column) -> Column:
+def check_membership(expression: Expression, operands: list[Column]) -> Column:
+    (column,) = operands
     if column.dictionary is None and column.values.dtype.kind in "iu" and column.kind == "integer":
         keys = [key for key in expression.constants if type(key) is int]
         if len(keys) == len(expression.constants):
@@ -61,8 +62,9 @@ def _test_membership(expression: Expression, column: Column) -> Column:
     )
 
 
-def _map_labels(expression: Expression, column: Column) -> Column:
+def map_labels(expression: Expression, operands: list[Column]) -> Column:
     """Evaluate `group` or `lookup`. `constants` are the default, then each key and its result."""
+    (column,) = operands
     default, *pairs = expression.constants
     mapping = dict(zip(_convert_keys(expression, column, pairs[::2]), pairs[1::2], strict=True))
     column = index_column(column)
@@ -77,8 +79,9 @@ def _map_labels(expression: Expression, column: Column) -> Column:
     return apply_function("float", lambda _: numbers, [column])
 
 
-def _assign_bands(expression: Expression, column: Column) -> Column:
+def assign_bands(expression: Expression, operands: list[Column]) -> Column:
     """Evaluate `cut`. `constants` are `right`, `include_lowest`, then edges between labels."""
+    (column,) = operands
     require_kinds(expression, [column], NUMERIC_KINDS, "a number")
     is_right_closed, includes_lowest, *bands = expression.constants
     edges = np.array(bands[::2], np.float64)
@@ -103,8 +106,9 @@ def _assign_bands(expression: Expression, column: Column) -> Column:
     return replace(column, kind="string", dictionary=labels[indices])
 
 
-def _compute_hash(expression: Expression, column: Column) -> Column:
+def compute_hash(expression: Expression, operands: list[Column]) -> Column:
     """Return 32 bits that depend only on the value and the seed. Saved fits rely on them."""
+    (column,) = operands
 
     def compute(entries: Array) -> Array:
         if column.kind == "string":
@@ -121,12 +125,3 @@ def _compute_hash(expression: Expression, column: Column) -> Column:
     if column.kind in TIME_KINDS:
         column = convert_to_microseconds(expression, column)
     return apply_function("integer", compute, [column])
-
-
-LABEL_OPERATORS: dict[str, Callable[[Expression, Column], Column]] = {
-    "in": _test_membership,
-    "group": _map_labels,
-    "lookup": _map_labels,
-    "cut": _assign_bands,
-    "hash": _compute_hash,
-}

@@ -9,7 +9,7 @@ from fewround.protocol.aggregate import Label
 
 
 class Expression(Struct, frozen=True, omit_defaults=True, cache_hash=True):
-    """An operator of `evaluation.py` with its row-wise arguments and its fixed settings."""
+    """An operator of `operators.py` with its row-wise arguments and its fixed settings."""
 
     operator: str
     arguments: tuple["Expression", ...] = ()

@@ -10,40 +10,19 @@ from collections.abc import Callable, Sequence
 
 from fewround.errors import RefusalError, suggest_match
 from fewround.expressions.nodes import Expression, create_column, create_constant
+from fewround.expressions.operators import OPERATORS
 from fewround.limits import MAXIMUM_LABEL_LENGTH
 from fewround.protocol.aggregate import Label
 
 MAXIMUM_EXPRESSION_DEPTH = 40
 MAXIMUM_BAND_COUNT = 250
 
-_OPERATORS: dict[type, str] = {
-    ast.Add: "add",
-    ast.Sub: "subtract",
-    ast.Mult: "multiply",
-    ast.Div: "divide",
-    ast.FloorDiv: "floor_divide",
-    ast.Mod: "remainder",
-    ast.Pow: "power",
-    ast.BitAnd: "and",
-    ast.BitOr: "or",
-    ast.And: "and",
-    ast.Or: "or",
-    ast.USub: "negative",
-    ast.Not: "not",
-    ast.Invert: "not",
-    ast.Eq: "equal",
-    ast.NotEq: "not_equal",
-    ast.Lt: "less",
-    ast.LtE: "less_equal",
-    ast.Gt: "greater",
-    ast.GtE: "greater_equal",
+_OPERATOR_NAMES = {
+    syntax_type: name
+    for name, operator in OPERATORS.items()
+    for syntax_type in operator.syntax_types
 }
-_ARGUMENT_COUNTS = {
-    **dict.fromkeys(["abs", "sqrt", "exp", "log", "log2", "log10", "log1p"], 1),
-    **dict.fromkeys(["floor", "ceil", "round", "sign", "isnull", "date", "year", "month"], 1),
-    **dict.fromkeys(["minimum", "maximum", "power", "fillna"], 2),
-    "where": 3,
-}
+_FUNCTION_NAMES = [name for name, operator in OPERATORS.items() if operator.is_function]
 _ALIASES = {"isna": "isnull", "isnan": "isnull", "notna": "notnull", "absolute": "abs"}
 _SYNTAX_HINTS = {
     r"[^=!<>]=[^=]": "write == to compare",
@@ -224,12 +203,12 @@ def translate_node(node: ast.expr) -> Expression:
 
 
 def _translate_operation(operator: ast.AST, operands: Sequence[ast.expr]) -> Expression:
-    if type(operator) not in _OPERATORS:
+    if type(operator) not in _OPERATOR_NAMES:
         hint = _OPERATOR_HINTS.get(type(operator), "")
         raise UnsupportedSyntaxError(
             f"the operator {type(operator).__name__} is not supported{hint}"
         )
-    return Expression(_OPERATORS[type(operator)], tuple(map(translate_node, operands)))
+    return Expression(_OPERATOR_NAMES[type(operator)], tuple(map(translate_node, operands)))
 
 
 def _translate_comparison(left: ast.expr, operator: ast.cmpop, right: ast.expr) -> Expression:
@@ -251,14 +230,14 @@ def _translate_comparison(left: ast.expr, operator: ast.cmpop, right: ast.expr) 
 
 def _translate_call(call: ast.Call) -> Expression:
     name = get_function_name(call)
-    if name in _ARGUMENT_COUNTS:
-        arguments = bind_arguments(call, "xyz"[: _ARGUMENT_COUNTS[name]])
+    if name in _FUNCTION_NAMES:
+        arguments = bind_arguments(call, "xyz"[: OPERATORS[name].operand_count])
         return Expression(name, tuple(translate_node(arguments[key]) for key in sorted(arguments)))
     if name in _TRANSLATORS:
         return _TRANSLATORS[name](call)
     if name in ("C", "poly", "offset"):
         raise UnsupportedSyntaxError(f"{name}() must be a whole term on the right of ~")
-    known = sorted([*_ARGUMENT_COUNTS, *_TRANSLATORS, "C", "poly", "offset"])
+    known = sorted([*_FUNCTION_NAMES, *_TRANSLATORS, "C", "poly", "offset"])
     hint = _FUNCTION_HINTS.get(name) or suggest_match(name, known)
     raise UnsupportedSyntaxError(
         f"the function {name or ast.unparse(call.func)} is not supported."

@@ -6,6 +6,7 @@ from urllib.parse import unquote
 
 import numpy as np
 
+from fewround.columns.operations import get_entries
 from fewround.protocol.rows import Column
 
 # Column names with their unescaped text or None, sorted by name.
@@ -47,7 +48,7 @@ def check_stored_partition(name: str, text: str | None, column: Column) -> None:
     """
     if text is None or column.kind not in ("string", "integer"):
         return
-    entries = column.values if column.dictionary is None else column.dictionary
+    entries = get_entries(column)
     expected = int(text) if column.kind == "integer" and text.lstrip("-").isdecimal() else text
     if column.nulls is not None or any(entry != expected for entry in entries.tolist()):
         raise ValueError(f"its column {name!r} differs from the partition value in its path")
