@@ -36,7 +36,7 @@ MONTHS = {
     if name[:length] != "jui"  # juin or juillet
 }
 YEAR, DAY = r"(?P<year>\d{4}|\d\d)", r"(?P<day>\d\d?)"
-MONTH, MONTH_NAME = r"(?P<month>\d\d?)", r"(?P<month>\pL{3,9})\.?"
+MONTH, MONTH_NAME = r"(?P<month>\d\d?)", r"(?P<month>[a-zäéû]{3,9})\.?"
 TIME = (
     r"(?:(?:t|,? +|:)(?P<hour>\d\d?):(?P<minute>[0-5]\d)(?::(?P<second>[0-5]\d(?:\.\d+)?))?"
     r"[ \x{202f}]?(?P<period>[ap]m)?)?"
@@ -52,7 +52,7 @@ LAYOUTS = (
     (rf"{MONTH}[-/]{DAY}[-/]{YEAR}", "mdy"),
     (r"(?P<year>\d\d)[-/](?P<month>\d\d)[-/](?P<day>\d\d)", "ymd"),
 )
-DATE_SHAPE = r"(\d+|\pL{3,9})([-/., ]+(\d+|\pL{3,9})){2}.*|\d\d?\pL{3}\d\d.*"
+SAMPLE_VALUE_COUNT = 1000  # a layout that none of the first distinct cells has is not tried
 # Excel reads these two-digit years as 1930 to 1968, and POSIX as 2030 to 2068.
 AMBIGUOUS_YEARS = range(30, 69)
 
@@ -65,11 +65,13 @@ def convert_dates(cells: Cells, date_formats: Sequence[str]) -> pa.Array | None:
     for date_format in date_formats:
         if (times := parse_formatted_times(cells.values, date_format)) is not None:
             return create_time_array(times)
-    if not cells.is_majority(match_values(cells.values, DATE_SHAPE)):
+    sample = pc.utf8_lower(cells.values[:SAMPLE_VALUE_COUNT])
+    layouts = [item for item in LAYOUTS if match_values(sample, item[0] + TIME).true_count]
+    if not layouts:
         return None
     orders = {get_field_order(date_format) for date_format in date_formats}
     lowercase = pc.utf8_lower(cells.values)
-    readings = [(order, *parse_times(lowercase, pattern)) for pattern, order in LAYOUTS]
+    readings = [(order, *parse_times(lowercase, pattern)) for pattern, order in layouts]
     is_missing = cells.values.is_null().to_numpy(zero_copy_only=False)
     complete = [
         (times, has_ambiguous_year)
