@@ -21,14 +21,13 @@ from threadpoolctl import threadpool_limits
 from fewround.kernels.selection import select_rows
 from fewround.kernels.sums import compute_gradient, compute_sums
 from fewround.model.design import Design, EncodedBatch
-from fewround.model.encoding import iterate_encoded_batches
 from fewround.model.families import Family, get_family
 from fewround.synthetic.generator import generate_table
 from fewround.synthetic.portfolio import FACTORS, MAIN_FORMULA, TERRITORY_FORMULA
 from fewround.worker.precompilation import compile_kernels
 from tests.support.batches import FAMILY_OPTIONS, compute_dense_sums, draw_estimate
 from tests.support.designs import bind_tables
-from tests.support.rows import create_source
+from tests.support.rows import create_source, iterate_encoded_batches
 
 DATA_DIRECTORY = Path(__file__).parents[2] / "shared" / "data"
 ORACLE_CHUNK_ROW_COUNT = 20_000
