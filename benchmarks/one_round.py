@@ -139,7 +139,9 @@ def compute_bounds(simulation, problem, anchor, replies):
         return step - constant * (constant @ hessian @ step) / (constant @ hessian @ constant)
 
     def compute_bound(step):
-        certificate = certify_step(problem.bounds, hessian, decomposition.inverse_root, step)
+        certificate = certify_step(
+            problem.bounds, problem.family.curvature_rate, hessian, decomposition.inverse_root, step
+        )
         if certificate is None or certificate.log_weight_change / 2 > MAXIMUM_LOG_ERROR:
             return np.inf
         return certificate.distance * np.exp(certificate.log_weight_change / 2)

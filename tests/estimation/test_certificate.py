@@ -1,14 +1,16 @@
 """No bound is below the true error, from any point and for any design."""
 
+from dataclasses import astuple
+
 import numpy as np
 import pytest
 
 from fewround.kernels.predictor import compute_predictor
 from fewround.model.matrices import Decomposition
 from fewround.passes.settings import Settings
-from fewround.programs.accuracy import assess_step
 from fewround.programs.certificate import certify_step
 from fewround.programs.context import create_fit_context
+from fewround.programs.newton_step import compute_newton_step
 from fewround.programs.round_sums import correct_intercept, evaluate_estimate
 from fewround.programs.sampling_interval import choose_sampling
 from tests.support.designs import bind_tables, encode_tables
@@ -46,8 +48,7 @@ def test_bounds_cover_true_errors_from_perturbed_points(family, formula):
         start = np.linalg.solve(problem.transform, expected.estimates + size * move)
         sums = evaluate_sums(problem, sources, start)
         sums = correct_intercept(problem, sums) if index % 3 else sums
-        decomposition = Decomposition(sums.hessian)
-        solution = assess_step(problem, sums, decomposition, decomposition.solve(sums.gradient))
+        solution = compute_newton_step(problem, sums).solution
         if solution is None:
             continue
         certified_count += 1
@@ -73,13 +74,35 @@ def test_level_wise_score_bound_is_valid_and_tighter(formula):
         decomposition = Decomposition(sums.hessian)
         step, local_root = decomposition.solve(sums.gradient), decomposition.inverse_root
         level_wise, plain = (
-            certify_step(problem.bounds, sums.hessian, local_root, step, is_level_wise=flag)
+            certify_step(problem.bounds, 1.0, sums.hessian, local_root, step, is_level_wise=flag)
             for flag in (True, False)
         )
         score = evaluate_sums(problem, sources, start + step).gradient
         assert np.linalg.norm(score @ local_root) <= level_wise.score_norm <= plain.score_norm
         ratios.append(level_wise.score_norm / plain.score_norm)
     assert min(ratios) < 0.8  # it gains when the rare level has the largest step
+
+
+@pytest.mark.parametrize("is_level_wise", [True, False])
+@pytest.mark.parametrize("rate", [0.25, 4.0])
+def test_certificate_is_invariant_to_the_unit_of_the_predictor(rate, is_level_wise):
+    """The loss f(rate * predictor) has that curvature rate, and is the same model."""
+    frame = create_frame("poisson", 30_000)
+    frame = frame[(frame.a != 4) | (frame.index < 1500)]
+    problem, sources = create_problem(frame, FORMULA, "poisson")
+    start = np.linalg.solve(problem.transform, fit_dense(frame, FORMULA).estimates)
+    start[4] += 0.05
+    sums = evaluate_sums(problem, sources, start)
+
+    def certify_scaled(rate):
+        hessian = rate**2 * sums.hessian
+        decomposition = Decomposition(hessian)
+        step, root = decomposition.solve(rate * sums.gradient), decomposition.inverse_root
+        return astuple(
+            certify_step(problem.bounds, rate, hessian, root, step, is_level_wise=is_level_wise)
+        )
+
+    assert certify_scaled(rate) == pytest.approx(certify_scaled(1.0), rel=1e-9)
 
 
 @pytest.mark.parametrize("formula", [*FORMULAS, "y ~ x * z + I(x ** 3) + C(a):C(b)"])

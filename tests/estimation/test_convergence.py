@@ -7,11 +7,14 @@ import pandas as pd
 import pytest
 
 from fewround.errors import RefusalError
+from fewround.kernels.predictor import compute_predictor
+from fewround.model.families import get_family
 from fewround.model.predictor_bounds import create_predictor_bounds
+from fewround.model.saved import convert_to_working, load_model
 from fewround.passes.settings import Settings
 from fewround.programs.steps import shorten_step
-from fewround.protocol.specification import FitOptions
-from tests.support.designs import bind_tables
+from fewround.protocol.specification import FitOptions, ModelSpecification
+from tests.support.designs import bind_tables, encode_tables
 from tests.support.oracle import fit_dense
 from tests.support.portfolios import (
     FAMILY_FIELDS,
@@ -203,6 +206,52 @@ def test_start_survives_a_change_of_reference():
         get_values(result, "estimate"), abs=1e-3
     )
     assert get_round_count(result) == 1
+
+
+@pytest.mark.parametrize(
+    ("earlier_terms", "terms"),
+    [
+        ("poly(x, 3)", "poly(x, 3)"),
+        ("C(b) * poly(x, 2) + poly(x, 2):z + z", "C(b) * poly(x, 2) + poly(x, 2):z + z"),
+        ("poly(x, 2)", "x + I(x ** 2)"),
+        ("x + I(x ** 2)", "poly(x, 3)"),
+    ],
+)
+def test_start_predicts_what_an_earlier_polynomial_predicts(earlier_terms, terms):
+    frame = create_frame("poisson")
+    frame["x"] += 20
+    earlier = fit_blocks([frame[frame.x > 19.5][:2000]], f"y ~ {earlier_terms}")
+
+    result = fit_blocks(split_rows(frame), f"y ~ {terms}", start=earlier)
+
+    def predict_rows(document, coefficients):
+        design = load_model(document)[0]
+        (batch,) = encode_tables(design, frame)
+        return compute_predictor(design, convert_to_working(design, coefficients), batch)
+
+    assert predict_rows(result, result["manifest"]["pilot"]["estimate"]) == pytest.approx(
+        predict_rows(earlier, get_values(earlier, "estimate")), abs=1e-8
+    )
+
+
+@pytest.mark.parametrize(
+    ("family", "predictor", "slope"),
+    [
+        ("poisson", -2000.0, -3.0),
+        ("gamma", 2000.0, 1.0),
+        ("negative_binomial", -2000.0, -3.0),
+        ("negative_binomial", 2000.0, 2.0),
+    ],
+)
+def test_loss_is_linear_where_the_mean_is_not_representable(family, predictor, slope):
+    specification = ModelSpecification(formula="y ~ 1", family=family, **FAMILY_FIELDS[family])
+    predictors = np.array([predictor / 20, predictor])
+
+    rows = get_family(specification).evaluate_rows(np.full(2, 3.0), predictors)
+
+    assert rows[0] == pytest.approx([-slope] * 2)
+    assert np.diff(rows[3]) == pytest.approx(2 * slope * np.diff(predictors))
+    assert np.all(rows[4] < 1e290)
 
 
 def test_start_survives_new_levels_and_terms():

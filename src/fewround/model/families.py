@@ -32,6 +32,9 @@ RowTerms = tuple[Any, Any, Any, Any, Any]
 # The lower limit on means and on arguments of `log`, so that 0 * log(0) is 0.
 TINY = 1e-300
 _LOGIT_LIMIT = 300.0  # beyond it the binomial loss is linear to rounding
+# An outlier's predictor can be beyond this at the estimate, on a side where the loss is linear.
+# The score and the deviance stay exact there, and the Pearson term is capped.
+_LOG_MEAN_LIMIT = 600.0
 _WRIGHT_LIMIT = 600.0  # on |log| of the argument of the Tweedie series; it overflows at 709
 
 
@@ -51,11 +54,12 @@ def multiply_lazily(factor: Any, compute: Callable[[], Any]) -> Any:
 
 
 def evaluate_poisson(response: Any, predictor: Any, exposure: Any, _: float) -> RowTerms:
-    mean = exposure * np.exp(predictor) + TINY
+    limited = np.maximum(predictor, -_LOG_MEAN_LIMIT)
+    mean = exposure * np.exp(limited) + TINY
     residual = response - mean
     precision = 1.0 / mean
-    deviance = 2.0 * (multiply_lazily(response, lambda: log(response * precision)) - residual)
-    return residual, mean, mean, deviance, residual * precision * residual
+    gain = multiply_lazily(response, lambda: log(response * precision) + (limited - predictor))
+    return residual, mean, mean, 2.0 * (gain - residual), residual * precision * residual
 
 
 def evaluate_binomial(response: Any, predictor: Any, exposure: Any, _: float) -> RowTerms:
@@ -73,9 +77,10 @@ def evaluate_binomial(response: Any, predictor: Any, exposure: Any, _: float) ->
 
 
 def evaluate_gamma(response: Any, predictor: Any, exposure: Any, _: float) -> RowTerms:
-    ratio = response / (exposure * np.exp(predictor) + TINY)
+    limited = np.minimum(predictor, _LOG_MEAN_LIMIT)
+    ratio = response / (exposure * np.exp(limited) + TINY)
     score = ratio - 1.0
-    return score, ratio, 1.0, 2.0 * (score - log(ratio)), score * score
+    return score, ratio, 1.0, 2.0 * (score - log(ratio) + (predictor - limited)), score * score
 
 
 def evaluate_tweedie(response: Any, predictor: Any, exposure: Any, power: float) -> RowTerms:
@@ -100,7 +105,8 @@ def evaluate_gaussian(response: Any, predictor: Any, _exposure: Any, _: float) -
 def evaluate_negative_binomial(
     response: Any, predictor: Any, exposure: Any, shape: float
 ) -> RowTerms:
-    mean = exposure * np.exp(predictor) + TINY
+    limited = np.minimum(np.maximum(predictor, -_LOG_MEAN_LIMIT), _LOG_MEAN_LIMIT)
+    mean = exposure * np.exp(limited) + TINY
     precision = 1.0 / mean
     reciprocal = 1.0 / (mean + shape)
     ratio = (response + shape) * reciprocal
@@ -108,8 +114,8 @@ def evaluate_negative_binomial(
     score = residual * shape * reciprocal
     expected = mean * shape * reciprocal
     gain = multiply_lazily(response, lambda: log(response * precision / ratio))
-    deviance = 2.0 * (gain - shape * _log_ratio(ratio, residual * reciprocal))
-    return score, expected * ratio, expected, deviance, score * precision * residual
+    loss = gain - shape * _log_ratio(ratio, residual * reciprocal) + score * (limited - predictor)
+    return score, expected * ratio, expected, 2.0 * loss, score * precision * residual
 
 
 # Saturated log-likelihoods take `(response, weights, dispersion, parameter)` and return each row's

@@ -5,9 +5,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fewround.model.families import Family
 from fewround.model.matrices import Decomposition
-from fewround.programs.certificate import Certificate, certify_step
-from fewround.programs.context import FitContext
+from fewround.programs.certificate import Certificate
 from fewround.programs.round_sums import RoundSums
 from fewround.protocol.aggregate import FloatArray
 
@@ -51,19 +51,24 @@ def get_deviance_tolerance(deviance: float, dispersion: float) -> float:
 
 
 def assess_step(
-    context: FitContext, sums: RoundSums, decomposition: Decomposition, step: FloatArray
-) -> Solution | None:
-    """Return the result of taking `step`, or None if its errors have no bound."""
+    family: Family,
+    transform: FloatArray,
+    sums: RoundSums,
+    decomposition: Decomposition,
+    step: FloatArray,
+    certificate: Certificate,
+    dispersion_degrees_of_freedom: float | None,
+) -> Solution:
+    """Return the result of the certified `step` from `sums.estimate`.
+
+    `transform` maps working parameters to coefficients, and `decomposition` is that of
+    `sums.hessian`. `dispersion_degrees_of_freedom` is None if the dispersion is fixed at 1.
+    """
     root = decomposition.inverse_root
-    is_quadratic = context.family.curvature_rate == 0
-    certificate: Certificate | None = Certificate(0.0, 0.0, 0.0)
-    if not is_quadratic:
-        certificate = certify_step(context.bounds, sums.hessian, root, step)
-    if certificate is None or not decomposition.is_well_conditioned:
-        return None
+    is_quadratic = family.curvature_rate == 0
     decrease = max(float(sums.gradient @ step), 0.0)
     change = certificate.log_weight_change
-    resolution = _compute_resolution(context, sums)
+    resolution = _compute_resolution(family.curvature_rate, sums)
     rounding = resolution + _EPSILON * decomposition.condition_bound * math.sqrt(decrease)
     deviance = max(sums.deviance - decrease, 0.0)
     deviance_error = (
@@ -75,18 +80,18 @@ def assess_step(
     pearson = deviance if is_quadratic else max(sums.pearson, 0.0)
 
     dispersion, log_error = 1.0, change / 2
-    if context.has_estimated_dispersion:
-        dispersion = pearson / context.residual_degrees_of_freedom
+    if dispersion_degrees_of_freedom is not None:
+        dispersion = pearson / dispersion_degrees_of_freedom
         if is_quadratic:
             residual_error = deviance_error / math.sqrt(pearson) if pearson else math.inf
         else:
             residual_error = _bound_residual_change(sums, root, step, certificate)
         log_error += change + _bound_log_ratio(residual_error, math.sqrt(pearson))
 
-    observed_root = expected_root = context.transform @ root
-    if not context.family.is_canonical:
+    observed_root = expected_root = transform @ root
+    if not family.is_canonical:
         expected_root = Decomposition(sums.expected_hessian).inverse_root
-        expected_root = context.transform @ expected_root
+        expected_root = transform @ expected_root
     # The certificate is in units of the observed information at unit dispersion.
     ratio = (np.linalg.norm(observed_root, axis=1) / np.linalg.norm(expected_root, axis=1)).max()
     drift_bound = math.inf
@@ -94,7 +99,7 @@ def assess_step(
         scale = math.exp(log_error) * float(ratio) / math.sqrt(dispersion)
         drift_bound = scale * (certificate.distance + rounding) + _DRIFT_ROUNDING
     is_exact_fit = (
-        context.has_estimated_dispersion
+        dispersion_degrees_of_freedom is not None
         and math.sqrt(max(sums.pearson, 0.0)) <= _EXACT_FIT_RESIDUAL * resolution
     )
     return Solution(
@@ -111,10 +116,10 @@ def assess_step(
     )
 
 
-def _compute_resolution(context: FitContext, sums: RoundSums) -> float:
+def _compute_resolution(curvature_rate: float, sums: RoundSums) -> float:
     """Return the H-norm of the rounding error of the predictors."""
     column_norms = np.sqrt(np.maximum(sums.hessian.diagonal(), 0.0))
-    link_error = context.family.curvature_rate * column_norms.max()
+    link_error = curvature_rate * column_norms.max()
     return float(_EPSILON * (np.abs(sums.estimate) @ column_norms + link_error))
 
 

@@ -16,7 +16,10 @@ _WEIGHT_ROUNDING = 1e-12
 
 @dataclass(frozen=True, slots=True)
 class Certificate:
-    """Bounds for θ + d, where d is the Newton step at θ. Norms use the information H at θ."""
+    """Bounds for θ + d, where d is the Newton step at θ. Norms use the information H at θ.
+
+    a and R are in units of 1 / M, where M is the family's curvature rate.
+    """
 
     score_norm: float  # ε: bounds the H⁻¹-norm of the score at θ + d
     distance: float  # s / R: bounds the H-norm of θ + d minus the pooled estimate
@@ -25,24 +28,28 @@ class Certificate:
 
 def certify_step(
     bounds: PredictorBounds,
+    curvature_rate: float,
     hessian: FloatArray,
     inverse_root: FloatArray,
     step: FloatArray,
     *,
     is_level_wise: bool = True,
 ) -> Certificate | None:
-    """Return the certificate for a loss with |f'''| <= f'', or None if there is none.
+    """Return the certificate for a loss with |f'''| <= `curvature_rate` * f'', or None.
 
     A certificate proves that the pooled estimate exists.
     """
-    change = bounds.bound_magnitude(step)
+    if curvature_rate == 0:  # the loss is quadratic, so the step is exact
+        return Certificate(0.0, 0.0, 0.0)
+    change = curvature_rate * bounds.bound_magnitude(step)
     if not change < _MAXIMUM_PREDICTOR_CHANGE:
         return None
     decrement = math.sqrt(max(float(step @ hessian @ step), 0.0))
     score_norm = decrement * float(_compute_remainder_ratio(np.array(change)))
     if is_level_wise and bounds.has_constant:
-        score_norm = min(score_norm, _bound_score_by_level(bounds, hessian, step, decrement))
-    row_norm = bounds.bound_norm(np.linalg.norm(inverse_root, axis=1))
+        level_wise_norm = _bound_score_by_level(bounds, curvature_rate, hessian, step, decrement)
+        score_norm = min(score_norm, level_wise_norm)
+    row_norm = curvature_rate * bounds.bound_norm(np.linalg.norm(inverse_root, axis=1))
     contraction = math.exp(change) * row_norm * score_norm
     if not contraction < 1:
         return None
@@ -57,7 +64,11 @@ def _compute_remainder_ratio(change: FloatArray) -> FloatArray:
 
 
 def _bound_score_by_level(
-    bounds: PredictorBounds, hessian: FloatArray, step: FloatArray, decrement: float
+    bounds: PredictorBounds,
+    curvature_rate: float,
+    hessian: FloatArray,
+    step: FloatArray,
+    decrement: float,
 ) -> float:
     """Bound the score with the lightest cells, which have the largest steps, taken separately."""
     weights = np.maximum(bounds.sum_cells(hessian @ bounds.constant), 0.0)
@@ -72,8 +83,10 @@ def _bound_score_by_level(
     cell_above, rest_above = _bound_after_removals(bounds, step, removed)
     cell_below, rest_below = _bound_after_removals(bounds, -step, removed)
     cell_changes = np.maximum(cell_above, cell_below)
-    cell_squares = weights[removed] * (cell_changes * _compute_remainder_ratio(cell_changes)) ** 2
-    rest_norms = decrement * _compute_remainder_ratio(np.maximum(rest_above, rest_below))
+    cell_remainders = cell_changes * _compute_remainder_ratio(curvature_rate * cell_changes)
+    cell_squares = weights[removed] * cell_remainders**2
+    rest_changes = np.maximum(rest_above, rest_below)
+    rest_norms = decrement * _compute_remainder_ratio(curvature_rate * rest_changes)
     return math.sqrt((np.append(0.0, np.cumsum(cell_squares)) + rest_norms**2).min())
 
 

@@ -66,7 +66,7 @@ def fit_model(
     if start is None:
         estimate, pilot = yield from find_pilot(context, settings, options.tolerance)
     else:
-        estimate = convert_start(context, start)
+        estimate = convert_start(context.design, start)
         pilot = {"method": "start", "order": None, "start": start.get("job_id")}
     pilot["estimate"] = (context.transform @ estimate).tolist()
     hessian_sampling = None

@@ -6,9 +6,8 @@ from dataclasses import dataclass
 
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_ROUND_COUNT
-from fewround.model.matrices import Decomposition
 from fewround.passes.sampling import Sampling
-from fewround.programs.accuracy import Solution, assess_step
+from fewround.programs.accuracy import Solution
 from fewround.programs.anchor import compute_null_intercept
 from fewround.programs.centering import convert_estimate, recenter_context
 from fewround.programs.context import FitContext
@@ -17,6 +16,7 @@ from fewround.programs.diagnosis import (
     create_separation_refusal,
     diagnose_design,
 )
+from fewround.programs.newton_step import NewtonStep, compute_newton_step
 from fewround.programs.null_model import NullFit, complete_null_fit, update_null_fit
 from fewround.programs.round_sums import RoundSums, correct_intercept, evaluate_estimate
 from fewround.programs.score_round import run_score_round
@@ -44,28 +44,6 @@ class Convergence:
     rounds: list[RoundOutcome]
 
 
-@dataclass(frozen=True, slots=True)
-class _NewtonStep:
-    """The last estimate that did not raise the deviance, and the Newton step from it."""
-
-    context: FitContext
-    sums: RoundSums
-    decomposition: Decomposition
-    step: FloatArray
-    solution: Solution | None
-
-    @property
-    def drift_bound(self) -> float | None:
-        if self.solution is None or math.isinf(self.solution.drift_bound):
-            return None
-        return self.solution.drift_bound
-
-    @property
-    def claim_decrease(self) -> float:
-        """The fall of the deviance that the step predicts, in units of one claim."""
-        return float(self.sums.gradient @ self.step) / self.context.claim_information
-
-
 def run_rounds(
     context: FitContext, estimate: FloatArray, tolerance: float, sampling: Sampling | None = None
 ) -> Generator[Exchange, Aggregate, Convergence]:
@@ -74,7 +52,7 @@ def run_rounds(
     With `sampling`, the first round takes its Hessian from that sample.
     """
     null_fit = NullFit(compute_null_intercept(context), math.inf, is_accurate=False)
-    newton: _NewtonStep | None = None
+    newton: NewtonStep | None = None
     rounds: list[RoundOutcome] = []
     if sampling is not None:
         estimate = yield from run_score_round(context, sampling, estimate)
@@ -90,7 +68,7 @@ def run_rounds(
             estimate = origin + shorten_step(context.bounds, origin, estimate - origin)
             rounds.append(RoundOutcome(context.transform @ estimate, None))
             continue
-        newton = _compute_newton_step(context, sums)
+        newton = compute_newton_step(context, sums)
         if newton.solution is not None and newton.solution.is_accurate(tolerance):
             coefficients = context.transform @ newton.solution.estimate
             rounds.append(RoundOutcome(coefficients, newton.drift_bound))
@@ -107,15 +85,8 @@ def run_rounds(
     raise _explain_failure(newton, tolerance)
 
 
-def _compute_newton_step(context: FitContext, sums: RoundSums) -> _NewtonStep:
-    decomposition = Decomposition(sums.hessian)
-    step = decomposition.solve(sums.gradient)
-    solution = assess_step(context, sums, decomposition, step)
-    return _NewtonStep(context, sums, decomposition, step, solution)
-
-
 def _get_backtrack_origin(
-    context: FitContext, newton: _NewtonStep | None, null_fit: NullFit
+    context: FitContext, newton: NewtonStep | None, null_fit: NullFit
 ) -> tuple[FloatArray, float]:
     """Return the last good estimate, and the deviance above which a move from it is undone."""
     if newton is not None:
@@ -133,18 +104,25 @@ def _is_overshoot(
     return sums.deviance > deviance_limit and context.family.curvature_rate * change > _SAFE_CHANGE
 
 
-def _is_degenerate(newton: _NewtonStep) -> bool:
+def _is_degenerate(newton: NewtonStep) -> bool:
     """Return whether the deviance has settled at an estimate with ill-conditioned information."""
-    is_settled = newton.context.family.curvature_rate == 0 or newton.claim_decrease < 1e-3
+    is_settled = (
+        newton.context.family.curvature_rate == 0
+        or newton.decrease < 1e-3 * newton.context.claim_information
+    )
     return is_settled and not newton.decomposition.is_well_conditioned
 
 
-def _explain_failure(newton: _NewtonStep | None, tolerance: float) -> RefusalError:
+def _explain_failure(newton: NewtonStep | None, tolerance: float) -> RefusalError:
     if newton is not None and newton.solution is None:
         context = newton.context
         # Under separation the deviance settles while a predictor keeps moving by 1 per round.
         is_moving = context.bounds.bound_magnitude(newton.step) > _SAFE_CHANGE
-        if context.can_be_separated and is_moving and newton.claim_decrease < 100:
+        if (
+            context.can_be_separated
+            and is_moving
+            and newton.decrease < 100 * context.claim_information
+        ):
             return create_separation_refusal(context.design, context.bounds, newton.step)
         if not newton.decomposition.is_well_conditioned:
             return create_conditioning_refusal(context.design, newton.decomposition)

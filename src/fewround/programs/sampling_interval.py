@@ -103,10 +103,11 @@ def _is_predictable(context: FitContext) -> bool:
 
 def _is_certified(context: FitContext, step: FloatArray, tolerance: float) -> bool:
     """Certify `step` against the claims' cross products, which stand for the information."""
-    if context.bounds.bound_magnitude(step) / 2 > MAXIMUM_LOG_ERROR:
+    bounds, curvature_rate = context.bounds, context.family.curvature_rate
+    if curvature_rate * bounds.bound_magnitude(step) / 2 > MAXIMUM_LOG_ERROR:
         return False
     root = context.claim_decomposition.inverse_root
-    certificate = certify_step(context.bounds, context.summary.claim_gram, root, step)
+    certificate = certify_step(bounds, curvature_rate, context.summary.claim_gram, root, step)
     return (
         certificate is not None
         and certificate.distance <= _SAFETY_FACTOR * tolerance

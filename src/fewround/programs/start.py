@@ -1,17 +1,22 @@
 """An earlier fit as the starting point, in the parameters of a design that may have changed."""
 
 import itertools
+import math
 from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
+from numpy.polynomial import Polynomial
 
 from fewround.errors import RefusalError
-from fewround.model.design import Design, Factor
+from fewround.expressions.nodes import Expression, create_column
+from fewround.model.design import Design, Factor, Monomial, Power, Variable
 from fewround.model.predictor_bounds import IndexArray
-from fewround.model.saved import load_model
-from fewround.programs.context import FitContext
+from fewround.model.saved import convert_to_working, load_model
 from fewround.protocol.aggregate import FloatArray
+
+# Each argument x of `poly` as center + scale * t. Its monomials are powers of t, not of x.
+_Bases = dict[Expression, Polynomial]
 
 
 def check_start(link: str, document: Mapping[str, Any]) -> None:
@@ -24,30 +29,60 @@ def check_start(link: str, document: Mapping[str, Any]) -> None:
         )
 
 
-def convert_start(context: FitContext, document: Mapping[str, Any]) -> FloatArray:
+def convert_start(design: Design, document: Mapping[str, Any]) -> FloatArray:
     """Return working parameters that predict what the fit in `document` predicts.
 
     Both models are evaluated on one probe row per parameter: its cell, with other factors at their
-    reference, and its variable at 1, with other variables at 0. A new level starts at the earlier
-    fit's fallback or reference level, and a new term at zero.
+    reference, and the leading monomial of its variable at 1, with other monomials at 0. Monomials
+    are common to both fits, whereas the columns of `poly` depend on each fit's rows. A new level
+    starts at the earlier fit's fallback or reference level, and a new term at zero.
     """
-    design = context.design
     earlier, earlier_coefficients = load_model(document)
     size = len(design.parameter_names)
     levels = np.tile([factor.reference_index for factor in design.factors], (size, 1))
-    variable_names: list[str | None] = [None] * size
+    bases = _get_polynomial_bases(earlier) | _get_polynomial_bases(design)
+    monomials: list[Monomial] = [frozenset()] * size
     for term in design.terms:
         sizes = (range(len(design.factors[index].levels)) for index in term.factor_indices)
         for cell, parameter in zip(itertools.product(*sizes), term.parameter_indices, strict=True):
             if parameter >= 0:
                 levels[parameter, list(term.factor_indices)] = cell
                 if term.variable_index is not None:
-                    variable_names[parameter] = design.variables[term.variable_index].name
+                    variable = design.variables[term.variable_index]
+                    *_, monomials[parameter] = _expand_variable(variable, bases)
     columns = list(levels.T.astype(np.intp))
     earlier_columns = [_convert_levels(design, columns, factor) for factor in earlier.factors]
-    predictors = _build_rows(earlier, earlier_columns, variable_names) @ earlier_coefficients
-    coefficients = np.linalg.lstsq(_build_rows(design, columns, variable_names), predictors)[0]
-    return np.asarray(np.linalg.solve(context.transform, coefficients), dtype=np.float64)
+    predictors = _build_rows(earlier, earlier_columns, monomials, bases) @ earlier_coefficients
+    rows = _build_rows(design, columns, monomials, bases)
+    norms = np.linalg.norm(rows, axis=0)
+    return convert_to_working(design, np.linalg.lstsq(rows / norms, predictors)[0] / norms)
+
+
+def _get_polynomial_bases(design: Design) -> _Bases:
+    return {
+        column.arguments[0]: Polynomial(np.array(column.constants[:2], np.float64))
+        for column, *_ in design.polynomials.values()
+    }
+
+
+def _expand_variable(variable: Variable, bases: _Bases) -> dict[Monomial, float]:
+    """Return the coefficient of each monomial of the user's column, the leading monomial last."""
+    polynomials: dict[Expression, Polynomial] = {}
+    for power in variable.powers or (Power(create_column(variable.name)),):
+        expression = power.expression
+        if expression.operator == "polynomial":
+            center, scale, *coefficients = np.array(expression.constants, np.float64)
+            expression = expression.arguments[0]
+            factor = Polynomial(coefficients[::-1])((bases[expression] - center) / scale)
+        else:
+            factor = bases.get(expression, Polynomial([0.0, 1.0]))
+        polynomials[expression] = polynomials.get(expression, 1.0) * factor**power.exponent
+    expansion = {}
+    for choice in itertools.product(*(enumerate(item.coef) for item in polynomials.values())):
+        exponents, values = zip(*choice, strict=True)
+        monomial = frozenset(pair for pair in zip(polynomials, exponents, strict=True) if pair[1])
+        expansion[monomial] = variable.multiplier * math.prod(values)
+    return expansion
 
 
 def _convert_levels(design: Design, columns: list[IndexArray], earlier: Factor) -> IndexArray:
@@ -61,17 +96,18 @@ def _convert_levels(design: Design, columns: list[IndexArray], earlier: Factor) 
 
 
 def _build_rows(
-    design: Design, columns: list[IndexArray], variable_names: list[str | None]
+    design: Design, columns: list[IndexArray], monomials: list[Monomial], bases: _Bases
 ) -> FloatArray:
     """Return the design matrix of the probe rows, in the columns of the user's coefficients."""
-    rows = np.zeros((len(variable_names), len(design.parameter_names) + 1))
+    rows = np.zeros((len(monomials), len(design.parameter_names) + 1))
     for term in design.terms:
         cells = np.zeros(len(rows), dtype=np.intp)
         for index in term.factor_indices:
             cells = cells * len(design.factors[index].levels) + columns[index]
         values = np.ones(len(rows))
         if term.variable_index is not None:
-            name = design.variables[term.variable_index].name
-            values = np.array([float(other == name) for other in variable_names])
+            expansion = _expand_variable(design.variables[term.variable_index], bases)
+            constant = expansion.pop(frozenset())
+            values = constant + np.array([expansion.get(key, 0.0) for key in monomials])
         rows[np.arange(len(rows)), np.array(term.parameter_indices)[cells]] = values
     return rows[:, :-1]
