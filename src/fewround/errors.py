@@ -39,6 +39,8 @@ def create_reason(code: ReasonCode, message: str, terms: Iterable[str] = ()) -> 
 class RefusalError(Exception):
     """A request that has no valid answer. `message` says what to do next."""
 
+    job_id: str | None = None  # set if a job on a cluster was refused
+
     def __init__(self, code: ReasonCode, message: str, terms: Iterable[str] = ()) -> None:
         super().__init__(message)
         self.reason = create_reason(code, message, terms)

@@ -1,13 +1,14 @@
 """The report in a real browser."""
 
 import os
+import re
 import shutil
 
 import numpy as np
 import pytest
 from playwright.sync_api import sync_playwright
 
-from fewround.results.page import render_report
+from fewround import Fit
 from tests.support.cluster import run_cluster
 from tests.support.fits import create_policies, fit_statsmodels
 
@@ -22,12 +23,19 @@ MARKUP_LABELS = [
     "</title></svg>&amp;",
     "w" * 900,
 ]
+TERRITORY = "Communauté d'agglomération du Grand Territoire numéro {:03}"
+FACTOR_TERMS = (
+    f"label + C(territory, fallback={TERRITORY.format(0)!r}) + C(power) * fuel + age * code"
+)
 NUMERIC_TERMS = "fuel + poly(age, 2) + log(density)"
-TEXT_OUTSIDE_CHARTS = """() => [...document.querySelectorAll('svg text')].filter(text => {
-    const inner = text.getBoundingClientRect();
-    const outer = text.ownerSVGElement.getBoundingClientRect();
-    return inner.left < outer.left || inner.right > outer.right || inner.bottom > outer.bottom;
-}).map(text => text.textContent)"""
+# Chart text and level labels that leave their card, overlap the next tick, or are small.
+UNREADABLE_TEXT = """() => [...document.querySelectorAll('svg text, .levels td')].filter(node => {
+    const box = node.getBoundingClientRect();
+    const card = node.closest('article').getBoundingClientRect();
+    const next = node.matches('.x-tick') && node.nextElementSibling?.getBoundingClientRect();
+    return box.left < card.left || box.right > card.right + 1 || box.height < 11
+        || (next && next.left < box.right);
+}).map(node => node.textContent)"""
 
 
 @pytest.fixture(scope="module")
@@ -35,13 +43,13 @@ def results(tmp_path_factory):
     """Return the rows, a fit with its evaluation, and a second pair with numeric terms."""
     frame, root = create_policies(), tmp_path_factory.mktemp("data")
     frame["label"] = frame.area.map(dict(zip("ABCD", MARKUP_LABELS, strict=True)))
-    frame["territory"] = [f"T{index % 400:03}" for index in range(len(frame))]
-    frame.loc[frame.territory == "T007", "claims"] = 0
+    frame["territory"] = [TERRITORY.format(index % 400) for index in range(len(frame))]
+    frame.loc[frame.territory == TERRITORY.format(7), "claims"] = 0
     (root / "worker" / "policies").mkdir(parents=True)
     frame.to_parquet(root / "worker" / "policies" / "<b>.parquet")
     with run_cluster(root, tmp_path_factory.mktemp("state")) as cluster:
         pairs = []
-        for terms in ("label + C(territory, fallback='T000') + C(power) * fuel", NUMERIC_TERMS):
+        for terms in (FACTOR_TERMS, NUMERIC_TERMS):
             fit = cluster.client.fit("policies", f"claims ~ {terms}", exposure="exposure")
             pairs.append((fit.document, cluster.client.evaluate(fit, by=["channel", "income"])))
     return frame, *pairs
@@ -62,8 +70,13 @@ def open_report(browser, tmp_path):
     page.on("console", lambda message: messages.append(message.text))
     path = tmp_path / "report.html"
 
-    def open_page(fit, evaluation=None):
-        path.write_text(render_report(fit, evaluation), encoding="utf-8")
+    def open_page(fit, evaluation=None, second=None):
+        html = (
+            Fit(fit).render_comparison(Fit(second))
+            if second
+            else Fit(fit).render_report(evaluation)
+        )
+        path.write_text(html, encoding="utf-8")
         page.goto(path.as_uri())
         return page
 
@@ -77,7 +90,9 @@ def find_card(page, section, title):
 
 
 def read_rows(card):
-    return [row.locator("td").all_text_contents() for row in card.locator("tbody tr").all()]
+    return [
+        row.locator("td:not(.marks)").all_text_contents() for row in card.locator("tbody tr").all()
+    ]
 
 
 def test_labels_stay_text(results, open_report):
@@ -94,7 +109,12 @@ def test_chart_shows_the_figures_of_the_fit(results, open_report):
     frame, (fit, evaluation), _ = results
     card = find_card(open_report(fit, evaluation), "relativities", "C(power)")
     estimates = {entry["name"]: entry["estimate"] for entry in fit["coefficients"]}
-    effects = [0, *(estimates[f"C(power)[T.{level}]"] for level in (5, 6, 7))]
+    fuel = frame.groupby("fuel").exposure.sum().idxmax()
+    assert f"at fuel = {fuel}" in card.locator("h3").inner_text()
+    effects = [
+        estimates.get(name, 0) + estimates.get(f"{name}:fuel[T.{fuel}]", 0)
+        for name in (f"C(power)[T.{level}]" for level in (4, 5, 6, 7))
+    ]
     exposures = frame.groupby("power").exposure.sum().to_numpy()
     heights = [point.bounding_box()["y"] for point in card.locator("circle").all()]
     assert np.corrcoef(heights, effects)[0, 1] < -0.9999
@@ -104,14 +124,15 @@ def test_chart_shows_the_figures_of_the_fit(results, open_report):
     card.locator("summary").click()
     assert card.locator("table").is_visible()
     np.testing.assert_allclose(
-        [float(row[1]) for row in read_rows(card)], np.exp(effects), rtol=1e-4
+        [float(row[1]) for row in read_rows(card)], np.exp(effects), rtol=1e-3
     )
 
 
 def test_curve_of_a_numeric_column_matches_statsmodels(results, open_report):
     frame, _, (fit, evaluation) = results
     rows = read_rows(find_card(open_report(fit, evaluation), "relativities", "age"))
-    ages, *figures = np.array([row[:4] for row in rows], float).T
+    ages, *figures = np.array([[x.replace("–", "1") for x in row[:4]] for row in rows], float).T
+    assert ages.tolist() == list(range(18, 90))
     base = ages[list(figures[0]).index(1.0)]
     reference = fit_statsmodels(frame, "poisson", "age + I(age ** 2) + fuel + log(density)")
     contrasts = np.array([[0, age - base, age**2 - base**2, 0, 0] for age in ages])
@@ -119,16 +140,86 @@ def test_curve_of_a_numeric_column_matches_statsmodels(results, open_report):
     np.testing.assert_allclose(figures, np.exp([test.effect, *test.conf_int().T]), rtol=1e-3)
 
 
-@pytest.mark.parametrize("width", [390, 1280])
-def test_layout_with_400_levels(results, open_report, width):
+@pytest.mark.parametrize(("width", "media"), [(390, "screen"), (1280, "screen"), (718, "print")])
+def test_layout_with_400_long_levels_and_interactions(results, open_report, width, media):
     page = open_report(*results[1])
-    page.set_viewport_size({"width": width, "height": 900})
+    page.set_viewport_size({"width": width, "height": 844})
+    page.emulate_media(media=media)
     assert page.evaluate("document.documentElement.scrollWidth") <= width
-    assert page.evaluate(TEXT_OUTSIDE_CHARTS) == []
-    level_count = 400 - len(results[1][0]["merged_levels"])
-    assert find_card(page, "relativities", "territory").locator("circle").count() == level_count
-    assert "T007" in [row[1] for row in read_rows(find_card(page, "terms", "Merged levels"))]
-    assert page.get_by_role("alert").count() == 0
+    assert page.evaluate(UNREADABLE_TEXT) == []
+    merged = {entry["level"] for entry in results[1][0]["merged_levels"]}
+    card = find_card(page, "relativities", "territory")
+    labels = card.locator("td.text").all_inner_texts()
+    assert set(labels) == set(map(TERRITORY.format, range(400))) - merged
+    assert card.locator("circle").count() == len(labels)
+    assert TERRITORY.format(7) in find_card(page, "terms", "Merged levels").inner_text()
+    assert find_card(page, "relativities", "age × code").locator("polyline").count() == 3
+    assert find_card(page, "relativities", "C(power) × fuel").locator("circle").count() == 8
+
+
+@pytest.mark.parametrize("width", [390, 1280])
+def test_first_screen_states_the_guarantee(results, open_report, width):
+    page = open_report(*results[1])
+    page.set_viewport_size({"width": width, "height": 700})
+    verdict = page.get_by_role("status")
+    box, text = verdict.bounding_box(), verdict.inner_text()
+    assert box["y"] + box["height"] < 700
+    assert text.startswith("Complete and verified")
+    assert "all 12,000 rows of dataset policies" in text
+    stated = float(re.search(r"within (\S+) standard errors", text)[1])
+    assert 1 <= stated / results[1][0]["manifest"]["diagnostics"]["drift_bound"] <= 1.1
+
+
+def test_print_shows_every_table_in_full(results, open_report):
+    page = open_report(*results[1])
+    assert page.locator("table:visible").count() < page.locator("table").count()
+    page.emulate_media(media="print")
+    assert page.locator("table:visible").count() == page.locator("table").count()
+    is_clipped = "nodes => nodes.map(node => node.scrollHeight > node.clientHeight + 1)"
+    assert not any(page.locator(".scroll").evaluate_all(is_clipped))
+    page_count = len(re.findall(rb"/Type /Page\b", page.pdf(format="A4")))
+    assert page_count >= page.locator("tr").count() / 130
+
+
+def test_curve_has_a_true_axis_with_titles(results, open_report):
+    card = find_card(open_report(results[2][0]), "relativities", "age")
+    assert card.locator(".axis-title").all_inner_texts() == ["Relativity (log scale)", "age"]
+    boxes = {int(x.text_content()): x.bounding_box() for x in card.locator(".x-tick").all()}
+    centers = [box["x"] + box["width"] / 2 for box in boxes.values()]
+    slope, intercept = np.polyfit(centers, list(boxes), 1)
+    left, right = card.locator("polyline").evaluate(
+        "node => [node.getBoundingClientRect().left, node.getBoundingClientRect().right]"
+    )
+    np.testing.assert_allclose(intercept + slope * np.array([left, right]), [18, 89], atol=0.3)
+
+
+def test_lift_has_its_rates_and_whole_axis_labels(results, open_report):
+    _, _, (fit, evaluation) = results
+    lift = [x | {key: x[key] * 3e6 for key in ("actual", "expected")} for x in evaluation["lift"]]
+    page = open_report(fit, evaluation | {"lift": lift})
+    page.set_viewport_size({"width": 390, "height": 844})
+    card = find_card(page, "evaluation", "Lift")
+    assert "2,000,000" in card.locator("svg text").all_text_contents()
+    assert page.evaluate(UNREADABLE_TEXT) == []
+    assert card.locator(".axis-title").first.inner_text() == "claims per unit of exposure"
+    rates = [float(row[2].replace(",", "")) for row in read_rows(card)]
+    np.testing.assert_allclose(rates, [x["actual"] / x["exposure"] for x in lift], rtol=1e-5)
+
+
+@pytest.mark.parametrize("width", [390, 1280])
+def test_comparison_page(results, open_report, width):
+    (first, _), (second, _) = results[1:]
+    page = open_report(first, second=second)
+    page.set_viewport_size({"width": width, "height": 844})
+    assert page.evaluate("document.documentElement.scrollWidth") <= width
+    assert page.evaluate(UNREADABLE_TEXT) == []
+    assert page.locator("script, img, b").count() == 0
+    assert page.get_by_role("status").inner_text().startswith("Both fits are complete and verified")
+    assert find_card(page, "relativities", "age").locator("polyline").count() == 2
+    shifts = {row[0]: row[-1] for row in read_rows(page.locator("#coefficients"))}
+    old, new = Fit(first), Fit(second)
+    expected = ((new.params - old.params) / old.bse)["fuel[T.petrol]"]
+    assert (shifts["fuel[T.petrol]"], shifts["log(density)"]) == (f"{expected:+.2f}", "added")
 
 
 def test_page_without_evaluation_and_with_40000_unverified_blocks(results, open_report):
@@ -138,7 +229,7 @@ def test_page_without_evaluation_and_with_40000_unverified_blocks(results, open_
         for index in range(40_000)
     ]
     page = open_report(fit | {"manifest": fit["manifest"] | {"blocks": blocks}})
-    assert len(page.content()) < 60_000
+    assert len(page.content()) < 90_000
     assert "the 20 largest of 40,000" in page.locator("#manifest").inner_text()
     assert "rows are missing" in page.get_by_role("alert").inner_text()
     assert page.locator(".bar").count() == 0

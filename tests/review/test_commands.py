@@ -11,7 +11,7 @@ import urllib.request
 import msgspec
 import pytest
 
-from fewround import ClientError, Fit
+from fewround import ClientError, Fit, RefusalError
 from fewround.protocol.specification import ModelSpecification
 from tests.support.cluster import run_cluster, run_command
 from tests.support.fits import create_policies, fit_statsmodels
@@ -227,6 +227,58 @@ def test_report_and_tables(deployment, tmp_path):
     for path, status_code in status_codes.items():
         with pytest.raises(urllib.error.HTTPError, match=f"Error {status_code}"):
             get_route(cluster, path)
+
+
+def test_report_of_a_holdout_has_the_exposure_of_the_fitted_rows(deployment, tmp_path):
+    cluster, first, _ = deployment
+    outcome = cluster.run_json("report", first.job_id, "--where", "policy < 999", cwd=tmp_path)
+    exposures = [
+        f">{frame.exposure[frame.area == 'B'].sum():,.{digit_count}f}<"
+        for frame, digit_count in ((create_policies(), 0), (create_policies()[:999], 1))
+    ]
+    both = (tmp_path / outcome["path"]).read_text()
+    holdout = get_route(cluster, f"{first.job_id}/report?evaluation={outcome['evaluation_job_id']}")
+    for page, expected in ((both, [True, False]), (holdout, [False, False])):
+        relativities, _, evaluation = page.partition('<section id="evaluation">')
+        assert [text in relativities for text in exposures] == expected
+        assert exposures[1] in evaluation
+        assert "Not the fitted rows" in evaluation
+
+
+def test_report_of_an_altered_file_exits_with_1(deployment, tmp_path):
+    _, first, second = deployment
+    write_document(tmp_path / "altered.json", first.document | {"row_count": first.nobs + 1})
+    second.save(tmp_path / "fit.json")
+    for names in (["altered.json"], ["fit.json", "altered.json"]):
+        process = run_command("report", *names, "--output", "a.html", cwd=tmp_path, exit_code=1)
+        assert "FAILED verification" in process.stderr
+        assert "failed verification" in (tmp_path / "a.html").read_text()
+
+
+def test_comparison_page_is_the_same_in_every_interface(deployment, tmp_path):
+    cluster, first, second = deployment
+    path = cluster.run_json("report", first.job_id, second.job_id, cwd=tmp_path)["path"]
+    page = (tmp_path / path).read_text()
+    assert "1 added, 0 removed, 1 rewritten" in page
+    assert page == first.render_comparison(second)
+    assert page == get_route(cluster, f"{first.job_id}/comparison/{second.job_id}/report")
+
+
+def test_refusal_has_a_page(deployment, tmp_path):
+    cluster, first, _ = deployment
+    with pytest.raises(RefusalError) as raised:
+        snapshot = first.result.manifest.snapshot
+        cluster.client.fit("policies", "claims ~ `<b>age`", snapshot=snapshot)
+    job_id = raised.value.job_id
+    cluster.run_command("show", job_id, "--output", tmp_path / "refusal.json", exit_code=3)
+    pages = [cluster.client.render_report(job_id), get_route(cluster, f"{job_id}/report")]
+    for reference in (job_id, tmp_path / "refusal.json"):
+        cluster.run_command("report", reference, "--output", tmp_path / "a.html", exit_code=3)
+        pages.append((tmp_path / "a.html").read_text())
+    for page in pages:
+        assert "Refused: invalid_model" in page
+        assert "&lt;b&gt;age" in page
+        assert "<b>" not in page
 
 
 def test_result_file_stands_for_its_job(deployment, tmp_path):

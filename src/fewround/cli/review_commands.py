@@ -1,19 +1,14 @@
-"""Commands that check, compare, evaluate and present a fit."""
+"""Commands that check, compare and evaluate a fit."""
 
-import os
-import sys
 from argparse import ArgumentParser, Namespace
 from typing import Any
 
-from fewround.cli.arguments import UsageError, add_client_arguments
-from fewround.cli.input_files import is_file_name
+from fewround.cli.arguments import add_client_arguments
 from fewround.cli.output import (
     EXIT_FAILURE,
     check_output_path,
     print_document,
-    print_json,
     print_notice,
-    write_output,
 )
 from fewround.cli.progress import wait_with_progress
 from fewround.cli.result_arguments import RESULT_HELP, add_result_arguments, load_result
@@ -24,10 +19,8 @@ from fewround.client.errors import ClientError
 from fewround.client.review_text import format_comparison, format_verification
 from fewround.client.submissions import create_evaluation, create_recomputation
 from fewround.protocol.results import (
-    EvaluationResult,
     FitResult,
     RecomputationResult,
-    convert_to_document,
 )
 
 OLD_SNAPSHOT_HINT = (
@@ -91,62 +84,6 @@ def run_evaluate(arguments: Namespace) -> int:
     check_output_path(arguments.output)
     fit = load_result(arguments.fit, arguments, FitResult)
     return print_result(evaluate_on_cluster(fit, arguments), arguments)
-
-
-def add_report_arguments(parser: ArgumentParser) -> None:
-    add_result_arguments(parser)
-    add_selection_arguments(parser)
-    parser.add_argument(
-        "--evaluation", metavar="JOB|FILE", help="show this evaluation instead of running one"
-    )
-    parser.add_argument("--output", metavar="FILE", help="the page (default: report-JOB.html)")
-
-
-def run_report(arguments: Namespace) -> int:
-    from fewround.results.page import render_report
-
-    has_selection = any([arguments.where, arguments.by, arguments.dataset, arguments.snapshot])
-    if has_selection and arguments.evaluation:
-        raise UsageError("--evaluation excludes --where, --by, --dataset and --snapshot.")
-    fit = load_result(arguments.fit, arguments, FitResult)
-    path = arguments.output or f"report-{os.path.basename(fit.job_id)}.html"  # noqa: PTH119
-    check_output_path(path)
-    evaluation = None
-    if arguments.evaluation:
-        evaluation = load_result(arguments.evaluation, arguments, EvaluationResult)
-    elif has_selection or not is_file_name(arguments.fit):
-        content = require_complete_result(evaluate_on_cluster(fit, arguments))
-        evaluation = decode_result(content, EvaluationResult)
-    page = render_report(
-        convert_to_document(fit), convert_to_document(evaluation) if evaluation else None
-    )
-    write_output(path, page.encode())
-    text = f"Wrote {path}."
-    if evaluation is None:
-        text += f" `fewround report {fit.job_id}` adds exposure and actual against expected."
-    evaluation_id = evaluation.job_id if evaluation else None
-    print_document({"path": path, "evaluation_job_id": evaluation_id}, text, arguments.json)
-    return 0
-
-
-def add_tables_arguments(parser: ArgumentParser) -> None:
-    add_result_arguments(parser)
-    parser.add_argument("--output", metavar="FILE", help="the CSV file (default: standard output)")
-
-
-def run_tables(arguments: Namespace) -> int:
-    from fewround.results.csv_output import format_rating_tables
-    from fewround.results.rating_tables import list_rating_rows
-
-    check_output_path(arguments.output)
-    fit = load_result(arguments.fit, arguments, FitResult)
-    if arguments.output is not None:
-        write_output(arguments.output, format_rating_tables(fit))
-    if arguments.json:
-        print_json({"rows": list_rating_rows(fit)})
-    elif arguments.output is None:
-        sys.stdout.buffer.write(format_rating_tables(fit))
-    return 0
 
 
 def add_selection_arguments(parser: ArgumentParser) -> None:

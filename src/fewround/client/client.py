@@ -74,6 +74,11 @@ class Client:
         result = (self.get_fit(fit) if isinstance(fit, str) else fit).result
         return self.run(create_recomputation(result))
 
+    def render_report(self, job_id: str) -> str:
+        """Return the HTML page of a complete fit or of a refused job: `RefusalError.job_id`."""
+        path = f"/v1/jobs/{quote_segment(job_id)}/report"
+        return self._transport.send_request("GET", path)[1].decode()
+
     def run(self, submission: Mapping[str, Any]) -> Document:
         """Submit a job of any kind and return its result. Raise `RefusalError` if it is refused."""
         from fewround.client.documents import parse_complete_result

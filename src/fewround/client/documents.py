@@ -75,6 +75,7 @@ def require_complete_result(content: bytes) -> bytes:
         return content
     if reason := header.reason:
         error = RefusalError(reason["code"], reason["message"], reason["terms"])
+        error.job_id = header.job_id
         error.add_note(f"Job {header.job_id} was refused as {reason['code']}.")
         raise error
     outcome = "was cancelled" if header.status == "cancelled" else "failed"

@@ -11,7 +11,7 @@ import msgspec
 from fewround.client.documents import decode_result, read_document
 from fewround.client.summary import format_fit
 from fewround.files import write_atomically
-from fewround.protocol.results import FitResult, RecomputationResult, encode_json
+from fewround.protocol.results import EvaluationResult, FitResult, RecomputationResult, encode_json
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -112,13 +112,16 @@ class Fit:
         index = frame.index if isinstance(frame, pd.DataFrame) else None
         return pd.Series(Scorer(self.result).predict_frame(frame), index=index, dtype=float)
 
-    def get_rating_tables(self) -> pd.DataFrame:
-        """Return the rows that `fewround tables` writes."""
+    def get_rating_tables(
+        self, evaluation: Document | None = None, *, per_value: bool = False
+    ) -> pd.DataFrame:
+        """Return the rows that `fewround tables` writes. `evaluation` adds their exposure."""
         import pandas as pd
 
         from fewround.results.rating_tables import list_rating_rows
 
-        return pd.DataFrame(list_rating_rows(self.result))
+        decoded = None if evaluation is None else _decode_evaluation(evaluation)
+        return pd.DataFrame(list_rating_rows(self.result, decoded, per_value))
 
     def compare(self, second: Fit) -> Document:
         """Return what changed from this fit to `second`, as `fewround compare --json` prints."""
@@ -138,14 +141,25 @@ class Fit:
         recomputed = decode_result(encode_json(recomputation), RecomputationResult)
         return verify_result(self.result, recomputed)
 
-    def render_report(self, evaluation: Document | None = None) -> str:
-        """Return the HTML report. `evaluation` is the result of `Client.evaluate`."""
+    def render_report(self, evaluation: Document | None = None, *others: Document) -> str:
+        """Return the HTML report. The arguments are results of `Client.evaluate`."""
         from fewround.results.page import render_report
 
-        return render_report(self.document, evaluation)
+        evaluations = map(_decode_evaluation, filter(None, (evaluation, *others)))
+        return render_report(self.result, *evaluations)
+
+    def render_comparison(self, second: Fit) -> str:
+        """Return the HTML page of what changed from this fit to `second`."""
+        from fewround.results.page import render_comparison
+
+        return render_comparison(self.result, second.result)
 
     def _get_series(self, key: str) -> pd.Series[float]:
         import pandas as pd
 
         entries = self.result.coefficients
         return pd.Series({entry.name: getattr(entry, key) for entry in entries}, dtype=float)
+
+
+def _decode_evaluation(evaluation: Document) -> EvaluationResult:
+    return decode_result(encode_json(evaluation), EvaluationResult)

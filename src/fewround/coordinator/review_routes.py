@@ -16,12 +16,12 @@ from fewround.protocol.results import (
     EvaluationResult,
     FitResult,
     RecomputationResult,
+    RefusedResult,
     ResultType,
-    convert_to_document,
 )
 from fewround.results.comparison import compare_fits
 from fewround.results.csv_output import format_rating_tables
-from fewround.results.page import render_report
+from fewround.results.page import render_comparison, render_refusal, render_report
 from fewround.results.verification import verify_result
 
 
@@ -31,38 +31,59 @@ def create_review_routes() -> list[web.RouteDef]:
         web.get("/v1/jobs/{job_id}/tables", require_leader(_get_tables)),
         web.get("/v1/jobs/{job_id}/verification", require_leader(_get_verification)),
         web.get("/v1/jobs/{job_id}/comparison/{second_job_id}", require_leader(_get_comparison)),
+        web.get(
+            "/v1/jobs/{job_id}/comparison/{second_job_id}/report",
+            require_leader(_get_comparison_report),
+        ),
     ]
 
 
 async def _get_report(request: web.Request, leader: Leader) -> web.Response:
-    fit = await _load_result(leader, request.match_info["job_id"], FitResult)
-    evaluation = await _load_queried_result(request, leader, "evaluation", EvaluationResult)
-    return web.Response(
-        text=await _present(
-            render_report, convert_to_document(fit), evaluation and convert_to_document(evaluation)
-        ),
-        content_type="text/html",
-    )
+    job = catalog.get_job(leader.repository, request.match_info["job_id"])
+    evaluations = await _load_queried_results(request, leader, "evaluation", EvaluationResult)
+    if job.status == "refused":
+        refusal = msgspec.json.decode(await leader.jobs.load_result(job.job_id), type=RefusedResult)
+        page = await _present(render_refusal, job.job_id, refusal.reason, job.dataset, job.formula)
+    else:
+        fit = await _load_result(leader, job.job_id, FitResult)
+        page = await _present(render_report, fit, *evaluations)
+    return web.Response(text=page, content_type="text/html")
 
 
 async def _get_tables(request: web.Request, leader: Leader) -> web.Response:
     fit = await _load_result(leader, request.match_info["job_id"], FitResult)
-    content = await _present(format_rating_tables, fit)
+    if (per_value := request.query.get("per_value", "false")) not in ("true", "false"):
+        raise ApiError("invalid_request", f"per_value must be true or false, got {per_value!r}.")
+    evaluations = await _load_queried_results(
+        request, leader, "evaluation", EvaluationResult, "per_value"
+    )
+    evaluation = next(iter(evaluations), None)
+    content = await _present(format_rating_tables, fit, evaluation, per_value == "true")
     return web.Response(body=content, content_type="text/csv", charset="utf-8")
 
 
 async def _get_verification(request: web.Request, leader: Leader) -> web.Response:
     fit = await _load_result(leader, request.match_info["job_id"], FitResult)
-    recomputation = await _load_queried_result(
+    recomputations = await _load_queried_results(
         request, leader, "recomputation", RecomputationResult
     )
-    return create_json_response({"problems": await _present(verify_result, fit, recomputation)})
+    return create_json_response(
+        {"problems": await _present(verify_result, fit, *recomputations[:1])}
+    )
 
 
 async def _get_comparison(request: web.Request, leader: Leader) -> web.Response:
-    first = await _load_result(leader, request.match_info["job_id"], FitResult)
-    second = await _load_result(leader, request.match_info["second_job_id"], FitResult)
-    return create_json_response(await _present(compare_fits, first, second))
+    return create_json_response(await _present(compare_fits, *await _load_pair(request, leader)))
+
+
+async def _get_comparison_report(request: web.Request, leader: Leader) -> web.Response:
+    page = await _present(render_comparison, *await _load_pair(request, leader))
+    return web.Response(text=page, content_type="text/html")
+
+
+async def _load_pair(request: web.Request, leader: Leader) -> list[FitResult]:
+    keys = ("job_id", "second_job_id")
+    return [await _load_result(leader, request.match_info[key], FitResult) for key in keys]
 
 
 async def _load_result(leader: Leader, job_id: str, result_type: type[ResultType]) -> ResultType:
@@ -73,14 +94,19 @@ async def _load_result(leader: Leader, job_id: str, result_type: type[ResultType
     return msgspec.json.decode(await leader.jobs.load_result(job_id), type=result_type)
 
 
-async def _load_queried_result(
-    request: web.Request, leader: Leader, parameter: str, result_type: type[ResultType]
-) -> ResultType | None:
-    """Return the result of the job that the route's only query `parameter` names, if any."""
-    if unknown := sorted(request.query.keys() - {parameter}):
-        raise ApiError("invalid_request", f"Unknown parameter {unknown[0]!r}; use {parameter!r}.")
-    job_id = request.query.get(parameter)
-    return None if job_id is None else await _load_result(leader, job_id, result_type)
+async def _load_queried_results(
+    request: web.Request,
+    leader: Leader,
+    parameter: str,
+    result_type: type[ResultType],
+    *others: str,
+) -> list[ResultType]:
+    """Return the results of the jobs that `parameter` names. The query may also have `others`."""
+    if unknown := sorted(request.query.keys() - {parameter, *others}):
+        expected = " or ".join(map(repr, (parameter, *others)))
+        raise ApiError("invalid_request", f"Unknown parameter {unknown[0]!r}; use {expected}.")
+    job_ids = dict.fromkeys(request.query.getall(parameter, []))
+    return [await _load_result(leader, job_id, result_type) for job_id in job_ids]
 
 
 async def _present(function: Callable[..., Any], *results: object) -> Any:

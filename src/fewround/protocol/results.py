@@ -9,6 +9,7 @@ from typing import Annotated, Any, Literal, TypeVar
 import msgspec
 from msgspec import Meta, Struct, field
 
+from fewround.errors import Reason
 from fewround.protocol.specification import ModelSpecification
 
 FORMAT_VERSION = 1
@@ -176,11 +177,24 @@ class Group(Record, kw_only=True):
     lower: float | None = None  # the lower edge of a band
 
 
+class Histogram(Record, kw_only=True):
+    """The exposure of a numeric column from each of `values` up to the next."""
+
+    values: list[float]  # ascending, from the column's minimum to its maximum
+    exposures: list[float]
+    is_discrete: bool  # `values` are consecutive integers, and so is the column
+
+    def __post_init__(self) -> None:
+        if len(self.values) != len(self.exposures) or self.values != sorted(set(self.values)):
+            raise ValueError("the values are not ascending, or do not match the exposures")
+
+
 class GroupTable(Record, kw_only=True):
     name: str
     kind: str  # "levels" or "bands"
     is_in_model: bool
     groups: Annotated[list[Group], Meta(min_length=1)]
+    histogram: Histogram | None = None  # of a banded column of the model
 
 
 class EvaluationResult(Result, kw_only=True, tag="evaluate"):
@@ -211,6 +225,12 @@ class RecomputationResult(Result, kw_only=True, tag="recompute"):
     deviance: float
     dispersion: float
     coefficients: list[RecomputedCoefficient]
+
+
+class RefusedResult(Record, kw_only=True):
+    job_id: str
+    status: Literal["refused"]
+    reason: Reason
 
 
 ManifestType = TypeVar("ManifestType", bound=Manifest)

@@ -1,99 +1,150 @@
-"""Geometry of the report's charts. `templates/chart.html` draws it as inline SVG."""
+"""Geometry of the report's charts, in percent of the plot area, so that text keeps its size.
 
+`templates/chart.html` draws a `LineChart` as inline SVG, and a `LevelChart` as a table column.
+"""
+
+import itertools
 import math
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
 
-NARROW_WIDTH, WIDE_WIDTH = 540, 1128
-LEFT, RIGHT_MARGIN, TOP, BOTTOM = 52, 10, 12, 212
-BAR_HEIGHT = 70  # of the largest bar
-LABEL_ANGLE = math.radians(50)  # as in the template
-MINIMUM_LABEL_SPACING = 15
-MAXIMUM_LABEL_WIDTH = 125
-MAXIMUM_NARROW_COLUMN_COUNT = 30
+import numpy as np
+
+from fewround.results.curves import choose_step, is_skewed
+
+BAR_HEIGHT = 30  # of the largest bar
+HISTOGRAM_BAR_COUNT = 50
+NARROWEST_PLOT_WIDTH = 200  # in pixels, as is the next
+CHARACTER_WIDTH = 7
 
 
 @dataclass(frozen=True)
 class Series:
-    """Values along the horizontal axis. None leaves a gap."""
+    """A value per position. None leaves a gap."""
 
     name: str
     values: Sequence[float | None]
     intervals: Sequence[tuple[float, float] | None] = ()
 
+    def list_numbers(self) -> list[float]:
+        ends = (end for interval in self.intervals if interval for end in interval)
+        return [value for value in (*self.values, *ends) if value is not None]
+
 
 @dataclass(frozen=True)
-class Marks:
-    """A series in pixels."""
-
-    name: str
-    points: list[tuple[float, float]]
-    intervals: list[tuple[float, float, float]]  # x, y of the lower end, y of the upper end
-
-
-@dataclass
-class Chart:
+class Scale:
     title: str
-    is_ordered: bool  # True joins the points with a line
-    is_wide: bool
-    width: int
-    column_width: float
-    height: int = BOTTOM + 26
-    are_labels_rotated: bool = False
-    x_ticks: list[tuple[float, str]] = field(default_factory=list)
-    y_ticks: list[tuple[float, str]] = field(default_factory=list)
-    baseline: float | None = None
-    bar_name: str = ""
-    bars: list[tuple[float, float]] = field(default_factory=list)  # x, height
-    marks: list[Marks] = field(default_factory=list)
-    tooltips: list[tuple[float, str]] = field(default_factory=list)
+    low: float  # with `high`, a logarithm if `is_logarithmic`
+    high: float
+    is_logarithmic: bool
+
+    def get_position(self, value: float) -> float:
+        transformed = _transform(value, self.is_logarithmic)
+        return round(100 * (transformed - self.low) / (self.high - self.low), 2)
+
+    def list_ticks(self, is_horizontal: bool = True) -> list[tuple[float, str]]:
+        """Return positions and labels. Horizontal labels do not overlap in the narrowest plot."""
+        for count in range(7, 0, -1):
+            ticks = [(self.get_position(x), format_value(x)) for x in self._list_values(count)]
+            if not is_horizontal or all(
+                (right - left) / 100 * NARROWEST_PLOT_WIDTH
+                >= CHARACTER_WIDTH * (len(first + second) / 2 + 0.5)
+                for (left, first), (right, second) in itertools.pairwise(ticks)
+            ):
+                break
+        return ticks
+
+    def _list_values(self, count: int) -> list[float]:
+        low, high = self.low, self.high
+        if self.is_logarithmic and high - low >= 0.7:
+            density = count / (high - low)
+            mantissas = (1, 2, 5) if density >= 3 else (1, 3) if density >= 2 else (1,)
+            exponents = range(math.floor(low), min(math.ceil(high), 308), math.ceil(1 / density))
+            values = [mantissa * 10.0**exponent for exponent in exponents for mantissa in mantissas]
+            return [value for value in values if low <= math.log10(value or 1e-320) <= high]
+        if self.is_logarithmic:
+            low, high = 10**low, 10**high
+        step = choose_step((high - low) / count)
+        return [index * step for index in range(math.ceil(low / step), math.floor(high / step) + 1)]
 
 
-def create_chart(
-    title: str,
-    labels: Sequence[str],
+@dataclass(frozen=True)
+class LineChart:
+    x_scale: Scale
+    y_scale: Scale
+    positions: Sequence[float]
+    series: Sequence[Series]
+    baseline: float | None
+    has_points: bool  # False draws curves with interval bands
+    bar_name: str
+    bars: Sequence[tuple[float, float, float]]  # left edge, width and height
+
+
+@dataclass(frozen=True)
+class LevelChart:
+    """One row per row of its card's table."""
+
+    scale: Scale
+    series: Sequence[Series]
+    baseline: float | None
+    bar_widths: Sequence[float]  # behind the table's last column
+
+
+def create_scale(title: str, values: Iterable[float], is_logarithmic: bool = False) -> Scale:
+    transformed = [_transform(value, is_logarithmic) for value in values]
+    low, high = min(transformed, default=0.0), max(transformed, default=0.0)
+    margin = 0.05 * (high - low) if high - low > 1e-12 * abs(high) else 0.1 * abs(high) or 0.1
+    return Scale(title, low - margin, high + margin, is_logarithmic)
+
+
+def create_value_scale(
+    title: str, series: Iterable[Series], baseline: float | None, is_logarithmic: bool = False
+) -> Scale:
+    """Return a scale that includes every value and interval of `series`, and `baseline`."""
+    values = [value for item in series for value in item.list_numbers()]
+    return create_scale(title, values + ([] if baseline is None else [baseline]), is_logarithmic)
+
+
+def create_level_chart(
+    scale: Scale,
+    series: Sequence[Series],
+    baseline: float | None = None,
+    sizes: Sequence[float] | None = None,
+) -> LevelChart:
+    largest = max(sizes or [0.0]) or 1.0
+    return LevelChart(scale, series, baseline, [round(100 * x / largest, 1) for x in sizes or ()])
+
+
+def create_line_chart(
+    x_title: str,
+    x_values: Sequence[float],
+    y_scale: Scale,
     series: Sequence[Series],
     *,
-    bars: Series | None = None,
     baseline: float | None = None,
-    is_logarithmic: bool = False,
-    is_ordered: bool = False,
-) -> Chart:
-    """Lay out one column per label. `baseline` is a value that the vertical axis includes."""
-    is_wide = len(labels) > MAXIMUM_NARROW_COLUMN_COUNT
-    width = WIDE_WIDTH if is_wide else NARROW_WIDTH
-    column_width = (width - LEFT - RIGHT_MARGIN) / max(len(labels), 1)
-    chart = Chart(title, is_ordered, is_wide, width, column_width)
-    columns = [round(LEFT + (index + 0.5) * chart.column_width, 1) for index in range(len(labels))]
-    values = [value for item in series for value in item.values if value is not None]
-    values += [
-        end for item in series for interval in item.intervals if interval for end in interval
-    ]
-    values += [] if baseline is None else [baseline]
-    get_y, ticks = _create_axis(values, is_logarithmic)
-    chart.y_ticks = [(get_y(tick), format_number(tick, 6)) for tick in ticks]
-    chart.baseline = None if baseline is None else get_y(baseline)
-    for item in series:
-        points = zip(columns, item.values, strict=True)
-        intervals = zip(columns, item.intervals, strict=False)
-        chart.marks.append(
-            Marks(
-                item.name,
-                [(x, get_y(value)) for x, value in points if value is not None],
-                [(x, get_y(ends[0]), get_y(ends[1])) for x, ends in intervals if ends],
-            )
-        )
+    has_points: bool = True,
+    bars: Series | None = None,
+    is_histogram: bool = False,
+) -> LineChart:
+    """With `is_histogram`, each of `bars` covers the interval up to the next of `x_values`."""
+    x_scale = create_scale(x_title, x_values, is_skewed(min(x_values), max(x_values)))
+    positions = [x_scale.get_position(value) for value in x_values]
+    rectangles = []
     if bars is not None:
-        sizes = [value or 0.0 for value in bars.values]
-        scale = BAR_HEIGHT / (max(sizes, default=0.0) or 1.0)
-        chart.bar_name = bars.name
-        chart.bars = [(x, round(size * scale, 1)) for x, size in zip(columns, sizes, strict=True)]
-    described = [*series, *([bars] if bars else [])]
-    for index, (x, label) in enumerate(zip(columns, labels, strict=True)):
-        lines = [f"{item.name}: {format_number(item.values[index])}" for item in described]
-        chart.tooltips.append((x, "\n".join([label, *lines])))
-    _add_x_ticks(chart, columns, labels)
-    return chart
+        centers, sizes = np.array(positions), np.array(bars.values, float)
+        if is_histogram:  # bars of equal width, so that heights are comparable
+            edges = np.linspace(positions[0], positions[-1], HISTOGRAM_BAR_COUNT + 1)
+            cumulative = np.interp(edges, positions, sizes.cumsum() - sizes)
+            sizes = np.diff([*cumulative[:-1], sizes.sum()])
+            centers = (edges[1:] + edges[:-1]) / 2
+        width = round(float(np.clip(0.85 * np.diff(centers).min(initial=100), 0.3, 7)), 2)
+        heights = (BAR_HEIGHT * sizes / (sizes.max() or 1.0)).round(2).tolist()
+        lefts = (centers - width / 2).round(2).tolist()
+        rectangles = [(left, width, y) for left, y in zip(lefts, heights, strict=True) if y > 0]
+    bar_name = bars.name if bars else ""
+    return LineChart(
+        x_scale, y_scale, positions, series, baseline, has_points, bar_name, rectangles
+    )
 
 
 def format_number(value: float | None, digit_count: int = 4) -> str:
@@ -105,67 +156,12 @@ def format_number(value: float | None, digit_count: int = 4) -> str:
     return f"{value:,.{digit_count}g}"
 
 
-def _add_x_ticks(chart: Chart, columns: Sequence[float], labels: Sequence[str]) -> None:
-    chart.x_ticks = list(zip(columns, labels, strict=True))
-    if all(_estimate_width(label) + 4 <= chart.column_width for label in labels):
-        return
-    stride = math.ceil(MINIMUM_LABEL_SPACING / chart.column_width)
-    chart.are_labels_rotated = True
-    chart.x_ticks = [
-        (x, _shorten_label(label, min(MAXIMUM_LABEL_WIDTH, x / math.cos(LABEL_ANGLE) - 10)))
-        for x, label in chart.x_ticks[::stride]
-    ]
-    width = max(_estimate_width(text) for _, text in chart.x_ticks)
-    chart.height = BOTTOM + 22 + math.ceil(width * math.sin(LABEL_ANGLE))
+def format_value(value: object) -> str:
+    """Return a level, or a number without rounding. A year has no thousands separator."""
+    if not isinstance(value, float):
+        return "other" if value is None else str(value)
+    return f"{value:,.13g}" if abs(value) >= 10_000 else f"{value:.12g}"
 
 
-def _estimate_width(text: str) -> float:
-    """Return about the most pixels that `text` needs in a sans-serif font of 11 pixels."""
-    return sum(
-        11
-        if character in "mwMW@%" or character > "\u1000"
-        else 4
-        if character in " .,-ijlft()[]"
-        else 7.2
-        for character in text
-    )
-
-
-def _shorten_label(label: str, width: float) -> str:
-    text, length = label, min(len(label), int(width / 4))
-    while _estimate_width(text) > width:
-        length -= 1
-        text = label[:length] + "…"
-    return text
-
-
-def _create_axis(
-    values: Sequence[float], is_logarithmic: bool
-) -> tuple[Callable[[float], float], list[float]]:
-    """Return the map from a value to its pixel, and the values that get a grid line."""
-
-    def transform(value: float) -> float:
-        return math.log10(max(value, 1e-300)) if is_logarithmic else value
-
-    low, high = transform(min(values, default=1.0)), transform(max(values, default=1.0))
-    margin = 0.08 * (high - low) or 0.1 * abs(high) or 0.1
-    low, high = low - margin, high + margin
-
-    def get_y(value: float) -> float:
-        return round(BOTTOM - (transform(value) - low) / (high - low) * (BOTTOM - TOP), 1)
-
-    if not is_logarithmic:
-        return get_y, _list_linear_ticks(low, high)
-    if high - low < 0.8:
-        return get_y, _list_linear_ticks(10**low, 10**high)
-    mantissas = (1, 2, 5) if high - low < 3 else (1,)
-    exponents = range(math.floor(low), min(math.ceil(high), 308), math.ceil((high - low) / 8))
-    ticks = [mantissa * 10.0**exponent for exponent in exponents for mantissa in mantissas]
-    return get_y, [tick for tick in ticks if low <= math.log10(tick or 1e-320) <= high]
-
-
-def _list_linear_ticks(low: float, high: float) -> list[float]:
-    smallest_step = (high - low) / 7
-    unit = 10.0 ** math.floor(math.log10(smallest_step))
-    step = next(unit * factor for factor in (1, 2, 5, 10) if unit * factor >= smallest_step)
-    return [index * step for index in range(math.ceil(low / step), math.floor(high / step) + 1)]
+def _transform(value: float, is_logarithmic: bool) -> float:
+    return math.log10(max(value, 1e-300)) if is_logarithmic else value

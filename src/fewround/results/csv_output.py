@@ -7,7 +7,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from fewround.errors import RefusalError
-from fewround.protocol.results import FitResult
+from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.results.rating_tables import list_rating_rows
 
 # Apostrophes before the sign also match, so that removing the added one restores every text.
@@ -44,5 +44,7 @@ def _escape_formulas(column: Any) -> Any:
     return pc.if_else(is_formula, pc.binary_join_element_wise("'", text, ""), text)
 
 
-def format_rating_tables(fit: FitResult) -> bytes:
-    return format_csv(pa.Table.from_pylist(list_rating_rows(fit)))
+def format_rating_tables(
+    fit: FitResult, evaluation: EvaluationResult | None = None, per_value: bool = False
+) -> bytes:
+    return format_csv(pa.Table.from_pylist(list_rating_rows(fit, evaluation, per_value)))

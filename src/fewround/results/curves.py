@@ -1,64 +1,124 @@
-"""The combined effect of the terms that are functions of one numeric column."""
+"""A design's variables as functions of numeric columns, and the columns' fitted ranges."""
 
 import math
-from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
-from typing import Any
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import ArrayLike, NDArray
 
 from fewround.columns.operations import get_float_values
 from fewround.expressions.interpreter import evaluate_expression
-from fewround.expressions.nodes import list_columns
+from fewround.expressions.nodes import Expression, list_columns
 from fewround.expressions.operands import EvaluationError
-from fewround.model.design import Variable
-from fewround.model.saved import load_model
+from fewround.model.design import Design, Variable
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column
-from fewround.results.rating_tables import NORMAL_QUANTILE, Cell, RatingTable
+
+MAXIMUM_STEP_COUNT = 255
+_MAGNITUDES = np.logspace(-15, 18, 133)
+_SEARCH_GRID = np.concatenate([-_MAGNITUDES[::-1], [0.0], _MAGNITUDES])
 
 
-def list_curves(
-    fit: dict[str, Any], exposures: Mapping[str, Mapping[float, float]]
-) -> Iterator[RatingTable]:
-    """Yield a table per column, relative to the value with the most exposure.
-
-    `exposures` has, for some columns, the values to tabulate with the exposure of each.
-    """
-    design, coefficients = load_model(fit)
-    covariance = np.array(fit["covariance"])
-    variables: dict[str, dict[int, Variable]] = defaultdict(dict)
-    for term in design.terms:
-        if term.variable_index is not None and not term.factor_indices:
-            variable = design.variables[term.variable_index]
-            names = list_columns(variable.expression)
-            if len(names) == 1 and exposures.get(names[0]):
-                variables[names[0]][term.parameter_indices[0]] = variable
-    for name, by_parameter in variables.items():
-        points, indices = list(exposures[name]), list(by_parameter)
-        try:
-            matrix = np.column_stack([_evaluate(v, name, points) for v in by_parameter.values()])
-        except EvaluationError:
-            continue  # such as lookup(), which has no value between its keys
-        matrix -= matrix[np.argmax(list(exposures[name].values()))]
-        variances = np.sum(matrix @ covariance[np.ix_(indices, indices)] * matrix, axis=1)
-        margins = NORMAL_QUANTILE * np.sqrt(np.maximum(variances, 0.0))
-        cells = [
-            Cell((point,), effect, {"lower": effect - margin, "upper": effect + margin})
-            for point, effect, margin in zip(
-                points, (matrix @ coefficients[indices]).tolist(), margins.tolist(), strict=True
-            )
-            if math.isfinite(effect)
-        ]
-        if cells:
-            yield RatingTable(name, (name,), None, cells)
+@dataclass(frozen=True)
+class ColumnRange:
+    minimum: float
+    maximum: float
+    typical: float
 
 
-def _evaluate(variable: Variable, name: str, points: Sequence[float]) -> FloatArray:
-    """Return the column of the user's coefficient, which has no shifts."""
-    columns = {name: Column("float", np.array(points, np.float64))}
-    values = np.full(len(points), variable.multiplier)
-    for power in variable.powers:
-        base = evaluate_expression(power.expression, columns, len(points))
-        values *= get_float_values(base) ** power.exponent
+def evaluate_variable(variable: Variable, columns: Mapping[str, ArrayLike]) -> FloatArray:
+    """Return the design column of the user's coefficient, which has no shifts."""
+    values = np.array(variable.multiplier)
+    with np.errstate(all="ignore"):
+        for power in variable.powers:
+            values = values * _evaluate(power.expression, columns) ** power.exponent
     return values
+
+
+def find_column_range(design: Design, name: str) -> ColumnRange | None:
+    """Return the fitted range of the column `name`, or None if no variable is monotonic in it.
+
+    A design has the extremes of its variables, not of their columns. Inverting a monotonic
+    variable gives the column's extremes, or the points beyond which the variable is constant.
+    """
+    ranges = [
+        inverse
+        for variable in design.variables
+        if list_columns(variable.expression) == [name]
+        and (inverse := _invert_variable(variable, name))
+    ]
+    if not ranges:
+        return None
+    minimum, maximum = min(x.minimum for x in ranges), max(x.maximum for x in ranges)
+    digit_count = 8 - math.floor(math.log10(min(maximum - minimum, 1.0)))
+    minimum, maximum = (round(x, digit_count) + 0.0 for x in (minimum, maximum))
+    return ColumnRange(minimum, maximum, ranges[0].typical)
+
+
+def list_round_values(minimum: float, maximum: float) -> list[float]:
+    """Return both ends and round values between them, with every integer of a short range."""
+    step = choose_step((maximum - minimum) / MAXIMUM_STEP_COUNT)
+    if minimum % 1 == maximum % 1 == 0 and maximum - minimum >= 5:
+        step = max(step, 1.0)
+    indices = range(math.ceil(minimum / step), math.floor(maximum / step) + 1)
+    values = {float(f"{index * step:.14g}") for index in indices}
+    if is_skewed(minimum, maximum):
+        exponents = range(math.floor(math.log10(minimum)), math.ceil(math.log10(step)) + 1)
+        values |= {float(f"{digit}e{power}") for power in exponents for digit in range(1, 10)}
+    return [minimum, *sorted(x for x in values if minimum < x < maximum), maximum]
+
+
+def choose_step(smallest_step: float) -> float:
+    """Return the first of 1, 2, 5, 10, 20 ... times a power of ten from `smallest_step` up."""
+    unit = 10.0 ** math.floor(math.log10(smallest_step))
+    return next(unit * factor for factor in (1, 2, 5, 10, 20) if unit * factor >= smallest_step)
+
+
+def is_skewed(minimum: float, maximum: float) -> bool:
+    """Return whether the range needs a logarithmic axis."""
+    return minimum >= 1 and maximum > MAXIMUM_STEP_COUNT * minimum
+
+
+def _evaluate(expression: Expression, columns: Mapping[str, ArrayLike]) -> FloatArray:
+    arrays = {name: np.array(values, np.float64, ndmin=1) for name, values in columns.items()}
+    row_count = len(next(iter(arrays.values())))
+    with np.errstate(all="ignore"):
+        inputs = {name: Column("float", array) for name, array in arrays.items()}
+        return get_float_values(evaluate_expression(expression, inputs, row_count))
+
+
+def _invert_variable(variable: Variable, name: str) -> ColumnRange | None:
+    try:
+        values = _evaluate(variable.expression, {name: _SEARCH_GRID})
+    except EvaluationError:  # such as lookup(), or a function of text or of a date
+        return None
+    grid, values = _SEARCH_GRID[np.isfinite(values)], values[np.isfinite(values)]
+    if len(grid) < 2:
+        return None
+    sign = 1.0 if values[-1] > values[0] else -1.0
+
+    def evaluate_increasing(points: FloatArray) -> FloatArray:
+        return sign * _evaluate(variable.expression, {name: points})
+
+    low, high = sorted([sign * variable.minimum, sign * variable.maximum])
+    center = sign * variable.center if low < sign * variable.center < high else (low + high) / 2
+    minimum = _find_threshold(lambda points: evaluate_increasing(points) > low, grid)
+    maximum = _find_threshold(lambda points: evaluate_increasing(points) >= high, grid)
+    if not maximum - minimum > 1e-12 * abs(maximum):
+        return None
+    points = np.union1d(grid, np.linspace(minimum, maximum, 500))
+    if not np.all(np.diff(evaluate_increasing(points)) >= -1e-12 * (high - low)):
+        return None
+    typical = _find_threshold(lambda points: evaluate_increasing(points) >= center, grid)
+    return ColumnRange(minimum, maximum, typical)
+
+
+def _find_threshold(is_above: Callable[[FloatArray], NDArray[np.bool_]], grid: FloatArray) -> float:
+    """Return the smallest number that `is_above` accepts, or NaN if `grid` does not bracket it."""
+    for _ in range(7):
+        index = int(np.argmax(is_above(grid)))
+        if index == 0:
+            return math.nan
+        grid = np.linspace(grid[index - 1], grid[index], 257)
+    return float(grid[-1])

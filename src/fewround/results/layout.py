@@ -1,9 +1,11 @@
-"""The parts of the report, as `templates/report.html` reads them. All text is escaped there."""
+"""The parts of a page, as `templates/report.html` reads them. All text is escaped there."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from fewround.results.charts import Chart
+from fewround.results.charts import LevelChart, LineChart
+
+MAXIMUM_SHORT_LABEL_LENGTH = 16
 
 
 @dataclass(frozen=True)
@@ -12,12 +14,16 @@ class Table:
     rows: Sequence[Sequence[str]]
     text_column_count: int = 1  # the other columns are numbers
 
+    def has_long_labels(self) -> bool:
+        return any(len(row[0]) > MAXIMUM_SHORT_LABEL_LENGTH for row in self.rows)
+
 
 @dataclass(frozen=True)
 class Card:
     title: str
-    table: Table | None = None  # collapsed if there is a chart
-    chart: Chart | None = None
+    table: Table | None = None  # on a screen, collapsed if there is a line chart
+    line_chart: LineChart | None = None
+    level_chart: LevelChart | None = None
     fields: dict[str, str] = field(default_factory=dict)
     note: str = ""
     is_wide: bool = False
@@ -30,3 +36,22 @@ class Section:
     note: str
     cards: Sequence[Card]
     figures: dict[str, str] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Verdict:
+    """The first statement of a page."""
+
+    title: str
+    statements: Sequence[str]
+    is_failure: bool = False
+
+
+@dataclass(frozen=True)
+class Page:
+    title: str
+    subtitle: str
+    verdict: Verdict
+    formulas: Sequence[str]
+    figures: dict[str, str]
+    sections: Sequence[Section]

@@ -1,22 +1,27 @@
-"""The HTML report: one page without scripts or external resources."""
-
-from typing import Any
+"""The HTML pages of a fit, a comparison and a refusal: one file without scripts or resources."""
 
 import jinja2
+import msgspec
 
-from fewround.errors import RefusalError
-from fewround.results import charts
+from fewround.errors import Reason
+from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.results.charts import format_number
+from fewround.results.comparison_page import describe_comparison
+from fewround.results.effect_sections import describe_relativities
+from fewround.results.effects import FittedModel
+from fewround.results.layout import Card, Page, Section, Table, Verdict
 from fewround.results.model_sections import (
     describe_coefficients,
-    describe_evaluation,
-    describe_relativities,
+    describe_evaluations,
     describe_terms,
 )
-from fewround.results.run_sections import describe_convergence, describe_manifest, format_time
+from fewround.results.run_sections import (
+    describe_convergence,
+    describe_manifest,
+    describe_verdict,
+    format_time,
+)
 from fewround.results.verification import verify_result
-
-Document = dict[str, Any]
 
 _ENVIRONMENT = jinja2.Environment(
     loader=jinja2.PackageLoader("fewround.results"),
@@ -24,44 +29,71 @@ _ENVIRONMENT = jinja2.Environment(
     trim_blocks=True,
     undefined=jinja2.StrictUndefined,
 )
-_ENVIRONMENT.globals.update(
-    {name: getattr(charts, name) for name in ("LEFT", "RIGHT_MARGIN", "TOP", "BOTTOM")}
-)
+_ENVIRONMENT.globals["zip"] = zip
 
 
-def render_report(fit: Document, evaluation: Document | None = None) -> str:
-    """Without `evaluation`, the page has no exposure bars and no actual against expected."""
-    if evaluation is not None and evaluation["fit_job_id"] != fit["job_id"]:
-        raise RefusalError(
-            "invalid_model",
-            f"Job {evaluation['job_id']} evaluated job {evaluation['fit_job_id']}, not job"
-            f" {fit['job_id']}. Run `fewround evaluate {fit['job_id']}`.",
-        )
-    model, manifest = fit["model"], fit["manifest"]
+def render_report(fit: FitResult, *evaluations: EvaluationResult) -> str:
+    """Each evaluation adds actual against expected, and one of the fitted rows adds exposure."""
+    model, manifest = FittedModel(fit, evaluations), fit.manifest
     problems = verify_result(fit)
-    settings = [f"{key}: {value}" for key, value in model.items() if key != "formula" and value]
-    sections = [
-        describe_relativities(fit, evaluation),
-        describe_evaluation(fit, evaluation),
-        describe_terms(fit),
-        describe_coefficients(fit),
-        describe_convergence(fit),
-        describe_manifest(fit, is_verified=not problems),
-    ]
-    return _ENVIRONMENT.get_template("report.html").render(
-        title=f"{fit['design']['roles']['response']['name']} in {manifest['dataset']}",
-        subtitle=" · ".join(
-            [f"Job {fit['job_id']}", format_time(manifest["finished_at"]), *settings]
-        ),
-        formula=model["formula"],
-        problems=problems,
-        figures={
-            "Rows": format_number(fit["row_count"]),
-            "Parameters": format_number(len(fit["coefficients"])),
-            "Deviance": format_number(fit["deviance"], 6),
-            "Null deviance": format_number(fit["null_deviance"], 6),
-            "AIC": format_number(fit["aic"], 6),
-            "Dispersion": format_number(fit["dispersion"]),
-        },
-        sections=sections,
+    figures = {
+        "Rows": format_number(fit.row_count),
+        "Parameters": format_number(len(fit.coefficients)),
+        "Deviance": format_number(fit.deviance, 6),
+        "Null deviance": format_number(fit.null_deviance, 6),
+        "AIC": format_number(fit.aic, 6),
+        "Dispersion": format_number(fit.dispersion),
+    }
+    subtitle = [f"Job {fit.job_id}", format_time(manifest.finished_at), *_list_settings(fit)]
+    response = fit.design["roles"]["response"]["name"]
+    page = Page(
+        f"{response} in {manifest.dataset}",
+        " · ".join(subtitle),
+        describe_verdict(fit, problems),
+        [fit.model.formula],
+        figures,
+        [
+            describe_relativities(fit, model),
+            *describe_evaluations(fit, evaluations),
+            describe_terms(fit),
+            describe_coefficients(fit),
+            describe_convergence(fit),
+            describe_manifest(fit, is_verified=not problems),
+        ],
     )
+    return _render_page(page)
+
+
+def render_comparison(first: FitResult, second: FitResult) -> str:
+    return _render_page(describe_comparison(first, second))
+
+
+def render_refusal(
+    job_id: str, reason: Reason, dataset: str | None = None, formula: str | None = None
+) -> str:
+    outlook = (
+        "The same job can succeed once the cause is gone."
+        if reason.retryable
+        else "The same job on the same rows will be refused again."
+    )
+    statements = [reason.message, f"There is no result, not even a partial one. {outlook}"]
+    table = Table(["Coefficient, column or path"], [[term] for term in reason.terms])
+    cards = [Card(f"{len(table.rows):,} named in the reason", table, is_wide=True)]
+    page = Page(
+        f"Job {job_id} was refused",
+        f"Dataset {dataset}" if dataset else "",
+        Verdict(f"Refused: {reason.code}", statements, is_failure=True),
+        [formula] if formula else [],
+        {},
+        [Section("causes", "At fault", "", cards)] if table.rows else [],
+    )
+    return _render_page(page)
+
+
+def _list_settings(fit: FitResult) -> list[str]:
+    model = msgspec.to_builtins(fit.model)
+    return [f"{key}: {value}" for key, value in model.items() if key != "formula" and value]
+
+
+def _render_page(page: Page) -> str:
+    return _ENVIRONMENT.get_template("report.html").render(page=page)

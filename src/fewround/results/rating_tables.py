@@ -2,32 +2,28 @@
 
 import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from statistics import NormalDist
 from typing import Any
 
-import msgspec
-
+from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
 from fewround.model.design import Design, Factor, Term, Variable, has_orthogonal_polynomial
 from fewround.model.saved import load_model
 from fewround.protocol.aggregate import Label
-from fewround.protocol.results import FitResult
+from fewround.protocol.results import EvaluationResult, FitResult
+from fewround.results.effects import Effect, FittedModel, has_fitted_rows
 
 Document = dict[str, Any]
 
-NORMAL_QUANTILE = NormalDist().inv_cdf(0.975)  # of the results' 95% intervals
 OTHER_LEVELS_NOTE = "also for unlisted levels"
-_SCALED_KEYS = ("estimate", "standard_error", "lower", "upper")
 _LARGEST_UNSCALED_ESTIMATE = 5.0  # a relativity of 148 per unit
 
 
 @dataclass(frozen=True)
 class Cell:
     levels: tuple[Label, ...]
-    estimate: float
-    coefficient: Document | None  # None if the estimate is fixed
+    effect: Effect
     note: str = ""
 
 
@@ -42,8 +38,8 @@ class RatingTable:
     is_polynomial: bool = False  # orthogonal, so the variable has no natural unit
 
 
-def list_rating_tables(fit: FitResult | Document) -> list[RatingTable]:
-    fit = msgspec.convert(fit, FitResult)
+def list_rating_tables(fit: FitResult) -> list[RatingTable]:
+    """Return a table for each of the design's terms, in order, and then those of the offset."""
     design, _ = load_model(fit)
     tables = []
     for term in design.terms:
@@ -56,16 +52,14 @@ def list_rating_tables(fit: FitResult | Document) -> list[RatingTable]:
         indices = itertools.product(*(range(len(factor.levels)) for factor in factors))
         for level_indices, index in zip(indices, term.parameter_indices, strict=True):
             pairs = list(zip(factors, level_indices, strict=True))
-            coefficient = None
+            effect, notes = Effect(0.0, None), ["reference"]
             if index >= 0:
-                coefficient = {
-                    key: getattr(fit.coefficients[index], key) * unit for key in _SCALED_KEYS
-                }
-            notes = [] if coefficient else ["reference"]
+                entry, notes = fit.coefficients[index], []
+                error = entry.standard_error
+                effect = Effect(entry.estimate * unit, error and error * unit)
             notes += [note for pair in pairs for note in _describe_level(*pair, len(pairs) > 1)]
             levels = tuple(factor.levels[level_index] for factor, level_index in pairs)
-            estimate = coefficient["estimate"] if coefficient else 0.0
-            cells.append(Cell(levels, estimate, coefficient, "; ".join(notes + definitions)))
+            cells.append(Cell(levels, effect, "; ".join(notes + definitions)))
         names = tuple(factor.name for factor in factors)
         name = ":".join([*names, *([variable.name] if variable else [])]) or "Intercept"
         divisor = "" if unit == 1 else f" / {unit:g}"
@@ -74,11 +68,29 @@ def list_rating_tables(fit: FitResult | Document) -> list[RatingTable]:
     return tables + _list_offset_tables(design)
 
 
-def list_rating_rows(fit: FitResult) -> list[Document]:
-    """Return every table in one long form. Intervals are of the relativity, if there is one."""
+def list_rating_rows(
+    fit: FitResult, evaluation: EvaluationResult | None = None, per_value: bool = False
+) -> list[Document]:
+    """Return every table in one long form. Intervals are of the relativity, if there is one.
+
+    `evaluation` adds exposures. With `per_value`, a numeric column has a row per value.
+    """
+    if evaluation and not has_fitted_rows(fit, evaluation):
+        message = (
+            f"Job {evaluation.job_id} did not evaluate the fitted rows, so it lacks their"
+            f" exposure. Run `fewround evaluate {fit.job_id}` without a selection."
+        )
+        raise RefusalError("invalid_model", message)
+    model = FittedModel(fit, [evaluation] if evaluation else [])
     tables = list_rating_tables(fit)
+    if per_value:
+        tables = _tabulate_curves(model, tables)
     factor_count = max(1, *(len(table.factor_names) for table in tables))
-    has_relativities = fit.model.link != "identity"
+    exposures: dict[object, float] = {
+        ((axis.name,), (value,)): exposure
+        for axis in model.axes.values()
+        for value, exposure in zip(axis.values, axis.exposures or (), strict=False)
+    }
     rows = []
     for table in tables:
         for cell in table.cells:
@@ -87,23 +99,74 @@ def list_rating_rows(fit: FitResult) -> list[Document]:
             for index, factor_name, level in pairs:
                 row[f"factor_{index + 1}"] = factor_name
                 row[f"level_{index + 1}"] = None if level is None else str(level)
-            coefficient = cell.coefficient or {}
             row["variable"] = table.variable_name
-            row["estimate"] = cell.estimate
-            row["standard_error"] = coefficient.get("standard_error")
-            interval = {key: coefficient.get(key) for key in ("lower", "upper")}
-            if has_relativities and table.is_polynomial:
-                row["relativity"], interval = None, dict.fromkeys(interval)
-            elif has_relativities:
-                row["relativity"] = exponentiate(cell.estimate)
-                interval = {k: None if v is None else exponentiate(v) for k, v in interval.items()}
-            rows.append(row | interval | {"note": cell.note or None})
+            row["estimate"] = cell.effect.estimate
+            row["standard_error"] = cell.effect.standard_error
+            ends = cell.effect.get_interval()
+            if model.ratio_name and table.is_polynomial:
+                row["relativity"], ends = None, None
+            elif model.ratio_name:
+                row["relativity"] = exponentiate(cell.effect.estimate)
+                ends = ends and (exponentiate(ends[0]), exponentiate(ends[1]))
+            row["lower"], row["upper"] = ends or (None, None)
+            row["note"] = cell.note or None
+            if evaluation:
+                row["exposure"] = exposures.get((table.factor_names, cell.levels))
+            rows.append(row)
     return rows
 
 
 def exponentiate(value: float) -> float:
     """Return exp(`value`), or infinity instead of an overflow."""
     return math.exp(value) if value < 709 else math.inf
+
+
+def _tabulate_curves(model: FittedModel, tables: Sequence[RatingTable]) -> list[RatingTable]:
+    """Replace the terms in one numeric column, and the same factors, by a table of its values.
+
+    A curve without factors is relative to its base value, whose effect moves to the intercept.
+    """
+    curves: dict[tuple[str, ...], list[Term]] = {}
+    kept, intercept = [], None
+    for table, term in itertools.zip_longest(tables, model.design.terms):
+        names = model.list_axis_names(term) if term else []
+        if term and len(names) == len(term.factor_indices) + 1:
+            curves.setdefault(tuple(names), []).append(term)
+        elif term and not table.factor_names and not table.variable_name:
+            intercept = term
+        else:
+            kept.append(table)
+    rebased = [term for names, terms in curves.items() if len(names) == 1 for term in terms]
+    if intercept:
+        (effect,) = model.evaluate_rows(model.create_rows([{}], [intercept, *rebased]))
+        kept.insert(0, RatingTable("Intercept", (), None, [Cell((), effect)]))
+    return kept + [
+        _tabulate_curve(model, names, terms, intercept is not None and len(names) == 1)
+        for names, terms in curves.items()
+    ]
+
+
+def _tabulate_curve(
+    model: FittedModel, names: tuple[str, ...], terms: Sequence[Term], is_rebased: bool
+) -> RatingTable:
+    factors = [model.design.factors[index] for index in terms[0].factor_indices]
+    axis, cells = model.axes[names[-1]], []
+    values = [int(value) if value % 1 == 0 else value for value in axis.values]
+    for indices in itertools.product(*(range(len(factor.levels)) for factor in factors)):
+        pairs = list(zip(factors, indices, strict=True))
+        notes = [note for pair in pairs for note in _describe_level(*pair, True)]
+        notes += [] if axis.is_discrete else ["interpolate the estimate between values"]
+        keys = [(*(factor.levels[index] for factor, index in pairs), value) for value in values]
+        rows = model.create_rows([dict(zip(names, key, strict=True)) for key in keys], terms)
+        effects = model.evaluate_rows(rows - model.create_rows([{}], terms) if is_rebased else rows)
+        cells += [
+            Cell(
+                key, effect, "; ".join(["reference"] * (is_rebased and key == (axis.base,)) + notes)
+            )
+            for key, effect in zip(keys, effects, strict=True)
+            if math.isfinite(effect.estimate)
+        ]
+    return RatingTable(":".join(names), names, None, cells)
 
 
 def _choose_unit(fit: FitResult, term: Term) -> float:
@@ -136,7 +199,7 @@ def _list_offset_tables(design: Design) -> list[RatingTable]:
         return []
     tables = [_tabulate_lookup(summand) for summand in _list_summands(offset.expression)]
     if None in tables:
-        return [RatingTable("offset", (), offset.name, [Cell((), 1.0, None, "fixed")])]
+        return [RatingTable("offset", (), offset.name, [Cell((), Effect(1.0, None), "fixed")])]
     return [table for table in tables if table]
 
 
@@ -154,7 +217,7 @@ def _tabulate_lookup(summand: Expression) -> RatingTable | None:
             entries = [(x, y, "fixed") for x, y in zip(pairs[::2], pairs[1::2], strict=True)]
             entries += [] if default is None else [(None, default, f"fixed; {OTHER_LEVELS_NOTE}")]
             cells = [
-                Cell((level,), math.log(value), None, note)
+                Cell((level,), Effect(math.log(value), None), note)
                 for level, value, note in entries
                 if isinstance(value, int | float) and value > 0  # others cannot be scored
             ]

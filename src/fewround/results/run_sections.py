@@ -2,41 +2,61 @@
 
 from collections import Counter
 from datetime import UTC, datetime
-from typing import Any
+from decimal import ROUND_CEILING, Context
 
 from fewround.errors import abbreviate_names
-from fewround.results.charts import Series, create_chart, format_number
-from fewround.results.layout import Card, Section, Table
-
-Document = dict[str, Any]
+from fewround.protocol.results import FitResult
+from fewround.results.charts import Series, create_level_chart, create_value_scale, format_number
+from fewround.results.layout import Card, Section, Table, Verdict
 
 LISTED_BLOCK_COUNT = 20
 SMALLEST_DRAWN_DISTANCE = 1e-9  # zero has no position on a logarithmic axis
 
 
-def describe_convergence(fit: Document) -> Section:
-    manifest = fit["manifest"]
-    rounds, diagnostics = manifest["rounds"], manifest["diagnostics"]
-    labels = [f"Round {number}" for number in range(1, len(rounds) + 1)] + ["Result"]
-    distances = [_measure_distance(fit, entry["estimate"]) for entry in rounds]
-    distances.append(diagnostics["drift_bound"])
-    chart = create_chart(
-        "Distance by round",
-        labels,
-        [Series("Distance", [max(distance, SMALLEST_DRAWN_DISTANCE) for distance in distances])],
-        baseline=diagnostics["tolerance"],
-        is_logarithmic=True,
-        is_ordered=True,
+def describe_verdict(fit: FitResult, problems: list[str]) -> Verdict:
+    """State whether the fit is verified, which rows it covers, and its drift bound."""
+    if problems:
+        return Verdict("This result failed verification. Do not use it.", problems, True)
+    manifest = fit.manifest
+    blocks, diagnostics = manifest.blocks, manifest.diagnostics
+    worker_count = len({worker for block in blocks for worker in block.workers})
+    coverage = (
+        f"Covers all {manifest.snapshot_row_count:,} rows of dataset {manifest.dataset},"
+        f" snapshot {manifest.snapshot}, each exactly once per round"
+        f" (blocks: {len(blocks):,}, workers: {worker_count:,})."
     )
+    if excluded_row_count := manifest.excluded_row_count:
+        coverage += f" The filter keeps {fit.row_count:,} and excludes {excluded_row_count:,}."
+    drift = (
+        f"Every coefficient is within {format_bound(diagnostics.drift_bound)} standard errors"
+        f" of the fit to the pooled rows. The tolerance is {diagnostics.tolerance:g}."
+    )
+    return Verdict("Complete and verified", [coverage, drift])
+
+
+def format_bound(bound: float) -> str:
+    """Round up to two digits, so that the text is still an upper bound."""
+    return f"{float(Context(2, ROUND_CEILING).create_decimal(repr(bound))):g}"
+
+
+def describe_convergence(fit: FitResult) -> Section:
+    manifest = fit.manifest
+    rounds, diagnostics = manifest.rounds, manifest.diagnostics
+    labels = [f"Round {number}" for number in range(1, len(rounds) + 1)] + ["Result"]
+    distances = [_measure_distance(fit, entry.estimate) for entry in rounds]
+    distances.append(diagnostics.drift_bound)
+    series = [Series("Distance", [max(x, SMALLEST_DRAWN_DISTANCE) for x in distances])]
+    scale = create_value_scale("Standard errors", series, diagnostics.tolerance, True)
+    chart = create_level_chart(scale, series, diagnostics.tolerance)
     rows = [[label, format_number(x, 3)] for label, x in zip(labels, distances, strict=True)]
-    exchanges = [(entry["name"], entry) for entry in manifest["exchanges"]]
+    exchanges = [(entry.name, entry) for entry in manifest.exchanges]
     exchanges += zip(labels, rounds, strict=False)
     exchange_rows = [
         [
             name.replace("_", " ").capitalize(),
-            f"{entry['seconds']:.3f}",
-            *(format_number(entry.get(key)) for key in ("bytes", "row_count")),
-            format_number(sum(entry.get("discarded", {}).values())),
+            f"{entry.seconds:.3f}",
+            *(format_number(getattr(entry, key)) for key in ("bytes", "row_count")),
+            format_number(sum(entry.discarded.values())),
         ]
         for name, entry in exchanges
     ]
@@ -47,38 +67,41 @@ def describe_convergence(fit: Document) -> Section:
     )
     cards = [
         Card(
-            "Distance", Table(["Estimate", "Distance"], rows), chart, note="dashed: the tolerance"
+            "Distance",
+            Table(["Estimate", "Distance"], rows),
+            level_chart=chart,
+            note="dashed: the tolerance",
         ),
         Card("Exchanges with the workers", Table(header, exchange_rows)),
     ]
     return Section("convergence", "Convergence", note, cards)
 
 
-def describe_manifest(fit: Document, is_verified: bool) -> Section:
-    manifest = fit["manifest"]
-    blocks, diagnostics = manifest["blocks"], manifest["diagnostics"]
-    block_counts = Counter(worker for block in blocks for worker in block["workers"])
+def describe_manifest(fit: FitResult, is_verified: bool) -> Section:
+    manifest = fit.manifest
+    blocks, diagnostics = manifest.blocks, manifest.diagnostics
+    block_counts = Counter(worker for block in blocks for worker in block.workers)
     data = {
-        "Dataset": manifest["dataset"],
-        "Snapshot": manifest["snapshot"],
+        "Dataset": manifest.dataset,
+        "Snapshot": manifest.snapshot,
         "Blocks": format_number(len(blocks)),
-        "Rows in the snapshot": format_number(manifest["snapshot_row_count"]),
-        "Rows excluded by the filter": format_number(manifest["excluded_row_count"]),
+        "Rows in the snapshot": format_number(manifest.snapshot_row_count),
+        "Rows excluded by the filter": format_number(manifest.excluded_row_count),
         "Contributing workers": format_number(len(block_counts)),
-        "Silent workers": abbreviate_names(manifest["silent_workers"]) or "none",
+        "Silent workers": abbreviate_names(manifest.silent_workers) or "none",
     }
     run = {
-        "Submitted": format_time(manifest["submitted_at"]),
-        "Duration": f"{manifest['finished_at'] - manifest['submitted_at']:.2f} s",
-        "Drift bound": f"{diagnostics['drift_bound']:.2g} standard errors",
-        "Tolerance": f"{diagnostics['tolerance']:g} standard errors",
-        "Condition number": format_number(diagnostics["condition_number"]),
-        "Network bytes": format_number(diagnostics["network_bytes"]),
-        "Version": f"fewround {manifest['version']}",
+        "Submitted": format_time(manifest.submitted_at),
+        "Duration": f"{manifest.finished_at - manifest.submitted_at:.2f} s",
+        "Drift bound": f"{format_bound(diagnostics.drift_bound)} standard errors",
+        "Tolerance": f"{diagnostics.tolerance:g} standard errors",
+        "Condition number": format_number(diagnostics.condition_number),
+        "Network bytes": format_number(diagnostics.network_bytes),
+        "Version": f"fewround {manifest.version}",
     }
-    largest = sorted(blocks, key=lambda block: -block["row_count"])[:LISTED_BLOCK_COUNT]
+    largest = sorted(blocks, key=lambda block: -block.row_count)[:LISTED_BLOCK_COUNT]
     rows = [
-        [block["path"], block["id"], abbreviate_names(block["workers"]), f"{block['row_count']:,}"]
+        [block.path, block.id, abbreviate_names(block.workers), f"{block.row_count:,}"]
         for block in largest
     ]
     block_note = f"the {len(rows)} largest of {len(blocks):,}" if len(rows) < len(blocks) else ""
@@ -96,9 +119,7 @@ def format_time(unix_seconds: float) -> str:
     return datetime.fromtimestamp(unix_seconds, UTC).strftime("%Y-%m-%d %H:%M:%S UTC")
 
 
-def _measure_distance(fit: Document, estimate: list[float]) -> float:
-    pairs = zip(fit["coefficients"], estimate, strict=False)  # verification reports a mismatch
-    distances = (
-        abs(x - c["estimate"]) / c["standard_error"] for c, x in pairs if c["standard_error"]
-    )
+def _measure_distance(fit: FitResult, estimate: list[float]) -> float:
+    pairs = zip(fit.coefficients, estimate, strict=False)  # verification reports a mismatch
+    distances = (abs(x - c.estimate) / c.standard_error for c, x in pairs if c.standard_error)
     return float(max(distances, default=0.0))

@@ -11,7 +11,8 @@ from fewround.errors import RefusalError, abbreviate_names
 from fewround.model.saved import load_model
 from fewround.protocol.results import Coefficient, FitResult, RecomputationResult, RoundEntry
 from fewround.protocol.tokens import compute_estimate_digest
-from fewround.results.rating_tables import NORMAL_QUANTILE, exponentiate
+from fewround.results.effects import NORMAL_QUANTILE
+from fewround.results.rating_tables import exponentiate
 
 Document = dict[str, Any]
 

@@ -1,0 +1,161 @@
+"""`fewround report` and `fewround tables`."""
+
+import os
+import sys
+from argparse import ArgumentParser, Namespace
+
+import msgspec
+
+from fewround.cli.arguments import UsageError, create_client
+from fewround.cli.input_files import is_file_name
+from fewround.cli.output import (
+    EXIT_FAILURE,
+    EXIT_REFUSED,
+    check_output_path,
+    print_document,
+    print_json,
+    print_notice,
+    write_output,
+)
+from fewround.cli.result_arguments import add_result_arguments, load_result
+from fewround.cli.review_commands import add_selection_arguments, evaluate_on_cluster
+from fewround.client.documents import decode_result, read_document, require_complete_result
+from fewround.client.errors import ClientError
+from fewround.client.review_text import format_verification
+from fewround.errors import RefusalError
+from fewround.protocol.results import EvaluationResult, FitResult, RefusedResult
+
+SELECTION_KEYS = ("where", "by", "dataset", "snapshot")
+
+
+def add_report_arguments(parser: ArgumentParser) -> None:
+    add_result_arguments(parser)
+    parser.add_argument("second", nargs="?", help="a second fit, for a page that compares the two")
+    add_selection_arguments(parser)
+    parser.add_argument(
+        "--evaluation",
+        action="append",
+        default=[],
+        metavar="JOB|FILE",
+        help="show this evaluation instead of running one (repeatable)",
+    )
+    parser.add_argument("--output", metavar="FILE", help="the page (default: report-JOB.html)")
+
+
+def run_report(arguments: Namespace) -> int:
+    from fewround.results.page import render_comparison, render_report
+    from fewround.results.verification import verify_result
+
+    has_selection = any(getattr(arguments, key) for key in SELECTION_KEYS)
+    if sum(map(bool, (has_selection, arguments.evaluation, arguments.second))) > 1:
+        raise UsageError(
+            "a second fit, --evaluation, and --where, --by, --dataset or --snapshot exclude each"
+            " other."
+        )
+    try:
+        fits = [load_result(arguments.fit, arguments, FitResult)]
+    except (RefusalError, ClientError) as error:
+        if arguments.second is None and _write_refusal_page(error, arguments):
+            return EXIT_REFUSED
+        raise
+    fits += [load_result(arguments.second, arguments, FitResult)] if arguments.second else []
+    path = _choose_page_path(arguments, "-".join(fit.job_id for fit in fits))
+    evaluations = [load_result(x, arguments, EvaluationResult) for x in arguments.evaluation]
+    text = f"Wrote {path}."
+    if not arguments.second and not evaluations:
+        if has_selection or not is_file_name(arguments.fit):
+            evaluations = _run_evaluations(fits[0], arguments)
+        else:
+            text += (
+                f" `fewround report {fits[0].job_id}` adds exposure and actual against expected."
+            )
+    page = render_comparison(*fits) if arguments.second else render_report(fits[0], *evaluations)
+    write_output(path, page.encode())
+    problems = []
+    for fit in fits:
+        if found := verify_result(fit):
+            print_notice(format_verification(fit, found, None))
+            problems += found
+    evaluation_id = evaluations[0].job_id if evaluations else None
+    outcome = {"path": path, "evaluation_job_id": evaluation_id, "problems": problems}
+    print_document(outcome, text, arguments.json)
+    return EXIT_FAILURE if problems else 0
+
+
+def add_tables_arguments(parser: ArgumentParser) -> None:
+    add_result_arguments(parser)
+    parser.add_argument(
+        "--per-value",
+        action="store_true",
+        help="a row per value of each numeric column; with a job id, also exposures",
+    )
+    parser.add_argument("--evaluation", metavar="JOB|FILE", help="add this evaluation's exposures")
+    parser.add_argument("--output", metavar="FILE", help="the CSV file (default: standard output)")
+
+
+def run_tables(arguments: Namespace) -> int:
+    from fewround.results.csv_output import format_rating_tables
+    from fewround.results.rating_tables import list_rating_rows
+
+    check_output_path(arguments.output)
+    fit, evaluation = load_result(arguments.fit, arguments, FitResult), None
+    if arguments.evaluation:
+        evaluation = load_result(arguments.evaluation, arguments, EvaluationResult)
+    elif arguments.per_value and not is_file_name(arguments.fit):
+        evaluation = _evaluate_fitted_rows(fit, arguments)
+    if arguments.output is not None:
+        write_output(arguments.output, format_rating_tables(fit, evaluation, arguments.per_value))
+    if arguments.json:
+        print_json({"rows": list_rating_rows(fit, evaluation, arguments.per_value)})
+    elif arguments.output is None:
+        sys.stdout.buffer.write(format_rating_tables(fit, evaluation, arguments.per_value))
+    return 0
+
+
+def _choose_page_path(arguments: Namespace, name: str) -> str:
+    path: str = arguments.output or f"report-{os.path.basename(name)}.html"  # noqa: PTH119
+    check_output_path(path)
+    return path
+
+
+def _write_refusal_page(error: RefusalError | ClientError, arguments: Namespace) -> bool:
+    """Return False if `error`, from loading `arguments.fit`, has another cause than a refusal."""
+    from fewround.results.page import render_refusal
+
+    if isinstance(error, RefusalError):
+        job_id, reason = arguments.fit, error.reason
+        page = create_client(arguments).render_report(job_id)
+    elif is_file_name(arguments.fit):
+        try:
+            refusal = msgspec.json.decode(read_document(arguments.fit), type=RefusedResult)
+        except (ValueError, RecursionError):
+            return False
+        job_id, reason = refusal.job_id, refusal.reason
+        page = render_refusal(job_id, reason)
+    else:
+        return False
+    path = _choose_page_path(arguments, job_id)
+    write_output(path, page.encode())
+    text = f"Wrote {path}. Job {job_id} was refused ({reason.code})."
+    print_document({"path": path, "reason": msgspec.to_builtins(reason)}, text, arguments.json)
+    return True
+
+
+def _run_evaluations(fit: FitResult, arguments: Namespace) -> list[EvaluationResult]:
+    """Evaluate the selected rows and, for their exposure, the fitted rows of the same snapshot."""
+    from fewround.results.effects import has_fitted_rows
+
+    selected = _run_evaluation(fit, arguments)
+    if has_fitted_rows(fit, selected) or selected.manifest.snapshot != fit.manifest.snapshot:
+        return [selected]  # the workers may no longer have the fit's snapshot
+    return [selected, _evaluate_fitted_rows(fit, arguments)]
+
+
+def _evaluate_fitted_rows(fit: FitResult, arguments: Namespace) -> EvaluationResult:
+    selection: dict[str, object] = {**dict.fromkeys(SELECTION_KEYS), "by": []}
+    return _run_evaluation(fit, Namespace(**vars(arguments) | selection))
+
+
+def _run_evaluation(fit: FitResult, arguments: Namespace) -> EvaluationResult:
+    content = require_complete_result(evaluate_on_cluster(fit, arguments))
+    return decode_result(content, EvaluationResult)

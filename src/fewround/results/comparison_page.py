@@ -1,0 +1,172 @@
+"""The page that compares two fits."""
+
+from collections.abc import Iterator
+from dataclasses import replace
+from typing import Any
+
+from fewround.protocol.results import FitResult
+from fewround.results.charts import Series, create_level_chart, create_value_scale, format_number
+from fewround.results.comparison import compare_fits
+from fewround.results.effect_sections import create_effect_card, create_series, describe_conditions
+from fewround.results.effects import Axis, FittedModel
+from fewround.results.layout import Card, Page, Section, Table, Verdict
+from fewround.results.run_sections import LISTED_BLOCK_COUNT, format_bound, format_time
+from fewround.results.verification import verify_result
+
+Document = dict[str, Any]
+
+SIDES = ("first", "second")
+BLOCK_CHANGES = ("added", "removed", "rewritten", "renamed")
+
+
+def describe_comparison(first: FitResult, second: FitResult) -> Page:
+    comparison = compare_fits(first, second)
+    entries, blocks = comparison["coefficients"], comparison["blocks"]
+    shifted = [entry for entry in entries if entry["shift"] is not None]
+    statements = []
+    if largest := max(shifted, key=lambda entry: abs(entry["shift"]), default=None):
+        shift = f"{largest['shift']:+.2f} standard errors"
+        statements.append(f"The largest shift is {shift}, of {largest['name']}.")
+    counts = ", ".join(f"{len(blocks[kind]):,} {kind}" for kind in BLOCK_CHANGES)
+    statements.append(f"Blocks: {blocks['unchanged_count']:,} unchanged, {counts}.")
+    verdict = Verdict("Both fits are complete and verified", statements)
+    if problems := [
+        f"The {side} fit: {problem}"
+        for side, fit in zip(SIDES, (first, second), strict=True)
+        for problem in verify_result(fit)
+    ]:
+        verdict = Verdict("A result failed verification. Do not use it.", problems, True)
+    figures = {
+        "Change in rows": f"{second.row_count - first.row_count:+,}",
+        "Change in deviance": f"{second.deviance - first.deviance:+,.2f}",
+        "Coefficients added": f"{sum(not entry['first'] for entry in entries):,}",
+        "Coefficients removed": f"{sum(not entry['second'] for entry in entries):,}",
+    }
+    sections = [
+        _describe_fits(first, second, comparison),
+        _describe_effects(FittedModel(first), FittedModel(second)),
+        _describe_shifts(comparison),
+        _describe_data_changes(comparison),
+    ]
+    subtitle = f"First: job {first.job_id} · Second: job {second.job_id}"
+    formulas = [first.model.formula, second.model.formula]
+    sections = [section for section in sections if section.cards]
+    formulas = list(dict.fromkeys(formulas))
+    return Page("Comparison of two fits", subtitle, verdict, formulas, figures, sections)
+
+
+def _describe_fits(first: FitResult, second: FitResult, comparison: Document) -> Section:
+    def list_fields(fit: FitResult) -> dict[str, str]:
+        manifest = fit.manifest
+        drift_bound = format_bound(manifest.diagnostics.drift_bound)
+        return {
+            "Finished": format_time(manifest.finished_at),
+            "Dataset": manifest.dataset,
+            "Snapshot": manifest.snapshot,
+            "Rows": format_number(fit.row_count),
+            "Parameters": format_number(len(fit.coefficients)),
+            "Deviance": format_number(fit.deviance, 7),
+            "AIC": format_number(fit.aic, 7),
+            "Drift bound": f"{drift_bound} standard errors",
+            "Merged levels": format_number(len(fit.merged_levels)),
+        }
+
+    cards = [Card("First", fields=list_fields(first)), Card("Second", fields=list_fields(second))]
+    rows = [
+        [key, *("–" if change[side] is None else str(change[side]) for side in SIDES)]
+        for key, change in comparison["model_changes"].items()
+        if key != "formula"
+    ]
+    rows += [
+        [f"reference of {entry['factor']}", *(str(entry[side]) for side in SIDES)]
+        for entry in comparison["references"]
+    ]
+    if rows:
+        table = Table(["Setting", "First", "Second"], rows, 3)
+        cards.append(Card("Changed settings", table, is_wide=True))
+    return Section("fits", "Fits", "", cards)
+
+
+def _describe_effects(first: FittedModel, second: FittedModel) -> Section:
+    note = "The inputs of both fits, from a common base, with 95% confidence intervals."
+    is_same_link = first.design.specification.link == second.design.specification.link
+    cards = list(_compare_axes(first, second)) if is_same_link else []
+    cards.sort(key=lambda card: card.line_chart is None)
+    return Section("relativities", "Effects", note, cards)
+
+
+def _compare_axes(first: FittedModel, second: FittedModel) -> Iterator[Card]:
+    for name, old in first.axes.items():
+        new = second.axes.get(name)
+        if new is None or new.is_numeric != old.is_numeric:
+            continue
+        shared = [x for x in (old.base, new.base, *old.values) if _has_value(x, old, new)]
+        if not shared:
+            continue
+        values = list(dict.fromkeys([*old.values, *new.values]))
+        axis, base = replace(old, values=sorted(values) if old.is_numeric else values), shared[0]
+        held = second.list_held_values([name]) | first.list_held_values([name])
+        axes = {key: [x.axes[key] for x in (first, second) if key in x.axes] for key in held}
+        if not all(_has_value(value, *axes[key]) for key, value in held.items()):
+            continue  # the coefficients still show the change
+        series = []
+        for side, model in zip(SIDES, (first, second), strict=True):
+            known = [value for value in axis.values if _has_value(value, model.axes[name])]
+            effects = model.compute_effects([held | {name: x} for x in known], held | {name: base})
+            by_value = dict(zip(known, effects, strict=True))
+            aligned = [by_value.get(value) for value in axis.values]
+            series.append(create_series(model, side.capitalize(), aligned))
+        yield create_effect_card(first, axis, series, describe_conditions({name: base}, held))
+
+
+def _has_value(value: Any, *axes: Axis) -> bool:
+    """Return whether `value` is a level of each of `axes`, or within its fitted range."""
+    return all(
+        not isinstance(value, str) and axis.values[0] <= value <= axis.values[-1]
+        if axis.is_numeric
+        else value in axis.values
+        for axis in axes
+    )
+
+
+def _describe_shifts(comparison: Document) -> Section:
+    entries = sorted(comparison["coefficients"], key=lambda entry: -abs(entry["shift"] or 0))
+    rows = []
+    for entry in entries:
+        first, second = (entry[side] or {} for side in SIDES)
+        shift = "–" if entry["shift"] is None else f"{entry['shift']:+.2f}"
+        rows.append(
+            [
+                entry["name"],
+                *(format_number(side.get("estimate")) for side in (first, second)),
+                format_number((first or second)["standard_error"]),
+                "added" if not first else "removed" if not second else shift,
+            ]
+        )
+    series = [Series("Shift", [entry["shift"] for entry in entries])]
+    chart = create_level_chart(create_value_scale("Shift in standard errors", series, 0), series, 0)
+    table = Table(["Coefficient", "First", "Second", "Standard error", "Shift"], rows)
+    note = (
+        "A shift is the second estimate minus the first, in standard errors of the first, on common"
+        " references. It is a scale for the change, not a test."
+    )
+    card = Card(f"{len(rows):,} coefficients, by shift", table, level_chart=chart, is_wide=True)
+    return Section("coefficients", "Coefficients", note, [card])
+
+
+def _describe_data_changes(comparison: Document) -> Section:
+    changes = {"Changed directories": comparison["directories"]}
+    changes |= {f"{kind.capitalize()} blocks": comparison["blocks"][kind] for kind in BLOCK_CHANGES}
+    cards = []
+    for title, entries in changes.items():
+        rows = [
+            [
+                (f"{entry['first_path']} → " if "first_path" in entry else "") + entry["path"],
+                *(format_number(entry.get(f"{side}_row_count")) for side in SIDES),
+            ]
+            for entry in entries[:LISTED_BLOCK_COUNT]
+        ]
+        note = f"the first {len(rows)} of {len(entries):,}" if len(rows) < len(entries) else ""
+        if rows:
+            cards.append(Card(title, Table(["Path", "First rows", "Second rows"], rows), note=note))
+    return Section("data", "Data", "", cards)
