@@ -39,7 +39,8 @@ def deployment(tmp_path_factory):
     write_block(root, "north", "policies", "empty.parquet", policies[:0])
     write_block(root, "south", "policies", "b.parquet", policies[2000:])
     for worker, seed in (("north", 1), ("south", 2)):
-        write_block(root, worker, "holdout", f"{worker}.parquet", create_policies(500, seed))
+        holdout = create_policies(500, seed).eval("linear = 2 * age + 1")
+        write_block(root, worker, "holdout", f"{worker}.parquet", holdout)
     with run_cluster(root, tmp_path_factory.mktemp("state")) as cluster:
         first = cluster.client.fit("policies", f"claims ~ {TERMS}", exposure="exposure")
         write_block(root, "north", "policies", "a.parquet", policies[:1900])
@@ -102,7 +103,7 @@ def test_recomputation_finds_a_consistent_forgery(deployment, tmp_path):
 
 def test_exact_fit_is_verified(deployment):
     cluster, *_ = deployment
-    fit = cluster.client.fit("holdout", "I(2 * age + 1) ~ age", family="gaussian")
+    fit = cluster.client.fit("holdout", "linear ~ age", family="gaussian")
     assert fit.verify(cluster.client.recompute(fit)) == []
     assert "Effects" in fit.render_report(cluster.client.evaluate(fit))
 
