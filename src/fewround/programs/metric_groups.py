@@ -35,8 +35,10 @@ def describe_group(label: Label, totals: FloatArray) -> Group:
 def choose_edges(minimum: float, maximum: float, is_integer: bool) -> FloatArray:
     """Return `EDGE_COUNT` round numbers: evenly spaced ones, and geometric ones for skewed values.
 
-    The last is repeated as often as necessary.
+    A short range of integers has every integer. The last edge is `maximum`, repeated as necessary.
     """
+    if is_integer and maximum - minimum <= EDGE_COUNT:
+        return np.minimum(minimum + np.arange(1.0, EDGE_COUNT + 1), maximum)
     least_step = max(maximum / _LINEAR_EDGE_COUNT - minimum / _LINEAR_EDGE_COUNT, 1e-290)
     least_step = max(least_step, float(is_integer), 1e-13 * abs(maximum))
     exponent = math.floor(math.log10(least_step))
@@ -49,8 +51,8 @@ def choose_edges(minimum: float, maximum: float, is_integer: bool) -> FloatArray
         for mantissa in _MANTISSAS
         for power in range(exponent + 2 - _DECADE_COUNT, exponent + 2)
     }
-    inner = [x for x in sorted(edges) if minimum < x <= maximum and (not is_integer or x % 1 == 0)]
-    inner = inner or [maximum]
+    inner = [x for x in sorted(edges) if minimum < x < maximum and (not is_integer or x % 1 == 0)]
+    inner.append(maximum)
     return np.pad(np.array(inner, np.float64), (0, EDGE_COUNT - len(inner)), mode="edge")
 
 
@@ -65,6 +67,22 @@ def merge_bands(totals: FloatArray, edges: FloatArray, minimum: float) -> list[G
         for index, row in enumerate(sums)
     ]
     return groups + ([describe_group("(null)", totals[-1])] if totals[-1, 0] else [])
+
+
+def describe_histogram(
+    totals: FloatArray, edges: FloatArray, minimum: float, is_integer: bool
+) -> dict[str, Any]:
+    """Return the exposure of each bin. Responses are left out, since a bin may have one row."""
+    values, indices = np.unique([minimum, *edges], return_inverse=True)
+    exposures = np.bincount(indices, totals[:-1, 1])
+    widths = np.diff(values, append=np.inf)
+    is_kept = (exposures > 0) | (widths >= (values[-1] - minimum) / EDGE_COUNT)
+    is_kept[0] = True
+    return {
+        "values": values[is_kept].tolist(),
+        "exposures": exposures[is_kept].tolist(),
+        "is_discrete": is_integer and bool(np.all(widths[:-1] == 1)),
+    }
 
 
 def compute_lift(totals: FloatArray) -> list[Group]:

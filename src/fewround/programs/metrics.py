@@ -28,6 +28,7 @@ from fewround.programs.metric_groups import (
     compute_gini,
     compute_lift,
     describe_group,
+    describe_histogram,
     merge_bands,
 )
 from fewround.protocol.aggregate import FloatArray
@@ -41,6 +42,7 @@ MAXIMUM_UNBANDED_RANGE = 30  # integers within a narrower range are tabulated by
 class _Banding:
     variable: Variable
     edges: FloatArray
+    is_integer: bool
 
 
 def evaluate_fit(fit: dict[str, Any], where: str | None, by: Sequence[str]) -> Program:
@@ -120,7 +122,8 @@ def _choose_groupings(
             scale=1.0,
             expression=resolve_alternatives(item.expression, columns),
         )
-        bandings.append(_Banding(variable, choose_edges(minimum, maximum, kinds == {"integer"})))
+        is_integer = kinds == {"integer"}
+        bandings.append(_Banding(variable, choose_edges(minimum, maximum, is_integer), is_integer))
     return bandings, categorical
 
 
@@ -148,7 +151,7 @@ def _list_tables(
 ) -> list[dict[str, Any]]:
     inputs: list[Any] = [*fitted.factors, *fitted.variables]
     model_columns = set(list_columns(*(item.expression for item in inputs)))
-    tables = []
+    tables, histograms = [], {}
     for index, factor in enumerate(design.factors):
         pairs = zip(factor.levels, sums.levels[index], strict=True)
         groups = [describe_group(label, totals) for label, totals in pairs if totals[0]]
@@ -156,12 +159,16 @@ def _list_tables(
     for index, item in enumerate(bandings):
         groups = merge_bands(sums.bands[index], item.edges, item.variable.minimum)
         tables.append((item.variable.name, item.variable.expression, "bands", groups))
+        if item.variable.name in model_columns:
+            bins = (sums.bands[index], item.edges, item.variable.minimum, item.is_integer)
+            histograms[item.variable.name] = {"histogram": describe_histogram(*bins)}
     return [
         {
             "name": name,
             "kind": kind,
             "is_in_model": model_columns.issuperset(list_columns(expression)),
             "groups": groups,
+            **histograms.get(name, {}),
         }
         for name, expression, kind, groups in tables
     ]

@@ -10,6 +10,7 @@ from fewround.results.comparison import compare_fits
 from fewround.results.effect_sections import create_effect_card, create_series, describe_conditions
 from fewround.results.effects import Axis, FittedModel
 from fewround.results.layout import Card, Page, Section, Table, Verdict
+from fewround.results.model_sections import format_p_value
 from fewround.results.run_sections import LISTED_BLOCK_COUNT, format_bound, format_time
 from fewround.results.verification import verify_result
 
@@ -27,6 +28,13 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
     if largest := max(shifted, key=lambda entry: abs(entry["shift"]), default=None):
         shift = f"{largest['shift']:+.2f} standard errors"
         statements.append(f"The largest shift is {shift}, of {largest['name']}.")
+    if test := comparison["deviance_test"]:
+        statements.append(
+            f"Deviance test: the {test['larger']} fit lowers the deviance by"
+            f" {test['deviance_change']:,.2f} (degrees of freedom: {test['degrees_of_freedom']:,},"
+            f" dispersion: {format_number(test['dispersion'])},"
+            f" p-value: {format_p_value(test['p_value'])})."
+        )
     counts = ", ".join(f"{len(blocks[kind]):,} {kind}" for kind in BLOCK_CHANGES)
     statements.append(f"Blocks: {blocks['unchanged_count']:,} unchanged, {counts}.")
     verdict = Verdict("Both fits are complete and verified", statements)

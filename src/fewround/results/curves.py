@@ -89,14 +89,20 @@ def _evaluate(expression: Expression, columns: Mapping[str, ArrayLike]) -> Float
 
 
 def _invert_variable(variable: Variable, name: str) -> ColumnRange | None:
+    def is_defined(points: FloatArray) -> NDArray[np.bool_]:
+        return np.isfinite(_evaluate(variable.expression, {name: points}))
+
     try:
-        values = _evaluate(variable.expression, {name: _SEARCH_GRID})
+        grid = _SEARCH_GRID if is_defined(np.zeros(1))[0] else _MAGNITUDES  # such as 1 / x
+        grid = np.union1d(grid, [_find_threshold(is_defined, grid)])  # such as sqrt(x - 18)
     except EvaluationError:  # such as lookup(), or a function of text or of a date
         return None
-    grid, values = _SEARCH_GRID[np.isfinite(values)], values[np.isfinite(values)]
+    grid = grid[np.isfinite(grid)]
+    grid = grid[is_defined(grid)]
     if len(grid) < 2:
         return None
-    sign = 1.0 if values[-1] > values[0] else -1.0
+    first, last = _evaluate(variable.expression, {name: grid[[0, -1]]})
+    sign = 1.0 if last > first else -1.0
 
     def evaluate_increasing(points: FloatArray) -> FloatArray:
         return sign * _evaluate(variable.expression, {name: points})
