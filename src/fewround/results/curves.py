@@ -122,7 +122,7 @@ def _invert_variable(variable: Variable, name: str) -> ColumnRange | None:
 
 def _find_threshold(is_above: Callable[[FloatArray], NDArray[np.bool_]], grid: FloatArray) -> float:
     """Return the smallest number that `is_above` accepts, or NaN if `grid` does not bracket it."""
-    for _ in range(7):
+    for _ in range(9):  # 8 refinements by 256 exceed the precision of a float
         index = int(np.argmax(is_above(grid)))
         if index == 0:
             return math.nan
