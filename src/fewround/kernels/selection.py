@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.columns import operations as columns
-from fewround.columns.row_loops import find_true_indices, gather_entries
+from fewround.columns.row_loops import find_true_indices
 from fewround.model.design import EncodedBatch
 from fewround.protocol.rows import Column
 
@@ -19,19 +19,16 @@ def can_be_zero(column: Column | None) -> bool:
     """Return False if `column`, which has no negative value, is absent or has no zero."""
     if column is None:
         return False
-    values = column.values if column.dictionary is None else column.dictionary
     # An entry that no row uses may be NaN, which makes the minimum NaN.
-    return not (column.bounds[0] if column.bounds else values.min()) > 0
+    return not (column.bounds[0] if column.bounds else columns.get_entries(column).min()) > 0
 
 
 def mark_other_rows(column: Column, value: float) -> NDArray[np.bool_]:
     """Return which rows do not equal `value`."""
-    if column.dictionary is None:
-        return np.asarray(column.values != value)
-    matches = np.flatnonzero(column.dictionary == value).tolist()
-    if len(matches) == 1:
+    is_other = columns.get_entries(column) != value
+    if column.dictionary is not None and len(matches := np.flatnonzero(~is_other).tolist()) == 1:
         return np.asarray(column.values != matches[0])
-    return gather_entries(column.dictionary != value, column.values)
+    return columns.expand_entries(column, is_other)
 
 
 def find_nonzero_rows(column: Column) -> RowIndices:

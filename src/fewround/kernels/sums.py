@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.jit import define_inline, define_kernel
 from fewround.kernels.accumulation import (
     accumulate_lane_products,
     accumulate_lane_tables,
@@ -22,7 +23,6 @@ from fewround.kernels.columns import (
 )
 from fewround.kernels.expansion import expand_tables
 from fewround.kernels.intrinsics import Pointer, advance_pointer, call_address, get_pointer
-from fewround.kernels.jit import define_inline, define_kernel
 from fewround.kernels.layout import Layout, Plan, get_layout
 from fewround.kernels.losses import (
     ALL_TERMS,
