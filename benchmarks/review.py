@@ -11,7 +11,7 @@ from fewround.programs.metrics import evaluate_fit
 from fewround.programs.recomputation import recompute_fit
 from fewround.synthetic.generator import generate_table
 from fewround.synthetic.portfolio import MAIN_FORMULA
-from tests.support.fits import fit_locally
+from tests.support.fits import fit_locally, parse_fit
 from tests.support.rows import compute_reply, create_source, run_program
 
 ROW_COUNT = 1_000_000
@@ -22,7 +22,7 @@ def main() -> None:
     table = generate_table(ROW_COUNT, claim_rate=0.05, seed=1)
     fit = fit_locally(table, MAIN_FORMULA, exposure="exposure")
     source, exchanges = create_source(table), []
-    evaluation = run_program(evaluate_fit(fit, None, []), [source], exchanges)
+    evaluation = run_program(evaluate_fit(parse_fit(fit), None, []), [source], exchanges)
     recomputation = run_program(recompute_fit(fit), [source], exchanges)
     assert abs(evaluation["deviance"] / recomputation["deviance"] - 1) < 1e-8
     assert recomputation["drift"] < 1e-4

@@ -12,6 +12,7 @@ from fewround.programs.fit import fit_model
 from fewround.programs.sampling_interval import choose_sampling
 from fewround.protocol.aggregate import merge_aggregates
 from fewround.protocol.codec import encode_value
+from fewround.protocol.results import convert_to_document
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from fewround.synthetic.generator import generate_table
 from fewround.synthetic.portfolio import MAIN_FORMULA
@@ -44,7 +45,7 @@ def drive_fit(specification, settings, compute_replies):
         while True:
             aggregate = merge_aggregates(compute_replies(program.send(aggregate)))
     except StopIteration as stop:
-        return stop.value
+        return convert_to_document(stop.value)
 
 
 def measure_pilot_drift(result):

@@ -3,6 +3,7 @@
 from datetime import date, datetime
 from decimal import Decimal
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -166,7 +167,7 @@ def test_null_level_after_256_labels():
 def test_fallback_absorbs_claim_free_levels():
     table = create_table(x=["a", "a", "b", "c", "other"], y=[0, 0, 1, 2, 1], e=[0.5, 0.25, 1, 1, 1])
     bound = bind_tables("y ~ C(x, fallback='other')", table[:1], table[1:], exposure="e")
-    assert bound.merged_levels == [
+    assert msgspec.to_builtins(bound.merged_levels) == [
         {"factor": "C(x, fallback='other')", "level": "a", "fallback": "other"}
         | {"reason": "claim_free", "row_count": 2, "exposure": 0.75}
     ]
@@ -213,7 +214,7 @@ def test_frozen_design_refuses_or_merges_changed_levels():
     absent = get_refusal("y ~ C(x)", create_table(x=["b", "c"]), frozen=frozen).reason
     assert (absent.code, absent.terms) == ("aliasing", ("C(x)[d]",))
     bound = bind_tables("y ~ C(x, fallback='c')", create_table(x=["a", "b", "c"]), frozen=frozen)
-    assert [(item["level"], item["reason"]) for item in bound.merged_levels] == [
+    assert [(item.level, item.reason) for item in bound.merged_levels] == [
         ("d", "absent"),
         ("a", "new"),
     ]

@@ -13,6 +13,7 @@ from tests.support.fits import (
     fit_family,
     fit_locally,
     fit_statsmodels,
+    parse_fit,
     split_frame,
 )
 from tests.support.rows import create_partition_source, create_source, run_program
@@ -32,7 +33,7 @@ def frequency(policies):
 
 
 def evaluate(fit, frame, where=None, by=()):
-    return run_program(evaluate_fit(fit, where, by), split_frame(frame))
+    return run_program(evaluate_fit(parse_fit(fit), where, by), split_frame(frame))
 
 
 def compute_totals(frame, family, mean):
@@ -147,7 +148,9 @@ def test_equal_predictions_are_ties(policies, terms):
 
 
 def test_result_does_not_depend_on_the_blocks(policies, frequency):
-    whole = run_program(evaluate_fit(frequency, None, ["income"]), [create_source(policies)])
+    whole = run_program(
+        evaluate_fit(parse_fit(frequency), None, ["income"]), [create_source(policies)]
+    )
     split = evaluate(frequency, policies.sort_values("density"), by=["income"])
     assert split["gini"] == pytest.approx(whole["gini"], abs=1e-9)
     for name in ("income", "density", "age"):
@@ -157,8 +160,8 @@ def test_result_does_not_depend_on_the_blocks(policies, frequency):
 def test_condition_on_text_directories_that_look_like_integers(policies, frequency):
     months = {"09": policies[:1000], "10": policies[1000:]}
     sources = [create_partition_source(rows, "month", text) for text, rows in months.items()]
-    result = run_program(evaluate_fit(frequency, "month == '10'", ()), sources)
-    expected = run_program(evaluate_fit(frequency, None, ()), sources[1:])
+    result = run_program(evaluate_fit(parse_fit(frequency), "month == '10'", ()), sources)
+    expected = run_program(evaluate_fit(parse_fit(frequency), None, ()), sources[1:])
     assert result["tables"] == expected["tables"]
 
 
@@ -166,7 +169,7 @@ def test_zero_exposure_and_extreme_values(frequency):
     frame = create_policies(40_000, seed=1).assign(constant=2.5, empty=np.nan)
     frame.loc[:99, ["exposure", "claims"]] = 0
     frame.loc[100:102, "income"] = [np.inf, -np.inf, 1e9]
-    program = evaluate_fit(frequency, None, ["income", "constant", "empty"])
+    program = evaluate_fit(parse_fit(frequency), None, ["income", "constant", "empty"])
     evaluation = run_program(program, [create_source(frame)])
     totals = compute_totals(frame, "poisson", Fit(frequency).predict(frame))
     income = get_table(evaluation, "income")

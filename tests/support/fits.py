@@ -1,11 +1,11 @@
 """A small portfolio, and fits of it that are made without a cluster."""
 
-import json
-
+import msgspec
 import numpy as np
 import pandas as pd
 
 from fewround.programs.fit import fit_model
+from fewround.protocol.results import FitResult
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.support.rows import create_source, run_program
 
@@ -64,26 +64,27 @@ def fit_locally(frame, formula, tolerance=1e-4, **settings):
     program = fit_model(
         ModelSpecification(formula=formula, **settings), FitOptions(tolerance=tolerance)
     )
-    document = run_program(program, split_frame(frame))
+    return complete_document(run_program(program, split_frame(frame)), len(frame))
+
+
+def complete_document(document, row_count=0):
+    """Return a fit's document with the fields that a coordinator sets."""
     estimate = [entry["estimate"] for entry in document["coefficients"]]
-    entry = {"name": "round", "seconds": 0, "bytes": 0, "row_count": len(frame), "token": ""}
-    document["manifest"]["diagnostics"]["network_bytes"] = 0
-    document["manifest"] |= {
+    entry = {"name": "round", "seconds": 0, "bytes": 0, "row_count": row_count, "token": ""}
+    manifest = {
         "dataset": "policies",
         "snapshot": "1",
-        "snapshot_row_count": len(frame),
-        "submitted_at": 0,
-        "started_at": 0,
-        "finished_at": 1,
-        "epoch": 1,
-        "version": "0",
-        "silent_workers": [],
+        "snapshot_row_count": row_count,
+        "finished_at": 1.0,
         "blocks": [],
-        "exchanges": [],
         "rounds": [entry | {"estimate": estimate, "contributions": []}],
     }
-    header = {"format_version": 1, "job_id": "local", "kind": "fit", "status": "complete"}
-    return json.loads(json.dumps(header | document))
+    return document | {"job_id": "local", "manifest": document["manifest"] | manifest}
+
+
+def parse_fit(document):
+    """Return the `FitResult` of a document of `run_program`, or None for None."""
+    return document and msgspec.convert(complete_document(document), FitResult)
 
 
 def fit_family(frame, family, terms):

@@ -9,6 +9,7 @@ from scipy.special import expit
 
 from fewround.programs.fit import fit_model
 from fewround.protocol.specification import FitOptions, ModelSpecification
+from tests.support.fits import parse_fit
 from tests.support.rows import create_source, run_program
 
 FORMULA = "y ~ C(a) + C(b) + x + z"
@@ -75,7 +76,9 @@ def fit_blocks(
     specification = ModelSpecification(
         formula=formula, family=family, **FAMILY_FIELDS[family], **fields
     )
-    program = fit_model(specification, options or FitOptions(), start, design_from, settings)
+    program = fit_model(
+        specification, options or FitOptions(), parse_fit(start), parse_fit(design_from), settings
+    )
     return run_program(program, [create_source(block) for block in blocks], exchanges)
 
 

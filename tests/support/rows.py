@@ -11,6 +11,7 @@ from fewround.passes.row_cache import RowCache
 from fewround.passes.sampling import Sampler
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result
 from fewround.protocol.codec import create_decoder, encode_value
+from fewround.protocol.results import Result, convert_to_document
 from fewround.protocol.rows import Batch
 from fewround.storage.partitions import create_partition_column
 
@@ -91,7 +92,7 @@ def draw_sample(design, sampling, source):
 
 
 def run_program(program, sources, exchanges=None):
-    """Return the program's result, and append each `Exchange` to the list `exchanges`.
+    """Return the program's value, a `Result` as JSON. Append each `Exchange` to `exchanges`.
 
     Requests and replies pass through the codec. Data errors raise `DataRefusalError`.
     """
@@ -100,7 +101,7 @@ def run_program(program, sources, exchanges=None):
         try:
             exchange = program.send(aggregate)
         except StopIteration as stop:
-            return stop.value
+            return convert_to_document(stop.value) if isinstance(stop.value, Result) else stop.value
         if exchanges is not None:
             exchanges.append(exchange)
         request = create_decoder(type(exchange.request)).decode(encode_value(exchange.request))

@@ -4,9 +4,9 @@ import msgspec
 
 from fewround.coordinator.documents import insert_blocks
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.programs import Document
 from fewround.errors import abbreviate_names, suggest_match
 from fewround.protocol.api import JobStatus
+from fewround.protocol.results import FitResult
 from fewround.store.records import DatasetRecord
 from fewround.store.repository import Repository
 
@@ -47,10 +47,10 @@ def check_complete_fit(repository: Repository, job_id: str) -> None:
         raise ApiError("conflict", message)
 
 
-async def load_fit(repository: Repository, job_id: str) -> Document:
-    """Return a complete fit's document without the manifest's block list."""
+async def load_fit(repository: Repository, job_id: str) -> FitResult:
+    """Return a complete fit's result without the manifest's block list."""
     check_complete_fit(repository, job_id)
-    return msgspec.json.decode(await _load_stored_result(repository, job_id), type=Document)
+    return msgspec.json.decode(await _load_stored_result(repository, job_id), type=FitResult)
 
 
 async def render_result(repository: Repository, job: JobStatus, stored: bytes | None) -> bytes:

@@ -1,6 +1,6 @@
 """The coordinator's part of result documents: coverage, exchanges and the block list."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -12,7 +12,14 @@ from fewround.coordinator.core.events import AcceptedContribution, ResumeProgram
 from fewround.protocol.api import JobStatus
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange
-from fewround.protocol.results import FORMAT_VERSION
+from fewround.protocol.results import (
+    FORMAT_VERSION,
+    Coverage,
+    ExchangeEntry,
+    ManifestBlock,
+    RoundEntry,
+    encode_json,
+)
 
 ROUND_NAME = "round"
 # A status is one record of the store, and every status stays in memory.
@@ -20,63 +27,47 @@ _MAXIMUM_STATUS_TERM_COUNT = 100
 _MAXIMUM_STATUS_TERM_LENGTH = 1_000
 _MAXIMUM_STATUS_TEXT_LENGTH = 10_000
 
-_encode_json = msgspec.json.Encoder(enc_hook=lambda array: array.tolist()).encode
-
-
-class _Coverage(Struct, gc=False):
-    """The rows of one contribution, by index in the manifest's `blocks`."""
-
-    worker: str
-    token: str
-    blocks: list[int]
-    ranges: list[tuple[int, int, int]]
-
 
 class _Entry(Struct):
-    contributions: list[_Coverage] = []
-
-
-class _ManifestBlock(Struct, gc=False):
-    id: str
-    path: str
-    row_count: int
-    workers: tuple[str, ...]
+    contributions: list[Coverage] = []
 
 
 @dataclass(frozen=True, slots=True)
 class ExchangeRecord:
     exchange: Exchange
-    closure: ResumeProgram
+    result: ResumeProgram
     seconds: float
     byte_count: int
 
 
 def describe_exchanges(
     records: Sequence[ExchangeRecord], snapshot: Snapshot
-) -> tuple[list[dict[str, Any]], list[dict[str, Any]]]:
+) -> tuple[list[ExchangeEntry], list[RoundEntry]]:
     """Return the entries of the other exchanges and of the rounds.
 
     Rounds list their contributions, and so does the last exchange of a job without rounds.
     """
     has_rounds = any(record.exchange.name == ROUND_NAME for record in records)
-    exchanges: list[dict[str, Any]] = []
-    rounds: list[dict[str, Any]] = []
+    exchanges, rounds = [], []
     for record in records:
         is_round = record.exchange.name == ROUND_NAME
-        entry = {
+        fields = {
             "name": record.exchange.name,
-            **record.exchange.details,
             "seconds": record.seconds,
             "bytes": record.byte_count,
-            "row_count": record.closure.row_count,
-            "discarded": record.closure.discarded,
-            "token": str(record.closure.token),
+            "row_count": record.result.row_count,
+            "discarded": record.result.discarded,
+            "token": str(record.result.token),
+            **record.exchange.details,
         }
         if is_round or (not has_rounds and record is records[-1]):
-            entry["contributions"] = [
-                _describe_coverage(accepted, snapshot) for accepted in record.closure.contributions
+            fields["contributions"] = [
+                _describe_coverage(accepted, snapshot) for accepted in record.result.contributions
             ]
-        (rounds if is_round else exchanges).append(entry)
+        if is_round:
+            rounds.append(RoundEntry(**fields))
+        else:
+            exchanges.append(ExchangeEntry(**fields))
     return exchanges, rounds
 
 
@@ -93,8 +84,8 @@ def abbreviate_status(status: JobStatus) -> JobStatus:
     return replace(status, reason=reason, error=error)
 
 
-def encode_document(status: JobStatus, fields: Mapping[str, Any]) -> bytes:
-    """Return a finished job's document as it is stored: without the manifest's block list."""
+def encode_unsuccessful_job(status: JobStatus) -> bytes:
+    """Return the document of a refused, cancelled or failed job."""
     header = {
         "format_version": FORMAT_VERSION,
         "job_id": status.job_id,
@@ -103,7 +94,7 @@ def encode_document(status: JobStatus, fields: Mapping[str, Any]) -> bytes:
         "reason": status.reason,
         "error": status.error,
     }
-    return _encode_json({key: value for key, value in header.items() if value} | dict(fields))
+    return encode_json({key: value for key, value in header.items() if value})
 
 
 def insert_blocks(stored: bytes, snapshot: Snapshot) -> bytes:
@@ -121,12 +112,12 @@ def insert_blocks(stored: bytes, snapshot: Snapshot) -> bytes:
         for index, _, _ in coverage.ranges:
             if coverage.worker not in workers[index]:
                 workers[index] += worker
-    blocks = list(map(_ManifestBlock, *snapshot.block_columns, workers))
+    blocks = list(map(ManifestBlock, *snapshot.block_columns, workers))
     document["manifest"] = manifest | {"blocks": blocks}
-    return _encode_json(document)
+    return encode_json(document)
 
 
-def _describe_coverage(accepted: AcceptedContribution, snapshot: Snapshot) -> _Coverage:
-    return _Coverage(
+def _describe_coverage(accepted: AcceptedContribution, snapshot: Snapshot) -> Coverage:
+    return Coverage(
         accepted.worker, str(accepted.token), *accepted.ranges.compute_coverage(snapshot)
     )

@@ -1,4 +1,4 @@
-"""One run of a job's program on the cluster, from the survey of holders to its manifest."""
+"""One run of a job's program on the cluster, from the inventory scan to its manifest."""
 
 import asyncio
 import time
@@ -13,13 +13,14 @@ from fewround.coordinator import metrics
 from fewround.coordinator.core.events import ExchangeRequested, JobOpened
 from fewround.coordinator.documents import ROUND_NAME, ExchangeRecord, describe_exchanges
 from fewround.coordinator.driver import Driver
-from fewround.coordinator.programs import Document, advance_program
+from fewround.coordinator.programs import resume_program
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.protocol.aggregate import NO_SUMS, pack_result
 from fewround.protocol.api import JobStatus, Progress
 from fewround.protocol.codec import encode_value
 from fewround.protocol.exchange import Exchange, Program
+from fewround.protocol.results import ExchangeEntry, Result
 from fewround.protocol.tokens import compute_estimate_digest
 
 _MAXIMUM_TASK_REQUEST_BYTES = MAXIMUM_MESSAGE_BYTES * 7 // 8  # the rest is for row ranges
@@ -50,8 +51,8 @@ class Execution:
             ),
         )
 
-    async def run(self) -> Document:
-        """Return the fields of the result, or raise `RefusalError` or `JobFailedError`."""
+    async def run(self) -> Any:
+        """Return the result, or raise `RefusalError` or `JobFailedError`."""
         self._driver.open_job(self._job)
         try:
             return await self._run_program()
@@ -59,16 +60,16 @@ class Execution:
             metrics.WORKER_BYTES.inc(self._driver.byte_counts[self._job.job_id])
             self._driver.close_job(self._job.job_id)
 
-    async def _run_program(self) -> Document:
+    async def _run_program(self) -> Any:
         job, snapshot = self._job, self._job.snapshot
         started_at, start_time = time.time(), time.perf_counter()
-        step = await asyncio.to_thread(advance_program, self._program, None, snapshot)
+        step = await asyncio.to_thread(resume_program, self._program, None, snapshot)
         start = await self._driver.wait_for_start(job.job_id)
-        holders = {
-            "name": "holders",
-            "seconds": time.perf_counter() - start_time,
-            "bytes": self._driver.byte_counts[job.job_id],
-        }
+        scan_entry = ExchangeEntry(
+            name="holders",
+            seconds=time.perf_counter() - start_time,
+            bytes=self._driver.byte_counts[job.job_id],
+        )
         if not snapshot.row_count:
             message = f"Snapshot {snapshot.id} has no rows. Deliver the data and commit it."
             raise RefusalError("invalid_value", message, [snapshot.dataset])
@@ -76,29 +77,31 @@ class Execution:
         records = []
         while isinstance(step, Exchange):
             records.append(await self._run_exchange(step))
-            aggregates = [entry.aggregate for entry in records[-1].closure.contributions]
-            step = await asyncio.to_thread(advance_program, self._program, aggregates, snapshot)
+            aggregates = [entry.aggregate for entry in records[-1].result.contributions]
+            step = await asyncio.to_thread(resume_program, self._program, aggregates, snapshot)
             for aggregate in aggregates:
                 aggregate.sums = NO_SUMS  # the records outlive the arrays, which can be large
 
+        if not isinstance(step, Result):
+            return step
         exchanges, rounds = describe_exchanges(records, snapshot)
-        manifest: dict[str, Any] = {
-            "dataset": snapshot.dataset,
-            "snapshot": snapshot.id,
-            "snapshot_row_count": snapshot.row_count,
-            "submitted_at": job.submitted_at,
-            "started_at": started_at,
-            "finished_at": time.time(),
-            "version": __version__,
-            "epoch": self._driver.core.epoch,
-            "silent_workers": sorted(self._members - set(start.scanned_workers)),
-            **step.pop("manifest", {}),
-            "exchanges": [holders, *exchanges],
-            "rounds": rounds,
-        }
-        diagnostics = manifest.setdefault("diagnostics", {})
-        diagnostics["network_bytes"] = self._driver.byte_counts[job.job_id]
-        return step | {"manifest": manifest}
+        network_bytes = self._driver.byte_counts[job.job_id]
+        manifest = replace(
+            step.manifest,
+            dataset=snapshot.dataset,
+            snapshot=snapshot.id,
+            snapshot_row_count=snapshot.row_count,
+            submitted_at=job.submitted_at,
+            started_at=started_at,
+            finished_at=time.time(),
+            version=__version__,
+            epoch=self._driver.core.epoch,
+            silent_workers=sorted(self._members - set(start.scanned_workers)),
+            exchanges=[scan_entry, *exchanges],
+            rounds=rounds,
+            diagnostics=replace(step.manifest.diagnostics, network_bytes=network_bytes),
+        )
+        return replace(step, job_id=job.job_id, manifest=manifest)
 
     async def _run_exchange(self, exchange: Exchange) -> ExchangeRecord:
         job_id, snapshot = self._job.job_id, self._job.snapshot
@@ -114,7 +117,7 @@ class Execution:
             raise RefusalError("limit_exceeded", message)
         estimate = exchange.details.get("estimate", ())
         estimate_digest = compute_estimate_digest(snapshot.dataset, snapshot.id, estimate)
-        closure = await self._driver.run_exchange(
+        result = await self._driver.run_exchange(
             ExchangeRequested(
                 job_id=job_id,
                 request=request,
@@ -125,7 +128,7 @@ class Execution:
         )
         seconds = time.perf_counter() - start_time
         metrics.EXCHANGE_SECONDS.labels(exchange.name).observe(seconds)
-        for cause, count in closure.discarded.items():
+        for cause, count in result.discarded.items():
             metrics.DISCARDED_CONTRIBUTIONS.labels(cause).inc(count)
         byte_count = self._driver.byte_counts[job_id] - start_bytes
-        return ExchangeRecord(exchange, closure, seconds, byte_count)
+        return ExchangeRecord(exchange, result, seconds, byte_count)

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from fewround.coordinator import catalog, metrics
 from fewround.coordinator.core.events import JobOpened
-from fewround.coordinator.documents import abbreviate_status, encode_document
+from fewround.coordinator.documents import abbreviate_status, encode_unsuccessful_job
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError, JobFailedError
 from fewround.coordinator.execution import Execution
@@ -22,6 +22,7 @@ from fewround.errors import Reason, RefusalError
 from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
 from fewround.protocol.api import FINAL_STATES, AnySubmission, FitSubmission, JobStatus
 from fewround.protocol.datasets import Snapshot
+from fewround.protocol.results import encode_json
 from fewround.protocol.submission_digests import compute_submission_digest
 from fewround.store.interface import (
     ConflictError,
@@ -136,7 +137,7 @@ class JobService:
         if status.status in FINAL_STATES:  # a write could follow a deletion, and undo it
             return status
         status = replace(status, status="cancelled")
-        await self._save_final_status(status, encode_document(status, {}))
+        await self._save_final_status(status, encode_unsuccessful_job(status))
         if job := self.active.get(job_id):
             job.task.cancel()
         return self.get_status(job_id)
@@ -178,8 +179,7 @@ class JobService:
         content = None
         try:
             job.execution = await self._prepare_execution(status, submission)
-            fields = await job.execution.run()
-            content = encode_document(replace(status, status="complete"), fields)
+            content = encode_json(await job.execution.run())
             status = replace(status, status="complete")
         except RefusalError as error:
             status = replace(status, status="refused", reason=error.reason)
@@ -190,7 +190,7 @@ class JobService:
         except Exception as error:
             logger.exception("job_failed", job_id=status.job_id)
             status = replace(status, status="failed", error=f"Internal error: {error!r}")
-        content = content or encode_document(status, {})
+        content = content or encode_unsuccessful_job(status)
         while True:
             try:
                 return await self._save_final_status(status, content)

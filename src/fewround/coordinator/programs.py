@@ -11,12 +11,11 @@ from fewround.programs.recomputation import recompute_fit
 from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates
 from fewround.protocol.api import AnySubmission, EvaluationSubmission, FitSubmission
 from fewround.protocol.datasets import Snapshot
-from fewround.protocol.exchange import Exchange, Program
+from fewround.protocol.exchange import Program
+from fewround.protocol.results import FitResult
 
 # The code of a refusal with several kinds of error is the first of these that occurs.
 _CODE_ORDER: tuple[ReasonCode, ...] = ("invalid_model", "limit_exceeded", "null_value")
-
-Document = dict[str, Any]
 
 
 def list_referenced_jobs(submission: AnySubmission) -> list[str]:
@@ -26,7 +25,7 @@ def list_referenced_jobs(submission: AnySubmission) -> list[str]:
     return [submission.job_id] if isinstance(submission, EvaluationSubmission) else []
 
 
-def create_program(submission: AnySubmission, fits: Mapping[str, Document]) -> Program:
+def create_program(submission: AnySubmission, fits: Mapping[str, FitResult]) -> Program:
     """`fits` has the result of each referenced job."""
     if isinstance(submission, FitSubmission):
         start, design_from = (
@@ -39,9 +38,9 @@ def create_program(submission: AnySubmission, fits: Mapping[str, Document]) -> P
     return recompute_fit(submission.fit)
 
 
-def advance_program(
+def resume_program(
     program: Program, aggregates: Sequence[Aggregate] | None, snapshot: Snapshot
-) -> Exchange | Document:
+) -> Any:
     """Resume `program` with the sum of the packed `aggregates`, or start it if they are None."""
     try:
         if aggregates is None:
@@ -51,8 +50,7 @@ def advance_program(
             raise _describe_data_errors(merged.errors, snapshot)
         return program.send(merged)
     except StopIteration as stop:
-        document: Document = stop.value
-        return document
+        return stop.value
 
 
 def _describe_data_errors(errors: Sequence[DataError], snapshot: Snapshot) -> RefusalError:

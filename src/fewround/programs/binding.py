@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any
 
 from msgspec.structs import replace
 
@@ -27,6 +26,7 @@ from fewround.programs.variables import (
     raise_to_power,
 )
 from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.results import MergedLevel
 from fewround.protocol.specification import ModelSpecification
 
 
@@ -35,9 +35,7 @@ class BoundDesign:
     design: Design
     selected_row_count: int
     excluded_row_count: int
-    # {"factor", "level", "fallback", "reason": "new" | "claim_free" | "absent", "row_count",
-    # "exposure"} for each label that counts as its factor's fallback level
-    merged_levels: list[dict[str, Any]]
+    merged_levels: list[MergedLevel]
 
 
 def bind_design(

@@ -1,7 +1,6 @@
 """The program of a fit: levels, summary, pilot and rounds."""
 
 import math
-from collections.abc import Generator, Mapping
 from typing import Any
 
 import msgspec
@@ -27,30 +26,25 @@ from fewround.programs.sampling_interval import (
     should_sample_hessian,
 )
 from fewround.programs.start import check_start, convert_start
-from fewround.protocol.aggregate import Aggregate, FloatArray
-from fewround.protocol.exchange import Exchange, Program
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Program, Steps
 from fewround.protocol.results import (
     FitDiagnostics,
     FitManifest,
     FitResult,
-    Manifest,
-    MergedLevel,
-    convert_to_document,
     create_manifest,
 )
 from fewround.protocol.specification import FitOptions, ModelSpecification
-
-Document = Mapping[str, Any]
 
 
 def fit_model(
     specification: ModelSpecification,
     options: FitOptions,
-    start: Document | None = None,
-    design_from: Document | None = None,
+    start: FitResult | None = None,
+    design_from: FitResult | None = None,
     settings: Settings | None = None,
 ) -> Program:
-    """Fit a model. `start` and `design_from` are the result documents of earlier fits."""
+    """Fit a model. `start` and `design_from` are the results of earlier fits."""
     link = get_family(specification).link
     specification = structs.replace(specification, link=link)
     settings = settings or Settings()
@@ -67,7 +61,7 @@ def fit_model(
         estimate, pilot = yield from find_pilot(context, settings, options.tolerance)
     else:
         estimate = convert_start(context.design, start)
-        pilot = {"method": "start", "order": None, "start": start.get("job_id")}
+        pilot = {"method": "start", "order": None, "start": start.job_id}
     pilot["estimate"] = (context.transform @ estimate).tolist()
     hessian_sampling = None
     if pilot.get("is_first_hessian_sampled"):
@@ -79,7 +73,7 @@ def fit_model(
     aic, bic = compute_information_criteria(
         log_likelihood, len(coefficients), context.summary.observation_count
     )
-    result = FitResult(
+    return FitResult(
         model=specification,
         row_count=bound.selected_row_count,
         deviance=solution.deviance,
@@ -93,7 +87,7 @@ def fit_model(
         coefficients=describe_coefficients(context.design, coefficients, solution.covariance),
         term_tests=compute_term_tests(context.design, coefficients, solution.covariance),
         covariance=solution.covariance.tolist(),
-        merged_levels=msgspec.convert(bound.merged_levels, list[MergedLevel]),
+        merged_levels=bound.merged_levels,
         design=msgspec.to_builtins(context.design),
         manifest=create_manifest(
             FitManifest,
@@ -102,17 +96,11 @@ def fit_model(
             diagnostics=_describe_diagnostics(convergence, options.tolerance),
         ),
     )
-    document = convert_to_document(result)
-    empty = msgspec.to_builtins(create_manifest(Manifest))
-    document["manifest"] = {
-        key: value for key, value in document["manifest"].items() if value != empty.get(key)
-    }
-    return document
 
 
 def find_pilot(
     context: FitContext, settings: Settings, tolerance: float
-) -> Generator[Exchange, Aggregate, tuple[FloatArray, dict[str, Any]]]:
+) -> Steps[tuple[FloatArray, dict[str, Any]]]:
     """Return the pilot estimate and its manifest entry."""
     sampling = context.sampling
     if settings.sampling_interval is None:

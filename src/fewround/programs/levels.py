@@ -1,7 +1,6 @@
 """The choice of each factor's levels, reference and fallback."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,6 +14,7 @@ from fewround.passes.levels import LevelTotalsRequest, describe_level_limit
 from fewround.programs.column_statistics import LabelSummary
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.results import MergedLevel
 
 
 def create_observed_factor(component: Component, summary: LabelSummary) -> Factor:
@@ -45,7 +45,7 @@ def create_observed_factor(component: Component, summary: LabelSummary) -> Facto
 
 def choose_levels(
     observed: Design, components: Mapping[str, Component], frozen: Design | None
-) -> Steps[tuple[tuple[Factor, ...], list[dict[str, Any]]]]:
+) -> Steps[tuple[tuple[Factor, ...], list[MergedLevel]]]:
     """Return the final factors of `observed`, and a record of each level merged into a fallback."""
     counted = tuple(
         factor
@@ -131,7 +131,7 @@ class _LevelChoice:
         )
         raise RefusalError("invalid_model", message, [name])
 
-    def merge_levels(self, merges_claim_free: bool) -> list[dict[str, Any]]:
+    def merge_levels(self, merges_claim_free: bool) -> list[MergedLevel]:
         name, fallback = self._observed.name, self._component.fallback
         if fallback is None:
             check_known_labels(name, self._observed.levels, self._levels)
@@ -150,8 +150,14 @@ class _LevelChoice:
                 continue
             self._merged.append(label)
             records.append(
-                {"factor": name, "level": label, "fallback": fallback, "reason": reason}
-                | {"row_count": int(row_count), "exposure": exposure}
+                MergedLevel(
+                    factor=name,
+                    level=label,
+                    fallback=fallback,
+                    reason=reason,
+                    row_count=int(row_count),
+                    exposure=exposure,
+                )
             )
         merged = set(self._merged)
         self._levels = [level for level in self._levels if level not in merged]

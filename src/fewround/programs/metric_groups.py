@@ -4,12 +4,12 @@
 """
 
 import math
-from typing import Any
 
 import numpy as np
 
 from fewround.passes.histograms import EDGE_COUNT
 from fewround.protocol.aggregate import FloatArray, Label
+from fewround.protocol.results import Group, Histogram
 
 BAND_COUNT = 12
 LIFT_GROUP_COUNT = 10
@@ -17,19 +17,18 @@ _LINEAR_EDGE_COUNT = 100
 _DECADE_COUNT = 10
 _MANTISSAS = (1, 1.5, 2, 3, 4, 5, 7)
 
-Group = dict[str, Any]
 
-
-def describe_group(label: Label, totals: FloatArray) -> Group:
+def describe_group(label: Label, totals: FloatArray, lower: float | None = None) -> Group:
     row_count, exposure, actual, expected = totals.tolist()
-    return {
-        "label": label,
-        "row_count": round(row_count),
-        "exposure": exposure,
-        "actual": actual,
-        "expected": expected,
-        "ratio": actual / expected if expected else None,
-    }
+    return Group(
+        label=label,
+        row_count=round(row_count),
+        exposure=exposure,
+        actual=actual,
+        expected=expected,
+        ratio=actual / expected if expected else None,
+        lower=lower,
+    )
 
 
 def choose_edges(minimum: float, maximum: float, is_integer: bool) -> FloatArray:
@@ -62,8 +61,7 @@ def merge_bands(totals: FloatArray, edges: FloatArray, minimum: float) -> list[G
     lower_edges = [minimum, *(float(edges[start - 1]) for start in starts[1:])]
     limits = ["-inf", *(f"{edge:.15g}" for edge in lower_edges[1:]), "inf"]
     groups = [
-        describe_group(f"[{limits[index]}, {limits[index + 1]})", row)
-        | {"lower": lower_edges[index]}
+        describe_group(f"[{limits[index]}, {limits[index + 1]})", row, lower_edges[index])
         for index, row in enumerate(sums)
     ]
     return groups + ([describe_group("(null)", totals[-1])] if totals[-1, 0] else [])
@@ -71,18 +69,18 @@ def merge_bands(totals: FloatArray, edges: FloatArray, minimum: float) -> list[G
 
 def describe_histogram(
     totals: FloatArray, edges: FloatArray, minimum: float, is_integer: bool
-) -> dict[str, Any]:
+) -> Histogram:
     """Return the exposure of each bin. Responses are left out, since a bin may have one row."""
     values, indices = np.unique([minimum, *edges], return_inverse=True)
     exposures = np.bincount(indices, totals[:-1, 1])
     widths = np.diff(values, append=np.inf)
     is_kept = (exposures > 0) | (widths >= (values[-1] - minimum) / EDGE_COUNT)
     is_kept[0] = True
-    return {
-        "values": values[is_kept].tolist(),
-        "exposures": exposures[is_kept].tolist(),
-        "is_discrete": is_integer and bool(np.all(widths[:-1] == 1)),
-    }
+    return Histogram(
+        values=values[is_kept].tolist(),
+        exposures=exposures[is_kept].tolist(),
+        is_discrete=is_integer and bool(np.all(widths[:-1] == 1)),
+    )
 
 
 def compute_lift(totals: FloatArray) -> list[Group]:

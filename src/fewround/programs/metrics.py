@@ -33,6 +33,13 @@ from fewround.programs.metric_groups import (
 )
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Program, Steps, run_exchange
+from fewround.protocol.results import (
+    EvaluationResult,
+    FitResult,
+    GroupTable,
+    Manifest,
+    create_manifest,
+)
 
 MAXIMUM_BY_COUNT = 100
 MAXIMUM_UNBANDED_RANGE = 30  # integers within a narrower range are tabulated by value
@@ -45,7 +52,7 @@ class _Banding:
     is_integer: bool
 
 
-def evaluate_fit(fit: dict[str, Any], where: str | None, by: Sequence[str]) -> Program:
+def evaluate_fit(fit: FitResult, where: str | None, by: Sequence[str]) -> Program:
     """Evaluate `fit` on the rows that `where` selects, by default those of its own filter."""
     if len(by) > MAXIMUM_BY_COUNT:
         message = f"`by` has {len(by)} entries, and the limit is {MAXIMUM_BY_COUNT}."
@@ -66,20 +73,23 @@ def evaluate_fit(fit: dict[str, Any], where: str | None, by: Sequence[str]) -> P
     )
     sums = yield from run_exchange("evaluation", request)
     overall = describe_group(None, sums.scores.sum(axis=0))
-    del overall["label"]
-    has_gini = ranges.responses.minimum >= 0 and overall["actual"] > 0
+    has_gini = ranges.responses.minimum >= 0 and overall.actual > 0
     gini, gini_error_bound = compute_gini(sums.scores) if has_gini else (None, None)
-    return {
-        "fit_job_id": fit["job_id"],
-        "where": where,
-        **overall,
-        "deviance": sums.deviance,
-        "gini": gini,
-        "gini_error_bound": gini_error_bound,
-        "lift": compute_lift(sums.scores),
-        "tables": _list_tables(fitted, design, bandings, sums),
-        "manifest": {"excluded_row_count": bound.excluded_row_count},
-    }
+    return EvaluationResult(
+        fit_job_id=fit.job_id,
+        where=where,
+        row_count=overall.row_count,
+        exposure=overall.exposure,
+        actual=overall.actual,
+        expected=overall.expected,
+        ratio=overall.ratio,
+        deviance=sums.deviance,
+        gini=gini,
+        gini_error_bound=gini_error_bound,
+        lift=compute_lift(sums.scores),
+        tables=_list_tables(fitted, design, bandings, sums),
+        manifest=create_manifest(Manifest, excluded_row_count=bound.excluded_row_count),
+    )
 
 
 def _choose_groupings(
@@ -148,7 +158,7 @@ def _locate_scores(ranges: ScoreRanges, row_count: int) -> tuple[float, float]:
 
 def _list_tables(
     fitted: Design, design: Design, bandings: Sequence[_Banding], sums: EvaluationTotals
-) -> list[dict[str, Any]]:
+) -> list[GroupTable]:
     inputs: list[Any] = [*fitted.factors, *fitted.variables]
     model_columns = set(list_columns(*(item.expression for item in inputs)))
     tables, histograms = [], {}
@@ -161,14 +171,14 @@ def _list_tables(
         tables.append((item.variable.name, item.variable.expression, "bands", groups))
         if item.variable.name in model_columns:
             bins = (sums.bands[index], item.edges, item.variable.minimum, item.is_integer)
-            histograms[item.variable.name] = {"histogram": describe_histogram(*bins)}
+            histograms[item.variable.name] = describe_histogram(*bins)
     return [
-        {
-            "name": name,
-            "kind": kind,
-            "is_in_model": model_columns.issuperset(list_columns(expression)),
-            "groups": groups,
-            **histograms.get(name, {}),
-        }
+        GroupTable(
+            name=name,
+            kind=kind,
+            is_in_model=model_columns.issuperset(list_columns(expression)),
+            groups=groups,
+            histogram=histograms.get(name),
+        )
         for name, expression, kind, groups in tables
     ]

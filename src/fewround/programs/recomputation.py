@@ -10,6 +10,12 @@ from fewround.model.saved import convert_to_working, load_model
 from fewround.passes.dense_sums import DenseSumsRequest
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Program, run_exchange
+from fewround.protocol.results import (
+    Manifest,
+    RecomputationResult,
+    RecomputedCoefficient,
+    create_manifest,
+)
 
 # A Newton step measures the drift to second order. Another pass follows a step, in standard
 # errors, within this range: a shorter one is accurate, and a longer one exceeds every tolerance.
@@ -19,16 +25,16 @@ MAXIMUM_PASS_COUNT = 6
 
 def recompute_fit(fit: dict[str, Any]) -> Program:
     """Return the pooled estimate, standard errors and deviance, and the drift of `fit`."""
-    design, claimed = load_model(fit)
+    design, reported = load_model(fit)
     transform = get_coefficient_transform(design)
-    estimate = claimed
+    estimate = reported
     for _ in range(MAXIMUM_PASS_COUNT):
         request = DenseSumsRequest(design, convert_to_working(design, estimate))
         sums = yield from run_exchange("recompute", request)
         dispersion = 1.0
         specification = design.specification
         if specification.dispersion or specification.family not in ("poisson", "binomial"):
-            dispersion = sums.pearson / max(sums.observation_count - len(claimed), 1)
+            dispersion = sums.pearson / max(sums.observation_count - len(reported), 1)
         working_step = _invert_information(sums.observed) @ sums.score
         covariance = _invert_information(sums.observed if sums.expected is None else sums.expected)
         errors = np.sqrt(dispersion * np.sum((transform @ covariance) * transform, axis=1))
@@ -37,18 +43,19 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
         estimate = estimate + step
         if not REFINED_STEP_RANGE[0] < np.max(np.abs(step) / errors) < REFINED_STEP_RANGE[1]:
             break
-    drifts = np.abs(claimed - estimate) / errors
+    drifts = np.abs(reported - estimate) / errors
     columns = (design.parameter_names, estimate.tolist(), errors.tolist(), drifts.tolist())
-    return {
-        "row_count": sums.row_count,
-        "drift": float(drifts.max()),
-        "deviance": sums.deviance - float(working_step @ sums.score),
-        "dispersion": dispersion,
-        "coefficients": [
-            {"name": name, "estimate": value, "standard_error": error, "drift": drift}
+    return RecomputationResult(
+        row_count=sums.row_count,
+        drift=float(drifts.max()),
+        deviance=sums.deviance - float(working_step @ sums.score),
+        dispersion=dispersion,
+        coefficients=[
+            RecomputedCoefficient(name=name, estimate=value, standard_error=error, drift=drift)
             for name, value, error, drift in zip(*columns, strict=True)
         ],
-    }
+        manifest=create_manifest(Manifest),
+    )
 
 
 def _invert_information(information: FloatArray) -> FloatArray:

@@ -2,8 +2,6 @@
 
 import itertools
 import math
-from collections.abc import Mapping
-from typing import Any
 
 import numpy as np
 from numpy.polynomial import Polynomial
@@ -14,30 +12,31 @@ from fewround.model.design import Design, Factor, Monomial, Power, Variable
 from fewround.model.predictor_bounds import IndexArray
 from fewround.model.saved import convert_to_working, load_model
 from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.results import FitResult
 
 # Each argument x of `poly` as center + scale * t. Its monomials are powers of t, not of x.
 _Bases = dict[Expression, Polynomial]
 
 
-def check_start(link: str, document: Mapping[str, Any]) -> None:
-    if document["model"]["link"] != link:
+def check_start(link: str, start: FitResult) -> None:
+    if start.model.link != link:
         raise RefusalError(
             "invalid_model",
-            f"The start has the {document['model']['link']} link and the model has the {link} link,"
+            f"The start has the {start.model.link} link and the model has the {link} link,"
             " so its coefficients do not carry over. Omit the start, or choose another.",
             ["start"],
         )
 
 
-def convert_start(design: Design, document: Mapping[str, Any]) -> FloatArray:
-    """Return working parameters that predict what the fit in `document` predicts.
+def convert_start(design: Design, start: FitResult) -> FloatArray:
+    """Return working parameters that predict what `start` predicts.
 
     Both models are evaluated on one probe row per parameter: its cell, with other factors at their
     reference, and the leading monomial of its variable at 1, with other monomials at 0. Monomials
     are common to both fits, whereas the columns of `poly` depend on each fit's rows. A new level
     starts at the earlier fit's fallback or reference level, and a new term at zero.
     """
-    earlier, earlier_coefficients = load_model(document)
+    earlier, earlier_coefficients = load_model(start)
     size = len(design.parameter_names)
     levels = np.tile([factor.reference_index for factor in design.factors], (size, 1))
     bases = _get_polynomial_bases(earlier) | _get_polynomial_bases(design)

@@ -1,7 +1,7 @@
 """The interface between statistical programs and the cluster that runs them.
 
 A program is a generator. In `run_exchange`, it has every row of the snapshot added to the result
-of a request exactly once. It returns the fields of the result document or raises `RefusalError`.
+of a request exactly once. It returns the result of its job or raises `RefusalError`.
 If a result has data errors, the coordinator refuses the job and does not resume the program.
 """
 
@@ -34,8 +34,8 @@ class Exchange:
 
 # A part of a program, which `yield from` runs.
 Steps = Generator[Exchange, Aggregate, Result]
-# The coordinator adds its own fields to the returned document and to its "manifest" object.
-Program = Generator[Exchange, Aggregate, dict[str, Any]]
+# The coordinator sets the job id of the returned result and completes its manifest.
+Program = Generator[Exchange, Aggregate, Any]
 
 
 def run_exchange(name: str, request: Request[Result], **options: Any) -> Steps[Result]:

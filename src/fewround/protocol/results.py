@@ -87,8 +87,8 @@ class Manifest(Record, kw_only=True):
     silent_workers: list[str]
     exchanges: list[ExchangeEntry]
     rounds: list[RoundEntry]
-    blocks: list[ManifestBlock]
     diagnostics: Diagnostics
+    blocks: list[ManifestBlock] = []  # not stored: the coordinator adds them from the snapshot
     excluded_row_count: Count | None = None
 
 
@@ -243,7 +243,7 @@ def create_manifest(manifest_type: type[ManifestType], **fields: Any) -> Manifes
         **dict.fromkeys(("dataset", "snapshot", "version"), ""),
         **dict.fromkeys(("submitted_at", "started_at", "finished_at"), 0.0),
         **dict.fromkeys(("snapshot_row_count", "epoch"), 0),
-        **{name: [] for name in ("silent_workers", "exchanges", "rounds", "blocks")},
+        **{name: [] for name in ("silent_workers", "exchanges", "rounds")},
         "diagnostics": Diagnostics(network_bytes=0),
     }
     return manifest_type(**empty | fields)

@@ -3,9 +3,6 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from typing import Any
-
-import msgspec
 
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.model.saved import load_model
@@ -14,8 +11,6 @@ from fewround.protocol.tokens import compute_estimate_digest
 from fewround.results.effects import NORMAL_QUANTILE
 from fewround.results.rating_tables import exponentiate
 
-Document = dict[str, Any]
-
 DRIFT_MEASUREMENT_ERROR = 0.02  # relative: the second-order term of the dense pass's last step
 EXACT_FIT_TOLERANCE = 1e-9  # relative to the largest coefficient
 STANDARD_ERROR_TOLERANCE = 0.01  # relative
@@ -23,11 +18,8 @@ DEVIANCE_RELATIVE_TOLERANCE = 1e-5
 DEVIANCE_ABSOLUTE_TOLERANCE = 0.02
 
 
-def verify_result(
-    fit: FitResult | Document, recomputation: RecomputationResult | None = None
-) -> list[str]:
+def verify_result(result: FitResult, recomputation: RecomputationResult | None = None) -> list[str]:
     """Return a sentence for each problem of a complete fit, and of its `recomputation`."""
-    result = msgspec.convert(fit, FitResult)
     problems = [*_check_totals(result), *_check_coefficients(result)]
     try:
         if result.model != load_model(result)[0].specification:
