@@ -28,7 +28,7 @@ EPYC, Python 3.11. The minimum is the steadier figure.
 | Our modules and `protocol.api` (msgspec) | 62.6 | 107.0 |
 | Our modules and `aiohttp` | 214.6 | 405.8 |
 
-## Choice
+## First choice (0.2.0)
 
 - The client handles plain dictionaries, and the coordinator validates them: 29 ms less than msgspec.
 - HTTP/1.0 written on a socket, about 50 lines: 27 ms less than `http.client`. HTTP/1.0 has neither
@@ -45,3 +45,33 @@ and 89 ms. So the command adds 13 to 23 ms to the interpreter and the fit, and `
 
 A first profile misled: with `PYTHONDONTWRITEBYTECODE` set, an editable installation compiles our
 modules on every run, about 12 ms. `make install` now compiles them.
+
+## Second choice (0.3.0): libraries, within a budget of 60 ms
+
+The savings above cost an HTTP parser of our own, and results without types: every reader indexed
+dictionaries, and a separate schema repeated their fields. Both are replaced.
+
+- `http.client` cannot resume a read after a socket timeout, and the client must probe the other
+  coordinators while a request is pending. Waiting with `select` was rejected untried: TLS 1.3 session
+  tickets make the socket readable before the response. The request runs in a thread instead, and the
+  caller aborts it by shutting the socket down.
+- `http.client` accepts a response that ends within its headers as complete and empty, so a response
+  with neither a length nor chunks is rejected.
+- msgspec takes 27 ms to import. `fit` imports it after its submission, while the job runs, and
+  `dataset commit` never does. `http.client` (32 ms with `email`, `socket` and `ssl`) must come first.
+- Deleted, because `http.client` now loads most of what they avoided: `_socket`, the stand-in for
+  `typing.TYPE_CHECKING`, the ban on `pathlib` (1.7 ms) and the choice between two JSON parsers.
+- `gc.disable()` during the imports gained 2 ms of 88 (minimum of 25), and was left out.
+
+`benchmarks/command_start_up.py --repeats 21`, the two releases alternately three times on 2 cores of
+a busy machine. Each cell has the three runs' best times, then their medians, in ms.
+
+| Version | Load | `fit --formula` | `fit --model` |
+|---|---|---|---|
+| 0.2.0 | 12 | 67, 67, 60; 75, 75, 72 | 75, 74, 67; 91, 89, 90 |
+| Model file validated by msgspec, before the submission | 12 | 104, 96, 119; 128, 127, 147 | 118, 118, 142; 153, 154, 162 |
+| 0.2.0 | 39 | 82, 74, 77; 106, 87, 93 | 94, 86, 83; 132, 103, 102 |
+| Model file parsed by the options' argument types | 39 | 121, 111, 122; 155, 147, 161 | 128, 109, 132; 152, 144, 156 |
+
+The job of this benchmark takes only 30 ms and shares its 2 cores with the command, so it hides
+little of the import of msgspec. `Client.fit` is unchanged.

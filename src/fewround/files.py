@@ -1,7 +1,8 @@
-"""Atomic, durable replacement of a file. Every command imports this, so it avoids pathlib."""
+"""Atomic, durable replacement of a file."""
 
 import os
 from collections.abc import Callable
+from pathlib import Path
 from typing import BinaryIO
 
 
@@ -16,22 +17,21 @@ def stream_atomically(
 
     A symbolic link is followed. A replaced file gains no permission that it did not have.
     """
-    target = os.path.realpath(path)
-    directory = os.path.dirname(target)  # noqa: PTH120
-    if os.path.exists(target):  # noqa: PTH110
-        mode &= os.stat(target).st_mode  # noqa: PTH116
-    temporary = f"{directory}/.fewround-{os.urandom(8).hex()}.tmp"
+    target = Path(os.path.realpath(path))
+    if target.exists():
+        mode &= target.stat().st_mode
+    temporary = target.parent / f".fewround-{os.urandom(8).hex()}.tmp"
     descriptor = os.open(temporary, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
     try:
         with os.fdopen(descriptor, "wb") as file:
             write_content(file)
             file.flush()
             os.fsync(descriptor)
-        os.replace(temporary, target)  # noqa: PTH105
+        temporary.replace(target)
     except BaseException:
-        os.unlink(temporary)  # noqa: PTH108
+        temporary.unlink()
         raise
-    sync_directory(directory)
+    sync_directory(target.parent)
 
 
 def sync_directory(directory: str | os.PathLike[str]) -> None:

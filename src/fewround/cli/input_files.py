@@ -6,6 +6,7 @@ import os
 import re
 from argparse import ArgumentTypeError
 from collections.abc import Callable, Collection, Mapping
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from fewround.cli.arguments import UsageError
@@ -24,7 +25,7 @@ _LINE_PATTERNS = (rf"{_HASH}{_SEPARATOR}(?P<path>.+)", rf"(?P<path>.+?){_SEPARAT
 
 def read_text(path: str) -> str:
     try:
-        with open(path, encoding="utf-8-sig") as file:  # noqa: PTH123
+        with Path(path).open(encoding="utf-8-sig") as file:
             text = file.read(MAXIMUM_FILE_LENGTH + 1)
     except OSError as error:
         raise UsageError(f"cannot read {path}: {error.strerror}") from error
@@ -75,7 +76,7 @@ def read_model_file(path: str, parsers: Mapping[str, Callable[[str], object]]) -
 
 def is_file_name(reference: str) -> bool:
     """A job id has neither a dot nor a slash."""
-    return "." in reference or os.sep in reference or os.path.isfile(reference)  # noqa: PTH113
+    return "." in reference or os.sep in reference or Path(reference).is_file()
 
 
 def read_result_file(path: str, result_type: type[ResultType]) -> ResultType:

@@ -3,6 +3,7 @@
 import json
 import os
 import sys
+from pathlib import Path
 
 from fewround.client.text import escape_text
 from fewround.files import write_atomically
@@ -25,7 +26,7 @@ def print_text(text: str) -> None:
 
 
 def print_notice(text: str) -> None:
-    """Print to standard error, in place of any progress line."""
+    """Print to standard error, replacing any progress line."""
     prefix = ERASE_LINE if sys.stderr.isatty() else ""
     print(prefix + escape_lines(text, sys.stderr.encoding), file=sys.stderr, flush=True)
 
@@ -45,10 +46,10 @@ def check_output_path(path: str | os.PathLike[str] | None) -> None:
     """Raise `OSError` before any work if `write_output` cannot succeed."""
     if path is None:
         return
-    directory = os.path.dirname(os.path.realpath(path))  # noqa: PTH120
-    if not os.fspath(path) or (os.path.exists(path) and not os.path.isfile(path)):  # noqa: PTH110, PTH113
+    directory = Path(os.path.realpath(path)).parent
+    if not os.fspath(path) or (Path(path).exists() and not Path(path).is_file()):
         raise OSError(f"cannot write {os.fspath(path)!r}: it is not a regular file")
-    if not os.access(directory + os.sep, os.W_OK | os.X_OK):
+    if not os.access(f"{directory}{os.sep}", os.W_OK | os.X_OK):
         raise OSError(f"cannot write {path}: directory {directory} is missing or not writable")
 
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -59,8 +60,7 @@ def decode_result(
 
 def read_document(path: str | os.PathLike[str]) -> bytes:
     """Return a JSON file as UTF-8. An editor or a shell may have saved it in another encoding."""
-    with open(path, "rb") as file:  # noqa: PTH123 (importing pathlib slows every command)
-        content = file.read()
+    content = Path(path).read_bytes()
     try:
         return content.decode(json.detect_encoding(content)).encode()
     except UnicodeError as error:

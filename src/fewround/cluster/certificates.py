@@ -21,7 +21,7 @@ def create_key() -> bytes:
 
 def create_authority_certificate(authority_key: bytes) -> bytes:
     builder = (
-        start_certificate("authority", authority_key, AUTHORITY_LIFETIME)
+        create_certificate_builder("authority", authority_key, AUTHORITY_LIFETIME)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         .add_extension(create_key_usage(is_authority=True), critical=True)
     )
@@ -38,7 +38,7 @@ def create_node_certificate(
     """Coordinators and etcd members are servers, and also clients of etcd."""
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     builder = (
-        start_certificate(name, key, lifetime)
+        create_certificate_builder(name, key, lifetime)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(create_key_usage(is_authority=False), critical=True)
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
@@ -51,7 +51,9 @@ def get_expiry(certificate: bytes) -> datetime:
     return x509.load_pem_x509_certificate(certificate).not_valid_after_utc
 
 
-def start_certificate(name: str, key: bytes, lifetime: timedelta) -> x509.CertificateBuilder:
+def create_certificate_builder(
+    name: str, key: bytes, lifetime: timedelta
+) -> x509.CertificateBuilder:
     public_key = load_key(key).public_key()
     now = datetime.now(UTC)
     return (

@@ -65,15 +65,15 @@ def has_data(member: EtcdMember) -> bool:
     return (Path(member.data_directory) / "member" / "wal").is_dir()
 
 
-def replace_member(member: EtcdMember, survivor: EtcdMember) -> None:
+def replace_member(member: EtcdMember, intact_member: EtcdMember) -> None:
     """Give `member` a new identity, so that it joins as a member that has never voted."""
     deadline = time.monotonic() + REPLACEMENT_TIMEOUT_SECONDS
     while True:
         try:
-            for listed in call_membership(survivor, "list", {})["members"]:
+            for listed in send_membership_request(intact_member, "list", {})["members"]:
                 if member.peer_url in listed["peerURLs"]:
-                    call_membership(survivor, "remove", {"ID": listed["ID"]})
-            call_membership(survivor, "add", {"peerURLs": [member.peer_url]})
+                    send_membership_request(intact_member, "remove", {"ID": listed["ID"]})
+            send_membership_request(intact_member, "add", {"peerURLs": [member.peer_url]})
             return
         except (OSError, HTTPException) as error:
             # etcd rejects a change until the other members have been connected for 5 seconds.
@@ -90,7 +90,7 @@ def is_member_healthy(member: EtcdMember) -> bool:
     return True
 
 
-def call_membership(member: EtcdMember, operation: str, request: dict[str, Any]) -> Any:
+def send_membership_request(member: EtcdMember, operation: str, request: dict[str, Any]) -> Any:
     return send_request(member, "POST", f"/v3/cluster/member/{operation}", json.dumps(request))
 
 

@@ -30,11 +30,11 @@ def start_nodes(
 ) -> None:
     """Start `nodes` without waiting for them to be ready, and record their pids."""
     members = {member.name: member for member in cluster.list_etcd_members()}
-    survivors = [member for member in members.values() if has_data(member)]
+    intact_members = [member for member in members.values() if has_data(member)]
     emptied = [
         node
         for node in nodes
-        if survivors and node.role == "etcd" and members[node.name] not in survivors
+        if intact_members and node.role == "etcd" and members[node.name] not in intact_members
     ]
     if len(emptied) > len(members) // 2:
         raise ClusterError(
@@ -44,7 +44,7 @@ def start_nodes(
     try:
         run_launcher(cluster, [node for node in nodes if node not in emptied], on_notice)
         for node in emptied:
-            replace_member(members[node.name], survivors[0])
+            replace_member(members[node.name], intact_members[0])
             run_launcher(cluster, [node], on_notice)
     finally:
         cluster.save_client_configuration()
@@ -74,7 +74,7 @@ def run_launcher(
 
 
 def stop_nodes(nodes: list[LocalNode]) -> None:
-    """Terminate `nodes`, paused ones included, and kill those that outlast the timeout."""
+    """Terminate `nodes`, paused ones included, and kill those that run beyond the timeout."""
     pids = [node.read_pid() for node in nodes if node.is_running()]
     for signal_numbers in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
         for node in nodes:
