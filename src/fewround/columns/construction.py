@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from fewround.columns.logical_types import convert_extension, get_time_zone, get_unknown_extension
 from fewround.columns.memory import allocate_array, copy_array
 from fewround.columns.operations import expand_entries, get_entries, is_entirely_null
 from fewround.columns.row_loops import find_used_entries, gather_entries
@@ -35,8 +36,14 @@ def check_dictionary_indices(array: pa.Array | pa.ChunkedArray) -> None:
         array.validate(full=True)
 
 
-def convert_column(array: pa.Array | pa.ChunkedArray) -> Column:
-    """Convert an Arrow array of any type."""
+def convert_column(array: pa.Array | pa.ChunkedArray, field: pa.Field | None = None) -> Column:
+    """Convert an Arrow array of any type. Its `field` may name an extension type."""
+    extension_name = get_unknown_extension(field or pa.field("", array.type))
+    column = _convert_array(array)
+    return replace(column, extension_name=extension_name) if extension_name else column
+
+
+def _convert_array(array: pa.Array | pa.ChunkedArray) -> Column:
     check_dictionary_indices(array)
     if isinstance(array, pa.ChunkedArray):
         if pa.types.is_dictionary(array.type):  # the union may exceed a narrow index type
@@ -45,11 +52,11 @@ def convert_column(array: pa.Array | pa.ChunkedArray) -> Column:
     if array.null_count == len(array):
         return create_null_column(len(array))
     if isinstance(array, pa.ExtensionArray):
-        array = array.storage
+        array = convert_extension(array)
     if pa.types.is_dictionary(array.type):
         if _is_text(array.type.value_type) and not array.dictionary.null_count:
             return _convert_text(array)
-        return convert_column(array.dictionary_decode())
+        return _convert_array(array.dictionary_decode())
     if _is_text(array.type):
         return _convert_text(array.dictionary_encode())
     if pa.types.is_decimal(array.type) and array.type.scale == 0:
@@ -60,7 +67,8 @@ def convert_column(array: pa.Array | pa.ChunkedArray) -> Column:
     if kind is None:
         return create_unsupported_column(len(array))
     nulls = _get_nulls(array)
-    return create_numeric_column(kind, _convert_numbers(_fill_nulls(array, nulls)), nulls)
+    column = create_numeric_column(kind, _convert_numbers(_fill_nulls(array, nulls)), nulls)
+    return replace(column, time_zone=get_time_zone(array.type))
 
 
 def _get_numeric_kind(arrow_type: pa.DataType) -> ColumnKind | None:
@@ -149,16 +157,16 @@ def concatenate_columns(parts: Sequence[Column]) -> Column | None:
         column = create_dictionary_column("string", values, np.array(list(labels), object), nulls)
     else:
         column = create_numeric_column(parts[0].kind, values, nulls)
-    return replace(column, is_partition=parts[0].is_partition)
+    return replace(column, is_partition=parts[0].is_partition, time_zone=parts[0].time_zone)
 
 
 def _get_storage_type(column: Column) -> tuple[object, ...] | None:
     """Return what must be equal for a lossless concatenation, or None for a column of no values."""
-    if column.kind == "unsupported" or is_entirely_null(column):
+    if column.kind == "unsupported" or column.extension_name or is_entirely_null(column):
         return None
     dtype = get_entries(column).dtype
     can_widen = dtype.kind in "iu" and dtype != np.uint64
-    return column.kind, column.is_partition, None if can_widen else dtype.str
+    return column.kind, column.is_partition, column.time_zone, None if can_widen else dtype.str
 
 
 def count_column_bytes(column: Column) -> int:

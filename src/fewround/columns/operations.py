@@ -67,7 +67,7 @@ def select_rows(column: Column, row_indices: NDArray[np.integer[Any]]) -> Column
     nulls = None if column.nulls is None else gather_entries(column.nulls, row_indices)
     values = gather_entries(column.values, row_indices)
     nulls = nulls if nulls is not None and nulls.any() else None
-    return Column(column.kind, values, column.dictionary, nulls, is_partition=column.is_partition)
+    return replace(column, values=values, nulls=nulls, is_dictionary_exact=False, bounds=None)
 
 
 def index_column(column: Column) -> Column:

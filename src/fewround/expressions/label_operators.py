@@ -23,10 +23,10 @@ from fewround.expressions.operands import (
     Array,
     EvaluationError,
     apply_function,
-    convert_to_microseconds,
     index_narrow_integers,
     require_kinds,
 )
+from fewround.expressions.times import convert_to_local_times, convert_to_timestamps
 from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import Column
 
@@ -42,10 +42,10 @@ def _convert_keys(expression: Expression, column: Column, keys: Sequence[Label])
         raise EvaluationError(problem, expression)
     if column.kind not in TIME_KINDS:
         return list(keys)
-    times = [
-        convert_to_microseconds(expression, Column("string", np.array(k, object))) for k in keys
-    ]
-    return convert_to_labels("timestamp", np.array([time.values for time in times]))
+    texts = (Column("string", np.array(key, object)) for key in keys)
+    times = (convert_to_timestamps(expression, text, column.time_zone) for text in texts)
+    local_times = [convert_to_local_times(expression, time).values for time in times]
+    return convert_to_labels("timestamp", np.array(local_times))
 
 
 def check_membership(expression: Expression, operands: list[Column]) -> Column:
@@ -54,8 +54,8 @@ def check_membership(expression: Expression, operands: list[Column]) -> Column:
         keys = [key for key in expression.constants if type(key) is int]
         if len(keys) == len(expression.constants):
             return apply_function("boolean", partial(np.isin, test_elements=keys), [column])
-    column = index_column(column)
     members = set(_convert_keys(expression, column, expression.constants))
+    column = index_column(convert_to_local_times(expression, column))
     labels = convert_to_labels(column.kind, get_entries(column))
     return apply_function(
         "boolean", lambda _: np.array([label in members for label in labels]), [column]
@@ -67,7 +67,7 @@ def map_labels(expression: Expression, operands: list[Column]) -> Column:
     (column,) = operands
     default, *pairs = expression.constants
     mapping = dict(zip(_convert_keys(expression, column, pairs[::2]), pairs[1::2], strict=True))
-    column = index_column(column)
+    column = index_column(convert_to_local_times(expression, column))
     labels = convert_to_labels(column.kind, get_entries(column))
     if expression.operator == "group":
         groups = [mapping.get(label, label if default is None else default) for label in labels]
@@ -123,5 +123,5 @@ def compute_hash(expression: Expression, operands: list[Column]) -> Column:
         return compute_hashes(bits, int(str(expression.constants[0])))
 
     if column.kind in TIME_KINDS:
-        column = convert_to_microseconds(expression, column)
+        column = convert_to_timestamps(expression, column)
     return apply_function("integer", compute, [column])

@@ -1,7 +1,6 @@
 """What operators share. A constant is a `Column` whose `values` has no dimension."""
 
 from collections.abc import Callable, Sequence
-from datetime import UTC, datetime
 from functools import reduce
 from typing import Any
 
@@ -9,15 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.columns.operations import (
-    MICROSECONDS_PER_DAY,
-    TIME_KINDS,
-    count_rows,
     get_entries,
     get_values,
     index_column,
 )
 from fewround.expressions.nodes import Expression
-from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import Column, ColumnKind
 
 Array = NDArray[Any]
@@ -75,26 +70,3 @@ def index_narrow_integers(column: Column) -> Column:
     values = column.values
     is_narrow = values.ndim and values.dtype.kind in "iu" and values.itemsize <= 2
     return index_column(column) if is_narrow and len(values) >= 2**12 else column
-
-
-def convert_to_microseconds(expression: Expression, column: Column) -> Column:
-    if column.kind in TIME_KINDS:
-        unit = MICROSECONDS_PER_DAY if column.kind == "date" else 1
-        return apply_function("timestamp", lambda array: array.astype(np.int64) * unit, [column])
-    if column.kind != "string":
-        problem = f"a date is needed, not {KIND_NAMES[column.kind]}; write a date as '2024-12-31'"
-        raise EvaluationError(problem, expression)
-    entries = get_entries(column)
-    times = np.array([_parse_time(text) for text in entries.flat], "M8[us]").reshape(entries.shape)
-    if row_count := count_rows(column, np.isnat(times)):
-        problem = "text is used as a date but does not have the form '2024-12-31'"
-        raise EvaluationError(problem, expression, row_count if column.values.ndim else 0)
-    return apply_function("timestamp", lambda _: times.view(np.int64), [column])
-
-
-def _parse_time(text: Label) -> np.datetime64:
-    try:
-        time = datetime.fromisoformat(str(text))
-        return np.datetime64((time.astimezone(UTC) if time.tzinfo else time).replace(tzinfo=None))
-    except (ValueError, OverflowError):
-        return np.datetime64("NaT", "us")

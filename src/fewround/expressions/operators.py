@@ -28,9 +28,14 @@ from fewround.expressions.operands import (
     Array,
     EvaluationError,
     apply_function,
-    convert_to_microseconds,
     index_narrow_integers,
     require_kinds,
+)
+from fewround.expressions.times import (
+    align_times,
+    convert_to_local_times,
+    convert_to_timestamps,
+    has_text_dates,
 )
 from fewround.protocol.rows import Column, ColumnKind
 
@@ -71,9 +76,8 @@ def _compute_arithmetic(
     """With `keeps_integers`, the result is an integer if every operand is one."""
     operator = expression.operator
     if operator == "subtract" and not any(operand.kind in NUMERIC_KINDS for operand in operands):
-        # Text counts as a date, since that is how a Hive directory gives one.
         kind: ColumnKind = "integer" if operands[0].kind == operands[1].kind == "date" else "float"
-        times = [convert_to_microseconds(expression, operand) for operand in operands]
+        times = align_times(expression, operands)
         return apply_function(
             kind, lambda left, right: (left - right) / MICROSECONDS_PER_DAY, times
         )
@@ -114,14 +118,17 @@ def _extract_date_part(expression: Expression, operands: list[Column]) -> Column
         return months // 12 + 1970 if expression.operator == "year" else months % 12 + 1
 
     kind: ColumnKind = "date" if expression.operator == "date" else "integer"
-    return apply_function(kind, extract, [convert_to_microseconds(expression, operands[0])])
+    times = convert_to_timestamps(expression, operands[0])
+    return apply_function(kind, extract, [convert_to_local_times(expression, times)])
 
 
 def _compare(
     function: Callable[..., Array], expression: Expression, operands: list[Column]
 ) -> Column:
-    if any(operand.kind in TIME_KINDS for operand in operands):
-        operands = [convert_to_microseconds(expression, operand) for operand in operands]
+    if any(operand.kind in TIME_KINDS for operand in operands) or _orders_dates(
+        expression, operands
+    ):
+        operands = align_times(expression, operands)
     elif len({operand.kind == "string" for operand in operands}) > 1:
         problem = "text is compared with a number; quote a value only if its column is text"
         raise EvaluationError(problem, expression)
@@ -136,6 +143,15 @@ def _compare(
         return function(*(array if array.ndim else array.item() for array in arrays))
 
     return apply_function("boolean", compare, [mark_nan_as_null(operand) for operand in operands])
+
+
+def _orders_dates(expression: Expression, operands: list[Column]) -> bool:
+    """Return whether text would be ordered against a date that is also written as text."""
+    return (
+        expression.operator not in ("equal", "not_equal")
+        and all(operand.kind == "string" and not operand.time_zone for operand in operands)
+        and any(map(has_text_dates, operands))
+    )
 
 
 def _compare_floats(function: Callable[..., Array], left: Array, right: Array) -> Array:
@@ -195,8 +211,11 @@ def _select_branch(expression: Expression, operands: list[Column]) -> Column:
         right_indices = right.values.astype(np.uint32) + len(get_entries(left))
         values = np.where(is_left, left.values, right_indices)
         return Column(kind, values, dictionary, nulls if nulls.any() else None)
+    time_zone = left.time_zone or right.time_zone
+    if time_zone and left.kind == right.kind:
+        left, right = align_times(expression, [left, right])
     values = np.where(is_left, get_values(left), get_values(right))
-    return Column(kind, values, None, nulls if nulls.any() else None)
+    return Column(kind, values, None, nulls if nulls.any() else None, time_zone=time_zone)
 
 
 def _fill_nulls(expression: Expression, operands: list[Column]) -> Column:

@@ -33,7 +33,11 @@ class Roles(Struct, frozen=True, kw_only=True):
     offset: Input | None = None
     weights: Input | None = None
     where: Input | None = None
-    text_columns: tuple[str, ...] = ()  # partition columns whose integers stand for text
+    text_columns: tuple[str, ...] = ()  # partition columns whose numbers and dates stand for text
+    time_zones: tuple[tuple[str, str], ...] = ()  # each timestamp column that has one, and its zone
+    # A fit of release 0.2.0 reads times in UTC, an extension type as its storage, and a partition
+    # value as an integer or text. It orders all text by code point.
+    ignores_logical_types: bool = False
 
 
 class Factor(Struct, frozen=True, kw_only=True):

@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from fewround.errors import RefusalError
 from fewround.expressions.interpreter import is_well_formed
@@ -32,6 +33,9 @@ def load_model(fit: FitResult | Mapping[str, Any]) -> tuple[Design, FloatArray]:
     except msgspec.ValidationError as error:
         raise _refuse_document(str(error)) from None
     design = saved.design
+    document = fit["design"] if isinstance(fit, Mapping) else fit.design
+    if "ignores_logical_types" not in document.get("roles", {}):  # saved by release 0.2.0
+        design = replace(design, roles=replace(design.roles, ignores_logical_types=True))
     if tuple(entry.name for entry in saved.coefficients) != design.parameter_names:
         raise _refuse_document("its coefficients are not those of its design")
     if not _has_valid_indices(design):

@@ -1,7 +1,6 @@
 """The rows of one batch that `where` selects, and the data errors found in them."""
 
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -13,7 +12,6 @@ from fewround.columns.operations import (
     get_entries,
     get_range,
     get_values,
-    index_column,
     is_entirely_null,
     mark_nan_as_null,
     select_rows,
@@ -23,6 +21,8 @@ from fewround.errors import ReasonCode, suggest_match
 from fewround.expressions.interpreter import evaluate_expression
 from fewround.expressions.nodes import Expression, get_column_note, list_columns
 from fewround.expressions.operands import KIND_NAMES, EvaluationError
+from fewround.expressions.times import convert_to_local_times
+from fewround.model.column_types import copy_column_types, interpret_column
 from fewround.model.design import Input, Roles
 from fewround.model.families import Family
 from fewround.protocol.aggregate import DataError
@@ -30,22 +30,23 @@ from fewround.protocol.rows import Batch, Column
 
 MAXIMUM_MAGNITUDE = 1e140  # sums of squares over any number of rows stay finite
 
-_NULL_REMEDY = (
+_NULL_HINT = (
     "Correct the data, exclude the rows with notnull() in `where`, or, for a factor, make them a"
     " level with C(..., missing='Unknown')."
 )
-_NULL_CONDITION_REMEDY = (
+_NULL_CONDITION_HINT = (
     "`where` neither selects nor excludes such rows. Add `notnull(...) and` to exclude them,"
     " or `isnull(...) or` to select them."
 )
-_TEXT_REMEDY = (
+_TEXT_HINT = (
     "Rewrite the column with a numeric type, or convert it, as in I(x == 'yes') or lookup()."
 )
 _PARTITION_NOTE = (
-    " A partition column is an integer if every directory's value is written as one (1, not 01),"
-    " and otherwise text."
+    " A partition column is a number or a date if every directory's value is written as one"
+    " (1, not 01), and otherwise text."
 )
-_DATE_REMEDY = "Use year(), month() or a difference of dates, or make it a factor with C()."
+_EXTENSION_HINT = "Convert it, such as a pandas period with .dt.to_timestamp()."
+_DATE_HINT = "Use year(), month() or a difference of dates, or make it a factor with C()."
 
 
 def list_role_inputs(roles: Roles) -> list[Input]:
@@ -93,12 +94,9 @@ class Selection:
         columns = {}
         for name in names:
             column = batch.columns.get(name)
-            if column is None or column.kind == "unsupported":
+            column = column and interpret_column(name, column, plan.roles)
+            if column is None or column.kind == "unsupported" or column.extension_name:
                 self._report_unusable_column(batch, plan, name)
-            elif name in plan.roles.text_columns and column.kind == "integer":
-                column = index_column(column)
-                labels = np.array([str(entry) for entry in get_entries(column).tolist()], object)
-                columns[name] = replace(column, kind="string", dictionary=labels)
             else:
                 columns[name] = column
         return columns
@@ -107,22 +105,24 @@ class Selection:
         self._unusable_names.add(name)
         if name in batch.columns:
             problem = f"Column {name!r} must occur once and hold numbers, text, booleans or dates."
+            if extension_name := batch.columns[name].extension_name:
+                problem += f" It has the extension type {extension_name!r}. {_EXTENSION_HINT}"
             self.add_error("invalid_value", name, problem, self.row_count)
         else:
             note = max((get_column_note(item, name) for item in plan.expressions), default="")
             if name not in plan.value_names:
                 note = "Check its name, or put it in quotes if it is a value."
-            remedy = suggest_match(name, batch.column_names) or f" {note or 'Check its name.'}"
+            hint = suggest_match(name, batch.column_names) or f" {note or 'Check its name.'}"
             if name.lower() in ("true", "false"):
-                remedy = f" Write {name.capitalize()} for the boolean value."
+                hint = f" Write {name.capitalize()} for the boolean value."
             self.add_error(
-                "invalid_model", name, f"There is no column {name!r}.{remedy}", self.row_count
+                "invalid_model", name, f"There is no column {name!r}.{hint}", self.row_count
             )
 
     def _select_rows(self, batch: Batch, plan: ColumnPlan) -> NDArray[np.bool_]:
         where = plan.roles.where
         assert where is not None
-        key = (where, plan.roles.text_columns)
+        key = copy_column_types(Roles(where=where), plan.roles)
         if key in batch.masks:
             return np.unpackbits(batch.masks[key], count=batch.row_count).view(np.bool_)
         self._columns = self._read_columns(batch, plan, plan.condition_names)
@@ -148,7 +148,7 @@ class Selection:
             return np.zeros(0, np.bool_)
         is_selected: NDArray[np.bool_] = get_values(condition) != 0
         if condition.nulls is not None:
-            self._report_nulls(where, condition.nulls, _NULL_CONDITION_REMEDY)
+            self._report_nulls(where, condition.nulls, _NULL_CONDITION_HINT)
             is_selected &= ~condition.nulls
         return is_selected
 
@@ -164,7 +164,8 @@ class Selection:
         ):
             return None
         try:
-            return evaluate_expression(item.expression, self._columns, self.row_count)
+            column = evaluate_expression(item.expression, self._columns, self.row_count)
+            return convert_to_local_times(item.expression, column)
         except EvaluationError as error:
             names = list_columns(error.expression)
             problem = f"In {item.name}, {error}."
@@ -178,12 +179,12 @@ class Selection:
             )
         return None
 
-    def _report_nulls(self, item: Input, nulls: NDArray[np.bool_], remedy: str) -> None:
+    def _report_nulls(self, item: Input, nulls: NDArray[np.bool_], hint: str) -> None:
         unexplained = nulls
         for name in list_columns(item.expression):
             column_nulls = mark_nan_as_null(self._columns[name]).nulls
             if column_nulls is not None and (row_count := np.count_nonzero(column_nulls & nulls)):
-                problem = f"Column {name!r} has nulls or NaN. {remedy}"
+                problem = f"Column {name!r} has nulls or NaN. {hint}"
                 self.add_error("null_value", name, problem, int(row_count))
                 unexplained = unexplained & ~column_nulls
         if unexplained.any():
@@ -204,7 +205,7 @@ class Selection:
             return column
         column = mark_nan_as_null(column)
         if column.nulls is not None and not allows_nulls:
-            self._report_nulls(item, column.nulls, _NULL_REMEDY)
+            self._report_nulls(item, column.nulls, _NULL_HINT)
         return column
 
     def evaluate_number(self, item: Input) -> Column | None:
@@ -216,8 +217,9 @@ class Selection:
         if is_entirely_null(column):
             return None
         if column.kind not in NUMERIC_KINDS:
-            remedy = _TEXT_REMEDY if column.kind == "string" else _DATE_REMEDY
-            problem = f"{item.name} must be a number, not {KIND_NAMES[column.kind]}. {remedy}"
+            hint = _TEXT_HINT if column.kind == "string" else _DATE_HINT
+            problem = f"{item.name} must be a number, not {KIND_NAMES[column.kind]}. {hint}"
+            self.mistyped_columns.update(list_columns(item.expression))
             self.add_error("invalid_model", _name_columns(item), problem, self.row_count)
             return None
         bounds = get_range(column)
@@ -267,8 +269,8 @@ class Selection:
     def _report_rows(self, item: Input, problem: str, row_count: int) -> None:
         if row_count:
             names = _name_columns(item)
-            remedy = f"Correct {names!r}, or exclude the rows with `where`."
-            self.add_error("invalid_value", names, f"{problem} {remedy}", row_count)
+            hint = f"Correct {names!r}, or exclude the rows with `where`."
+            self.add_error("invalid_value", names, f"{problem} {hint}", row_count)
 
 
 def _name_columns(item: Input) -> str:

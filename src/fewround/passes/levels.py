@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Callable, Container, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Literal
@@ -23,6 +23,7 @@ from fewround.columns.operations import (
 )
 from fewround.expressions.nodes import list_columns, resolve_alternatives
 from fewround.limits import MAXIMUM_LABEL_LENGTH, MAXIMUM_LEVEL_COUNT
+from fewround.model.column_types import ColumnKinds, record_column_kinds
 from fewround.model.design import EncodedBatch, Input, Roles
 from fewround.model.families import get_family
 from fewround.model.selection import ColumnPlan, Selection
@@ -67,8 +68,8 @@ class LevelsResult:
     probes: tuple[ProbeSummary, ...]
     selected_row_count: int = 0
     excluded_row_count: int = 0
-    # By column: its kinds, "absent", "null", "partition" for an integer directory, or "deferred".
-    column_kinds: dict[str, set[Label]] = field(default_factory=dict)
+    column_kinds: ColumnKinds = field(default_factory=dict)
+    deferred_columns: set[Label] = field(default_factory=set)
     errors: list[DataError] = field(default_factory=list)
 
 
@@ -76,7 +77,7 @@ class LevelsRequest(ColumnRequest[LevelsResult], frozen=True):
     """Validates the selected rows and summarizes each probe.
 
     Whether a partition value such as `12` is text depends on the other blocks. With
-    `defers_type_errors`, a type error in such a column adds the kind "deferred" instead.
+    `defers_type_errors`, a type error in such a column adds it to `deferred_columns` instead.
     """
 
     specification: ModelSpecification
@@ -129,34 +130,14 @@ class _Validator:
             selection.evaluate_roles(plan.roles, self._family)
             for index, item in enumerate(inputs):
                 self._add_probe(selection, index, item)
-        partition_names = self._add_column_kinds(
-            batch, self._column_names if selection.row_count else plan.condition_names
-        )
-        deferred = (partition_names & selection.mistyped_columns) - set(plan.roles.text_columns)
+        names = self._column_names if selection.row_count else plan.condition_names
+        record_column_kinds(self._result.column_kinds, batch, names, plan.roles)
+        deferred = selection.mistyped_columns.difference(plan.roles.text_columns)
+        deferred = {name for name in deferred if batch.columns[name].is_partition}
         if deferred and self._request.defers_type_errors:
-            for name in deferred:
-                self._add_kind(name, "deferred")
+            self._result.deferred_columns |= deferred
         else:
             self._result.errors += selection.errors
-
-    def _add_kind(self, name: str, kind: str) -> None:
-        self._result.column_kinds.setdefault(name, set()).add(kind)
-
-    def _add_column_kinds(self, batch: Batch, names: Sequence[str]) -> set[str]:
-        """Record the kinds of `names` and of partition columns. Return the integer partitions."""
-        for name in names:
-            column = batch.columns.get(name)
-            if column is None:
-                self._add_kind(name, "absent")
-            elif not column.is_partition:
-                self._add_kind(name, "null" if is_entirely_null(column) else column.kind)
-        partition_names = set()
-        for name, column in batch.columns.items():
-            if column.is_partition and not is_entirely_null(column):
-                self._add_kind(name, "partition" if column.kind == "integer" else "string")
-                if column.kind == "integer":
-                    partition_names.add(name)
-        return partition_names
 
     def _add_probe(self, selection: Selection, index: int, item: Input) -> None:
         probe = self._request.probes[index]

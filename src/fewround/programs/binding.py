@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
 from fewround.model.coding import CodedTerm, code_terms
+from fewround.model.column_types import copy_column_types
 from fewround.model.design import Design, Factor, Input, Term
 from fewround.model.formula import Component, parse_factor, parse_model, parse_where
 from fewround.passes.levels import MomentsRequest, Probe
@@ -48,7 +49,7 @@ def bind_design(
     """
     model = parse_model(specification)
     components = {component.name: component for component in model.list_components()}
-    roles = replace(model.roles, text_columns=frozen.roles.text_columns if frozen else ())
+    roles = copy_column_types(model.roles, frozen.roles) if frozen else model.roles
     statistics = yield from summarize_inputs(
         specification, roles, _list_probes(model.list_components())
     )

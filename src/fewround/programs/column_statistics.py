@@ -4,11 +4,9 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
-from fewround.columns.operations import NUMERIC_KINDS
-from fewround.errors import RefusalError, abbreviate_names
+from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, resolve_alternatives
+from fewround.model.column_types import add_text_columns, add_time_zones, check_column_kinds
 from fewround.model.design import Input, Roles, Variable
 from fewround.model.selection import MAXIMUM_MAGNITUDE
 from fewround.passes.levels import LevelsRequest, Probe, ProbeSummary, resolve_roles
@@ -63,14 +61,14 @@ def summarize_inputs(
         request = LevelsRequest(specification, roles, tuple(probes), defers_type_errors)
         result = yield from run_exchange(name, request)
         kinds = result.column_kinds
-        text_columns = {key for key in kinds if {"partition", "string"} <= kinds[key]}
-        if not text_columns.issubset(roles.text_columns):
-            roles = replace(roles, text_columns=tuple(sorted({*text_columns, *roles.text_columns})))
-        elif any("deferred" in found for found in kinds.values()):
+        if (typed_roles := add_text_columns(roles, kinds)) != roles:
+            roles = typed_roles
+        elif result.deferred_columns:
             defers_type_errors = False
         else:
             break
-    _check_column_kinds(kinds)
+    check_column_kinds(roles, kinds)
+    roles = add_time_zones(roles, kinds)
     selected_row_count, excluded_row_count = result.selected_row_count, result.excluded_row_count
     if not selected_row_count:
         raise _refuse_empty_selection(roles, excluded_row_count)
@@ -88,22 +86,6 @@ def summarize_inputs(
                 expression, summary.levels, summary.kinds
             )
     return statistics
-
-
-def _check_column_kinds(kinds: dict[str, set[Label]]) -> None:
-    problems = {}
-    for name, found in sorted(kinds.items()):
-        if "absent" in found and len(found) > 1:
-            problems[name] = f"{name!r} is in some blocks but not in others"
-        elif found & set(NUMERIC_KINDS) and found & {"string", "date", "timestamp"}:
-            other = "text" if "string" in found else "dates"
-            problems[name] = f"{name!r} has numbers in some blocks and {other} in others"
-    if problems:
-        message = (
-            f"Column {abbreviate_names(problems.values())}."
-            " Rewrite the files with one type for each column, and commit them."
-        )
-        raise RefusalError("invalid_value", message, problems)
 
 
 def _check_spread(item: Input, summary: NumberSummary) -> None:

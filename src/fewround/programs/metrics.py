@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import create_column, list_columns, resolve_alternatives
+from fewround.model.column_types import add_text_columns, copy_column_types
 from fewround.model.design import Design, Input, Roles, Variable
 from fewround.model.formula import parse_factor, parse_where
 from fewround.model.saved import convert_to_working, load_model
@@ -109,7 +110,7 @@ def _choose_groupings(
             categorical.append(text)
         else:
             inputs[component.expression] = Input(text, component.expression)
-    roles = Roles(where=parse_where(where), text_columns=design.roles.text_columns)
+    roles = copy_column_types(Roles(where=parse_where(where)), design.roles)
     if not inputs:
         return [], categorical
     ranges = yield from _find_ranges(roles, tuple(inputs.values()))
@@ -123,14 +124,13 @@ def _choose_groupings(
         if kinds == {"integer"} and maximum - minimum < MAXIMUM_UNBANDED_RANGE:
             categorical += [] if item.expression in known else [item.name]
             continue
-        columns = {str(name) for name in ranges.columns}
         variable = Variable(
             name=item.name,
             minimum=minimum,
             maximum=maximum,
             center=0.0,
             scale=1.0,
-            expression=resolve_alternatives(item.expression, columns),
+            expression=resolve_alternatives(item.expression, ranges.column_kinds),
         )
         is_integer = kinds == {"integer"}
         bandings.append(_Banding(variable, choose_edges(minimum, maximum, is_integer), is_integer))
@@ -140,11 +140,10 @@ def _choose_groupings(
 def _find_ranges(roles: Roles, inputs: tuple[Input, ...]) -> Steps[ColumnRanges]:
     """Repeat the exchange if a directory such as `month=12` turns out to be text."""
     ranges = yield from run_exchange("columns", ColumnRangeRequest(roles, inputs))
-    names = set(map(str, ranges.partition_columns & ranges.string_columns))
-    if names.issubset(roles.text_columns):
+    typed_roles = add_text_columns(roles, ranges.column_kinds)
+    if typed_roles == roles:
         return ranges
-    roles = replace(roles, text_columns=tuple(sorted(names.union(roles.text_columns))))
-    return (yield from run_exchange("columns", ColumnRangeRequest(roles, inputs)))
+    return (yield from run_exchange("columns", ColumnRangeRequest(typed_roles, inputs)))
 
 
 def _locate_scores(ranges: ScoreRanges, row_count: int) -> tuple[float, float]:

@@ -11,6 +11,7 @@ ColumnKind = Literal["integer", "float", "boolean", "string", "date", "timestamp
 
 ConditionMasks = dict[Hashable, NDArray[np.uint8]]  # by `where` condition: a bit for each row
 
+UTC_ZONE = "UTC"
 MERGED_ID_PREFIX = "merged:"  # of the `block_id` of a merged batch, which names no block
 
 
@@ -34,8 +35,11 @@ class Column:
     # The exact minimum and maximum of a column without dictionary, nulls or NaN, if known.
     bounds: tuple[float, float] | None = None
     # True for the value of a Hive directory. Its kind is "integer" if `str(value)` is the text in
-    # the path; it stands for that text if the column is a string in any other block.
+    # the path, otherwise "string". `interpret_column` gives it its type in a model.
     is_partition: bool = False
+    # Of timestamps that are instants. Text has one only in a model of release 0.2.0.
+    time_zone: str | None = None
+    extension_name: str | None = None  # an unknown Arrow extension type, whose storage this is
 
 
 @dataclass(frozen=True, slots=True)

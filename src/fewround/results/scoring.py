@@ -2,6 +2,8 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from contextlib import suppress
+from datetime import datetime
 from typing import Any
 
 import numpy as np
@@ -9,13 +11,15 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from fewround.columns.construction import convert_column
+from fewround.columns.operations import convert_to_labels
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
+from fewround.expressions.times import ISO_TIME
 from fewround.kernels.predictor import compute_predictor
 from fewround.model.encoding import Encoder, create_scoring_design
 from fewround.model.families import get_family
 from fewround.model.saved import convert_to_working, load_model
-from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import FitResult
 from fewround.protocol.rows import Batch, Column
 from fewround.results.extrapolation import ExtrapolationCounter
@@ -43,7 +47,7 @@ class Scorer:
             return np.zeros(0)
         columns = {name: self._read_partition(name, text, row_count) for name, text in partitions}
         for name in set(self.column_names) & set(table.column_names):
-            columns[name] = convert_column(table[name])
+            columns[name] = convert_column(table[name], table.field(name))
         batch, errors = self._encoder.encode(
             Batch("input", 0, row_count, columns, table.column_names)
         )
@@ -79,31 +83,17 @@ class Scorer:
             raise RefusalError("invalid_value", message, names)
 
     def predict_frame(self, frame: Any) -> FloatArray:
-        """Score an Arrow table, or whatever `pandas.DataFrame` accepts."""
-        if isinstance(frame, pa.Table):
-            return self.predict_table(frame)
-        import pandas as pd
+        """Score any frame that `convert_frame` accepts."""
+        from fewround.columns.frames import convert_frame  # imports pandas
 
-        frame = pd.DataFrame([dict(frame)] if _is_single_row(frame) else frame)
-        if repeated := sorted(
-            set(frame.columns[frame.columns.duplicated()]) & {*self.column_names}
-        ):
-            message = f"The column {repeated[0]!r} occurs more than once. Rename or drop one."
-            raise RefusalError("invalid_value", message, repeated)
-        # Unused columns may have any content; their names serve the hint for a missing column.
-        unused = pa.nulls(len(frame))
-        columns = {"": unused} | {
-            str(name): _convert_series(frame[name]) if name in self.column_names else unused
-            for name in frame.columns
-        }
-        return self.predict_table(pa.table(columns))
+        return self.predict_table(convert_frame(frame, self.column_names))
 
     def list_text_columns(self) -> set[str]:
         """Return the input columns that must be text."""
         design = self._design
-        names: set[str] = set()
+        names = set(design.roles.text_columns).intersection(self.column_names)
         for factor in design.factors:
-            is_text = any(isinstance(x, str) and x != factor.missing_label for x in factor.levels)
+            is_text = any(_is_text_level(x) and x != factor.missing_label for x in factor.levels)
             names.update(_find_text_columns(factor.expression, is_text))
         for item in (*design.variables, design.roles.exposure, design.roles.offset):
             names.update(_find_text_columns(item.expression, False) if item else ())
@@ -131,19 +121,18 @@ class Scorer:
         return create_partition_column(text, row_count)
 
 
-def _is_single_row(frame: Any) -> bool:
-    import pandas as pd
+def _is_text_level(level: Label) -> bool:
+    """The label of a date or a timestamp does not make its column text."""
+    if not isinstance(level, str):
+        return False
+    with suppress(ValueError):
+        if ISO_TIME.fullmatch(level) and datetime.fromisoformat(level).tzinfo is None:
+            return convert_to_labels("timestamp", np.array([level], "M8[us]")) != [level]
+    return True
 
-    is_mapping = isinstance(frame, pd.Series | dict)
-    return is_mapping and all(pd.api.types.is_scalar(value) for _, value in frame.items())
 
-
-def _convert_series(series: Any) -> pa.Array:
-    try:
-        return pa.array(series, from_pandas=True)
-    except pa.ArrowException as error:
-        message = f"The column {series.name!r} must have values of one type ({error})."
-        raise RefusalError("invalid_value", message, [series.name]) from None
+def _is_text_literal(literal: Label) -> bool:
+    return isinstance(literal, str) and not ISO_TIME.fullmatch(literal)
 
 
 def _find_text_columns(expression: Expression, is_text: bool) -> Iterator[str]:
@@ -153,10 +142,10 @@ def _find_text_columns(expression: Expression, is_text: bool) -> Iterator[str]:
         case "column":
             yield from [str(constants[0])] if is_text else []
         case "group" | "lookup" | "in":  # the constant at index 1, or the only one, is a key
-            is_text = isinstance(constants[:2][-1], str)
+            is_text = _is_text_literal(constants[:2][-1])
         case "equal" | "not_equal":
             literals = [item.constants[0] for item in arguments if item.operator == "constant"]
-            is_text = any(isinstance(literal, str) for literal in literals)
+            is_text = any(map(_is_text_literal, literals))
         case "where":
             yield from _find_text_columns(arguments[0], False)
             arguments = arguments[1:]

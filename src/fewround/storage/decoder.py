@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from fewround.columns.construction import convert_column, create_unsupported_column
+from fewround.columns.logical_types import get_unknown_extension
 from fewround.parquet.footer import ChunkLocation, list_row_groups, locate_chunks
 from fewround.parquet.page_formats import UnsupportedChunkError, ValueFormat, find_value_format
 from fewround.protocol.rows import Column
@@ -36,12 +37,15 @@ class FileSchema:
             if len(path) == 1 and self._arrow_schema.get_field_index(path[0]) >= 0
         }
 
+    def get_field(self, name: str) -> pa.Field:
+        return self._arrow_schema.field(name)
+
     def find_value_format(self, name: str) -> ValueFormat | None:
         """Return None if the column needs Arrow."""
-        if name not in self.column_indices:
+        if name not in self.column_indices or get_unknown_extension(self.get_field(name)):
             return None
         column = get_parquet_schema(self.metadata).column(self.column_indices[name])
-        return find_value_format(column, self._arrow_schema.field(name).type)
+        return find_value_format(column, self.get_field(name).type)
 
 
 class FileDecoder:
@@ -111,7 +115,7 @@ class FileDecoder:
             self._dense_names.add(name)
             self._arrow_cursors.pop(name, None)
             table = self._get_cursor(name, group_index).read_rows(start, stop)
-        return convert_column(table.column(0))
+        return convert_column(table.column(0), self._schema.get_field(name))
 
     def _get_cursor(self, name: str, group_index: int) -> "ArrowCursor":
         """Return the column's cursor, or a new one if it has not reached the row group."""
@@ -185,6 +189,7 @@ def open_arrow_reader(
         pre_buffer=False,
         coerce_int96_timestamp_unit="us",
         page_checksum_verification=True,
+        arrow_extensions_enabled=True,  # Parquet's UUID type
     )
     return reader
 

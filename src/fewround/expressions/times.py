@@ -1,0 +1,123 @@
+"""Dates, timestamps and ISO 8601 text as microseconds since 1970.
+
+A timestamp with a time zone holds instants, counted in UTC. Any other time is a local time: beside
+an operand with a zone it is read in that zone.
+"""
+
+import re
+from collections.abc import Sequence
+from dataclasses import replace
+from datetime import datetime
+from functools import partial
+
+import numpy as np
+import pyarrow as pa
+
+from fewround.columns.operations import MICROSECONDS_PER_DAY, TIME_KINDS, count_rows, get_entries
+from fewround.expressions.nodes import Expression
+from fewround.expressions.operands import KIND_NAMES, Array, EvaluationError, apply_function
+from fewround.protocol.rows import UTC_ZONE, Column
+
+_OFFSET = r"(Z|[+-]\d\d(:?\d\d)?)"
+ISO_TIME = re.compile(rf"\d{{4}}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d+)?)?{_OFFSET}?)?")
+_OFFSET_SUFFIX = re.compile(rf".*\d:\d\d(\.\d+)?{_OFFSET}$")
+_DATE_PREFIX = re.compile(
+    r"\d{4}-\d\d?-\d|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d"
+    r"|\d\d?[- ]?(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[- ]?\d\d"
+)
+
+
+def has_text_dates(column: Column) -> bool:
+    """Return whether text has a date in any common form, which code points would misorder."""
+    return _has_match(column, _DATE_PREFIX)
+
+
+def align_times(expression: Expression, operands: Sequence[Column]) -> list[Column]:
+    """Return timestamps that can be compared and subtracted."""
+    time_zone = next((column.time_zone for column in operands if column.time_zone), None)
+    with_offsets = [column for column in operands if _has_match(column, _OFFSET_SUFFIX)]
+    if len(with_offsets) == len(operands) or any(not c.values.ndim for c in with_offsets):
+        time_zone = time_zone or UTC_ZONE
+    return [convert_to_timestamps(expression, column, time_zone) for column in operands]
+
+
+def convert_to_timestamps(
+    expression: Expression, column: Column, time_zone: str | None = None
+) -> Column:
+    """Return instants in `time_zone` or the column's own, or local times if there is neither."""
+    time_zone = time_zone or column.time_zone
+    if column.kind == "string":
+        return _parse_text(expression, column, time_zone)
+    if column.kind not in TIME_KINDS:
+        problem = f"a date is needed, not {KIND_NAMES[column.kind]}; write a date as '2024-12-31'"
+        raise EvaluationError(problem, expression)
+    unit = MICROSECONDS_PER_DAY if column.kind == "date" else 1
+
+    def convert(array: Array) -> Array:
+        times = array.astype(np.int64) * unit
+        return times if column.time_zone else _shift_times(expression, time_zone, True, times)
+
+    return replace(apply_function("timestamp", convert, [column]), time_zone=time_zone)
+
+
+def convert_to_local_times(expression: Expression, column: Column) -> Column:
+    """Return a timestamp column as the clock of its zone shows it, and any other unchanged."""
+    if column.kind != "timestamp" or column.time_zone is None:
+        return column
+    shift = partial(_shift_times, expression, column.time_zone, False)
+    return apply_function("timestamp", shift, [column])
+
+
+def _has_match(column: Column, pattern: re.Pattern[str]) -> bool:
+    if column.kind != "string":
+        return False
+    entries = get_entries(column)
+    is_match = np.array([pattern.match(str(text)) is not None for text in entries.flat])
+    return count_rows(column, is_match.reshape(entries.shape)) > 0
+
+
+def _shift_times(
+    expression: Expression, time_zone: str | None, is_local: bool, times: Array
+) -> Array:
+    """Convert local times to instants if `is_local`, otherwise instants to local times."""
+    if time_zone in (None, UTC_ZONE):
+        return times
+    import pyarrow.compute as pc
+
+    # Arrow's buffers are used directly because its conversions import pandas.
+    buffers = [None, pa.py_buffer(np.ascontiguousarray(times, np.int64))]
+    arrow_type = pa.timestamp("us", None if is_local else time_zone)
+    array = pa.Array.from_buffers(arrow_type, times.size, buffers)
+    try:
+        if is_local:
+            array = pc.assume_timezone(array, time_zone, ambiguous="earliest", nonexistent="latest")
+        else:
+            array = pc.local_timestamp(array)
+    except pa.ArrowInvalid as error:
+        problem = f"the time zone {time_zone!r} is unknown; correct it, or install tzdata"
+        raise EvaluationError(problem, expression) from error
+    return np.frombuffer(array.buffers()[1], np.int64, times.size).reshape(times.shape).copy()
+
+
+def _parse_text(expression: Expression, column: Column, time_zone: str | None) -> Column:
+    """Without `time_zone`, rows keep the local time that they show, and a constant becomes UTC."""
+    entries = get_entries(column)
+    parsed = [_parse_time(str(text)) for text in entries.flat]
+    local_times = np.array([time and time.replace(tzinfo=None) for time in parsed], "M8[us]")
+    if row_count := count_rows(column, np.isnat(local_times).reshape(entries.shape)):
+        problem = "text is used as a date but does not have the form '2024-12-31'"
+        raise EvaluationError(problem, expression, row_count if column.values.ndim else 0)
+    times = np.where(np.isnat(local_times), 0, local_times.view(np.int64))
+    if time_zone or not column.values.ndim:
+        offsets = np.array([time and time.utcoffset() for time in parsed], "m8[us]")
+        instants = _shift_times(expression, time_zone, True, times)
+        times = np.where(np.isnat(offsets), instants, times - offsets.view(np.int64))
+    result = apply_function("timestamp", lambda _: times.reshape(entries.shape), [column])
+    return replace(result, time_zone=time_zone)
+
+
+def _parse_time(text: str) -> datetime | None:
+    try:
+        return datetime.fromisoformat(text)
+    except ValueError:
+        return None
