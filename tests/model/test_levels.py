@@ -106,7 +106,7 @@ def test_partition_values_are_text_if_any_is(values, term, where, expected):
 )
 def test_partition_type_does_not_follow_the_condition(values, where):
     program = bind_design(ModelSpecification(formula="y ~ code", where=where))
-    with pytest.raises(RefusalError, match="partition column is an integer if") as caught:
+    with pytest.raises(RefusalError, match="partition column is a number or a date if") as caught:
         run_program(program, list(map(create_code_source, values)))
     assert caught.value.reason.code == "invalid_model"
 
