@@ -139,3 +139,8 @@ def test_tables_refuse_the_exposure_of_a_holdout(deployment):
     cluster, fit = deployment
     with pytest.raises(RefusalError, match="did not evaluate the fitted rows"):
         fit.get_rating_tables(cluster.client.evaluate(fit, where="age > 30"))
+
+
+def test_curve_names_the_factors_of_its_column_that_it_omits(policies):
+    cards = list_cards(Fit(fit_locally(policies, "claims ~ age + cut(age, [0, 25, inf])")))
+    assert "without cut(age, [0, 25, inf])" in cards["age"].note

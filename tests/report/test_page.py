@@ -1,5 +1,6 @@
 """The report in a real browser."""
 
+import copy
 import os
 import re
 import shutil
@@ -34,7 +35,8 @@ UNREADABLE_TEXT = """() => [...document.querySelectorAll('svg text, .levels td')
     const card = node.closest('article').getBoundingClientRect();
     const next = node.matches('.x-tick') && node.nextElementSibling?.getBoundingClientRect();
     return box.left < card.left || box.right > card.right + 1 || box.height < 11
-        || (next && next.left < box.right);
+        || (next && next.left < box.right)
+        || (node.matches('td:not(.marks)') && node.scrollWidth > node.clientWidth + 1);
 }).map(node => node.textContent)"""
 
 
@@ -155,6 +157,17 @@ def test_layout_with_400_long_levels_and_interactions(results, open_report, widt
     assert TERRITORY.format(7) in find_card(page, "terms", "Merged levels").inner_text()
     assert find_card(page, "relativities", "age × code").locator("polyline").count() == 3
     assert find_card(page, "relativities", "C(power) × fuel").locator("circle").count() == 8
+
+
+@pytest.mark.parametrize(("width", "media"), [(390, "screen"), (1280, "screen"), (718, "print")])
+def test_layout_with_totals_in_the_billions(results, open_report, width, media):
+    fit, evaluation = copy.deepcopy(results[2])
+    for group in (group for table in evaluation["tables"] for group in table["groups"]):
+        group |= {key: group[key] * 4e6 for key in ("exposure", "actual", "expected")}
+    page = open_report(fit, evaluation)
+    page.set_viewport_size({"width": width, "height": 844})
+    page.emulate_media(media=media)
+    assert page.evaluate(UNREADABLE_TEXT) == []
 
 
 @pytest.mark.parametrize("width", [390, 1280])

@@ -46,7 +46,6 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
         verdict = Verdict("A result failed verification. Do not use it.", problems, True)
     figures = {
         "Change in rows": f"{second.row_count - first.row_count:+,}",
-        "Change in deviance": f"{second.deviance - first.deviance:+,.2f}",
         "Coefficients added": f"{sum(not entry['first'] for entry in entries):,}",
         "Coefficients removed": f"{sum(not entry['second'] for entry in entries):,}",
     }
@@ -112,7 +111,8 @@ def _compare_axes(first: FittedModel, second: FittedModel) -> Iterator[Card]:
         if not shared:
             continue
         values = list(dict.fromkeys([*old.values, *new.values]))
-        axis, base = replace(old, values=sorted(values) if old.is_numeric else values), shared[0]
+        are_numbers = all(type(value) in (int, float) for value in values)
+        axis, base = replace(old, values=sorted(values) if are_numbers else values), shared[0]
         held = second.list_held_values([name]) | first.list_held_values([name])
         axes = {key: [x.axes[key] for x in (first, second) if key in x.axes] for key in held}
         if not all(_has_value(value, *axes[key]) for key, value in held.items()):

@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from fewround.expressions.nodes import list_columns
 from fewround.protocol.results import FitResult
 from fewround.results.charts import (
     Scale,
@@ -60,7 +61,9 @@ def is_ordered(labels: Sequence[Any]) -> bool:
 
 
 def is_numeric(labels: Sequence[Any]) -> bool:
-    return len(labels) > 2 and all(type(x) in (int, float) and math.isfinite(x) for x in labels)
+    """Return whether `labels` are ascending numbers, which a line chart can join."""
+    are_numbers = all(type(x) in (int, float) and math.isfinite(x) for x in labels)
+    return len(labels) > 2 and are_numbers and list(labels) == sorted(labels)
 
 
 def create_series(model: FittedModel, name: str, effects: Sequence[Effect | None]) -> Series:
@@ -133,6 +136,9 @@ def _create_effect_scale(model: FittedModel, series: Sequence[Series]) -> Scale:
 def _describe_main_effect(model: FittedModel, axis: Axis, exposure_name: str) -> Card:
     base, name = {axis.name: axis.base}, get_effect_name(model)
     note = describe_conditions(base, model.list_held_values([axis.name]))
+    factors = [x.name for x in model.design.factors if axis.name in list_columns(x.expression)]
+    if axis.is_numeric and factors:
+        note += f"; without {', '.join(factors)}, charted separately"
     effects = model.compute_effects([{axis.name: value} for value in axis.values], base)
     if len(effects) > MAXIMUM_UNSORTED_LEVEL_COUNT and not is_ordered(axis.values):
         order = np.argsort([-effect.estimate for effect in effects], kind="stable")
@@ -167,8 +173,13 @@ def _list_series_values(axis: Axis) -> Sequence[Any]:
     """Return a factor's levels, or a low, the typical and a high value of a numeric column."""
     if not axis.is_numeric:
         return axis.values
-    cumulative = np.cumsum(axis.exposures or [1.0] * len(axis.values))
-    indices = np.searchsorted(cumulative, [0.1 * cumulative[-1], 0.9 * cumulative[-1]])
+    if axis.exposures:
+        cumulative = np.cumsum(axis.exposures)
+        indices = np.searchsorted(cumulative, [0.1 * cumulative[-1], 0.9 * cumulative[-1]])
+    else:  # halfway to the nearer end, since the farther one may be an outlier
+        middle, last = axis.values.index(axis.typical), len(axis.values) - 1
+        step = max(min(middle, last - middle) // 2, 1)
+        indices = np.clip([middle - step, middle + step], 0, last)
     return sorted({axis.typical, *(axis.values[index] for index in indices)})
 
 

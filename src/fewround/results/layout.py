@@ -17,6 +17,11 @@ class Table:
     def has_long_labels(self) -> bool:
         return any(len(row[0]) > MAXIMUM_SHORT_LABEL_LENGTH for row in self.rows)
 
+    def list_number_widths(self) -> list[int]:
+        """Return about the pixels that each numeric column needs, with its padding."""
+        columns = list(zip(*self.rows, strict=True))[self.text_column_count :]
+        return [max(58, round(7.3 * max(map(len, cells))) + 12) for cells in columns]
+
 
 @dataclass(frozen=True)
 class Card:

@@ -1,0 +1,64 @@
+# The report: effects from the design, and charts in percentages
+
+## The problem
+
+On freMTPL2 the report showed wrong numbers beside right coefficients. Curves were evaluated at the
+lower edges of an evaluation's 12 bands and evenly spaced: "DrivAge 18" had an exposure of 31,745
+where age 18 has 211, and BonusMalus stopped at 84 of 230. A main effect with an interaction was its
+coefficient, so the effect at zero of the other column. Charts had a fixed `viewBox`, so text shrank
+with the screen, and a margin of 52 pixels cut 1,210,000 to 210,000.
+
+## Effects
+
+Every chart is now a difference of two design rows, with the variance from the same row. Main
+effects, curves, interactions, comparisons and per-value tables share that one computation, and a
+new basis needs no code here. The tests compare it with ratios of `predict`.
+
+The design has the extremes of its variables, such as `log(Density)`, but not of their columns.
+
+| Source of a column's range | Outcome |
+|---|---|
+| Probe the raw column while binding | Not built. It adds work to every fit, would refuse the nulls that `fillna` allows, and stored fits lack it |
+| The evaluation alone | The earlier design. A file alone has no curve, and a holdout has another range |
+| Invert a monotonic variable numerically | Chosen, with an evaluation of the fitted rows taking precedence |
+
+The inversion failed twice at first: `1 / x` is not monotonic across its pole, and `sqrt(x - 50)`
+has its minimum at the edge of its domain, which the grid must contain to the last bit. It cannot
+give a range for `abs(x)` or `x ** 2` alone. A basis without a monotonic column needs its range
+stated in the design.
+
+Workers already returned 256 bins per column, which the coordinator merged into 12 bands. The
+evaluation now keeps the bins' exposure, with no further pass, and not their responses.
+
+Without exposures, the series of a numeric interaction were first at 10% and 90% of the range. That
+drew VehAge 90 against BonusMalus 230, a relativity of 15,700 that no policy is near. They are now
+halfway to the nearer end.
+
+## Charts
+
+| Option | Figures | Outcome |
+|---|---|---|
+| matplotlib SVG | 1.0 s to import; 0.15 s for 12 levels and 2.2 s and 266 kB for 300, on a shared machine | Rejected: a fixed size, so text shrinks at 390 pixels, and no page breaks within a chart |
+| Vega-Lite or Plotly | Not measured | Rejected: the page would need scripts, which its content security policy forbids |
+| SVG in percentages, and factors as table rows | A whole page: 0.03 s for 53 parameters, and 0.2 to 0.3 s for 364 with an evaluation. Release 0.2.0 took 0.01 s and 0.1 to 0.16 s | Chosen |
+
+A factor's chart is a column of its table. Labels wrap and are never shortened, the axis repeats on
+each printed page, and a narrow card puts the marks under the numbers. What failed on the way:
+
+- One breakpoint for all tables. Totals in the billions overflowed an A4 page, so each table now
+  states the width that it needs.
+- A gradient to `transparent` for exposure bars, which has a black edge in PDF.
+
+Tables stand after their `details` element and not within it, since closed content is not printed.
+
+## Rating tables
+
+Rows per value could not be added to the default output: a program that multiplies one row of each
+table, as documented, would count each curve twice. They are also inexact between the values of a
+continuous column. `--per-value` therefore replaces the terms on request.
+
+## Outputs
+
+One check in the dispatcher compares `--output` with every other word of the command, by inode. It
+reads the words because `--start fit.json` is a job id after parsing. It also refuses
+`--start fit.json --output fit.json`, where a refusal would replace the last good fit.
