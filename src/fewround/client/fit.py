@@ -102,8 +102,9 @@ class Fit:
     def predict(self, frame: Any) -> pd.Series[float]:
         """Return the mean response of each row, with the model's exposure and offset columns.
 
-        `frame` is a pandas frame, whose index the result keeps, an Arrow table, a dictionary of
-        columns, or one row. An unknown level without a fallback raises `RefusalError`.
+        `frame` is a pandas frame, whose index the result keeps, a Polars frame, an Arrow table,
+        a dictionary of columns, or one row. An unknown level without a fallback raises
+        `RefusalError`.
         """
         import pandas as pd
 

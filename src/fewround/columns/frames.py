@@ -10,10 +10,12 @@ from fewround.errors import RefusalError
 
 
 def convert_frame(frame: Any, column_names: Collection[str]) -> pa.Table:
-    """Convert an Arrow stream, such as a Polars frame, or whatever `pandas.DataFrame` accepts.
+    """Convert a Polars frame, an Arrow stream, or whatever `pandas.DataFrame` accepts.
 
-    Columns outside `column_names` may have any content. Only their names are certain to be kept.
+    Columns outside `column_names` may have any content. They need not be kept.
     """
+    if hasattr(frame, "collect_schema") and hasattr(frame, "lazy"):
+        frame = _collect_polars_frame(frame, column_names)
     if hasattr(frame, "__arrow_c_stream__") and not isinstance(frame, pd.DataFrame | pd.Series):
         table = frame if isinstance(frame, pa.Table) else pa.table(frame)
         _check_unique_names(table.column_names, column_names)
@@ -26,6 +28,13 @@ def convert_frame(frame: Any, column_names: Collection[str]) -> pa.Table:
         for name in frame.columns
     }
     return pa.table({"": unused} | columns)
+
+
+def _collect_polars_frame(frame: Any, column_names: Collection[str]) -> Any:
+    """Leave out the unused columns, whose types Arrow may lack, unless a used one is missing."""
+    if column_names and set(column_names) <= set(frame.collect_schema()):
+        frame = frame.select(list(column_names))
+    return frame.lazy().collect()
 
 
 def _check_unique_names(names: Iterable[str], used_names: Collection[str]) -> None:
