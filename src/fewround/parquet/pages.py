@@ -203,11 +203,13 @@ def _gather_checked(
     entries: NDArray[Any], indices: Bytes, index_size: int, output: NDArray[Any]
 ) -> bool:
     wide_indices = indices[: len(indices) & -4].view(np.uint32)
+    largest_index = np.uint32(0)
+    for row in range(len(output)):  # a separate loop is vectorized
+        largest_index = max(largest_index, wide_indices[row] if index_size == 4 else indices[row])
+    if len(output) and largest_index >= len(entries):
+        return False
     for row in range(len(output)):
-        index = wide_indices[row] if index_size == 4 else indices[row]
-        if index >= len(entries):
-            return False
-        output[row] = entries[index]
+        output[row] = entries[wide_indices[row] if index_size == 4 else indices[row]]
     return True
 
 
