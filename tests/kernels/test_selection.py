@@ -3,13 +3,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from fewround.columns.operations import can_be_zero, find_nonzero_rows
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
-from fewround.kernels.selection import (
-    can_be_zero,
-    concatenate_batches,
-    find_nonzero_rows,
-    select_rows,
-)
+from fewround.kernels.selection import concatenate_batches, select_rows
 from fewround.model.design import EncodedBatch
 from fewround.model.families import FAMILIES_BY_NAME
 from fewround.protocol.rows import Column

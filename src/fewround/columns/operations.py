@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fewround.columns.row_loops import find_used_entries, gather_entries
+from fewround.columns.row_loops import find_true_indices, find_used_entries, gather_entries
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.rows import Column
 
@@ -16,6 +16,8 @@ NUMERIC_KINDS = ("integer", "float", "boolean")
 TIME_KINDS = ("date", "timestamp")
 
 _MAXIMUM_DENSE_RANGE = 2**16
+
+RowIndices = NDArray[np.uint32]
 
 
 def get_entries(column: Column) -> NDArray[Any]:
@@ -60,6 +62,27 @@ def mark_nan_as_null(column: Column) -> Column:
     rows = expand_entries(column, np.isnan(entries))
     nulls = rows if column.nulls is None else rows | column.nulls
     return replace(column, nulls=nulls if nulls.any() else None, is_dictionary_exact=False)
+
+
+def can_be_zero(column: Column | None) -> bool:
+    """Return False if `column`, which has no negative value, is absent or has no zero."""
+    if column is None:
+        return False
+    # An entry that no row uses may be NaN, which makes the minimum NaN.
+    return not (column.bounds[0] if column.bounds else get_entries(column).min()) > 0
+
+
+def mark_other_rows(column: Column, value: float) -> NDArray[np.bool_]:
+    """Return which rows do not equal `value`."""
+    is_other = get_entries(column) != value
+    if column.dictionary is not None and len(matches := np.flatnonzero(~is_other).tolist()) == 1:
+        return np.asarray(column.values != matches[0])
+    return expand_entries(column, is_other)
+
+
+def find_nonzero_rows(column: Column) -> RowIndices:
+    """Return the ascending indices of the rows whose value is not zero."""
+    return find_true_indices(mark_other_rows(column, 0))
 
 
 def select_rows(column: Column, row_indices: NDArray[np.integer[Any]]) -> Column:

@@ -5,8 +5,12 @@ from typing import Any
 
 import numpy as np
 
-from fewround.columns.operations import get_float_values, select_rows
-from fewround.kernels.selection import can_be_zero, find_nonzero_rows
+from fewround.columns.operations import (
+    can_be_zero,
+    find_nonzero_rows,
+    get_float_values,
+    select_rows,
+)
 from fewround.model.design import EncodedBatch
 from fewround.model.families import Family
 from fewround.protocol.aggregate import FloatArray

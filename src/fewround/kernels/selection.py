@@ -8,32 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.columns import operations as columns
-from fewround.columns.row_loops import find_true_indices
 from fewround.model.design import EncodedBatch
 from fewround.protocol.rows import Column
-
-RowIndices = NDArray[np.uint32]
-
-
-def can_be_zero(column: Column | None) -> bool:
-    """Return False if `column`, which has no negative value, is absent or has no zero."""
-    if column is None:
-        return False
-    # An entry that no row uses may be NaN, which makes the minimum NaN.
-    return not (column.bounds[0] if column.bounds else columns.get_entries(column).min()) > 0
-
-
-def mark_other_rows(column: Column, value: float) -> NDArray[np.bool_]:
-    """Return which rows do not equal `value`."""
-    is_other = columns.get_entries(column) != value
-    if column.dictionary is not None and len(matches := np.flatnonzero(~is_other).tolist()) == 1:
-        return np.asarray(column.values != matches[0])
-    return columns.expand_entries(column, is_other)
-
-
-def find_nonzero_rows(column: Column) -> RowIndices:
-    """Return the ascending indices of the rows whose value is not zero."""
-    return find_true_indices(mark_other_rows(column, 0))
 
 
 def select_rows(batch: EncodedBatch, indices: NDArray[Any]) -> EncodedBatch:

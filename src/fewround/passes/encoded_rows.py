@@ -7,8 +7,7 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
-from fewround.columns.operations import get_values
-from fewround.kernels.selection import can_be_zero
+from fewround.columns.operations import can_be_zero, get_values
 from fewround.kernels.sums import Sums, compute_gradient, compute_sums
 from fewround.model.design import Design, EncodedBatch, Term
 from fewround.model.families import FAMILIES_BY_NAME, Family

@@ -6,9 +6,8 @@ A rare level has the largest standard error, so its sampling error would dominat
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.columns.operations import get_values
+from fewround.columns.operations import RowIndices, get_values
 from fewround.columns.row_loops import find_true_indices, gather_entries
-from fewround.kernels.selection import RowIndices
 from fewround.model.design import Design, EncodedBatch
 from fewround.protocol.rows import Column
 

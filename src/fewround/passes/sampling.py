@@ -12,9 +12,9 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from fewround.columns.operations import get_values
+from fewround.columns.operations import RowIndices, get_values, mark_other_rows
 from fewround.columns.row_loops import find_true_indices, gather_entries
-from fewround.kernels.selection import RowIndices, concatenate_batches, mark_other_rows, select_rows
+from fewround.kernels.selection import concatenate_batches, select_rows
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.families import Family, get_family
 from fewround.passes.contract import DesignRequest
