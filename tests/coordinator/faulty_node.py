@@ -32,13 +32,13 @@ async def pause_and_run_task(runner, task):
     return await run_task(runner, task)
 
 
-def spin_and_compute(runner, request, rows, entry):
-    while read_fault("spin_at_priority") == -entry.rank[0]:
+def spin_and_compute(runner, request, rows, cache):
+    while read_fault("spin_at_priority") == -rows.entry.rank[0]:
         rows.check_interrupt()
         deadline = time.monotonic() + 0.05
         while time.monotonic() < deadline:
             pass
-    return compute(runner, request, rows, entry)
+    return compute(runner, request, rows, cache)
 
 
 def create_reserve_unless_full(store):

@@ -69,7 +69,7 @@ def test_model_file_and_every_job_option_reach_the_fit(cluster, tmp_path):
     "model",
     [
         {"family": "tweedie", "power": 1.5, "weights": "exposure"},
-        {"family": "negative_binomial", "shape": 2, "offset": "exposure"},
+        {"family": "negative_binomial", "shape": 2, "offset": "band"},
     ],
 )
 def test_family_options(cluster, model):
