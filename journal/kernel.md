@@ -93,8 +93,8 @@ Large tables cost more to clear and expand. At 1,000 rows, limits of 24, 48 and 
 124 and 159 µs; at 4,000 rows 200, 164 and 237; at 16,000 rows 661, 487 and 440.
 `choose_cell_limit` follows these figures.
 
-Numba's cache ignores edits to inlined functions in other files, so a kernel's cache name has a
-hash of the package's sources and of the families.
+Numba's cache ignores edits to inlined functions in other files, so a kernel's cache name had a
+hash of the package's sources and of the families. `compilation.md` describes what replaced it.
 
 ## Result of the first design
 
