@@ -49,6 +49,7 @@ def list_cards(fit):
         ("I(1 / density)", "density"),
         ("sqrt(bonus - 50)", "bonus"),
         ("poly(log(density), 2)", "density"),
+        ("log(100 - age)", "age"),
         ("fuel:discount", "discount"),
     ],
 )
@@ -144,3 +145,10 @@ def test_tables_refuse_the_exposure_of_a_holdout(deployment):
 def test_curve_names_the_factors_of_its_column_that_it_omits(policies):
     cards = list_cards(Fit(fit_locally(policies, "claims ~ age + cut(age, [0, 25, inf])")))
     assert "without cut(age, [0, 25, inf])" in cards["age"].note
+
+
+def test_indicator_is_held_at_a_value_that_rows_have(policies):
+    frame = policies.assign(is_urban=policies.density > 200)
+    cards = list_cards(Fit(fit_locally(frame, "claims ~ age * is_urban")))
+    assert cards["age"].note.endswith("at is_urban = 1")
+    assert [series.name for series in cards["age × is_urban"].line_chart.series] == ["0", "1"]

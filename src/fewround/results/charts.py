@@ -164,4 +164,5 @@ def format_value(value: object) -> str:
 
 
 def _transform(value: float, is_logarithmic: bool) -> float:
+    value = min(max(value, -1e300), 1e300)
     return math.log10(max(value, 1e-300)) if is_logarithmic else value

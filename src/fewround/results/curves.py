@@ -56,10 +56,23 @@ def find_column_range(design: Design, name: str) -> ColumnRange | None:
     return ColumnRange(minimum, maximum, ranges[0].typical)
 
 
-def list_round_values(minimum: float, maximum: float) -> list[float]:
-    """Return both ends and round values between them, with every integer of a short range."""
+def is_linear(design: Design, name: str) -> bool:
+    """Return whether the column `name` enters every variable as a plain factor of a product."""
+    return all(
+        power.expression.operator == "column" and power.exponent == 1
+        for variable in design.variables
+        for power in variable.powers
+        if name in list_columns(power.expression)
+    )
+
+
+def list_round_values(minimum: float, maximum: float, is_straight: bool) -> list[float]:
+    """Return both ends and round values between them.
+
+    Between integer ends they are integers, unless a bent curve would have too few points.
+    """
     step = choose_step((maximum - minimum) / MAXIMUM_STEP_COUNT)
-    if minimum % 1 == maximum % 1 == 0 and maximum - minimum >= 5:
+    if minimum % 1 == maximum % 1 == 0 and (is_straight or maximum - minimum >= 5):
         step = max(step, 1.0)
     indices = range(math.ceil(minimum / step), math.floor(maximum / step) + 1)
     values = {float(f"{index * step:.14g}") for index in indices}
@@ -94,10 +107,11 @@ def _invert_variable(variable: Variable, name: str) -> ColumnRange | None:
 
     try:
         grid = _SEARCH_GRID if is_defined(np.zeros(1))[0] else _MAGNITUDES  # such as 1 / x
-        grid = np.union1d(grid, [_find_threshold(is_defined, grid)])  # such as sqrt(x - 18)
+        lower_edge = _find_threshold(is_defined, grid)  # of the domain, as of sqrt(x - 18)
+        upper_edge = -_find_threshold(lambda points: is_defined(-points), -grid[::-1])
     except EvaluationError:  # such as lookup(), or a function of text or of a date
         return None
-    grid = grid[np.isfinite(grid)]
+    grid = np.union1d(grid, [x for x in (lower_edge, upper_edge) if math.isfinite(x)])
     grid = grid[is_defined(grid)]
     if len(grid) < 2:
         return None
@@ -117,7 +131,7 @@ def _invert_variable(variable: Variable, name: str) -> ColumnRange | None:
     if not np.all(np.diff(evaluate_increasing(points)) >= -1e-12 * (high - low)):
         return None
     typical = _find_threshold(lambda points: evaluate_increasing(points) >= center, grid)
-    return ColumnRange(minimum, maximum, typical)
+    return ColumnRange(math.nextafter(minimum, -math.inf), maximum, typical)
 
 
 def _find_threshold(is_above: Callable[[FloatArray], NDArray[np.bool_]], grid: FloatArray) -> float:

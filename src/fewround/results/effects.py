@@ -15,7 +15,12 @@ from fewround.model.design import Factor, Term, Variable
 from fewround.model.saved import load_model
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import EvaluationResult, FitResult, GroupTable
-from fewround.results.curves import evaluate_variable, find_column_range, list_round_values
+from fewround.results.curves import (
+    evaluate_variable,
+    find_column_range,
+    is_linear,
+    list_round_values,
+)
 
 Point = Mapping[str, Any]  # a value for each axis, by name
 
@@ -141,7 +146,10 @@ class FittedModel:
         ]
 
     def _is_curve(self, variable: Variable) -> bool:
-        axes = [self.axes.get(name) for name in list_columns(variable.expression)]
+        names = list_columns(variable.expression)
+        if set(names) != set(list_columns(*(power.expression for power in variable.powers))):
+            return False  # a damaged design
+        axes = [self.axes.get(name) for name in names]
         if not axes or not all(axis and axis.is_numeric for axis in axes):
             return False
         size = max(len(axis.values) for axis in axes if axis)
@@ -156,7 +164,7 @@ class FittedModel:
         pairs: list[tuple[Any, float]] = []
         if table and table.kind == "levels":
             pairs = [(x.label, x.exposure) for x in table.groups]
-            pairs = sorted(pair for pair in pairs if type(pair[0]) is int)
+            pairs = sorted((int(label), size) for label, size in pairs if isinstance(label, int))
         elif table and (histogram := table.histogram):
             is_discrete = histogram.is_discrete
             pairs = list(zip(histogram.values, histogram.exposures, strict=False))
@@ -166,7 +174,7 @@ class FittedModel:
             return Axis(name, values, median, median, exposures, True, is_discrete)
         if (fitted := find_column_range(self.design, name)) is None:
             return None
-        grid = list_round_values(fitted.minimum, fitted.maximum)
+        grid = list_round_values(fitted.minimum, fitted.maximum, is_linear(self.design, name))
         typical = min(grid, key=lambda value: abs(value - fitted.typical))
         return Axis(name, grid, typical, typical, None, True, False)
 
