@@ -100,7 +100,7 @@ class CellBlock(RowBlock):
             result.sample_row_count *= scale
             result.evaluated_row_count *= scale
         elif isinstance(request, SummaryRequest):
-            result.informative_row_count = result.observation_count = self.row_count
+            result.informative_row_count = self.row_count
         return pack_result(result)
 
 

@@ -8,7 +8,7 @@ import pytest
 from fewround import Fit
 from fewround.store.revision_file import RevisionFile
 from tests.support.cluster import run_cluster, run_command
-from tests.support.fixtures import FORMAT_1, get_result_path, read_result
+from tests.support.fixtures import FAMILY_FITS, FORMAT_1, get_result_path, read_result
 
 EXPECTED_DATASET = json.loads((FORMAT_1 / "expected/dataset.json").read_bytes())
 UNFINISHED_JOB_ID = (FORMAT_1 / "expected/unfinished-job.txt").read_text().strip()
@@ -82,9 +82,14 @@ def test_stored_fit_starts_another(cluster):
     assert_same_estimates(fit, "poisson")
 
 
-def test_stored_fit_recomputes_and_evaluates(cluster):
-    fit, expected = Fit.load(get_result_path("poisson")), read_result("evaluation")
+@pytest.mark.parametrize("name", FAMILY_FITS)
+def test_stored_fit_recomputes(cluster, name):
+    fit = Fit.load(get_result_path(name))
     assert fit.verify(cluster.client.recompute(fit)) == []
+
+
+def test_stored_fit_evaluates(cluster):
+    fit, expected = Fit.load(get_result_path("poisson")), read_result("evaluation")
     evaluation = cluster.client.evaluate(fit, where="hash(policy_id) % 5 == 0", by=["garage"])
     for key in ("row_count", "actual", "expected", "deviance", "gini"):
         assert evaluation[key] == pytest.approx(expected[key], rel=1e-9)

@@ -66,8 +66,7 @@ def test_figures_of_fremtpl_match_statsmodels(family):
 
 
 def check_figures(frame, blocks, formula, family, **roles):
-    scale = "X2" if family == "negative_binomial" else None
-    expected, term_indices = fit_statsmodels(frame, formula, family, scale=scale, **roles)
+    expected, term_indices = fit_statsmodels(frame, formula, family, **roles)
 
     result = fit_blocks(blocks, formula, family, options=FitOptions(tolerance=1e-5), **roles)
 
@@ -93,11 +92,15 @@ def check_figures(frame, blocks, formula, family, **roles):
     assert result["pearson_chi2"] == pytest.approx(expected.pearson_chi2, rel=1e-4)
     assert result["dispersion"] == pytest.approx(expected.scale, rel=1e-4)
     assert result["residual_degrees_of_freedom"] == expected.df_resid
-    # The likelihood of a negative binomial has no dispersion, so it is that of the default scale.
-    likelihood_fit = fit_statsmodels(frame, formula, family, **roles)[0] if scale else expected
-    assert result["log_likelihood"] == pytest.approx(likelihood_fit.llf, rel=1e-5)
-    assert result["aic"] == pytest.approx(likelihood_fit.aic, rel=1e-5)
-    assert result["bic"] == pytest.approx(likelihood_fit.bic_llf, rel=1e-5)
+    scale = result["likelihood_dispersion"]
+    log_likelihood = expected.model.loglike(expected.params, scale=scale)
+    assert result["log_likelihood"] == pytest.approx(log_likelihood, rel=1e-7)
+    for field, penalty in (("aic", 2), ("bic", np.log(len(frame)))):
+        criterion = penalty * len(expected.params) - 2 * log_likelihood
+        assert result[field] == pytest.approx(criterion, rel=1e-7)
+    weights = expected.model.var_weights
+    ratio = (weights @ expected.model.endog) / (weights @ expected.mu)
+    assert result["actual_over_expected"] == pytest.approx(ratio, rel=1e-6)
     assert [test["term"] for test in result["term_tests"]][1:] == list(map(str, term_indices))[1:]
     for test, indices in zip(result["term_tests"], term_indices.values(), strict=True):
         wald = expected.wald_test(np.eye(len(expected.params))[indices], scalar=True)
@@ -118,12 +121,12 @@ def test_quasi_poisson_scales_standard_errors_only():
     assert result["log_likelihood"] == pytest.approx(fit_blocks([frame])["log_likelihood"])
 
 
-@pytest.mark.filterwarnings("ignore::RuntimeWarning")  # statsmodels divides by the weights
 @pytest.mark.parametrize("family", ["poisson", "gamma", "tweedie", "gaussian"])
-def test_rows_with_zero_weight_are_observations_as_in_statsmodels(family):
+def test_rows_with_zero_weight_are_not_observations(family):
     frame = create_frame(family)
     frame.loc[::4, "w"] = 0.0
-    expected, _ = fit_statsmodels(frame, FORMULA, family, weights="w", scale="X2")
+    observations = frame[frame.w > 0]
+    expected, _ = fit_statsmodels(observations, FORMULA, family, weights="w", scale="X2")
 
     result = fit_blocks(split_rows(frame), family=family, weights="w", dispersion="pearson")
 
@@ -131,7 +134,7 @@ def test_rows_with_zero_weight_are_observations_as_in_statsmodels(family):
     assert result["dispersion"] == pytest.approx(expected.scale, rel=1e-3)
     assert get_values(result, "standard_error") == pytest.approx(expected.bse.to_numpy(), rel=0.01)
     penalty = result["bic"] + 2 * result["log_likelihood"]
-    assert penalty == pytest.approx(np.log(len(frame)) * len(expected.params))
+    assert penalty == pytest.approx(np.log(len(observations)) * len(expected.params))
 
 
 @pytest.mark.parametrize("weight", [0.0, 1.0])

@@ -74,11 +74,11 @@ def test_oracle_and_log_likelihood_match_statsmodels(name):
     null_model = smf.glm("y ~ 1", frame, family=REFERENCE_FAMILIES[name], **options)
     assert actual.null_deviance == pytest.approx(null_model.fit().deviance)
 
-    dispersion = family.get_likelihood_dispersion(actual.deviance, 600, actual.dispersion)
+    dispersion = 0.7 if family.has_dispersion_parameter else 1.0
     batches = [create_batch(response=frame.y, weights=frame.w)]
     saturated = compute_saturated_log_likelihood(family, dispersion, batches)
-    log_likelihood = family.compute_log_likelihood(actual.deviance, saturated, dispersion)
-    assert log_likelihood == pytest.approx(model.fit(tol=1e-13).llf)
+    log_likelihood = saturated - actual.deviance / (2 * dispersion)
+    assert log_likelihood == pytest.approx(model.loglike(expected.params, scale=dispersion))
 
 
 @for_each_family

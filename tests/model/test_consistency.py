@@ -1,10 +1,12 @@
 """Models that could be fitted, but are not the models that their users meant."""
 
+import numpy as np
 import pytest
 
 from fewround.errors import RefusalError
 from fewround.model.formula import check_specification
 from fewround.protocol.specification import ModelSpecification
+from tests.support.fits import create_policies, fit_locally
 
 
 def check_model(formula, **settings):
@@ -58,3 +60,19 @@ def test_r_function_with_a_keyword_gets_its_own_hint(term, hint):
         check_model(f"y ~ {term}")
     assert hint in str(raised.value)
     assert "keyword" not in str(raised.value)
+
+
+def test_offset_column_that_holds_the_log_exposure_is_refused():
+    frame = create_policies(600)
+    frame["o"] = np.log(frame.exposure).round(4)
+    frame.loc[frame.index[frame.claims == 0][:3], "exposure"] = 0.0
+    with pytest.raises(RefusalError, match="adds it a second time"):
+        fit_locally(frame, "claims ~ age", exposure="exposure", offset="o")
+    assert fit_locally(frame.assign(e=1.0, o=0.0), "claims ~ age", exposure="e", offset="o")
+
+
+def test_removed_term_must_name_a_column():
+    frame = create_policies(600)
+    with pytest.raises(RefusalError, match="no column 'band'"):
+        fit_locally(frame, "claims ~ age-band")
+    assert len(fit_locally(frame, "claims ~ age - channel")["coefficients"]) == 2

@@ -86,6 +86,20 @@ def test_inconsistent_design_is_refused_before_it_reaches_a_worker(policies):
             next(recompute_fit(damaged))
 
 
+def test_rows_with_zero_weight_are_not_observations(policies):
+    frame = policies.assign(weight=policies.index % 2)
+    fit = fit_family(frame, "gamma", "age")
+    result = run_program(recompute_fit(fit), split_frame(frame))
+    assert result["dispersion"] == pytest.approx(fit["dispersion"], rel=1e-3)
+
+
+def test_family_without_formulas_is_refused(policies):
+    fit = fit_family(policies, "poisson", "age")
+    fit["design"]["specification"]["family"] = "inverse_gaussian"
+    with pytest.raises(RefusalError, match="no formulas for the family 'inverse_gaussian'"):
+        next(recompute_fit(fit))
+
+
 def test_no_kernel_is_imported():
     script = "import sys, fewround.programs.recomputation; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()

@@ -116,4 +116,4 @@ def fit_statsmodels(frame, family, terms):
     columns = {names[key]: frame[name] for key, name in settings.items() if key in names}
     matrix = pd.DataFrame(model_matrix(terms, frame), dtype=float)
     model = sm.GLM(frame[response], matrix, create_statsmodels_family(family), **columns)
-    return model.fit(tol=1e-12, scale="X2" if family == "negative_binomial" else None)
+    return model.fit(tol=1e-12)

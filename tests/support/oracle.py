@@ -134,8 +134,9 @@ def fit_dense(
     (intercept,), null_sums = fit_columns(np.ones((len(frame), 1)), np.array([intercept]))
     names = list(right.columns)
     estimates, sums = fit_columns(matrix, intercept * (np.array(names) == "Intercept"))
-    is_fixed = family in ("poisson", "binomial") and dispersion is None
-    scale = 1.0 if is_fixed else sums[4] / (len(frame) - len(names))
+    default = "pearson" if family in ("gamma", "tweedie", "gaussian") else "fixed"
+    is_fixed = (dispersion or default) == "fixed"
+    scale = 1.0 if is_fixed else sums[4] / (np.count_nonzero(row_weights) - len(names))
     covariance = scale * np.linalg.inv(sums[2])
     errors = np.sqrt(np.diag(covariance))
     return DenseFit(

@@ -41,7 +41,7 @@ MODEL_OPTIONS: Options = {
     "offset": (str, "COLUMN", "added to the linear predictor"),
     "weights": (str, "COLUMN", "variance weights"),
     "where": (str, "CONDITION", "selects rows, such as 'year >= 2020'"),
-    "dispersion": (str, "pearson", "estimate the dispersion, for quasi-likelihood errors"),
+    "dispersion": (str, "pearson|fixed", "estimate the dispersion, or fix it at 1"),
 }
 MODEL_PARSERS = {key: option[0] for key, option in MODEL_OPTIONS.items()}
 JOB_OPTIONS: Options = {
@@ -54,7 +54,7 @@ JOB_OPTIONS: Options = {
     "idempotency_key": (str, "KEY", "a repeated key returns the same job"),
     "delay_timeout": (parse_finite_number, "SECONDS", "the wait for lost rows (default: 1800)"),
 }
-CHOICES: dict[str, tuple[object, ...]] = {"dispersion": ("pearson",), "order": (0, 1, 2)}
+CHOICES: dict[str, tuple[object, ...]] = {"dispersion": ("pearson", "fixed"), "order": (0, 1, 2)}
 
 
 def add_fit_arguments(parser: ArgumentParser) -> None:

@@ -56,6 +56,15 @@ def format_merged_level(merge: MergedLevel) -> str:
     )
 
 
+def format_checks(fit: FitResult) -> str:
+    """Show the figures that reveal a biased total and overdispersion."""
+    ratio, dispersion = fit.actual_over_expected, fit.pearson_dispersion
+    return (
+        f"Total actual/expected {'not available' if ratio is None else f'{ratio:.4f}'}, "
+        f"Pearson dispersion {'not available' if dispersion is None else f'{dispersion:.6g}'}"
+    )
+
+
 def format_statistics(fit: FitResult) -> str:
     manifest = fit.manifest
     drift_bound = manifest.diagnostics.drift_bound
@@ -71,6 +80,7 @@ def format_statistics(fit: FitResult) -> str:
             f"snapshot {manifest.snapshot}",
             f"Deviance {fit.deviance:,.2f} (null {fit.null_deviance:,.2f}), "
             f"dispersion {fit.dispersion:.6g}{criterion}",
+            format_checks(fit),
             f"Job {fit.job_id} took {format_count(len(manifest.rounds), 'round')} and "
             f"{manifest.finished_at - manifest.submitted_at:.2f} s; each coefficient is "
             f"within {drift_bound:.2g} standard errors of the pooled fit",

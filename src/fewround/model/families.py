@@ -239,21 +239,6 @@ class Family:
             return np.log(mean) - np.log1p(-mean)
         return np.log(mean) if self.link == "log" else mean
 
-    def compute_log_likelihood(
-        self, deviance: float, saturated_log_likelihood: float, dispersion: float
-    ) -> float:
-        """Combine the deviance with the saturated log-likelihood at the same `dispersion`."""
-        scale = dispersion if self.has_dispersion_parameter else 1.0
-        return saturated_log_likelihood - deviance / (2.0 * scale)
-
-    def get_likelihood_dispersion(
-        self, deviance: float, row_count: int, dispersion: float
-    ) -> float:
-        """Return the dispersion at which statsmodels evaluates the log-likelihood."""
-        if not self.has_dispersion_parameter:
-            return 1.0
-        return deviance / row_count if self.link == "identity" else dispersion
-
 
 FAMILIES = (
     Family(
@@ -315,6 +300,7 @@ FAMILIES = (
         saturated_function=saturate_negative_binomial,
         domain="zero or positive",
         lower_boundary=0.0,
+        has_fixed_dispersion=True,
         parameter_name="shape",
     ),
 )
@@ -349,7 +335,7 @@ def get_family(specification: ModelSpecification) -> Family:
             ["exposure"],
         )
     if specification.dispersion is not None:
-        family = replace(family, has_fixed_dispersion=specification.dispersion != "pearson")
+        family = replace(family, has_fixed_dispersion=specification.dispersion == "fixed")
     return _bind_parameter(family, specification)
 
 

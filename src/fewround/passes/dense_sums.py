@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy as np
 
+from fewround.errors import RefusalError
 from fewround.model.design import Design, EncodedBatch
 from fewround.passes.contract import DesignRequest
 from fewround.protocol.aggregate import FloatArray
@@ -23,7 +24,23 @@ TILE_ROW_COUNT = 2**11  # of one dense matrix
 
 CANONICAL_FAMILIES = ("poisson", "binomial", "gaussian")  # observed = expected information
 
+# The families whose derivatives this module has, with their links.
+_LINKS = {
+    **dict.fromkeys(["poisson", "gamma", "tweedie", "negative_binomial"], ("log",)),
+    "binomial": ("logit",),
+    "gaussian": ("identity",),
+}
+
 Entry = tuple[Any, Any]  # a term's nonzero column in each row, and its value
+
+
+def check_family_is_supported(specification: ModelSpecification) -> None:
+    if specification.link not in _LINKS.get(specification.family, ()):
+        message = (
+            f"The recomputation has no formulas for the family {specification.family!r} with the"
+            f" link {specification.link!r}. Verify the fit without recomputation."
+        )
+        raise RefusalError("invalid_model", message, ["family"])
 
 
 class _DenseMatrix:
@@ -106,7 +123,7 @@ class DenseSumsRequest(DesignRequest[DenseSums], frozen=True):
             self.design.specification, response, predictor
         )
         sums.row_count += len(weights)
-        sums.observation_count += int(np.count_nonzero(exposure))
+        sums.observation_count += int(np.count_nonzero(weights))
         sums.deviance += weights @ deviance
         sums.pearson += weights @ pearson
         if sums.expected is not None:
@@ -177,8 +194,11 @@ def _evaluate_log_link(
         fitted = mean / variance * (y / (1 - power) - mean / (2 - power))
         return variance, power, 2 * (saturated - fitted)
     if (shape := specification.shape) is not None:
-        deviance = 2 * (_weigh_log_ratio(y, mean) - _weigh_log_ratio(y + shape, mean + shape))
+        excess = (y - mean) / (mean + shape)  # the ratio of the shifted values, minus 1
+        log_ratio = np.where(excess > -0.5, np.log1p(excess), np.log((y + shape) / (mean + shape)))
+        deviance = 2 * (_weigh_log_ratio(y, mean) - (y + shape) * log_ratio)
         return mean + mean * mean / shape, 1 + mean / (mean + shape), deviance
+    assert specification.family == "poisson"
     return mean, 1.0, 2 * (_weigh_log_ratio(y, mean) - y + mean)
 
 

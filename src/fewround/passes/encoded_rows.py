@@ -37,11 +37,6 @@ def find_informative_rows(batch: EncodedBatch) -> NDArray[np.bool_]:
 def count_informative_rows(batch: EncodedBatch) -> int:
     if can_be_zero(batch.weights):
         return int(np.count_nonzero(find_informative_rows(batch)))
-    return count_observations(batch)
-
-
-def count_observations(batch: EncodedBatch) -> int:
-    """Return the number of rows without a zero exposure. As in statsmodels, zero weights count."""
     if batch.exposure is not None and can_be_zero(batch.exposure):
         return int(np.count_nonzero(get_values(batch.exposure)))
     return batch.row_count

@@ -1,30 +1,68 @@
-"""The part of the log-likelihood that depends on the dispersion."""
+"""The sums that follow the last round: the likelihood by dispersion, and the fitted total."""
 
-import math
 from dataclasses import dataclass
 
-from fewround.kernels.likelihood import compute_saturated_log_likelihood
+import numpy as np
+
+from fewround.columns.operations import get_float_values
+from fewround.kernels.predictor import compute_predictor
 from fewround.model.design import EncodedBatch
-from fewround.model.families import get_family
+from fewround.model.dispersion_grid import sum_on_grid, transform_rows
+from fewround.model.families import Family, get_family
 from fewround.passes.contract import DesignRequest
+from fewround.passes.encoded_rows import find_sides
+from fewround.protocol.aggregate import FloatArray
 
 
 @dataclass(slots=True)
 class LikelihoodResult:
-    saturated_log_likelihood: float = 0.0
-    overflow_count: int = 0  # the batches whose sum is not finite
+    saturated_log_likelihoods: FloatArray  # at each dispersion of the grid
+    interpolation_errors: FloatArray
+    overflow_count: int = 0  # the batches whose log-likelihoods are not all finite
+    actual: float = 0.0  # Σ weight * response
+    expected: float = 0.0  # Σ weight * mean
 
 
 class LikelihoodRequest(DesignRequest[LikelihoodResult], frozen=True):
-    dispersion: float
+    grid_start: int  # the first index on the grid of `model.dispersion_grid`
+    grid_length: int  # 0 omits the log-likelihoods
+    estimate: FloatArray | None  # None omits the totals
 
     def create_result(self) -> LikelihoodResult:
-        return LikelihoodResult()
+        return LikelihoodResult(np.zeros(self.grid_length), np.zeros(self.grid_length))
 
     def add_batch(self, result: LikelihoodResult, batch: EncodedBatch) -> None:
-        family = get_family(self.design.specification)
-        total = compute_saturated_log_likelihood(family, self.dispersion, [batch])
-        if math.isfinite(total):
-            result.saturated_log_likelihood += total
+        family, response = get_family(self.design.specification), get_float_values(batch.response)
+        weights = None if batch.weights is None else get_float_values(batch.weights)
+        if self.estimate is not None:
+            means = family.compute_mean(compute_predictor(self.design, self.estimate, batch))
+            if weights is None:
+                result.actual += float(response.sum())
+                result.expected += float(means.sum())
+            else:  # the mean of a row with zero weight may be infinite
+                result.actual += float((weights * response).sum())
+                result.expected += float((weights * means).sum(where=weights > 0))
+        if self.grid_length:
+            # A response at the lower boundary has probability 1 in the saturated model.
+            is_counted = find_sides(family, batch)[0]
+            if not is_counted.all():
+                rows = np.flatnonzero(is_counted)
+                response, weights = response[rows], None if weights is None else weights[rows]
+            if len(response):
+                self._add_likelihoods(result, family, response, weights)
+
+    def _add_likelihoods(
+        self,
+        result: LikelihoodResult,
+        family: Family,
+        response: FloatArray,
+        weights: FloatArray | None,
+    ) -> None:
+        positions, constant = transform_rows(family, response, weights)
+        indices = range(self.grid_start, self.grid_start + self.grid_length)
+        sums, errors = sum_on_grid(family, positions, indices)
+        if np.isfinite(sums + errors).all():
+            result.saturated_log_likelihoods += sums + constant
+            result.interpolation_errors += errors
         else:
             result.overflow_count += 1

@@ -17,7 +17,6 @@ from fewround.passes.encoded_rows import (
     compute_column_sums,
     compute_cross_products,
     count_informative_rows,
-    count_observations,
     count_sides,
     find_sides,
 )
@@ -44,7 +43,6 @@ class SummaryResult:
     side_grams: FloatArray
     side_counts: FloatArray
     informative_row_count: int = 0
-    observation_count: int = 0
     saturated_log_likelihood: float = 0.0
     weight_total: float = 0.0
     response_total: float = 0.0
@@ -75,7 +73,6 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
 
         def add_batch(batch: EncodedBatch) -> None:
             result.informative_row_count += count_informative_rows(batch)
-            result.observation_count += count_observations(batch)
             if not family.has_dispersion_parameter:
                 saturated = compute_saturated_log_likelihood(family, 1.0, [batch])
                 result.saturated_log_likelihood += saturated

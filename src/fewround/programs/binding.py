@@ -6,10 +6,11 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression
+from fewround.expressions.nodes import Expression, create_column, create_constant
 from fewround.model.coding import CodedTerm, code_terms
 from fewround.model.column_types import copy_column_types
-from fewround.model.design import Design, Factor, Input, Term
+from fewround.model.consistency import create_repeated_exposure_refusal
+from fewround.model.design import Design, Factor, Input, Roles, Term
 from fewround.model.formula import Component, parse_factor, parse_model, parse_where
 from fewround.passes.levels import MomentsRequest, Probe
 from fewround.programs.column_statistics import ColumnStatistics, summarize_inputs
@@ -30,6 +31,8 @@ from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.results import MergedLevel
 from fewround.protocol.specification import ModelSpecification
 
+_OFFSET_ROUNDING = 1e-3  # relative; a stored logarithm may have been rounded
+
 
 @dataclass(frozen=True, slots=True)
 class BoundDesign:
@@ -45,14 +48,19 @@ def bind_design(
     """Validate the selected rows and fix the state of every term, or take it from `frozen`.
 
     The exchange "levels" always runs. "level_totals" follows for a fallback or `most_exposure`,
-    "moments" for an orthogonal polynomial, and "ranges" for products and powers of numbers.
+    "moments" for an orthogonal polynomial, and "ranges" for products and powers of numbers,
+    and for an offset beside an exposure.
     """
     model = parse_model(specification)
     components = {component.name: component for component in model.list_components()}
     roles = copy_column_types(model.roles, frozen.roles) if frozen else model.roles
-    statistics = yield from summarize_inputs(
-        specification, roles, _list_probes(model.list_components())
-    )
+    probes = _list_probes(model.list_components())
+    probes += [  # they only check that the column exists
+        Probe(Input(f"-{name}", Expression("isnull", (create_column(name),))), "number")
+        for name in model.removed_columns
+    ]
+    statistics = yield from summarize_inputs(specification, roles, probes)
+    yield from _check_offset_values(specification, statistics.roles)
     design = Design(
         specification=specification,
         factors=(),
@@ -160,6 +168,23 @@ def _list_probes(components: Sequence[Component]) -> list[Probe]:
                 covered.add(base)
                 probes.append(Probe(Input(item.name, base), "number"))
     return probes
+
+
+def _check_offset_values(specification: ModelSpecification, roles: Roles) -> Steps[None]:
+    """Refuse an offset column that holds log(exposure), which its name does not show."""
+    if roles.exposure is None or roles.offset is None:
+        return
+    exposure, zero = roles.exposure.expression, create_constant(0)
+    logarithm = Expression("log", (exposure,))
+    difference = Expression("subtract", (roles.offset.expression, logarithm))
+    has_exposure = Expression("greater", (exposure, zero))
+    expressions = [Expression("where", (has_exposure, x, zero)) for x in (logarithm, difference)]
+    probes = [Probe(Input(roles.offset.name, item), "number") for item in expressions]
+    selection = replace(roles, response=None, exposure=None, offset=None, weights=None)
+    numbers = (yield from summarize_inputs(specification, selection, probes, "ranges")).numbers
+    size, error = (max(-numbers[x].minimum, numbers[x].maximum) for x in expressions)
+    if error < _OFFSET_ROUNDING * size:
+        raise create_repeated_exposure_refusal(roles.exposure, roles.offset)
 
 
 def _check_frozen_kinds(numeric: Sequence[Component], frozen: Design | None) -> None:

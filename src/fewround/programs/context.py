@@ -31,7 +31,7 @@ class FitContext:
 
     @property
     def residual_degrees_of_freedom(self) -> int:
-        return self.summary.observation_count - len(self.design.parameter_names)
+        return self.summary.informative_row_count - len(self.design.parameter_names)
 
     @property
     def has_estimated_dispersion(self) -> bool:

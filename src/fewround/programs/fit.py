@@ -17,7 +17,7 @@ from fewround.programs.inference import (
     compute_term_tests,
     describe_coefficients,
 )
-from fewround.programs.likelihood import compute_log_likelihood
+from fewround.programs.likelihood import assess_fit
 from fewround.programs.pilot import run_pilot
 from fewround.programs.rounds import Convergence, run_rounds
 from fewround.programs.sampling_interval import (
@@ -67,11 +67,11 @@ def fit_model(
     if pilot.get("is_first_hessian_sampled"):
         hessian_sampling = structs.replace(context.sampling, interval=pilot["sampling_interval"])
     convergence = yield from run_rounds(context, estimate, options.tolerance, hessian_sampling)
-    log_likelihood = yield from compute_log_likelihood(context, convergence.solution)
+    figures = yield from assess_fit(context, convergence.solution)
     context, solution = convergence.context, convergence.solution
     coefficients = context.transform @ solution.estimate
     aic, bic = compute_information_criteria(
-        log_likelihood, len(coefficients), context.summary.observation_count
+        figures.log_likelihood, len(coefficients), context.summary.informative_row_count
     )
     return FitResult(
         model=specification,
@@ -80,7 +80,11 @@ def fit_model(
         null_deviance=convergence.null_deviance,
         dispersion=solution.dispersion,
         pearson_chi2=solution.pearson,
-        log_likelihood=log_likelihood,
+        observation_count=context.summary.informative_row_count,
+        actual_over_expected=figures.actual_over_expected,
+        log_likelihood=figures.log_likelihood,
+        log_likelihood_error=figures.log_likelihood_error,
+        likelihood_dispersion=figures.likelihood_dispersion,
         aic=aic,
         bic=bic,
         residual_degrees_of_freedom=context.residual_degrees_of_freedom,

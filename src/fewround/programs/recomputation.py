@@ -6,8 +6,9 @@ import numpy as np
 
 from fewround.errors import RefusalError
 from fewround.model.design import get_coefficient_transform
+from fewround.model.families import get_family
 from fewround.model.saved import convert_to_working, load_model
-from fewround.passes.dense_sums import DenseSumsRequest
+from fewround.passes.dense_sums import DenseSumsRequest, check_family_is_supported
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Program, run_exchange
 from fewround.protocol.results import (
@@ -26,14 +27,14 @@ MAXIMUM_PASS_COUNT = 6
 def recompute_fit(fit: dict[str, Any]) -> Program:
     """Return the pooled estimate, standard errors and deviance, and the drift of `fit`."""
     design, reported = load_model(fit)
+    check_family_is_supported(design.specification)
     transform = get_coefficient_transform(design)
     estimate = reported
     for _ in range(MAXIMUM_PASS_COUNT):
         request = DenseSumsRequest(design, convert_to_working(design, estimate))
         sums = yield from run_exchange("recompute", request)
         dispersion = 1.0
-        specification = design.specification
-        if specification.dispersion or specification.family not in ("poisson", "binomial"):
+        if not get_family(design.specification).has_fixed_dispersion:
             dispersion = sums.pearson / max(sums.observation_count - len(reported), 1)
         working_step = _invert_information(sums.observed) @ sums.score
         covariance = _invert_information(sums.observed if sums.expected is None else sums.expected)
@@ -50,6 +51,7 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
         drift=float(drifts.max()),
         deviance=sums.deviance - float(working_step @ sums.score),
         dispersion=dispersion,
+        pearson_chi2=sums.pearson,
         coefficients=[
             RecomputedCoefficient(name=name, estimate=value, standard_error=error, drift=drift)
             for name, value, error, drift in zip(*columns, strict=True)

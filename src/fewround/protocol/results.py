@@ -154,6 +154,16 @@ class FitResult(Result, kw_only=True, tag="fit"):
     merged_levels: list[MergedLevel]
     design: dict[str, Any]  # a `Design`, which `model.saved.load_model` validates
     manifest: FitManifest
+    # None in results of 0.2.0, which estimated the dispersion by other rules (docs/results.md).
+    observation_count: Count | None = None
+    actual_over_expected: float | None = None
+    likelihood_dispersion: float | None = None
+    log_likelihood_error: float | None = None
+
+    @property
+    def pearson_dispersion(self) -> float | None:
+        degrees_of_freedom = self.residual_degrees_of_freedom
+        return self.pearson_chi2 / degrees_of_freedom if degrees_of_freedom > 0 else None
 
     def __post_init__(self) -> None:
         names = [entry.name for entry in self.coefficients]
@@ -225,6 +235,7 @@ class RecomputationResult(Result, kw_only=True, tag="recompute"):
     deviance: float
     dispersion: float
     coefficients: list[RecomputedCoefficient]
+    pearson_chi2: float | None = None
 
 
 class RefusedResult(Record, kw_only=True):

@@ -17,7 +17,7 @@ class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_field
     offset: str | None = None
     weights: str | None = None
     where: str | None = None
-    dispersion: Literal["pearson"] | None = None  # "pearson" gives quasi-likelihood errors
+    dispersion: Literal["pearson", "fixed"] | None = None  # "fixed" is 1; None is the family's
 
 
 class FitOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

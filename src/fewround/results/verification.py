@@ -36,11 +36,26 @@ def verify_result(result: FitResult, recomputation: RecomputationResult | None =
 def measure_differences(fit: FitResult, recomputation: RecomputationResult) -> dict[str, float]:
     """Return the drift, the standard errors' largest relative error and the deviance's error."""
     pairs = list(zip(fit.coefficients, recomputation.coefficients, strict=True))
+    scale = _get_error_scale(fit, recomputation)
     return {
-        "drift": max(abs(a.estimate - b.estimate) / b.standard_error for a, b in pairs),
-        "standard_error": max(abs(a.standard_error / b.standard_error - 1) for a, b in pairs),
+        "drift": max(abs(a.estimate - b.estimate) / b.standard_error for a, b in pairs) / scale,
+        "standard_error": max(
+            abs(a.standard_error / (scale * b.standard_error) - 1) for a, b in pairs
+        ),
         "deviance": abs(fit.deviance - recomputation.deviance),
     }
+
+
+def _get_error_scale(fit: FitResult, recomputation: RecomputationResult) -> float:
+    """Return the factor that converts recomputed standard errors to the conventions of `fit`.
+
+    Release 0.2.0 counted rows with zero weight, and estimated a negative binomial's dispersion.
+    """
+    pearson, degrees_of_freedom = recomputation.pearson_chi2, fit.residual_degrees_of_freedom
+    is_former_estimate = fit.observation_count is None and fit.dispersion != 1
+    if not (is_former_estimate and pearson and degrees_of_freedom > 0):
+        return 1.0
+    return math.sqrt(pearson / degrees_of_freedom / recomputation.dispersion)
 
 
 def _check_totals(result: FitResult) -> Iterator[str]:

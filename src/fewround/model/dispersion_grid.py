@@ -1,0 +1,96 @@
+"""The saturated log-likelihood as a function of the dispersion, on a grid of its logarithm.
+
+For a variance proportional to mean**p, a row's saturated log-likelihood at the dispersion φ is
+g(u - log φ) + c, where u = log(weight) + (2 - p) log(response) and c has no φ. Each row's u is
+spread over the nearest grid nodes with the weights of polynomial interpolation. The sum over rows
+at every φ of the grid is then one correlation with a table of g, so that the special functions
+are evaluated once per node and not once per row and φ.
+"""
+
+import functools
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fewround.model.families import Family
+from fewround.protocol.aggregate import FloatArray
+
+NODE_OFFSETS = np.arange(-3, 5)  # the nodes of the polynomial for a point between 0 and 1
+NODE_COUNT = len(NODE_OFFSETS)
+# The polynomial's coefficients, in increasing degree, are this matrix times the nodes' values.
+INTERPOLATION = np.linalg.inv(np.vander(NODE_OFFSETS.astype(float), increasing=True))
+# The largest error of the polynomial, per unit of the difference of order `NODE_COUNT`.
+ERROR_FACTOR = float(np.prod(np.abs(NODE_OFFSETS - 0.5))) / math.factorial(NODE_COUNT)
+
+_TABLE_LENGTH = 256
+_MINIMUM_SPACING = 2.0**-9
+_MAXIMUM_EXPONENT = 600.0
+
+
+def get_grid_spacing(family: Family) -> float:
+    """The Tweedie density has separate peaks as the power nears 1, which need a finer grid."""
+    excess = family.parameter - 1.0 if family.parameter_name == "power" else 1.0
+    return max(excess / 16, _MINIMUM_SPACING)
+
+
+def transform_rows(
+    family: Family, response: FloatArray, weights: FloatArray | None
+) -> tuple[FloatArray, float]:
+    """Return each row's u, and the sum of c. No weight is zero, and no response at a boundary."""
+    positions = np.zeros(len(response)) if weights is None else np.log(weights)
+    if family.link == "identity":
+        return positions, 0.0
+    log_response = np.log(response)
+    if family.parameter_name == "power":
+        positions += (2.0 - family.parameter) * log_response
+    return positions, -float(log_response.sum())
+
+
+def sum_on_grid(
+    family: Family, positions: FloatArray, indices: range
+) -> tuple[FloatArray, FloatArray]:
+    """Return Σ g(u - log φ) and its error, at log φ = index * spacing for each of `indices`."""
+    scaled = positions / get_grid_spacing(family)
+    cells = np.floor(scaled)
+    first_cell = int(cells.min())
+    moments = _compute_moments((cells - first_cell).astype(np.intp), scaled - cells)
+    node_weights = np.zeros(moments.shape[1] + NODE_COUNT - 1)
+    for offset, weights in enumerate(INTERPOLATION.T @ moments):
+        node_weights[offset : offset + len(weights)] += weights
+    start = first_cell + int(NODE_OFFSETS[0]) - indices[-1]
+    table = _tabulate_range(family, start, start + len(node_weights) + len(indices))
+    sums = _correlate(table[:-1], node_weights)
+    errors = ERROR_FACTOR * _correlate(np.abs(np.diff(table, NODE_COUNT)), moments[0])
+    return sums[::-1], errors[::-1]
+
+
+def _correlate(table: FloatArray, weights: FloatArray) -> FloatArray:
+    """`np.correlate` makes a BLAS call per element, which may wait for threads each time."""
+    windows = np.lib.stride_tricks.sliding_window_view(table, len(weights))
+    return np.asarray(np.einsum("ij,j->i", windows, weights))
+
+
+def _compute_moments(cells: NDArray[np.intp], fractions: FloatArray) -> FloatArray:
+    """Return, for each degree below `NODE_COUNT`, the sum of `fractions`**degree in each cell."""
+    moments, powers = [], np.ones(len(cells))
+    for _ in range(NODE_COUNT):
+        moments.append(np.bincount(cells, powers))
+        powers *= fractions
+    return np.array(moments)
+
+
+def _tabulate_range(family: Family, start: int, stop: int) -> FloatArray:
+    first, last = start // _TABLE_LENGTH, stop // _TABLE_LENGTH
+    tables = [_compute_table(family, index) for index in range(first, last + 1)]
+    return np.concatenate(tables)[start - first * _TABLE_LENGTH :][: stop - start]
+
+
+@functools.lru_cache(maxsize=1024)
+def _compute_table(family: Family, table_index: int) -> FloatArray:
+    nodes = table_index * _TABLE_LENGTH + np.arange(_TABLE_LENGTH)
+    exponents = nodes * get_grid_spacing(family)
+    weights = np.exp(np.where(np.abs(exponents) < _MAXIMUM_EXPONENT, exponents, np.nan))
+    return np.asarray(
+        family.saturated_function(np.ones(len(nodes)), weights, 1.0, family.parameter)
+    )
