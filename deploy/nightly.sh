@@ -1,15 +1,22 @@
 #!/usr/bin/env bash
 # Commit a delivery, fit it, verify the result and publish it as OUTPUT_DIRECTORY/NIGHT.json.
 #
-#   nightly.sh DATASET MODEL.toml OUTPUT_DIRECTORY NIGHT [OPTION OF `dataset commit`]...
+#   nightly.sh DATASET MODEL.toml OUTPUT_DIRECTORY NIGHT OPTION...
 #
+# The options are those of `dataset commit`. They must include the producer's --expect-rows or
+# --files, because only the producer knows that a delivery is complete.
 # A scheduler can repeat the call after any failure. FEWROUND_CONFIG names the cluster, and
 # DESIGN_FROM, if set, the approved job or result file whose levels are kept.
 # Exit codes: 0 published, 3 refused, 2 usage, 1 anything else.
 set -euo pipefail
 
-if (($# < 4)); then
-    echo "usage: $0 DATASET MODEL.toml OUTPUT_DIRECTORY NIGHT [COMMIT_OPTION]..." >&2
+is_result_stated=false
+for option in "${@:5}"; do
+    case $option in --expect-rows | --expect-rows=* | --files | --files=*) is_result_stated=true ;; esac
+done
+if ! $is_result_stated; then
+    echo "usage: $0 DATASET MODEL.toml OUTPUT_DIRECTORY NIGHT" \
+        "(--expect-rows N | --files LIST) [COMMIT_OPTION]..." >&2
     exit 2
 fi
 dataset=$1 model=$2 output_directory=$3 night=$4
@@ -26,8 +33,11 @@ if [[ -e $result ]]; then
     exit 0
 fi
 
+# A retry, even after a later night, gets the snapshot of the earlier attempt. To commit corrected
+# files for a night that has a snapshot, pass another --idempotency-key.
+commit_key=$(printf '%s\0' "$night" "$@" | sha256sum | cut -c -32)
 exit_code=0
-changes=$(fewround dataset commit "$dataset" "$@") || exit_code=$?
+changes=$(fewround dataset commit "$dataset" --idempotency-key "nightly-$commit_key" "$@") || exit_code=$?
 echo "$changes"
 ((exit_code == 0)) || exit "$exit_code"
 snapshot=$(tail -n 1 <<<"$changes" | grep -oP '^(Committed|No change to) snapshot \K\w+')

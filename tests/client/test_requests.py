@@ -25,11 +25,15 @@ def test_numpy_scalars_and_fits_are_encoded():
 
 
 def test_commit_takes_path_objects_but_not_a_single_path(tmp_path):
-    with run_stub(lambda *_: (200, {"status": "committed"})) as stub:
+    with run_stub(lambda *_: (200, {"status": "committed", "snapshot": "s1"})) as stub:
         client = Client(write_configuration(tmp_path, stub.url))
         assert client.commit_dataset("a", files=[Path("x/0.parquet")])["status"] == "committed"
         with pytest.raises(TypeError, match="list of paths"):
             client.commit_dataset("a", files="files.txt")
+        with pytest.raises(ClientError, match="lists no path"):
+            client.commit_dataset("a", files=[])
+    _, (_, _, body) = stub.requests
+    assert (body["parent"], len(body["idempotency_key"])) == ("s1", 32)
 
 
 @pytest.mark.parametrize(

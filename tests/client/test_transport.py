@@ -58,7 +58,7 @@ def test_slow_request_on_a_healthy_leader_outlasts_the_timeout(tmp_path, monkeyp
 
     with run_stub(commit_slowly) as stub:
         client = Client(write_configuration(tmp_path, stub.url), timeout=0.01)
-        assert client.commit_dataset("claims") == {"status": "committed"}
+        assert client.commit_dataset("claims", parent="none") == {"status": "committed"}
     assert len(stub.requests) == 1
 
 

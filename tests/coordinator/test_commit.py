@@ -1,11 +1,12 @@
 """One test for each rule of `dataset commit`, through the repository."""
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
-from fewround.coordinator.datasets import commit_dataset
-from fewround.errors import RefusalError
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.datasets import FileProblem
+from fewround.store.interface import ConflictError
 from tests.support.commits import (
     COPY_OF_X,
     RESTATED_X,
@@ -14,10 +15,11 @@ from tests.support.commits import (
     X,
     Y,
     Z,
-    create_inventories,
     list_changes,
 )
 from tests.support.stores import create_file, create_piece
+
+SHORT_Z = create_file("z", "short", row_count=5)
 
 
 def test_new_files_and_new_bytes_are_ordinary(dataset):
@@ -120,22 +122,6 @@ def test_damaged_copy_at_a_committed_path(dataset):
     dataset.commit({"a": [damaged, Y], "b": [X, Y]}, "unchanged", expect_rows=11)
 
 
-def test_failed_comparison_refuses_the_commit(dataset):
-    async def compute_fingerprints(snapshot):
-        raise RefusalError("unreachable_blocks", "Worker a is silent.")
-
-    dataset.create_and_commit({"a": [X, Y]})
-    inventories = create_inventories({"a": [X, Y, create_file("merged", row_count=11)]})
-    arguments = (dataset.open_repository(), "claims", CommitRequest())
-    (obstacle,) = dataset.run(
-        commit_dataset(*arguments, inventories, compute_fingerprints)
-    ).obstacles
-    assert obstacle.code == "comparison_failed" and "Worker a is silent" in obstacle.message
-    inventories = create_inventories({"a": [X, Y, Z]})  # no equal totals, so no comparison
-    outcome = dataset.run(commit_dataset(*arguments, inventories, compute_fingerprints))
-    assert outcome.status == "committed"
-
-
 def test_remove_keeps_and_reports_files_that_all_holders_have(dataset):
     dataset.create_and_commit({"a": [X, Y]})
     assert dataset.commit({"a": [X]}, remove=("*",)).retained == ["x"]
@@ -167,7 +153,8 @@ def test_empty_files_may_have_equal_bytes(dataset):
     first, second, emptied = (create_file(path, "empty", 0) for path in ("e1", "e2", "x"))
     dataset.create_and_commit({"a": [first, second, X]})
     dataset.expect_blocks(first, second, X)
-    assert list_changes(dataset.commit({"a": [first, emptied]})) == [
+    dataset.expect_refusal("fewer_rows", {"a": [first, emptied]})
+    assert list_changes(dataset.commit({"a": [first, emptied]}, expect_rows=0)) == [
         ("removed", "e2"),
         ("replaced", "x"),
     ]
@@ -178,6 +165,11 @@ def test_empty_files_may_have_equal_bytes(dataset):
 def test_tombstoned_copies_are_reported_and_left_out(dataset):
     dataset.create_and_commit({"a": [X, Y], "b": [X, Y]})
     dataset.commit({"a": [RESTATED_X], "b": [RESTATED_X]}, remove=("y",))
+    assert dataset.expect_refusal("omitted_files", {"a": [RESTATED_X], "b": [X, Y]}).paths == (
+        "x",
+        "y",
+    )
+    dataset.commit({"a": [RESTATED_X], "b": [X, Y]}, "unchanged", expect_rows=1)
     outcome = dataset.commit({"a": [RESTATED_X], "b": [X, Y]}, "unchanged")
     assert [(block.path, block.workers) for block in outcome.tombstoned] == [
         ("x", ("b",)),
@@ -207,13 +199,122 @@ def test_unexpected_row_count(dataset):
     assert "100 rows" in obstacle.message
 
 
+def test_delayed_commit_never_undoes_a_later_one(dataset):
+    first = dataset.create_and_commit({"a": [X]}).snapshot
+    second = dataset.commit({"a": [X, Y]}, parent=first).snapshot
+    delayed = {"files": ["x"], "remove": ("*",)}
+    for parent in (first, "none"):
+        obstacle = dataset.expect_refusal("stale_parent", {"a": [X, Y]}, parent=parent, **delayed)
+        assert obstacle.paths == ("y",) and second in obstacle.message
+    dataset.commit({"a": [X, Y]}, "unchanged", parent=first)
+    dataset.commit({"a": [X, Y]}, parent=second, **delayed)
+
+
+def test_idempotency_key_returns_its_own_snapshot(dataset):
+    dataset.create(1)
+    night = {"expect_rows": 1, "idempotency_key": "night-1"}
+    first = dataset.commit({"a": [X]}, parent="none", **night).snapshot
+    assert (
+        dataset.commit({"a": [RESTATED_X]}, "unchanged", parent="none", **night).snapshot == first
+    )
+    dataset.commit({"a": [X]}, "unchanged", parent=first, **night)
+    dataset.expect_refusal("reused_key", {"a": [RESTATED_X]}, parent=first, **night)
+    second = dataset.commit({"a": [X, Y]}).snapshot
+    outcome = dataset.commit({"a": [X, Y]}, "unchanged", parent=second, **night)
+    assert (outcome.snapshot, outcome.row_count) == (first, 1)
+    with pytest.raises(ConflictError, match="other options"):
+        dataset.commit({"a": [X, Y]}, idempotency_key="night-1")
+    dataset.expect_blocks(X, Y)
+
+
+def test_file_list_keeps_the_files_of_a_silent_worker(dataset):
+    dataset.create_and_commit({"a": [X], "b": [Y]})
+    assert dataset.expect_refusal("unlisted_files", {"a": [X]}, files=["x"]).paths == ("y",)
+    dataset.commit({"a": [X]}, files=["x"], remove=("y",))
+
+
+def test_empty_file_list_is_invalid():
+    with pytest.raises(msgspec.ValidationError, match="lists no path"):
+        msgspec.json.decode(b'{"files": {}}', type=CommitRequest)
+
+
+@pytest.mark.parametrize(
+    "options", [{"expect_rows": 5}, {"files": {"z": SHORT_Z.block_id}}, {"remove": ("z",)}], ids=str
+)
+def test_shorter_file_needs_a_statement(dataset, options):
+    dataset.create_and_commit({"a": [Z]})
+    for vague_options in ({}, {"files": ["z"]}):
+        obstacle = dataset.expect_refusal("fewer_rows", {"a": [SHORT_Z]}, **vague_options)
+        assert "z (5 rows, not 100)" in obstacle.message
+    dataset.commit({"a": [SHORT_Z]}, **options)
+
+
+@pytest.mark.parametrize(
+    "options", [{"reinstate": ("x",)}, {"files": {"x": RESTATED_X.block_id}}], ids=str
+)
+def test_older_version_needs_more_than_an_equal_row_count(dataset, options):
+    dataset.create_and_commit({"a": [replace(X, modified_at=20.0)]})
+    disks = {"a": [replace(RESTATED_X, modified_at=10.0, changed_at=30.0)]}
+    for vague_options in ({}, {"files": ["x"]}, {"expect_rows": 1}):
+        assert dataset.expect_refusal("older_versions", disks, **vague_options).paths == ("x",)
+    dataset.commit({"a": [replace(RESTATED_X, modified_at=21.0)]}, "dry_run", dry_run=True)
+    dataset.commit(disks, **options)
+
+
+def test_removed_file_that_is_delivered_again_needs_a_statement(dataset):
+    dataset.create_and_commit({"a": [X, Y]})
+    dataset.commit({"a": [X, Y]}, remove=("y",), expect_rows=1)
+    dataset.commit({"a": [X, Y, Z]})  # the copy was left out before
+    disks = {"a": [X, replace(Y, changed_at=1.0), Z]}
+    assert dataset.expect_refusal("omitted_files", disks).paths == ("y",)
+    dataset.commit(disks, reinstate=("y",))
+
+
+def test_committed_bytes_under_a_second_path_need_a_statement(dataset):
+    dataset.create_and_commit({"a": [X], "b": [Y]})
+    disks = {"a": [X], "b": [COPY_OF_X, Y]}
+    assert dataset.expect_refusal("omitted_files", disks).paths == ("restored/x", "x")
+    dataset.commit(disks, "unchanged", expect_rows=11)
+    dataset.commit(disks, "unchanged")
+
+
+@pytest.mark.parametrize("options", [{}, {"expect_rows": 11}, {"files": ["x", "y"]}], ids=str)
+def test_temporary_file_refuses_unless_all_hashes_are_listed(dataset, options):
+    dataset.create_and_commit({"a": [X]})
+    disks = {"a": [X, Y, "month=1/_temporary"]}
+    obstacle = dataset.expect_refusal("temporary_files", disks, **options)
+    assert (obstacle.paths, obstacle.workers) == (("month=1/_temporary",), ("a",))
+    dataset.commit(disks, files={"x": X.block_id, "y": Y.block_id})
+
+
+def test_worker_that_has_reported_new_files_is_awaited(dataset):
+    dataset.create_and_commit({"a": [X]})
+    dataset.commit({"a": [X, Y], "b": [Z]}, "dry_run", dry_run=True)
+    assert dataset.expect_refusal("silent_members", {"a": [X, Y]}).workers == ("b",)
+    dataset.retire("b")
+    dataset.commit({"a": [X, Y]})
+
+
+def test_key_can_change_after_the_first_snapshot(dataset):
+    dataset.create_and_commit({"a": [X]})
+    dataset.create(1, key_columns=("policy_id",))
+    dataset.create(1)
+    description = dataset.describe({"a": [X]})
+    assert (description.key_columns, description.row_count) == (["policy_id"], 1)
+
+
 def test_file_list_is_exact(dataset):
     dataset.create_and_commit({"a": [X, Y]})
     late = create_file("late")
     disks = {"a": [X, Y, Z, late]}
-    assert dataset.expect_refusal("missing_listed_files", disks, files=["x", "w"]).paths == ("w",)
-    dataset.expect_refusal("missing_listed_files", disks, files={"x": RESTATED_X.block_id})
-    assert dataset.commit(disks, files={"x": X.block_id, "z": None}).uncommitted == ["late"]
+    obstacle = dataset.expect_refusal("missing_listed_files", disks, files=["x", "y", "w"])
+    assert obstacle.paths == ("w",)
+    dataset.expect_refusal(
+        "missing_listed_files", disks, files={"x": RESTATED_X.block_id, "y": None}
+    )
+    files = {"x": X.block_id, "z": None}
+    assert dataset.expect_refusal("unlisted_files", disks, files=files).paths == ("y",)
+    assert dataset.commit(disks, files=files, remove=("y",)).uncommitted == ["late"]
     dataset.expect_blocks(X, Z)
 
 

@@ -1,12 +1,15 @@
 """Invariants of `dataset commit` over seeded random deliveries."""
 
 import random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from fewround.coordinator import commit_selection
-from fewround.coordinator.commit import plan_commit
+from fewround.datasets import difference as difference_module
+from fewround.datasets.plan import compute_tombstone_times, create_outcome, list_next_members
+from fewround.datasets.replicas import ReplicaIndex
+from fewround.datasets.rules import find_obstacles
 from fewround.protocol.api import CommitRequest
 from fewround.store.changelog import create_entry
 from fewround.store.records import DatasetRecord
@@ -28,8 +31,21 @@ def draw_disks(generator, disks):
     return {worker: disks[worker] for worker in generator.choice(["a", "ab", "ab", "ab"])}
 
 
-def list_all_identities(previous, files, survey):
-    return previous.keys() | survey.blocks.keys()
+def plan_commit(record, blocks, committed_ids, request, inventories):
+    replicas = ReplicaIndex(record, inventories)
+    difference = difference_module.compute_difference(
+        record, blocks, committed_ids, request, replicas
+    )
+    return SimpleNamespace(
+        outcome=create_outcome(difference, find_obstacles(difference)),
+        blocks=difference.blocks,
+        members=list_next_members(difference),
+        tombstone_times=compute_tombstone_times(difference),
+    )
+
+
+def list_all_identities(previous, files, replicas):
+    return previous.keys() | replicas.blocks.keys()
 
 
 def assert_rows_are_held_or_replaced(previous, blocks):
@@ -43,7 +59,9 @@ def assert_rows_are_held_or_replaced(previous, blocks):
 def draw_request(generator, disks):
     paths = sorted({file.path for files in disks.values() for file in files})
     return CommitRequest(
-        files=generator.choice([None, None, dict.fromkeys(paths[generator.randrange(2) :])]),
+        files=generator.choice(
+            [None, None, dict.fromkeys(paths[generator.randrange(2) :]) or None]
+        ),
         remove=generator.choice([(), (), ("*",), ("p",)]),
         reinstate=generator.choice([(), (), ("*",)]),
     )
@@ -61,8 +79,8 @@ def test_random_histories_keep_the_invariants(worker_local_paths, monkeypatch):
             inventories = create_inventories(draw_disks(generator, disks))
             request = draw_request(generator, disks)
             plan = plan_commit(record, blocks, committed_ids, request, inventories)
-            with monkeypatch.context() as patch:  # skipping settled blocks changes no decision
-                patch.setattr(commit_selection, "find_unsettled_identities", list_all_identities)
+            with monkeypatch.context() as patch:  # skipping unchanged blocks changes no decision
+                patch.setattr(difference_module, "find_changed_identities", list_all_identities)
                 assert plan_commit(record, blocks, committed_ids, request, inventories) == plan
             if plan.outcome.status == "refused":
                 continue
@@ -72,7 +90,9 @@ def test_random_histories_keep_the_invariants(worker_local_paths, monkeypatch):
                 assert_rows_are_held_or_replaced(blocks, plan.blocks)
             entry = create_entry(record, blocks, plan.blocks, committed_ids, 0.0)
             assert (entry.snapshot is not None) == (plan.outcome.status == "committed")
-            record, blocks = replace(entry.dataset, members=tuple(plan.members)), plan.blocks
+            members, times = tuple(plan.members), plan.tombstone_times
+            record = replace(entry.dataset, members=members, tombstone_times=times)
+            blocks = plan.blocks
             committed_ids |= entry.new_identities
             retry = replace(request, reinstate=())
             repeated = plan_commit(record, blocks, committed_ids, retry, inventories)

@@ -45,20 +45,6 @@ def test_rewrite_that_missed_an_old_disk(dataset, replica_count, is_return_commi
     dataset.expect_blocks(NEW, *others)
 
 
-@pytest.mark.parametrize("path", ["month=1/new", "month=1/day=3/new", "compacted"])
-@pytest.mark.parametrize("is_deletion_committed", [False, True])
-def test_rewrite_onto_other_workers(dataset, path, is_deletion_committed):
-    disks = {"a": [OLD, OTHER], "b": [OLD, OTHER]}
-    dataset.create_and_commit(disks, replica_count=2)
-    disks["a"] = [OTHER]
-    if is_deletion_committed:
-        dataset.commit(disks, "unchanged")
-    new = create_file(path)
-    dataset.expect_refusal("incomplete_rewrite", disks | {"c": [new], "d": [new]})
-    dataset.commit(disks, "unchanged", expect_rows=110)
-    dataset.commit(disks | {"c": [new], "d": [new]})
-
-
 def test_compaction_into_a_committed_path_that_missed_a_copy(dataset):
     dataset.create_and_commit({"a": [X, Y], "b": [Y]})
     dataset.expect_refusal("incomplete_rewrite", {"a": [create_file("x", "xy", 11)], "b": [Y]})
@@ -91,11 +77,3 @@ def test_lost_copy_does_not_block_an_unrelated_append(dataset, disks):
     dataset.create(3, replica_count=2)
     dataset.commit(first_disks, files=["x", OLD.path, OTHER.path])
     assert [change.kind for change in dataset.commit(disks).changes] == ["added"]
-
-
-def test_commit_during_an_empty_disk_does_not_hide_a_later_rewrite(dataset):
-    dataset.create_and_commit({"a": [X, Y], "b": [Y], "c": [X]}, replica_count=2)
-    dataset.commit({"a": [X, Y], "b": [], "c": [X]}, "unchanged")
-    rewritten = create_file("rewritten", row_count=11)
-    disks = {"a": [X, Y], "b": [rewritten], "c": [X, rewritten]}
-    assert dataset.expect_refusal("incomplete_rewrite", disks).paths == ("y",)

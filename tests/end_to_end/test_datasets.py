@@ -99,7 +99,8 @@ def test_file_list_selects_paths_and_checks_hashes(cluster, tmp_path):
     (tmp_path / "list.txt").write_text("".join(lines).replace(changes[0]["id"], "0" * 32))
     assert cluster.run_json(*words, exit_code=3)["status"] == "refused"
     (tmp_path / "list.txt").write_text("".join(lines))
-    cluster.run_command(*words)
+    assert "unlisted_files" in cluster.run_command(*words, exit_code=3).stdout
+    cluster.run_command(*words, "--remove", "[3-5].parquet")
     assert_matches_pooled_fit(fit_dataset(cluster, "listed", snapshot="latest"), TABLE[:6000])
 
 
@@ -212,10 +213,11 @@ def test_nightly_script_can_be_retried_at_any_step(cluster, tmp_path):
     environment["PATH"] = f"{Path(sys.executable).parent}:{environment['PATH']}"
     result = tmp_path / "fits" / "2030-01-01.json"
 
-    def run_script():
+    def run_script(options=("--expect-rows", f"{len(TABLE):,}")):
         words = ["nightly", tmp_path / "model.toml", result.parent, result.stem]
-        command = [NIGHTLY_SCRIPT, *words, "--expect-rows", f"{len(TABLE):,}"]
-        return subprocess.run(command, env=environment).returncode
+        return subprocess.run([NIGHTLY_SCRIPT, *words, *options], env=environment).returncode
+
+    assert run_script(options=()) == 2
 
     commit_table(cluster, "nightly", TABLE[:6000])
     assert (run_script(), result.exists()) == (3, False)
@@ -227,3 +229,7 @@ def test_nightly_script_can_be_retried_at_any_step(cluster, tmp_path):
     assert (run_script(), result.read_bytes()) == (0, content)
     write_table(create_table(10, seed=2), cluster.data_root / "w0/nightly/tomorrow.parquet")
     assert (run_script(), result.read_bytes()) == (0, content)
+    latest = cluster.client.commit_dataset("nightly")["snapshot"]
+    result.unlink()  # the retry of a night that failed follows the next night's commit
+    assert (run_script(), result.read_bytes()) == (0, content)
+    assert cluster.client.get_dataset("nightly")["snapshot"] == latest

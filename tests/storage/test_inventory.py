@@ -1,4 +1,5 @@
 import os
+import re
 import shutil
 from pathlib import Path
 from types import SimpleNamespace
@@ -11,6 +12,7 @@ from fewround.protocol.datasets import Inventory
 from fewround.storage import records
 from fewround.storage import scanner as inventory
 from fewround.storage.reader import BlockUnavailableError
+from fewround.storage.scanner import scan_directory
 from tests.support.blocks import DATASET, DataDirectory, expand_column
 
 ROWS = {"x": [1, 2, 3]}
@@ -59,6 +61,36 @@ def test_hidden_names_are_skipped_and_empty_files_are_blocks(data):
     data.write_file("empty", {"x": pa.array([], pa.int8())})
     assert {path: entry.row_count for path, entry in data.scan_files().items()} == {"empty": 0}
     assert data.scan_problems() == {}
+
+
+def test_temporary_files_of_writers_are_reported(data):
+    temporary = [
+        ".a.parquet.Xa81Zq",
+        ".a.parquet.abcdef",
+        ".a.parquet.tmp",
+        ".part-0-1.inprogress.9f2c",
+        ".spark-staging-9f2c/a",
+        ".~tmp~/a",
+        "month=1/_temporary/0/a",
+    ]
+    for path in (*temporary, "_SUCCESS", "._SUCCESS.crc", ".DS_Store", ".a.backup", "_a.parquet"):
+        data.write_file(path, ROWS)
+    reported = scan_directory(data.directory).temporary_paths
+    assert reported == tuple(re.sub("(/0)?/a$", "", path) for path in temporary)
+
+
+@pytest.mark.parametrize(
+    "marker", ["_delta_log/0.json", "metadata/0.metadata.json", ".hoodie/a", "_spark_metadata/0"]
+)
+@pytest.mark.parametrize("target", ["", "data", "data/year=1", "data/year=1/a"])
+def test_link_into_a_table_is_a_problem(data, tmp_path, marker, target):
+    content = data.write_file("good", ROWS).read_bytes()
+    for path in (tmp_path / "table" / marker, tmp_path / "table/data/year=1/a"):
+        path.parent.mkdir(parents=True)
+        path.write_bytes(content)
+    (data.directory / "link").symlink_to(tmp_path / "table" / target)
+    assert "Export the table's current rows" in data.scan_problems()["link"]
+    assert list(data.scan_files()) == ["good"]
 
 
 def test_everything_that_could_hide_rows_is_a_problem(data):

@@ -1,8 +1,10 @@
 """Small files, and a dataset that commits them through the repository."""
 
+from msgspec.structs import replace
+
 from fewround.coordinator.datasets import commit_dataset, describe_dataset
 from fewround.protocol.api import CommitRequest, DatasetCreation
-from fewround.protocol.datasets import FileProblem, Inventory
+from fewround.protocol.datasets import FileEntry, FileProblem, Inventory
 from fewround.store.repository import Repository
 from tests.support.stores import create_file
 
@@ -18,8 +20,9 @@ def create_inventories(disks):
         worker: STALLED
         if files is STALLED
         else Inventory(
-            tuple(file for file in files if not isinstance(file, FileProblem)),
+            tuple(file for file in files if isinstance(file, FileEntry)),
             tuple(file for file in files if isinstance(file, FileProblem)),
+            temporary_paths=tuple(path for path in files if isinstance(path, str)),
         )
         for worker, files in disks.items()
     }
@@ -47,11 +50,13 @@ class Dataset:
         if isinstance(options.get("files"), list):
             options["files"] = dict.fromkeys(options["files"])
         repository, request = self.open_repository(), CommitRequest(**options)
-        store_revision = repository.store_revision
+        record = repository.datasets["claims"]
         outcome = self.run(commit_dataset(repository, "claims", request, create_inventories(disks)))
         assert outcome.status == status, outcome
-        assert status in ("committed", "unchanged") or repository.store_revision == store_revision
-        assert outcome.snapshot == repository.datasets["claims"].latest_snapshot
+        if status not in ("committed", "unchanged"):  # only the members may change
+            assert replace(repository.datasets["claims"], members=record.members) == record
+        if "idempotency_key" not in options:
+            assert outcome.snapshot == repository.datasets["claims"].latest_snapshot
         assert (outcome.snapshot != outcome.previous_snapshot) == (status == "committed")
         return outcome
 

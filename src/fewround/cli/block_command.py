@@ -1,14 +1,53 @@
-"""`fewround block split`."""
+"""`fewround block list` and `split`."""
 
+import re
 from argparse import ArgumentParser, Namespace
 from pathlib import Path
 
 import msgspec
 
 from fewround.cli.arguments import UsageError, parse_count
-from fewround.cli.output import print_document
-from fewround.client.text import format_count, format_table
+from fewround.cli.output import EXIT_REFUSED, print_document, print_notice
+from fewround.client.text import escape_text, format_count, format_table
+from fewround.storage.scanner import scan_directory
 from fewround.storage.split import split_block
+
+
+def add_block_list_arguments(parser: ArgumentParser) -> None:
+    parser.add_argument(
+        "directory", type=Path, metavar="DIRECTORY", help="the root of the producer's output"
+    )
+
+
+def run_block_list(arguments: Namespace) -> int:
+    directory = arguments.directory
+    if not directory.is_dir():
+        raise UsageError(f"{directory} is not a directory")
+    inventory = scan_directory(directory)
+    problems = [f"{problem.path}: {problem.message}" for problem in inventory.problems]
+    problems += [
+        f"{path}: It is a writer's temporary file. Wait until the delivery is complete."
+        for path in inventory.temporary_paths
+    ]
+    if not (problems or inventory.files):
+        problems = ["It has no Parquet file."]
+    if not arguments.json:
+        problems += [
+            f"{file.path}: A line of a list cannot hold this name. Rename it."
+            for file in inventory.files
+            if re.search(r'[\n\r]|^[\s,;"]|[\s,;"]$', file.path)
+        ]
+    if problems:
+        lines = (f"  {escape_text(problem)}" for problem in problems)
+        print_notice("\n".join([f"Cannot list {directory}:", *lines]))
+        return EXIT_REFUSED
+    document = {
+        "files": {file.path: file.block_id for file in inventory.files},
+        "row_count": sum(file.row_count for file in inventory.files),
+    }
+    text = "\n".join(f"{file.block_id}  {file.path}" for file in inventory.files)
+    print_document(document, text, arguments.json)
+    return 0
 
 
 def add_block_split_arguments(parser: ArgumentParser) -> None:

@@ -48,11 +48,22 @@ def add_dataset_create_arguments(parser: ArgumentParser) -> None:
         "--workers", type=parse_count, required=True, metavar="N", help="workers that hold files"
     )
     add_dataset_options(parser)
+    parser.add_argument(
+        "--key",
+        nargs="+",
+        action="extend",
+        metavar="COLUMN",
+        help="the columns that identify a row, by which commits find repeated rows (default: all)",
+    )
 
 
 def run_dataset_create(arguments: Namespace) -> int:
     description = create_client(arguments).create_dataset(
-        arguments.name, arguments.workers, arguments.replicas, arguments.worker_local_paths
+        arguments.name,
+        arguments.workers,
+        arguments.replicas,
+        arguments.worker_local_paths,
+        key=arguments.key,
     )
     return print_description(description, arguments)
 
@@ -69,8 +80,17 @@ def add_dataset_commit_arguments(parser: ArgumentParser) -> None:
     for option, description in (
         ("--remove", "confirm that these paths are deleted"),
         ("--reinstate", "accept an earlier version of these paths"),
+        ("--allow-repeats", "confirm that these new files' rows are distinct records"),
     ):
         parser.add_argument(option, action="append", default=[], metavar="GLOB", help=description)
+    parser.add_argument(
+        "--parent",
+        metavar="SNAPSHOT",
+        help="refuse if another snapshot is the latest; 'none' before the first commit",
+    )
+    parser.add_argument(
+        "--idempotency-key", metavar="KEY", help="a repeated commit returns this one's snapshot"
+    )
 
 
 def run_dataset_commit(arguments: Namespace) -> int:
@@ -87,6 +107,9 @@ def run_dataset_commit(arguments: Namespace) -> int:
             files=files,
             remove=arguments.remove,
             reinstate=arguments.reinstate,
+            allow_repeats=arguments.allow_repeats,
+            parent=arguments.parent,
+            idempotency_key=arguments.idempotency_key,
         )
     except CommitRefusedError as error:
         outcome = error.outcome
@@ -181,11 +204,13 @@ def format_location(location: dict[str, Any]) -> str:
 
 
 def format_description(description: dict[str, Any]) -> str:
+    key = ", ".join(description["key_columns"])
     lines = [
         f"Dataset {description['name']}: {format_count(description['worker_count'], 'worker')} "
         f"declared, {format_count(len(description['members']), 'member')}, "
         f"{format_count(description['replica_count'], 'replica')}"
-        + (", worker-local paths" if description["worker_local_paths"] else ""),
+        + (", worker-local paths" if description["worker_local_paths"] else "")
+        + (f", key ({escape_text(key)})" if key else ""),
         f"Latest snapshot {description['snapshot']}: {format_size(description)}"
         if description["snapshot"]
         else f"No snapshot yet: `fewround dataset commit {description['name']}` makes the first",

@@ -33,6 +33,7 @@ COMMANDS = {
     "dataset show": ("dataset_commands", "Print a dataset's snapshot and missing files."),
     "dataset list": ("dataset_commands", "List the datasets."),
     "dataset retire": ("dataset_commands", "End a worker's membership of a dataset."),
+    "block list": ("block_command", "Print the paths and hashes of a directory's files."),
     "block split": ("block_command", "Split a file into pieces that other workers can hold."),
     "demo": ("demo_command", "Run a checked fit on generated data and a temporary cluster."),
     "synth": ("synthetic_commands", "Generate insurance data from a known model."),

@@ -135,13 +135,21 @@ class Client:
         return self._send("POST", "/v1/store/confirm")
 
     def create_dataset(
-        self, name: str, worker_count: int, replica_count: int = 1, worker_local_paths: bool = False
+        self,
+        name: str,
+        worker_count: int,
+        replica_count: int = 1,
+        worker_local_paths: bool = False,
+        *,
+        key: str | Iterable[str] | None = None,
     ) -> Document:
+        """`key` names the columns that identify a row. It can also be changed after a commit."""
         creation = {
             "name": name,
             "worker_count": worker_count,
             "replica_count": replica_count,
             "worker_local_paths": worker_local_paths,
+            "key_columns": None if key is None else list_strings(key),
         }
         return self._send("POST", "/v1/datasets", creation)
 
@@ -154,24 +162,37 @@ class Client:
         files: Mapping[str, str | None] | Iterable[str] | None = None,
         remove: str | Iterable[str] = (),
         reinstate: str | Iterable[str] = (),
+        allow_repeats: str | Iterable[str] = (),
+        parent: str | None = None,
+        idempotency_key: str | None = None,
     ) -> Document:
         """Make the next snapshot. Raise `CommitRefusedError` if the commit is refused.
 
-        `files` lists paths, or maps each to its hash. `remove` and `reinstate` are globs.
+        `files` lists paths, or maps each to its hash. `remove`, `reinstate` and `allow_repeats`
+        are globs. `parent` defaults to the snapshot that is the latest when the call begins.
         """
         if isinstance(files, str | os.PathLike):
             raise TypeError("files must be a list of paths, or a mapping from paths to hashes")
         if files is not None:
             hashes = files if isinstance(files, Mapping) else dict.fromkeys(files)
             files = {os.fspath(path): digest for path, digest in hashes.items()}
+            if not files:
+                message = "files lists no path; it must have every path of the snapshot"
+                raise ClientError("invalid_request", message)
+        dataset_path = f"/v1/datasets/{quote_segment(name)}"
+        if parent is None:
+            parent = self._send("GET", f"{dataset_path}/snapshots/latest")["snapshot"] or "none"
         request = {
             "dry_run": dry_run,
             "expect_rows": expect_rows,
             "files": files,
-            "remove": [remove] if isinstance(remove, str) else list(remove),
-            "reinstate": [reinstate] if isinstance(reinstate, str) else list(reinstate),
+            "remove": list_strings(remove),
+            "reinstate": list_strings(reinstate),
+            "allow_repeats": list_strings(allow_repeats),
+            "parent": parent,
+            "idempotency_key": os.urandom(16).hex() if idempotency_key is None else idempotency_key,
         }
-        outcome = self._send("POST", f"/v1/datasets/{quote_segment(name)}/commits", request)
+        outcome = self._send("POST", f"{dataset_path}/commits", request)
         if outcome["status"] == "refused":
             raise CommitRefusedError(outcome)
         return outcome
@@ -190,6 +211,10 @@ class Client:
         content = b"" if body is None else encode_request(body)
         document: Document = json.loads(self._transport.send_request(method, path, content)[1])
         return document
+
+
+def list_strings(value: str | Iterable[str]) -> list[str]:
+    return [value] if isinstance(value, str) else list(value)
 
 
 def encode_request(body: object) -> bytes:

@@ -56,6 +56,13 @@ def compute_hashes(bits: NDArray[np.uint64], seed: int) -> NDArray[np.uint32]:
     return hashes
 
 
+def mix_words(words: NDArray[np.uint64], increment: int) -> NDArray[np.uint64]:
+    """Return SplitMix64's output for each of the states `words + increment`."""
+    hashes = np.empty(len(words), np.uint64)
+    _mix_bits(_view_bits(words), np.uint64(increment), hashes)
+    return hashes
+
+
 def find_band_indices(
     values: NDArray[Any], thresholds: NDArray[np.float64], exceptions: NDArray[np.float64]
 ) -> NDArray[np.uint8]:
@@ -81,6 +88,7 @@ def compile_row_loops() -> None:
                 gather_entries(np.zeros(entry_count, entry_type), indices)
     find_true_indices(np.zeros(1, np.bool_))
     compute_hashes(np.zeros(1, np.uint64), 0)
+    mix_words(np.zeros(1, np.uint64), 0)
 
 
 @define_kernel
@@ -143,12 +151,14 @@ def _mark_entries(indices: NDArray[Any], is_used: NDArray[np.bool_]) -> None:
 
 
 @define_kernel
-def _mix_bits(bits: NDArray[np.uint64], increment: np.uint64, hashes: NDArray[np.uint32]) -> None:
+def _mix_bits(bits: NDArray[np.uint64], increment: np.uint64, hashes: NDArray[Any]) -> None:
+    """Write the upper bits of each output, as many as `hashes` holds."""
+    shift = np.uint64(64 - 8 * hashes.itemsize)
     for row in range(len(bits)):
         state = bits[row] + increment
         state = (state ^ (state >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
         state = (state ^ (state >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-        hashes[row] = (state ^ (state >> np.uint64(31))) >> np.uint64(32)
+        hashes[row] = (state ^ (state >> np.uint64(31))) >> shift
 
 
 @define_kernel

@@ -1,21 +1,31 @@
 """Commits and descriptions of datasets, from the repository and the workers' inventories."""
 
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
 
+import msgspec
+import xxhash
 from msgspec.structs import replace
 
-from fewround.coordinator.commit import plan_commit
-from fewround.coordinator.commit_compactions import (
-    ComputeFingerprints,
-    check_candidates,
-    find_candidates,
-)
-from fewround.coordinator.commit_survey import Survey, locate_blocks
+from fewround.datasets.difference import Difference, compute_difference
+from fewround.datasets.obstacles import create_obstacle
+from fewround.datasets.plan import compute_tombstone_times, create_outcome, list_next_members
+from fewround.datasets.replicas import ReplicaIndex, get_file_identity, locate_blocks
+from fewround.datasets.rules import find_obstacles
 from fewround.protocol.api import CommitRequest
-from fewround.protocol.commit import BlockLocation, CommitOutcome, DatasetDescription
+from fewround.protocol.commit import BlockLocation, CommitOutcome, DatasetDescription, Obstacle
 from fewround.protocol.datasets import Inventory
 from fewround.store.changelog import count_rows
+from fewround.store.interface import ConflictError, StoreFullError
+from fewround.store.records import DatasetRecord, SnapshotRecord
 from fewround.store.repository import Repository
+
+
+@dataclass(frozen=True, slots=True)
+class RowComparison:
+    obstacles: list[Obstacle]
+    record_commit: Callable[[], None] = lambda: None  # to be called if the snapshot is saved
 
 
 async def commit_dataset(
@@ -23,26 +33,99 @@ async def commit_dataset(
     name: str,
     request: CommitRequest,
     inventories: Mapping[str, Inventory],
-    compute_fingerprints: ComputeFingerprints | None = None,
+    compare_rows: Callable[[Difference], Awaitable[RowComparison]] | None = None,
 ) -> CommitOutcome:
     """Commit what the workers in `inventories` hold. Members that it lacks are silent.
 
-    `compute_fingerprints` is None only if the inventories describe no real files.
+    `compare_rows` is None only if the inventories describe no real files.
     """
     dataset = repository.datasets[name]
-    previous = await repository.load_blocks(dataset)
+    earlier = _find_earlier_commit(dataset, request)
+    if earlier and not request.parent == earlier.summary.id == dataset.latest_snapshot:
+        return _create_repeated_outcome(name, earlier)
+    difference = compute_difference(
+        dataset,
+        await repository.load_blocks(dataset),
+        await repository.load_committed_ids(name),
+        request,
+        ReplicaIndex(dataset, inventories),
+    )
+    if earlier:
+        return _check_reused_key(difference, earlier)
+    comparison = RowComparison(find_obstacles(difference))
+    if compare_rows and not comparison.obstacles:
+        comparison = await compare_rows(difference)
+    outcome = create_outcome(difference, comparison.obstacles)
+    if outcome.status in ("refused", "dry_run"):
+        await record_members(repository, name, inventories)
+        return outcome
+    dataset = await repository.commit_snapshot(
+        dataset,
+        difference.blocks,
+        list_next_members(difference),
+        tombstone_times=compute_tombstone_times(difference),
+        idempotency_key=request.idempotency_key,
+        request_digest=_compute_request_digest(request),
+    )
+    comparison.record_commit()
+    await record_members(repository, name, inventories)
+    return replace(outcome, snapshot=dataset.latest_snapshot)
+
+
+async def record_members(
+    repository: Repository, name: str, inventories: Mapping[str, Inventory]
+) -> None:
+    """Make each worker that has reported uncommitted files a member, so that commits await it."""
     committed_ids = await repository.load_committed_ids(name)
-    plan = plan_commit(dataset, previous, committed_ids, request, inventories)
-    if compute_fingerprints and not (request.is_result_stated or plan.outcome.obstacles):
-        candidates = find_candidates(previous, plan.blocks)
-        if candidates and (
-            obstacle := await check_candidates(name, candidates, compute_fingerprints)
-        ):
-            return replace(plan.outcome, status="refused", obstacles=[obstacle])
-    if plan.outcome.status in ("refused", "dry_run"):
-        return plan.outcome
-    dataset = await repository.commit_snapshot(dataset, plan.blocks, plan.members)
-    return replace(plan.outcome, snapshot=dataset.latest_snapshot)
+    workers = {
+        worker
+        for worker in inventories.keys() - set(repository.datasets[name].members)
+        if inventories[worker].temporary_paths
+        or any(get_file_identity(file) not in committed_ids for file in inventories[worker].files)
+    }
+    if workers:
+        with suppress(StoreFullError):  # no commit can be saved either
+            await repository.add_members(name, workers)
+
+
+def _compute_request_digest(request: CommitRequest) -> str:
+    """A retry may find another parent."""
+    content = msgspec.json.encode(replace(request, parent=None, dry_run=False), order="sorted")
+    return xxhash.xxh3_64_hexdigest(content)
+
+
+def _find_earlier_commit(dataset: DatasetRecord, request: CommitRequest) -> SnapshotRecord | None:
+    key = request.idempotency_key
+    records = (record for record in dataset.snapshots.values() if record.idempotency_key == key)
+    earlier = next(records, None) if key else None
+    if earlier and earlier.request_digest != _compute_request_digest(request):
+        raise ConflictError(
+            f"Idempotency key {key!r} has made snapshot {earlier.summary.id} with other options. "
+            "Use a new key."
+        )
+    return earlier
+
+
+def _create_repeated_outcome(name: str, earlier: SnapshotRecord) -> CommitOutcome:
+    summary = earlier.summary
+    return CommitOutcome(
+        status="unchanged",
+        dataset=name,
+        snapshot=summary.id,
+        previous_snapshot=summary.id,
+        block_count=summary.block_count,
+        row_count=summary.row_count,
+        previous_row_count=summary.row_count,
+    )
+
+
+def _check_reused_key(difference: Difference, earlier: SnapshotRecord) -> CommitOutcome:
+    """The caller knows the key's snapshot, so new files may be a correction of that delivery."""
+    if not difference.added:
+        return _create_repeated_outcome(difference.dataset.name, earlier)
+    paths = [difference.blocks[key].path for key in difference.added]
+    obstacle = create_obstacle("reused_key", paths=paths, examples=paths, found=earlier.summary.id)
+    return create_outcome(difference, [obstacle])
 
 
 async def describe_dataset(
@@ -50,18 +133,18 @@ async def describe_dataset(
 ) -> DatasetDescription:
     dataset = repository.datasets[name]
     blocks = await repository.load_blocks(dataset)
-    survey = Survey(dataset, inventories)
-    unknown = survey.blocks.keys() - blocks.keys()
+    replicas = ReplicaIndex(dataset, inventories)
+    unknown = replicas.blocks.keys() - blocks.keys()
     committed_ids = await repository.load_committed_ids(name) if unknown else frozenset()
     tombstones = {key for key in unknown if key in committed_ids}
 
     missing: list[BlockLocation] = []
     under_replicated: list[BlockLocation] = []
     for key, block in blocks.items():
-        replica_count = survey.count_replicas(key)
+        replica_count = replicas.count_replicas(key)
         if replica_count >= dataset.replica_count:
             continue
-        workers = survey.blocks[key].holders if key in survey.blocks else ()
+        workers = replicas.blocks[key].holders if key in replicas.blocks else ()
         location = BlockLocation(block.path, block.id, block.row_count, workers, block.holders)
         (under_replicated if replica_count else missing).append(location)
     return DatasetDescription(
@@ -69,15 +152,16 @@ async def describe_dataset(
         worker_count=dataset.worker_count,
         replica_count=dataset.replica_count,
         worker_local_paths=dataset.worker_local_paths,
+        key_columns=list(dataset.key_columns),
         members=list(dataset.members),
-        silent_workers=survey.silent_workers,
+        silent_workers=replicas.silent_workers,
         snapshot=dataset.latest_snapshot,
         block_count=len(blocks),
         row_count=count_rows(blocks),
         snapshots=[record.summary for record in reversed(dataset.snapshots.values())],
         missing=sorted(missing, key=lambda block: block.path),
         under_replicated=sorted(under_replicated, key=lambda block: block.path),
-        uncommitted=locate_blocks(survey.blocks[key] for key in unknown - tombstones),
-        tombstoned=locate_blocks(survey.blocks[key] for key in tombstones),
-        unreadable=survey.unreadable + survey.stalled,
+        uncommitted=locate_blocks(replicas.blocks[key] for key in unknown - tombstones),
+        tombstoned=locate_blocks(replicas.blocks[key] for key in tombstones),
+        unreadable=replicas.unreadable + replicas.stalled,
     )

@@ -24,9 +24,10 @@ from fewround.coordinator.core.events import (
 )
 from fewround.coordinator.core.machine import Core
 from fewround.coordinator.errors import ApiError, JobFailedError
+from fewround.coordinator.samples import SampleCollector
 from fewround.errors import RefusalError
 from fewround.protocol.datasets import Inventory
-from fewround.protocol.messages import CoordinatorMessage, Heartbeat, Scan, ScanReply
+from fewround.protocol.messages import CoordinatorMessage, Heartbeat, SampleReply, Scan, ScanReply
 
 SendMessage = Callable[[str, CoordinatorMessage], int]
 
@@ -36,6 +37,7 @@ class Driver:
 
     def __init__(self, epoch: int, send_message: SendMessage) -> None:
         self.core = Core(epoch)
+        self.samples = SampleCollector(self.core, send_message)
         self.byte_counts: Counter[str] = Counter()  # by open job
         self._send_message = send_message
         self._is_aborted = False
@@ -56,7 +58,10 @@ class Driver:
                     self._replies[instruction.job_id].put_nowait(instruction)
 
     def handle_message(self, event: MessageReceived, byte_count: int) -> None:
-        self._count_bytes(event.message, byte_count)
+        if isinstance(event.message, SampleReply):
+            self.samples.record_reply(event.worker, event.message)
+        else:
+            self._count_bytes(event.message, byte_count)
         self.handle_event(event)
 
     async def scan_dataset(self, dataset: str) -> dict[str, Inventory]:
@@ -70,7 +75,7 @@ class Driver:
         return await asyncio.shield(scan)
 
     def abort_scans(self) -> None:
-        self._is_aborted = True
+        self._is_aborted = self.samples.is_aborted = True
         while self._scans:
             self._scans.popitem()[1].set_exception(ApiError("not_leader", "the term has ended"))
 

@@ -1,7 +1,6 @@
 """The routes that clients use for jobs and datasets."""
 
 import itertools
-from functools import partial
 from typing import Annotated, Any
 
 import msgspec
@@ -9,11 +8,17 @@ from aiohttp import web
 from msgspec import Meta, Struct
 
 from fewround.coordinator import catalog
-from fewround.coordinator.commit_compactions import run_fingerprint_job
-from fewround.coordinator.datasets import commit_dataset, describe_dataset
+from fewround.coordinator.datasets import (
+    RowComparison,
+    commit_dataset,
+    describe_dataset,
+    record_members,
+)
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Access, Leader
 from fewround.coordinator.middleware import create_json_response, require_leader
+from fewround.coordinator.samples import compute_salt
+from fewround.datasets.difference import Difference
 from fewround.protocol.api import FINAL_STATES, AnySubmission, CommitRequest, DatasetCreation
 
 
@@ -33,6 +38,7 @@ def create_client_routes() -> list[web.RouteDef]:
         web.post("/v1/datasets", require_leader(_create_dataset, Access.STATUS)),
         web.get("/v1/datasets", require_leader(_list_datasets)),
         web.get("/v1/datasets/{name}", require_leader(_get_dataset)),
+        web.get("/v1/datasets/{name}/snapshots/latest", require_leader(_get_latest_snapshot)),
         web.post("/v1/datasets/{name}/commits", require_leader(_commit_dataset)),
         web.delete("/v1/datasets/{name}/workers/{worker}", require_leader(_retire_worker)),
         web.get("/v1/status", require_leader(_get_status, Access.STATUS)),
@@ -88,6 +94,11 @@ async def _get_dataset(request: web.Request, leader: Leader) -> web.Response:
     return await _describe_dataset(leader, _get_dataset_name(request, leader))
 
 
+async def _get_latest_snapshot(request: web.Request, leader: Leader) -> web.Response:
+    dataset = catalog.get_dataset(leader.repository, request.match_info["name"])
+    return create_json_response({"snapshot": dataset.latest_snapshot})
+
+
 async def _commit_dataset(request: web.Request, leader: Leader) -> web.Response:
     name = _get_dataset_name(request, leader)
     commit: CommitRequest = await _read_body(request, CommitRequest, {})
@@ -95,18 +106,28 @@ async def _commit_dataset(request: web.Request, leader: Leader) -> web.Response:
         await leader.repository.confirm_leadership()  # the wait for the lock may have been long
         inventories = await leader.driver.scan_dataset(name)
         leader.check_serving()  # a worker that connected during the scan may know a later store
-        outcome = await commit_dataset(
-            leader.repository, name, commit, inventories, partial(run_fingerprint_job, leader)
-        )
+
+        async def compare_rows(difference: Difference) -> RowComparison:
+            salt = compute_salt(leader.repository.store_revision.store_id, name)
+            comparison = await leader.driver.samples.compare_rows(difference, salt)
+            leader.check_serving()
+            return comparison
+
+        locations = leader.driver.core.get_locations(name)  # also has the scans of fits
+        absent = locations.inventories.keys() - inventories.keys() - locations.retired_workers
+        await record_members(leader.repository, name, {w: locations.inventories[w] for w in absent})
+        outcome = await commit_dataset(leader.repository, name, commit, inventories, compare_rows)
     leader.broadcast_announcement()
     return create_json_response(outcome)
 
 
 async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
     name = _get_dataset_name(request, leader)
+    worker = request.match_info["worker"]
     try:
         async with leader.commit_locks[name]:
-            await leader.repository.retire_worker(name, request.match_info["worker"])
+            await leader.repository.retire_worker(name, worker)
+            leader.driver.core.get_locations(name).retired_workers.add(worker)
     except KeyError as error:
         raise ApiError("not_found", error.args[0]) from None
     return await _describe_dataset(leader, name)

@@ -8,7 +8,6 @@ import xxhash
 import fewround
 from fewround.passes.dense_sums import DenseSumsRequest
 from fewround.passes.diagnosis import DiagnosisRequest
-from fewround.passes.fingerprints import FingerprintRequest
 from fewround.passes.levels import LevelsRequest, LevelTotalsRequest, MomentsRequest
 from fewround.passes.likelihood import LikelihoodRequest
 from fewround.passes.local_fits import PilotRequest
@@ -24,7 +23,6 @@ AnyRequest = (
     | DenseSumsRequest
     | DiagnosisRequest
     | EvaluationRequest
-    | FingerprintRequest
     | LevelsRequest
     | LevelTotalsRequest
     | LikelihoodRequest

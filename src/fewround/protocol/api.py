@@ -10,6 +10,7 @@ from fewround.protocol.specification import FitOptions, ModelSpecification
 
 IdempotencyKey = Annotated[str, Meta(min_length=1, max_length=200)]
 Identifier = Annotated[str, Meta(max_length=200)]  # of a job or a snapshot
+ColumnName = Annotated[str, Meta(min_length=1, max_length=1000)]
 WorkerCount = Annotated[int, Meta(ge=1, le=10**6)]
 JobState = Literal["queued", "running", "delayed", "complete", "refused", "cancelled", "failed"]
 FINAL_STATES = frozenset({"complete", "refused", "cancelled", "failed"})
@@ -76,6 +77,8 @@ class DatasetCreation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     worker_count: WorkerCount
     replica_count: WorkerCount = 1
     worker_local_paths: bool = False
+    # The columns that identify a row. None keeps the present key; without one, all columns do.
+    key_columns: Annotated[tuple[ColumnName, ...], Meta(max_length=100)] | None = None
 
     def __post_init__(self) -> None:
         if self.replica_count > self.worker_count:
@@ -91,10 +94,13 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     files: dict[str, str | None] | None = None  # each path with its expected hash, if known
     remove: tuple[str, ...] = ()  # globs
     reinstate: tuple[str, ...] = ()  # globs
+    allow_repeats: tuple[str, ...] = ()  # globs
+    parent: Identifier | None = None  # the snapshot that must be the latest, or "none"
+    idempotency_key: IdempotencyKey | None = None
 
-    @property
-    def is_result_stated(self) -> bool:
-        return self.expect_rows is not None or self.files is not None
+    def __post_init__(self) -> None:
+        if self.files is not None and not self.files:
+            raise ValueError("`files` lists no path; it must have every path of the snapshot")
 
 
 class WorkerStatus(Struct, frozen=True):

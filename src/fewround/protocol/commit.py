@@ -5,23 +5,34 @@ from typing import Literal
 from msgspec import Struct
 
 ObstacleCode = Literal[
+    # Order
+    "stale_parent",
+    "reused_key",
+    "unlisted_files",
+    # No repeated rows
+    "repeated_rows",
+    "duplicate_files",
+    "superseded_copies",
+    "comparison_failed",
+    # No unstated loss
+    "missing_blocks",
+    "fewer_rows",
+    "older_versions",
+    "tombstoned_versions",
+    "omitted_files",
+    "unexpected_row_count",
+    "missing_listed_files",
+    # No unfinished delivery
+    "temporary_files",
+    "unreadable_files",
     "silent_members",
     "stalled_scans",
     "too_few_workers",
-    "unreadable_files",
-    "missing_blocks",
     "under_replicated",
     "conflicting_versions",
-    "duplicate_files",
-    "tombstoned_versions",
-    "superseded_copies",
+    "incomplete_pieces",
     "incomplete_removal",
     "incomplete_rewrite",
-    "repeated_rows",
-    "comparison_failed",
-    "incomplete_pieces",
-    "unexpected_row_count",
-    "missing_listed_files",
 ]
 
 
@@ -61,7 +72,7 @@ class CommitOutcome(Struct, frozen=True, kw_only=True):
 
     status: Literal["committed", "unchanged", "dry_run", "refused"]
     dataset: str
-    snapshot: str | None  # the latest snapshot after the request
+    snapshot: str | None  # the latest after the request, or the one that its key has made
     previous_snapshot: str | None
     block_count: int  # of the new or proposed snapshot
     row_count: int
@@ -94,6 +105,7 @@ class DatasetDescription(Struct, frozen=True, kw_only=True):
     worker_count: int
     replica_count: int
     worker_local_paths: bool
+    key_columns: list[str] = []  # empty stands for all columns
     members: list[str]
     silent_workers: list[str]
     snapshot: str | None  # the latest

@@ -32,6 +32,7 @@ class FileEntry(Struct, frozen=True, array_like=True, gc=False):
     row_count: RowCount
     changed_at: float = 0.0  # status change time in Unix seconds, by the worker's clock
     piece: Piece | None = None
+    modified_at: float = 0.0  # modification time in Unix seconds, which a copy may preserve
 
 
 class FileProblem(Struct, frozen=True, array_like=True):
@@ -48,6 +49,7 @@ class Inventory(Struct, frozen=True):
     files: tuple[FileEntry, ...] = ()
     problems: tuple[FileProblem, ...] = ()
     stall_reason: str = ""  # set if the scan makes no progress, so the files are unknown
+    temporary_paths: tuple[str, ...] = ()  # of a writer that has not finished
 
 
 class Block(Struct, frozen=True, array_like=True, gc=False):

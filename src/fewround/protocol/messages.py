@@ -10,6 +10,7 @@ from fewround.protocol.codec import create_decoder
 from fewround.protocol.datasets import DatasetName, Inventory, StoreRevision
 from fewround.protocol.datasets import RowRange as RowRange
 from fewround.protocol.packing import PackedRanges
+from fewround.protocol.samples import Hash, HashSettings, RowSample
 
 CONNECT_PATH = "/v1/workers/connect"
 # A ping is sent after this many idle seconds; a connection without a reply is closed.
@@ -76,6 +77,17 @@ class Cancellation(_Message, frozen=True):
     index: int
 
 
+class SampleRequest(_Message, frozen=True):
+    """Asks for the hashes up to at least `maximum_hash` of each range."""
+
+    request_id: int
+    dataset: DatasetName
+    settings: HashSettings
+    maximum_hash: Hash
+    ranges: tuple[RowRange, ...]
+    reads_files: bool  # False asks only for saved samples
+
+
 class Registration(_Message, frozen=True):
     store_revision: StoreRevision | None
     cached_block_ids: tuple[str, ...]
@@ -96,6 +108,11 @@ class ScanReply(_Message, frozen=True):
     first_inventory: Inventory | None = None
     # On the wire: the version of an earlier inventory, and its files that `inventory` leaves out.
     unchanged_files: tuple[str, bytes] | None = None
+
+
+class SampleReply(_Message, frozen=True):
+    request_id: int
+    results: list[RowSample | str]  # for each range, its sample or the reason why there is none
 
 
 class Contribution(_Message, frozen=True):
@@ -125,8 +142,12 @@ class TaskRequest(_Message, frozen=True):
     index: int
 
 
-CoordinatorMessage = RegistrationRequest | Probe | LeaderState | Scan | Task | Cancellation
-WorkerMessage = Registration | Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest
+CoordinatorMessage = (
+    RegistrationRequest | Probe | LeaderState | Scan | Task | Cancellation | SampleRequest
+)
+WorkerMessage = (
+    Registration | Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest | SampleReply
+)
 
 decode_coordinator_message = create_decoder(CoordinatorMessage).decode
 decode_worker_message = create_decoder(WorkerMessage).decode

@@ -1,6 +1,7 @@
 """The walk over a dataset's directory."""
 
 import os
+import re
 import stat
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -8,8 +9,23 @@ from pathlib import Path
 
 from fewround.protocol.datasets import FileProblem
 
-_TABLE_MARKERS = {"_delta_log": "a Delta", ".hoodie": "a Hudi"}
+_TABLE_MARKERS = {
+    "_delta_log": "a Delta",
+    ".hoodie": "a Hudi",
+    "_spark_metadata": "a Spark streaming",
+}
 _ICEBERG_SUFFIXES = (".metadata.json", ".metadata.json.gz", "version-hint.text")
+# The hidden names under which writers keep files that they have not finished.
+_TEMPORARY_NAME = re.compile(
+    r"""
+    _temporary | [._]te?mp([._-].*)? | \.(spark-|hive-)?staging.* | _impala_insert_staging
+    | __magic.* | \.distcp\.tmp.*                     # Hadoop and the engines on it
+    | \.~tmp~ | \.rsync-partial                       # rsync --delay-updates and --partial-dir
+    | \..+\.(?![a-z]{6}$)[A-Za-z0-9]{6} | \..+\.parquet\.[a-z]{6}   # rsync's random suffix
+    | .+\.(te?mp|part|partial|inprogress(\.[^.]+)?)
+    """,
+    re.VERBOSE,
+)
 
 
 @dataclass(slots=True)
@@ -18,6 +34,7 @@ class Listing:
 
     files: dict[str, os.stat_result] = field(default_factory=dict)
     problems: list[FileProblem] = field(default_factory=list)
+    temporary_paths: list[str] = field(default_factory=list)
 
 
 def list_files(root: Path, on_progress: Callable[[], None]) -> Listing:
@@ -25,13 +42,18 @@ def list_files(root: Path, on_progress: Callable[[], None]) -> Listing:
     listing = Listing()
     pending: list[tuple[str, frozenset[tuple[int, int]]]] = [(".", frozenset())]
     root_name = str(root)
+    table_formats: dict[Path, str | None] = {}  # of the directories above the targets of links
     while pending:
         path, ancestors = pending.pop()
         on_progress()
         full_path = f"{root_name}/{path}" if ancestors else root_name
         changed_at = 0.0
         try:
-            status = os.stat(full_path)  # noqa: PTH116 (pathlib would triple the cost of a rescan)
+            status = os.lstat(full_path)  # pathlib would triple the cost of a rescan
+            if stat.S_ISLNK(status.st_mode) or not ancestors:
+                status = Path(full_path).stat()
+                changed_at = status.st_ctime
+                _check_link_target(Path(full_path), table_formats)
             changed_at = status.st_ctime
             path.encode()
             if stat.S_ISREG(status.st_mode) and ancestors:
@@ -39,9 +61,11 @@ def list_files(root: Path, on_progress: Callable[[], None]) -> Listing:
                 continue
             child_ancestors = _extend_ancestors(ancestors, status)
             prefix = f"{path}/" if ancestors else ""
-            pending += (
-                (prefix + name, child_ancestors) for name in _list_directory(Path(full_path))
-            )
+            for name in _list_directory(Path(full_path)):
+                if not name.startswith(("_", ".")):
+                    pending.append((prefix + name, child_ancestors))
+                elif _TEMPORARY_NAME.fullmatch(name):
+                    listing.temporary_paths.append(_escape_path(prefix + name))
             continue
         except FileNotFoundError:
             if not Path(full_path).is_symlink():
@@ -50,7 +74,7 @@ def list_files(root: Path, on_progress: Callable[[], None]) -> Listing:
         except OSError as error:
             message = describe_read_error(error)
         except UnicodeEncodeError:
-            path = os.fsencode(path).decode(errors="backslashreplace")
+            path = _escape_path(path)
             message = "Its name is not UTF-8. Rename it."
         except ValueError as error:
             message = str(error)
@@ -74,22 +98,40 @@ def _extend_ancestors(
     return ancestors | {(status.st_dev, status.st_ino)}
 
 
+def _escape_path(path: str) -> str:
+    return os.fsencode(path).decode(errors="backslashreplace")
+
+
 def _list_directory(directory: Path) -> list[str]:
     names = os.listdir(directory)  # noqa: PTH208
-    table_format = _detect_table_format(directory, names)
-    if table_format:
-        raise ValueError(
-            f"It is {table_format} table, whose files include deleted rows. "
-            "Export the table's current rows as plain Parquet files."
-        )
-    return [name for name in names if not name.startswith(("_", "."))]
+    if table_format := _detect_table_format(directory, names.__contains__):
+        raise ValueError(_describe_table(f"{table_format} table"))
+    return names
 
 
-def _detect_table_format(directory: Path, names: list[str]) -> str | None:
+def _check_link_target(path: Path, table_formats: dict[Path, str | None]) -> None:
+    for directory in path.resolve().parents:
+        if directory not in table_formats:
+            table_formats[directory] = _detect_table_format(
+                directory, lambda name, parent=directory: os.path.lexists(parent / name)
+            )
+        if table_format := table_formats[directory]:
+            location = _escape_path(str(directory))
+            raise ValueError(_describe_table(f"part of {table_format} table in {location}"))
+
+
+def _describe_table(description: str) -> str:
+    return (
+        f"It is {description}, whose files include deleted or uncommitted rows. "
+        "Export the table's current rows as plain Parquet files."
+    )
+
+
+def _detect_table_format(directory: Path, has_entry: Callable[..., bool]) -> str | None:
     for marker, table_format in _TABLE_MARKERS.items():
-        if marker in names:
+        if has_entry(marker):
             return table_format
-    if "metadata" in names:
+    if has_entry("metadata"):
         metadata_files = (directory / "metadata").glob("*")
         if any(file.name.endswith(_ICEBERG_SUFFIXES) for file in metadata_files):
             return "an Iceberg"

@@ -4,18 +4,17 @@ import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
-import xxhash
 from msgspec import Struct
 
 from fewround.protocol.datasets import DatasetName, FileEntry, FileProblem, Inventory
 from fewround.storage.checksums import FileChangedError, Signature, get_signature
-from fewround.storage.directories import describe_read_error, list_files
+from fewround.storage.directories import Listing, describe_read_error, list_files
 from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recent
+from fewround.storage.state_files import load_state, save_state
 
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
 _RECORD_FORMAT = 2  # seeds the checksum of saved records, so that other formats are ignored
@@ -67,7 +66,7 @@ class Scanner:
             _apply_decoding_problems(records, state.decoding_problems)
             if records != previous:
                 self._save_records(dataset, records)
-            inventory = _create_inventory(records, listing.files, listing.problems)
+            inventory = _create_inventory(records, listing)
             if records != state.records:
                 state.records, state.files_by_block = records, _group_by_block(records)
             if inventory != state.inventory:
@@ -106,22 +105,19 @@ class Scanner:
         return self._states.get(dataset) or self._states.setdefault(dataset, _DatasetState())
 
     def _load_records(self, dataset: str) -> dict[str, _Record]:
-        try:
-            content = (self._records_directory / dataset).read_bytes()
-        except OSError:
-            return {}
-        if content[:8] != xxhash.xxh3_64_digest(content[8:], _RECORD_FORMAT):
-            return {}
-        return msgspec.msgpack.decode(content[8:], type=dict[str, _Record])
+        path = self._records_directory / dataset
+        return load_state(path, dict[str, _Record], _RECORD_FORMAT) or {}
 
     def _save_records(self, dataset: str, records: dict[str, _Record]) -> None:
         """Save the readable files. A torn or failed write only makes a restart hash them again."""
         readable = {path: record for path, record in records.items() if record.file}
-        content = msgspec.msgpack.encode(readable)
-        with suppress(OSError):
-            self._records_directory.mkdir(parents=True, exist_ok=True)
-            checksum = xxhash.xxh3_64_digest(content, _RECORD_FORMAT)
-            (self._records_directory / dataset).write_bytes(checksum + content)
+        save_state(self._records_directory / dataset, readable, _RECORD_FORMAT)
+
+
+def scan_directory(directory: Path) -> Inventory:
+    """Return what a worker would report of `directory`. No state is read or saved."""
+    listing = list_files(directory, lambda: None)
+    return _create_inventory(_update_records(directory, listing.files, {}, lambda: None), listing)
 
 
 def _is_dataset_name(name: str) -> bool:
@@ -185,20 +181,22 @@ def describe_content_error(error: Exception) -> str:
     )
 
 
-def _create_inventory(
-    records: dict[str, _Record],
-    statuses: dict[str, os.stat_result],
-    listing_problems: list[FileProblem],
-) -> Inventory:
-    entries, problems = [], list(listing_problems)
+def _create_inventory(records: dict[str, _Record], listing: Listing) -> Inventory:
+    entries, problems = [], list(listing.problems)
     for path in sorted(records):
-        file, changed_at = records[path].file, statuses[path].st_ctime
+        file, status = records[path].file, listing.files[path]
         if file is None:
-            problems.append(FileProblem(path, records[path].problem, changed_at))
+            problems.append(FileProblem(path, records[path].problem, status.st_ctime))
         else:
             row_count = file.stop - file.start
-            entries.append(FileEntry(path, file.block_id, row_count, changed_at, file.piece))
-    return Inventory(tuple(entries), tuple(sorted(problems, key=lambda problem: problem.path)))
+            entries.append(
+                FileEntry(
+                    path, file.block_id, row_count, status.st_ctime, file.piece, status.st_mtime
+                )
+            )
+    problems.sort(key=lambda problem: problem.path)
+    temporary_paths = tuple(sorted(listing.temporary_paths))
+    return Inventory(tuple(entries), tuple(problems), temporary_paths=temporary_paths)
 
 
 def _group_by_block(records: dict[str, _Record]) -> dict[str, list[BlockFile]]:

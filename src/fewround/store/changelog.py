@@ -38,6 +38,8 @@ def create_entry(
     blocks: BlockTable,
     committed_ids: Set[str],
     committed_at: float,
+    idempotency_key: str | None = None,
+    request_digest: str = "",
 ) -> LogEntry:
     """Return the entry that turns `previous` into `blocks`."""
     removed = sorted(key for key in previous if key not in blocks)
@@ -69,7 +71,9 @@ def create_entry(
     history = (dataset.name, dataset.latest_snapshot, removed, added)
     snapshot_id = xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(history))
     summary = SnapshotSummary(snapshot_id, committed_at, len(blocks), count_rows(blocks))
-    snapshot = SnapshotRecord(summary, dataset.checkpoint_sequence, sequence)
+    snapshot = SnapshotRecord(
+        summary, dataset.checkpoint_sequence, sequence, idempotency_key, request_digest
+    )
     snapshots = dataset.snapshots | {snapshot_id: snapshot}
     dataset = replace(dataset, latest_snapshot=snapshot_id, snapshots=snapshots)
     return LogEntry(dataset, changes, new_identities, snapshot)

@@ -57,6 +57,7 @@ class HeldBlock(Struct, frozen=True, array_like=True, gc=False):
     holders: tuple[str, ...]
     locations: tuple[str, ...] = ()  # of its whole copies; empty stands for `path` alone
     former_locations: tuple[str, ...] = ()  # at earlier commits
+    modified_at: float = 0.0  # the earliest modification time of its whole copies, if known
 
     def get_locations(self) -> tuple[str, ...]:
         return self.locations or (self.path,)
@@ -75,6 +76,8 @@ class SnapshotRecord(Struct, frozen=True, array_like=True):
     summary: SnapshotSummary
     checkpoint_sequence: int
     sequence: int
+    idempotency_key: str | None = None  # of the commit that made it
+    request_digest: str = ""  # detects a key that is reused for another request
 
 
 class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -82,7 +85,10 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     worker_count: int
     replica_count: int
     worker_local_paths: bool
+    key_columns: tuple[str, ...] = ()  # empty stands for all columns
     members: tuple[str, ...] = ()
+    # By worker, the latest status change time of the tombstoned copies that a commit has left out.
+    tombstone_times: dict[str, float] = {}
     latest_snapshot: str | None = None
     snapshots: dict[str, SnapshotRecord] = {}  # by id, oldest first
     sequence: int = 0  # of the last log entry; an entry that changes only holders has no snapshot

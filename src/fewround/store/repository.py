@@ -115,17 +115,30 @@ class Repository:
 
     @_serialize_write
     async def create_dataset(self, creation: DatasetCreation) -> None:
-        """Create a dataset. Its settings can be replaced until its first snapshot."""
+        """Create a dataset. After its first snapshot, only its key can be replaced."""
         settings = asdict(creation)
         existing = self._datasets.get(creation.name)
+        if creation.key_columns is None:
+            settings["key_columns"] = existing.key_columns if existing else ()
         if existing is None or existing.latest_snapshot is None:
             await self._save_dataset(DatasetRecord(**settings))
-        elif existing != replace(existing, **settings):
+            return
+        dataset = replace(existing, key_columns=settings["key_columns"])
+        if dataset != replace(existing, **settings):
             raise ConflictError(
                 f"Dataset {creation.name!r} exists with worker_count={existing.worker_count}, "
                 f"replica_count={existing.replica_count} and "
                 f"worker_local_paths={existing.worker_local_paths}. Choose another name."
             )
+        if dataset != existing:
+            await self._save_dataset(dataset)
+
+    @_serialize_write
+    async def add_members(self, name: str, workers: Set[str]) -> None:
+        dataset = self._datasets[name]
+        members = tuple(sorted({*dataset.members, *workers}))
+        if members != dataset.members:
+            await self._save_dataset(replace(dataset, members=members))
 
     @_serialize_write
     async def retire_worker(self, name: str, worker: str) -> None:
@@ -174,7 +187,14 @@ class Repository:
 
     @_serialize_write
     async def commit_snapshot(
-        self, expected: DatasetRecord, blocks: BlockTable, members: Iterable[str]
+        self,
+        expected: DatasetRecord,
+        blocks: BlockTable,
+        members: Iterable[str],
+        *,
+        tombstone_times: Mapping[str, float] | None = None,
+        idempotency_key: str | None = None,
+        request_digest: str = "",
     ) -> DatasetRecord:
         """Advance the dataset from `expected`, or raise `ConflictError` if it has changed.
 
@@ -184,11 +204,15 @@ class Repository:
         if self._datasets[name] is not expected:
             raise ConflictError(f"Dataset {name!r} changed during the commit. Commit again.")
         previous = await self.load_blocks(expected)
-        dataset = replace(expected, members=tuple(sorted(members)))
+        dataset = replace(
+            expected, members=tuple(sorted(members)), tombstone_times=dict(tombstone_times or {})
+        )
         if dataset == expected and blocks == previous and expected.latest_snapshot is not None:
             return expected
         committed_ids = await self._load_identity_set(name)
-        entry = create_entry(dataset, previous, blocks, committed_ids, time.time())
+        entry = create_entry(
+            dataset, previous, blocks, committed_ids, time.time(), idempotency_key, request_digest
+        )
         sequence = entry.dataset.sequence
         records = _create_dataset_records(entry.dataset)
         if entry.snapshot is not None:

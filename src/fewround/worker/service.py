@@ -23,6 +23,7 @@ from fewround.tls import create_client_context
 from fewround.worker.inventories import InventoryService
 from fewround.worker.precompilation import compile_kernels
 from fewround.worker.runner import TaskRunner
+from fewround.worker.samples import SampleService
 from fewround.worker.session import Session, Worker
 
 _MINIMUM_RECONNECT_SECONDS = 0.05
@@ -50,9 +51,11 @@ def run_worker(configuration: WorkerConfiguration) -> None:
 
 
 async def _serve(configuration: WorkerConfiguration, scanner: Scanner, reader: BlockReader) -> None:
-    runner = TaskRunner(reader, configuration.thread_count or len(os.sched_getaffinity(0)))
+    core_count = configuration.thread_count or len(os.sched_getaffinity(0))
+    runner = TaskRunner(reader, core_count)
+    samples = SampleService(scanner, Path(configuration.state_directory), core_count)
     revision_file = RevisionFile(Path(configuration.state_directory, REVISION_FILE_NAME))
-    worker = Worker(InventoryService(scanner, reader), reader, runner, revision_file)
+    worker = Worker(InventoryService(scanner, reader), reader, runner, revision_file, samples)
     uses_tls = any(url.startswith("https:") for url in configuration.coordinators)
     context = create_client_context(configuration.ca_file) if uses_tls else True
     query = {

@@ -26,6 +26,7 @@ from fewround.protocol.messages import (
     Probe,
     Registration,
     RegistrationRequest,
+    SampleRequest,
     Scan,
     ScanReply,
     Task,
@@ -38,6 +39,7 @@ from fewround.storage.reader import BlockReader
 from fewround.store.revision_file import RevisionFile
 from fewround.worker.inventories import InventoryService
 from fewround.worker.runner import TaskRunner
+from fewround.worker.samples import SampleService
 
 
 @dataclass(slots=True)
@@ -48,6 +50,7 @@ class Worker:
     reader: BlockReader
     runner: TaskRunner
     revision_file: RevisionFile
+    samples: SampleService
     leader_session: "Session | None" = None
 
 
@@ -83,6 +86,8 @@ class Session:
                 if message.announcement:
                     self._record_announcement(message.announcement)
                 self._start_request(message.scan_id, self._run_scan(message))
+            case SampleRequest():
+                self._start_request(("samples", message.request_id), self._send_samples(message))
             case Cancellation(token, index) if (token, index) in self._requests:
                 self._requests[token, index].cancel()
             case LeaderState():
@@ -129,6 +134,9 @@ class Session:
     async def _run_scan(self, scan: Scan) -> None:
         reply = await self._worker.inventories.answer_scan(scan)
         await self._send_message(self._deltas.pack_reply(reply))
+
+    async def _send_samples(self, request: SampleRequest) -> None:
+        await self._send_message(await self._worker.samples.answer_request(request))
 
     async def _send_heartbeats(self) -> None:
         while True:

@@ -18,6 +18,7 @@ class BlockLocations:
         self.versions: dict[str, str] = {}
         self.copies: dict[str, Copies] = {}  # by worker; replaced, never modified
         self.dropped_ids: set[str] = set()  # blocks whose last copy has left an inventory
+        self.retired_workers: set[str] = set()  # and without a scan since
         self.rescanned_at = 0.0  # one rescan serves all the delayed jobs of the dataset
         self._covering_snapshots: dict[str, str] = {}  # by worker, one that has all of its files
         self._scan_ids: dict[str, int] = {}
@@ -26,6 +27,7 @@ class BlockLocations:
 
     def record_scan(self, worker: str, reply: ScanReply) -> bool:
         """Apply a reply unless a newer one was applied. Return whether the locations changed."""
+        self.retired_workers.discard(worker)
         if reply.scan_id < self._scan_ids.get(worker, 0) or reply.inventory is None:
             return False
         self._scan_ids[worker] = reply.scan_id

@@ -12,6 +12,7 @@ from fewround.protocol.messages import (
     Cancellation,
     Contribution,
     Heartbeat,
+    SampleReply,
     Scan,
     ScanReply,
     Task,
@@ -33,7 +34,7 @@ class WorkerDisconnected(Struct, frozen=True):
 
 class MessageReceived(Struct, frozen=True):
     worker: str
-    message: Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest
+    message: Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest | SampleReply
 
 
 class TimeElapsed(Struct, frozen=True):

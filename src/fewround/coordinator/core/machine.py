@@ -87,6 +87,9 @@ class Core:
                 instructions += self._surveys[request_id].request_all_scans()
         return instructions + self._advance_jobs() + self._close_surveys()
 
+    def get_locations(self, dataset: str) -> BlockLocations:
+        return self._locations[dataset]
+
     def count_tasks(self) -> Counter[str]:
         """Return the number of outstanding tasks of each worker."""
         exchanges = [run.exchange for run in self.jobs.values() if run.exchange]

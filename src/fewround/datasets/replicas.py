@@ -1,7 +1,7 @@
 """What the workers hold of a dataset, by block identity. No I/O."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Set
 from functools import cached_property
 
 from msgspec.structs import replace
@@ -11,7 +11,7 @@ from fewround.protocol.datasets import FileEntry, Inventory, Piece
 from fewround.store.records import DatasetRecord, HeldBlock, get_identity
 
 
-class Survey:
+class ReplicaIndex:
     """The inventories of the workers that answered, merged. A stalled worker is silent."""
 
     def __init__(self, dataset: DatasetRecord, inventories: Mapping[str, Inventory]) -> None:
@@ -68,6 +68,13 @@ class Survey:
             names.update((path, f"{worker}:{path}") if self.has_local_paths else (path,))
         return names
 
+    def iterate_copies(self, identities: Set[str]) -> Iterator[tuple[str, str, float]]:
+        """Yield the identity, the worker and the status change time of each file of the blocks."""
+        for worker in {name for key in identities for name in self.blocks[key].holders}:
+            for file in self.inventories[worker].files:
+                if (key := get_file_identity(file)) in identities:
+                    yield key, worker, file.changed_at
+
     def get_path(self, location: str) -> str:
         return location.partition(":")[2] if self.has_local_paths else location
 
@@ -82,12 +89,17 @@ class Survey:
             locations: tuple[str, ...] = (f"{worker}:{path}",) if self.has_local_paths else ()
             known = whole.get(identity)
             if known is None:
-                whole[identity] = HeldBlock(block_id, path, row_count, holders, locations)
+                whole[identity] = HeldBlock(
+                    block_id, path, row_count, holders, locations, (), file.modified_at
+                )
                 continue
             if locations or known.locations or known.path != path:
                 locations = tuple(sorted({*known.get_locations(), *(locations or (path,))}))
             all_holders = known.holders if known.holders[-1] == worker else known.holders + holders
-            whole[identity] = HeldBlock(known.id, known.path, row_count, all_holders, locations)
+            modified_at = min(known.modified_at, file.modified_at)
+            whole[identity] = HeldBlock(
+                known.id, known.path, row_count, all_holders, locations, (), modified_at
+            )
 
     def _merge_pieces(self, identity: str) -> HeldBlock:
         pieces = self.pieces[identity]
@@ -95,6 +107,10 @@ class Survey:
         block = self.whole.get(identity) or HeldBlock(identity, path, piece.parent_row_count, ())
         holders = {*block.holders, *(worker for worker, _, _ in pieces)}
         return replace(block, holders=tuple(sorted(holders)))
+
+
+def get_file_identity(file: FileEntry) -> str:
+    return file.block_id if file.piece else get_identity(file.block_id, file.path, file.row_count)
 
 
 def _compute_minimum_depth(pieces: list[tuple[str, str, Piece]]) -> int:
@@ -116,7 +132,7 @@ def _compute_minimum_depth(pieces: list[tuple[str, str, Piece]]) -> int:
 
 
 def locate_blocks(blocks: Iterable[HeldBlock]) -> list[BlockLocation]:
-    """Describe surveyed `blocks` for a response, in path order."""
+    """Describe held `blocks` for a response, in path order."""
     located = (
         BlockLocation(block.path, block.id, block.row_count, block.holders) for block in blocks
     )

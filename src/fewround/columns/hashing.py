@@ -1,0 +1,48 @@
+"""Row hashes that depend on the values and the columns' names, but not on types or encodings."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from fewround.columns.row_loops import gather_entries, mix_words
+from fewround.protocol.rows import Column
+from fewround.protocol.samples import Hashes
+
+_TILE_ROW_COUNT = 2**15  # keeps the temporary arrays in the CPU cache
+
+
+def hash_rows(columns: Mapping[str, Column], row_count: int, salt: int) -> Hashes:
+    """Return a 63-bit hash of each row. A null, a NaN and an absent column are the same."""
+    hashes = np.zeros(row_count, np.uint64)
+    for name, column in columns.items():
+        seed = xxhash.xxh3_64_intdigest(name.encode(), salt)
+        entries = None if column.dictionary is None else _hash_values(column.dictionary, seed)
+        for start in range(0, row_count, _TILE_ROW_COUNT):
+            tile = slice(start, start + _TILE_ROW_COUNT)
+            values = column.values[tile]
+            terms = (
+                _hash_values(values, seed) if entries is None else gather_entries(entries, values)
+            )
+            if column.nulls is not None:
+                terms *= ~column.nulls[tile]
+            hashes[tile] += terms
+    return mix_words(hashes, salt) >> np.uint64(1)
+
+
+def _hash_values(values: NDArray[Any], seed: int) -> Hashes:
+    if values.dtype == object:
+        digests = map(xxhash.xxh3_64_intdigest, map(str.encode, values.tolist()))
+        return mix_words(np.fromiter(digests, np.uint64, len(values)), seed)
+    if values.dtype.kind != "f":
+        return mix_words(values.astype(np.int64, copy=False).view(np.uint64), seed)
+    # A writer may store the same integers as floats, as pandas does if one of them is null.
+    floats = values.astype(np.float64, copy=False)
+    with np.errstate(invalid="ignore"):
+        integers = floats.astype(np.int64)
+    words = np.where(integers == floats, integers, floats.view(np.int64))
+    hashes = mix_words(words.view(np.uint64), seed)
+    hashes *= floats == floats
+    return hashes

@@ -1,0 +1,212 @@
+"""Collects row samples from the workers, and keeps those of each latest snapshot in memory.
+
+The store has none of them. A new leader obtains them again from the workers, which save theirs.
+"""
+
+import asyncio
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Mapping, Set
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+import xxhash
+from msgspec.structs import replace
+
+from fewround.coordinator.core.machine import Core
+from fewround.coordinator.core.worker_registry import Liveness
+from fewround.coordinator.datasets import RowComparison
+from fewround.coordinator.errors import ApiError
+from fewround.datasets.difference import Difference
+from fewround.datasets.obstacles import create_file_obstacle
+from fewround.datasets.repeats import check_repeated_rows
+from fewround.datasets.sample_index import EMPTY_INDEX, SampleIndex, compute_maximum_hash
+from fewround.protocol.commit import Obstacle
+from fewround.protocol.datasets import RowRange
+from fewround.protocol.messages import SampleReply, SampleRequest
+from fewround.protocol.samples import HASH_LIMIT, HashSettings, RowSample, merge_samples
+from fewround.store.records import HeldBlock
+
+_POLL_SECONDS = 0.1
+_RETRANSMISSION_POLL_COUNT = 20
+_MAXIMUM_REPLY_HASHES = 2**21
+
+Assignment = Mapping[str, list[RowRange]]  # by worker
+
+
+@dataclass(slots=True)
+class _Batch:
+    """Requests that are awaited together."""
+
+    pending: dict[int, tuple[str, SampleRequest]] = field(default_factory=dict)  # by request id
+    results: list[tuple[str, RowRange, RowSample | str]] = field(default_factory=list)
+    finished: asyncio.Event = field(default_factory=asyncio.Event)
+
+    def finish_request(self, request_id: int, results: Iterable[RowSample | str]) -> None:
+        worker, request = self.pending.pop(request_id)
+        self.results += zip(itertools.repeat(worker), request.ranges, results, strict=False)
+        if not self.pending:
+            self.finished.set()
+
+
+def compute_salt(store_id: str, dataset: str) -> int:
+    """The store's identity is random, and no client sees it."""
+    return xxhash.xxh3_64_intdigest(f"{store_id}/{dataset}".encode()) % HASH_LIMIT
+
+
+class SampleCollector:
+    """Calls of `compare_rows` for one dataset must not overlap."""
+
+    def __init__(self, core: Core, send_message: Callable[[str, SampleRequest], object]) -> None:
+        self.is_aborted = False
+        self._core = core
+        self._send_message = send_message
+        self._request_ids = itertools.count()
+        self._batches: list[_Batch] = []
+        self._indexes: dict[str, tuple[HashSettings, asyncio.Future[SampleIndex]]] = {}
+
+    def record_reply(self, worker: str, reply: SampleReply) -> None:
+        for batch in self._batches:
+            addressee, request = batch.pending.get(reply.request_id, (None, None))
+            if request and addressee == worker and len(reply.results) == len(request.ranges):
+                batch.finish_request(reply.request_id, reply.results)
+
+    async def compare_rows(self, difference: Difference, salt: int) -> RowComparison:
+        """Check the new blocks for repeated rows. Only blocks without a saved sample are read."""
+        dataset, blocks = difference.dataset, difference.blocks
+        settings = HashSettings(salt, dataset.key_columns)
+        maximum_hash = compute_maximum_hash(difference.row_count)
+        index = EMPTY_INDEX
+        if (known := self._indexes.get(dataset.name)) and known[0] == settings:
+            index = await asyncio.shield(known[1])
+        if index.maximum_hash < maximum_hash:
+            index = EMPTY_INDEX
+        unsampled = (blocks[key] for key in sorted(blocks.keys() - index.digests.keys()))
+        template = SampleRequest(0, dataset.name, settings, maximum_hash, (), True)
+        samples, failures = await self._collect_samples(
+            template, [block for block in unsampled if block.row_count], difference.added
+        )
+        if failures:
+            files = [(blocks[key].path, worker, problem) for key, worker, problem in failures]
+            obstacle = create_file_obstacle("comparison_failed", files)
+            return RowComparison([obstacle] if difference.added else [])
+        new_samples = {key: samples.pop(key) for key in sorted(difference.added & samples.keys())}
+        if samples:
+            restored = await asyncio.to_thread(SampleIndex.from_samples, samples, HASH_LIMIT - 1)
+            kept_ids = index.digests.keys()
+            index = await asyncio.shield(self._update_index(template, index, restored, kept_ids))
+
+        def compare_samples() -> tuple[SampleIndex, list[Obstacle]]:
+            new = SampleIndex.from_samples(new_samples, index.maximum_hash)
+            return new, list(check_repeated_rows(difference, index, new))
+
+        new, obstacles = await asyncio.to_thread(compare_samples)
+
+        def record_commit() -> None:
+            if difference.added or difference.dropped:
+                self._update_index(template, index, new, blocks.keys())
+
+        return RowComparison(obstacles, record_commit)
+
+    def _update_index(
+        self, request: SampleRequest, index: SampleIndex, added: SampleIndex, kept_ids: Set[str]
+    ) -> asyncio.Future[SampleIndex]:
+        """Merge in a thread, so that a commit need not wait for it."""
+
+        def merge_indexes() -> SampleIndex:
+            merged = index.merge(added, kept_ids)
+            _ = merged.statistics  # cached for the next commit
+            return merged
+
+        future = asyncio.get_running_loop().run_in_executor(None, merge_indexes)
+        self._indexes[request.dataset] = request.settings, future
+        return future
+
+    async def _collect_samples(
+        self, template: SampleRequest, blocks: list[HeldBlock], new_ids: Set[str]
+    ) -> tuple[dict[str, RowSample], list[tuple[str, str, str]]]:
+        """Return the samples by block id, and the block, worker and problem of each failure."""
+        locations = self._core.get_locations(template.dataset)
+        holders = {
+            rows: list(names)
+            for rows, names in locations.find_holders((b.id, 0, b.row_count) for b in blocks)
+        }
+        parts: dict[RowRange, RowSample] = {}
+        problems: dict[RowRange, tuple[str, str]] = {}
+        # Any holder of a committed block may be the one that has saved its sample.
+        assignment: defaultdict[str, list[RowRange]] = defaultdict(list)
+        for rows, names in holders.items():
+            for name in names if rows[0] not in new_ids and len(names) > 1 else ():
+                assignment[name].append(rows)
+        reads_files = False
+        while assignment or not reads_files:
+            for worker, rows, result in await self._request_all(template, assignment, reads_files):
+                if isinstance(result, RowSample):
+                    parts[rows] = result
+                elif reads_files:
+                    problems[rows] = worker, result
+                    holders[rows].remove(worker)
+            missing = {rows: names for rows, names in holders.items() if rows not in parts}
+            assignment, reads_files = self._assign_ranges(missing), True
+        failures = [
+            (rows[0], *problems.get(rows, (", ".join(names), "no holder answers")))
+            for rows, names in holders.items()
+            if rows not in parts
+        ]
+        by_block: defaultdict[str, list[RowSample]] = defaultdict(list)
+        for rows, sample in parts.items():
+            by_block[rows[0]].append(sample)
+        return {key: merge_samples(samples) for key, samples in by_block.items()}, failures
+
+    def _assign_ranges(
+        self, holders: Mapping[RowRange, list[str]]
+    ) -> defaultdict[str, list[RowRange]]:
+        """Give each range to the responsive holder that has the fewest rows so far."""
+        assignment: defaultdict[str, list[RowRange]] = defaultdict(list)
+        row_counts: Counter[str] = Counter()
+        for rows, names in holders.items():
+            if responsive := list(filter(self._is_responsive, sorted(names))):
+                worker = min(responsive, key=row_counts.__getitem__)
+                assignment[worker].append(rows)
+                row_counts[worker] += rows[2] - rows[1]
+        return assignment
+
+    async def _request_all(
+        self, template: SampleRequest, assignment: Assignment, reads_files: bool
+    ) -> list[tuple[str, RowRange, RowSample | str]]:
+        batch = _Batch()
+        row_limit = _MAXIMUM_REPLY_HASHES * HASH_LIMIT // template.maximum_hash
+        for worker, ranges in assignment.items():
+            groups: defaultdict[int, list[RowRange]] = defaultdict(list)
+            positions = itertools.accumulate(stop - start for _, start, stop in ranges)
+            for rows, position in zip(ranges, positions, strict=True):
+                groups[position // row_limit].append(rows)
+            for group in groups.values():
+                request_id = next(self._request_ids)
+                request = replace(
+                    template, request_id=request_id, ranges=tuple(group), reads_files=reads_files
+                )
+                batch.pending[request_id] = worker, request
+        self._batches.append(batch)
+        try:
+            await self._wait_for_batch(batch)
+        finally:
+            self._batches = [other for other in self._batches if other is not batch]
+        return batch.results
+
+    async def _wait_for_batch(self, batch: _Batch) -> None:
+        for poll_count in itertools.count():
+            if self.is_aborted:
+                raise ApiError("not_leader", "the term has ended")
+            for request_id, (worker, request) in list(batch.pending.items()):
+                if not self._is_responsive(worker):
+                    batch.finish_request(request_id, itertools.repeat("the worker is silent"))
+                elif poll_count % _RETRANSMISSION_POLL_COUNT == 0:
+                    self._send_message(worker, request)
+            if not batch.pending:
+                return
+            with suppress(TimeoutError):
+                await asyncio.wait_for(batch.finished.wait(), _POLL_SECONDS)
+
+    def _is_responsive(self, worker: str) -> bool:
+        return self._core.registry.get_liveness(worker) in (Liveness.READY, Liveness.LATE)

@@ -1,0 +1,263 @@
+"""The difference between a dataset's latest snapshot and the one that a commit would make."""
+
+from collections.abc import Iterable, Mapping, Sequence, Set
+from dataclasses import dataclass, field, replace
+from fnmatch import fnmatchcase
+from functools import cached_property
+
+import msgspec
+
+from fewround.datasets.replicas import ReplicaIndex
+from fewround.protocol.api import CommitRequest
+from fewround.store.changelog import BlockTable, count_rows
+from fewround.store.records import DatasetRecord, HeldBlock
+
+
+@dataclass(frozen=True, kw_only=True)
+class Difference:
+    """Sets and keys are block identities.
+
+    Nearly all blocks are unchanged: exactly as at the last commit, and unrelated to any change.
+    They appear only in `unchanged` and `blocks`, so the rules take time only for the others.
+    """
+
+    dataset: DatasetRecord
+    request: CommitRequest
+    replicas: ReplicaIndex
+    unchanged: BlockTable
+    unchanged_row_count: int
+    previous: BlockTable  # the other blocks of the latest snapshot
+    held: Set[str]  # the other blocks of which a worker has any rows
+    reinstated: Set[str]
+    tombstones: Set[str]  # held, and removed or replaced by an earlier commit
+    partial: Set[str]  # held only as pieces that lack some rows
+    selected: Set[str]  # the held blocks that the next snapshot has
+    files: Mapping[str, str | None] | None  # --files, without the paths of unchanged blocks
+    listed: Mapping[str, Set[str]] = field(default_factory=dict)  # by entry of `files`
+
+    @cached_property
+    def added(self) -> Set[str]:
+        return self.selected - self.previous.keys()
+
+    @cached_property
+    def dropped(self) -> Set[str]:
+        return self.previous.keys() - self.selected
+
+    @cached_property
+    def blocks(self) -> BlockTable:
+        """All blocks of the next snapshot."""
+        return {**self.unchanged, **{key: self._create_block(key) for key in sorted(self.selected)}}
+
+    @cached_property
+    def row_count(self) -> int:
+        return self.unchanged_row_count + sum(
+            self.replicas.blocks[key].row_count for key in self.selected
+        )
+
+    @cached_property
+    def added_by_location(self) -> Mapping[str, str]:
+        return {location: key for key in sorted(self.added) for location in self.get_locations(key)}
+
+    @cached_property
+    def tombstoned_names(self) -> Set[str]:
+        return set().union(*map(self.replicas.list_names, self.tombstones))
+
+    @cached_property
+    def unmatched_entries(self) -> Mapping[str, Set[str]]:
+        """The entries of --files that no worker has, with the other versions at their paths."""
+        return {
+            name: self.listed[name]
+            for name, block_id in (self.files or {}).items()
+            if not any(
+                not block_id or self.replicas.blocks[key].id == block_id.lower()
+                for key in self.listed[name]
+            )
+        }
+
+    @cached_property
+    def is_list_exact(self) -> bool:
+        """With worker-local paths, only `worker:path` entries can show that a file is absent."""
+        if self.files is None or self.unmatched_entries:
+            return False
+        workers = {*self.dataset.members, *self.replicas.workers}
+        return not self.dataset.worker_local_paths or all(
+            name.partition(":")[0] in workers for name in self.files
+        )
+
+    @property
+    def is_result_stated(self) -> bool:
+        """Whether --expect-rows or --files describes the next snapshot."""
+        return self.row_count == self.request.expect_rows or self.is_list_exact
+
+    @cached_property
+    def superseded(self) -> Set[str]:
+        """The blocks that stay although their present or a former path has new bytes."""
+        return {
+            key
+            for key, block in self.previous.items()
+            if key in self.selected
+            and self.find_successor((*block.get_locations(), *block.former_locations))
+        }
+
+    def get_locations(self, key: str) -> tuple[str, ...]:
+        """Return the locations of the block's whole copies."""
+        return self.replicas.whole[key].get_locations() if key in self.replicas.whole else ()
+
+    def find_successor(self, locations: Iterable[str]) -> str | None:
+        return next(filter(None, map(self.added_by_location.get, locations)), None)
+
+    def list_lost_holders(self, key: str) -> set[str]:
+        """Return the last holders of a committed block whose complete scans lack it."""
+        holders = self.replicas.blocks[key].holders if key in self.held else ()
+        lost_holders = set(self.previous[key].holders).difference(holders) & self.replicas.workers
+        return {name for name in lost_holders if not self.replicas.inventories[name].problems}
+
+    def list_selected_paths(self, block: HeldBlock) -> list[str]:
+        """Return the paths of a held block, without those that --files leaves out."""
+        files = self.files
+        return [
+            path
+            for path in self.replicas.list_paths(block)
+            if files is None
+            or path in files
+            or any(f"{worker}:{path}" in files for worker in block.holders)
+        ]
+
+    def is_hash_listed(self, key: str) -> bool:
+        files = self.files or {}
+        return any(map(files.get, self.replicas.list_names(key)))
+
+    def matches_remove(self, key: str) -> bool:
+        return match_globs(self.request.remove, list_committed_names(self.previous[key]))
+
+    def _create_block(self, key: str) -> HeldBlock:
+        """Return the entry of a selected identity in the next snapshot."""
+        block, previous = self.replicas.blocks[key], self.previous.get(key)
+        paths = self.list_selected_paths(block) if key in self.replicas.whole else []
+        path = (previous or block).path
+        if paths:
+            path, current = path if path in paths else paths[0], set(block.get_locations())
+        else:  # held only as pieces, or under a name that --files leaves out
+            current = set((previous or block).get_locations())
+        # Explicit locations also keep a block that has only pieces from counting as unchanged.
+        locations = () if paths and current == {path} else tuple(sorted(current))
+        if previous is None:
+            return msgspec.structs.replace(block, path=path, locations=locations)
+        known = {*previous.get_locations(), *previous.former_locations, *self.get_locations(key)}
+        silent_holders = set(previous.holders).intersection(self.replicas.silent_workers)
+        return HeldBlock(
+            block.id,
+            path,
+            block.row_count,
+            holders=tuple(sorted(silent_holders.union(block.holders))),
+            locations=locations,
+            former_locations=tuple(sorted(known - current - self.added_by_location.keys())),
+            modified_at=block.modified_at or previous.modified_at,
+        )
+
+
+def compute_difference(
+    dataset: DatasetRecord,
+    latest: BlockTable,
+    committed_ids: Set[str],
+    request: CommitRequest,
+    replicas: ReplicaIndex,
+) -> Difference:
+    """Compare the `latest` snapshot's blocks with those that the workers hold."""
+    changed = find_changed_identities(latest, request.files, replicas)
+    if request.remove:
+        changed.update(
+            key
+            for key, block in latest.items()
+            if match_globs(request.remove, list_committed_names(block))
+        )
+    unchanged = dict(latest)
+    previous = {key: unchanged.pop(key) for key in changed if key in latest}
+    held = {key for key in changed if key in replicas.blocks}
+    once_committed = {key for key in held - previous.keys() if key in committed_ids}
+    reinstated = {
+        key for key in once_committed if match_globs(request.reinstate, replicas.list_names(key))
+    }
+    tombstones = once_committed - reinstated
+    partial = {key for key in replicas.pieces if not replicas.count_replicas(key)}
+    difference = Difference(
+        dataset=dataset,
+        request=request,
+        replicas=replicas,
+        unchanged=unchanged,
+        unchanged_row_count=count_rows(unchanged),
+        previous=previous,
+        held=held,
+        reinstated=reinstated,
+        tombstones=tombstones,
+        partial=partial,
+        selected=held - tombstones - partial,
+        files=None,
+    )
+    if request.files is None:
+        return _drop_removed_blocks(difference)
+    unchanged_paths = {block.path for block in unchanged.values()}
+    files = {name: value for name, value in request.files.items() if name not in unchanged_paths}
+    return _select_listed_blocks(difference, files)
+
+
+def _select_listed_blocks(difference: Difference, files: Mapping[str, str | None]) -> Difference:
+    listed: dict[str, set[str]] = {name: set() for name in files}
+    for key in difference.selected:
+        for name in difference.replicas.list_names(key) & files.keys():
+            listed[name].add(key)
+    # A committed name without a file stands for its block, if held under an unlisted name.
+    absent = {name for name, keys in listed.items() if not keys} - difference.tombstoned_names
+    for key in difference.selected - difference.added - set().union(*listed.values()):
+        for name in absent.intersection(list_committed_names(difference.previous[key])):
+            listed[name].add(key)
+    return replace(difference, files=files, listed=listed, selected=set().union(*listed.values()))
+
+
+def _drop_removed_blocks(difference: Difference) -> Difference:
+    """Leave out the committed blocks that are still held, and that the request replaces."""
+    matched = set(filter(difference.matches_remove, difference.selected - difference.added))
+    replaced = {
+        key
+        for key in difference.superseded
+        if key in matched or key not in difference.replicas.whole
+    }
+    if difference.request.expect_rows is not None:
+        partly_deleted = set(filter(difference.list_lost_holders, matched))
+        for dropped in (partly_deleted, matched):
+            candidate = replace(
+                difference, selected=difference.selected - difference.superseded - dropped
+            )
+            if candidate.is_result_stated:
+                return candidate
+    return replace(difference, selected=difference.selected - replaced)
+
+
+def find_changed_identities(
+    latest: BlockTable, files: Mapping[str, str | None] | None, replicas: ReplicaIndex
+) -> set[str]:
+    """Return the committed and held identities that a rule can concern."""
+    if files is not None and replicas.has_local_paths:  # one listed path can stand for many blocks
+        return latest.keys() | replicas.blocks.keys()
+    changed = {
+        key
+        for key, block in replicas.whole.items()
+        if latest.get(key) != block
+        or (block.locations and not replicas.has_local_paths)
+        or (files is not None and files.get(block.path, "") not in (None, block.id))
+    }
+    changed.update(latest.keys() - replicas.whole.keys(), replicas.pieces)
+    if replicas.has_local_paths:  # a location has one file, so no two blocks share it
+        return changed
+    names = set().union(*map(replicas.list_names, changed))
+    names.update(*(list_committed_names(latest[key]) for key in changed if key in latest))
+    return changed | {key for key, block in replicas.whole.items() if block.path in names}
+
+
+def list_committed_names(block: HeldBlock) -> tuple[str, ...]:
+    return (block.path, *block.locations)
+
+
+def match_globs(globs: Sequence[str], names: Iterable[str]) -> bool:
+    """A name also matches itself, even if it has characters that are special in a glob."""
+    return any(name == glob or fnmatchcase(name, glob) for name in names for glob in globs)

@@ -1,0 +1,166 @@
+"""The messages of a refused commit."""
+
+from collections.abc import Iterable, Sequence
+
+from fewround.errors import abbreviate_names
+from fewround.protocol.commit import Obstacle, ObstacleCode
+from fewround.store.records import HeldBlock
+
+_STATEMENT = "state the result with the producer's --expect-rows N or --files LIST"
+_HASH_LIST = "--files with the output of `fewround block list`"
+_MESSAGES: dict[ObstacleCode, str] = {
+    "silent_members": (
+        "These members did not answer, so their new files are unknown: {workers}. Start them, "
+        f"remove them with `fewround dataset retire`, or {_STATEMENT}."
+    ),
+    "stalled_scans": (
+        "The scans of these workers make no progress, so their files are unknown: {workers}. "
+        "Check their volumes for a hung mount, remove them with `fewround dataset retire`, or "
+        f"{_STATEMENT}."
+    ),
+    "too_few_workers": (
+        "The dataset was created with --workers {expected}, but the number of workers with files "
+        f"is {{found}}. Start the others and finish the delivery, or {_STATEMENT}."
+    ),
+    "unreadable_files": (
+        f"Some files cannot be read: {{examples}}. Deliver them again, or {_STATEMENT}."
+    ),
+    "missing_blocks": (
+        "These committed files are on no worker that answered: {examples}. Restore them on any "
+        "worker, or confirm their removal with --remove GLOB, --expect-rows N or --files LIST."
+    ),
+    "under_replicated": (
+        "These new files are on fewer than {expected} workers, so a delivery is in progress: "
+        "{examples}. Finish the delivery, or list the dataset's files with --files LIST."
+    ),
+    "conflicting_versions": (
+        "These paths have different bytes on different workers: {examples}. Finish the delivery. "
+        "If each worker names its files independently, create the dataset with "
+        "--worker-local-paths."
+    ),
+    "duplicate_files": (
+        "These new files have the same bytes under different paths: {examples}. Delete all copies "
+        "but one, or list only one of them with --files LIST."
+    ),
+    "tombstoned_versions": (
+        "These paths have only a version that an earlier commit replaced or removed, as on an old "
+        "disk: {examples}. Restore the current version, or roll back with --reinstate GLOB."
+    ),
+    "superseded_copies": (
+        "These committed files have new bytes at a path that they had before, and the old bytes "
+        "still exist: {examples}. Taking both could count rows twice. Delete the old copies, drop "
+        f"them with --remove GLOB, or {_STATEMENT}."
+    ),
+    "incomplete_removal": (
+        "These files match --remove and are gone from some of their workers, but not from all: "
+        f"{{examples}}. Delete or restore the copies, or {_STATEMENT}."
+    ),
+    "incomplete_rewrite": (
+        "These committed files are gone from some of their last holders, as after a rewrite whose "
+        "deletion missed a copy: {examples}. If new files replace them, delete the remaining "
+        "copies or add --remove GLOB, and commit with the producer's --expect-rows N. Otherwise "
+        f"restore them, or {_STATEMENT}."
+    ),
+    "repeated_rows": (
+        "These new files repeat rows of other files, by {compared}: {examples}. Finish the "
+        "overwrite or compaction, or have the producer delete the files that it has replaced or "
+        "written twice. Only if these are distinct records with equal values, add "
+        "--allow-repeats GLOB."
+    ),
+    "comparison_failed": (
+        "The rows of these files could not be hashed, so repeated rows cannot be ruled out: "
+        "{examples}. Correct the cause, and commit again."
+    ),
+    "stale_parent": (
+        "The commit's parent is snapshot {expected}, but the latest is {found}, and it would "
+        "change these files: {examples}. If the commit is delayed or repeated, discard it. "
+        "Otherwise check the changes with --dry-run, and commit again."
+    ),
+    "reused_key": (
+        "The idempotency key has made snapshot {found}, and these files have changed since: "
+        "{examples}. If they are a finished delivery, commit it with a new key."
+    ),
+    "unlisted_files": (
+        "These committed files are not in --files, and are not known to be deleted: {examples}. "
+        "If the list is from an earlier delivery, discard it. Otherwise delete the files, or "
+        "confirm their removal with --remove GLOB."
+    ),
+    "fewer_rows": (
+        "These files have fewer rows than their committed versions, as after a writer's failure: "
+        "{examples}. Deliver them again, or confirm the loss with the producer's --expect-rows N, "
+        f"or {_HASH_LIST}."
+    ),
+    "older_versions": (
+        "These files were modified before their committed versions, as on a restored disk: "
+        "{examples}. Restore the current versions. If the producer means these ones, add "
+        f"--reinstate GLOB, or {_HASH_LIST}."
+    ),
+    "omitted_files": (
+        "These files have arrived and would add no rows, because their bytes are committed under "
+        "another path or were removed by an earlier commit: {examples}. Take a removed file back "
+        f"with --reinstate GLOB. To leave them out, delete the extra copies, or {_STATEMENT}."
+    ),
+    "temporary_files": (
+        "A writer's temporary files exist, so a delivery is running or has failed: {examples}. "
+        "Wait for the writer. If it has failed, repeat the delivery to its end, and then delete "
+        "what remains of these."
+    ),
+    "incomplete_pieces": (
+        "These pieces from `fewround block split` cover only part of a file that is not "
+        "committed: {examples}. Deliver the other pieces, or delete these."
+    ),
+    "unexpected_row_count": (
+        "The snapshot would have {found:,} rows, but --expect-rows is {expected:,}. "
+        "Finish the delivery, or have the producer count its rows again."
+    ),
+    "missing_listed_files": (
+        "These entries of --files are on no worker that answered: {examples}. "
+        "Finish the delivery, or correct the list."
+    ),
+}
+
+
+def create_obstacle(
+    code: ObstacleCode,
+    *,
+    paths: Iterable[str] = (),
+    workers: Iterable[str] = (),
+    examples: Iterable[str] = (),
+    **values: int | str,
+) -> Obstacle:
+    sorted_workers = tuple(sorted(set(workers)))
+    message = _MESSAGES[code].format(
+        examples=abbreviate_names(sorted(examples)),
+        workers=abbreviate_names(sorted_workers),
+        **values,
+    )
+    return Obstacle(code, message, tuple(sorted(set(paths))), sorted_workers)
+
+
+def create_block_obstacle(
+    code: ObstacleCode, blocks: Sequence[HeldBlock], preposition: str = "on", **values: int
+) -> Obstacle:
+    """Return an obstacle that names each block's locations and holders."""
+    return create_obstacle(
+        code,
+        paths=(location for block in blocks for location in block.get_locations()),
+        workers=(worker for block in blocks for worker in block.holders),
+        examples=(
+            f"{' = '.join(block.get_locations())} ({preposition} {', '.join(block.holders)})"
+            for block in blocks
+        ),
+        **values,
+    )
+
+
+def create_file_obstacle(code: ObstacleCode, files: Sequence[tuple[str, str, str]]) -> Obstacle:
+    """Return an obstacle that names each file's path, worker and, unless it is empty, problem."""
+    return create_obstacle(
+        code,
+        paths=(path for path, _, _ in files),
+        workers=(worker for _, worker, _ in files),
+        examples=(
+            f"{path} on {worker}" + (f" ({problem.rstrip('.')})" if problem else "")
+            for path, worker, problem in files
+        ),
+    )

@@ -1,0 +1,80 @@
+"""What a commit reports and saves, from its difference and its obstacles."""
+
+from collections.abc import Iterator, Mapping
+
+from msgspec.structs import replace
+
+from fewround.datasets.difference import Difference
+from fewround.datasets.replicas import locate_blocks
+from fewround.protocol.commit import Change, CommitOutcome, Obstacle
+from fewround.store.changelog import count_rows
+from fewround.store.records import HeldBlock
+
+
+def create_outcome(difference: Difference, obstacles: list[Obstacle]) -> CommitOutcome:
+    """Return the response, whose `snapshot` is still the previous one."""
+    dataset, held_blocks = difference.dataset, difference.replicas.blocks
+    changes = sorted(_list_changes(difference), key=lambda change: (change.path, change.id))
+    tombstones = _list_next_tombstones(difference)
+    retained = filter(difference.matches_remove, difference.selected - difference.added)
+    outcome = CommitOutcome(
+        status="committed" if changes or dataset.latest_snapshot is None else "unchanged",
+        dataset=dataset.name,
+        snapshot=dataset.latest_snapshot,
+        previous_snapshot=dataset.latest_snapshot,
+        block_count=len(difference.blocks),
+        row_count=difference.row_count,
+        previous_row_count=difference.unchanged_row_count + count_rows(difference.previous),
+        changes=changes,
+        obstacles=obstacles,
+        tombstoned=locate_blocks(held_blocks[key] for key in tombstones),
+        uncommitted=sorted(
+            held_blocks[key].path for key in difference.held - difference.selected - tombstones
+        ),
+        retained=sorted(difference.blocks[key].path for key in retained),
+        silent_workers=difference.replicas.silent_workers,
+    )
+    if obstacles or difference.request.dry_run:
+        return replace(outcome, status="refused" if obstacles else "dry_run")
+    return outcome
+
+
+def list_next_members(difference: Difference) -> set[str]:
+    members = set(difference.dataset.members)
+    if not members >= difference.replicas.workers_with_files:
+        members.update(*(block.holders for block in difference.blocks.values()))
+    return members
+
+
+def compute_tombstone_times(difference: Difference) -> Mapping[str, float]:
+    """Return `DatasetRecord.tombstone_times` for the next snapshot."""
+    replicas, previous_times = difference.replicas, difference.dataset.tombstone_times
+    times = {name: time for name, time in previous_times.items() if name not in replicas.workers}
+    for _, worker, changed_at in replicas.iterate_copies(_list_next_tombstones(difference)):
+        times[worker] = max(changed_at, times.get(worker, changed_at))
+    return times
+
+
+def _list_next_tombstones(difference: Difference) -> set[str]:
+    once_committed = {*difference.tombstones, *difference.reinstated, *difference.previous}
+    return (once_committed & {*difference.held}).difference(difference.selected)
+
+
+def _list_changes(difference: Difference) -> Iterator[Change]:
+    predecessors: dict[str, HeldBlock] = {}
+    for key in sorted(difference.dropped):
+        block = difference.previous[key]
+        successor = difference.find_successor(block.get_locations())
+        if successor is None or predecessors.setdefault(successor, block) is not block:
+            yield Change("removed", block.path, block.id, block.row_count)
+    for key in difference.selected:
+        block = difference.blocks[key]
+        if key in difference.added:
+            change = Change("added", block.path, block.id, block.row_count)
+            if old := predecessors.get(key):
+                change = replace(
+                    change, kind="replaced", previous_id=old.id, previous_row_count=old.row_count
+                )
+            yield replace(change, kind="reinstated") if key in difference.reinstated else change
+        elif (previous_path := difference.previous[key].path) != block.path:
+            yield Change("renamed", block.path, block.id, block.row_count, previous_path)

@@ -1,0 +1,72 @@
+"""Samples of salted row hashes, from which a commit finds rows that two files share."""
+
+from typing import Annotated
+
+import numpy as np
+from msgspec import Meta, Struct
+from numpy.typing import NDArray
+
+HASH_LIMIT = 2**63  # row hashes are uniform below it
+MAXIMUM_COUNT = 255
+
+Hash = Annotated[int, Meta(ge=0, le=HASH_LIMIT - 1)]
+Hashes = NDArray[np.uint64]
+
+
+class HashSettings(Struct, frozen=True, array_like=True):
+    """Samples are comparable only if their settings are equal."""
+
+    salt: Hash
+    key_columns: tuple[str, ...]  # empty stands for all columns
+
+
+class RowSample(Struct, frozen=True, array_like=True, gc=False):
+    """Every hash up to `maximum_hash` in a range of rows, so equal rows are sampled together."""
+
+    maximum_hash: Hash
+    packed_hashes: bytes  # distinct and ascending, as little-endian uint64
+    packed_counts: bytes  # the rows of each hash, up to `MAXIMUM_COUNT`
+    digest: Hash  # the sum of the hashes of all rows, modulo `HASH_LIMIT`
+    residue_mask: Hash  # has bit `hash % 63` of some rows: a lower bound of the distinct rows
+
+    def __post_init__(self) -> None:
+        if len(self.packed_hashes) != 8 * len(self.packed_counts):
+            raise ValueError("a row sample must have one count for each hash")
+
+    @property
+    def hashes(self) -> Hashes:
+        return np.frombuffer(self.packed_hashes, "<u8")
+
+    @property
+    def counts(self) -> NDArray[np.uint8]:
+        return np.frombuffer(self.packed_counts, np.uint8)
+
+    def truncate(self, maximum_hash: int) -> "RowSample":
+        if maximum_hash >= self.maximum_hash:
+            return self
+        size = int(self.hashes.searchsorted(np.uint64(maximum_hash), "right"))
+        hashes, counts = self.packed_hashes[: 8 * size], self.packed_counts[:size]
+        return RowSample(maximum_hash, hashes, counts, self.digest, self.residue_mask)
+
+
+def merge_samples(samples: list[RowSample]) -> RowSample:
+    """Return the sample of the union of one or more disjoint ranges of rows."""
+    if len(samples) == 1:
+        return samples[0]
+    maximum_hash = min(sample.maximum_hash for sample in samples)
+    samples = [sample.truncate(maximum_hash) for sample in samples]
+    hashes, indices = np.unique(
+        np.concatenate([sample.hashes for sample in samples]), return_inverse=True
+    )
+    counts = np.bincount(indices, np.concatenate([sample.counts for sample in samples]))
+    return RowSample(
+        maximum_hash,
+        hashes.tobytes(),
+        pack_counts(counts),
+        sum(sample.digest for sample in samples) % HASH_LIMIT,
+        int(np.bitwise_or.reduce([sample.residue_mask for sample in samples])),
+    )
+
+
+def pack_counts(counts: NDArray[np.number]) -> bytes:
+    return bytes(np.minimum(counts, MAXIMUM_COUNT).astype(np.uint8))

@@ -1,0 +1,228 @@
+"""Deliveries that repeat rows, and correct ones that resemble them, on real workers."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+import pytest
+
+from fewround.client.errors import CommitRefusedError
+from tests.support.cluster import run_cluster
+
+ROW_COUNT = 2000
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    root = tmp_path_factory.mktemp("repeats")
+    for name in ("w0", "w1"):
+        (root / "data" / name).mkdir(parents=True)
+    with run_cluster(root / "data", root / "state") as running:
+        yield running
+
+
+class Site:
+    def __init__(self, cluster, name):
+        self.cluster, self.name = cluster, name
+
+    def get_path(self, path, worker="w0"):
+        file = self.cluster.data_root / worker / self.name / path
+        file.parent.mkdir(parents=True, exist_ok=True)
+        return file
+
+    def write_file(self, path, table, worker="w0", **options):
+        pq.write_table(table, self.get_path(path, worker), **options)
+
+    def commit_tables(self, tables, **settings):
+        for index, table in enumerate(tables):
+            self.write_file(f"part-{index}", table, f"w{index % 2}")
+        self.cluster.client.create_dataset(self.name, 2, **settings)
+        return self.commit()
+
+    def commit(self, **options):
+        return self.cluster.client.commit_dataset(self.name, **options)["row_count"]
+
+    def expect_refusal(self, code="repeated_rows", **options):
+        with pytest.raises(CommitRefusedError) as refusal:
+            self.commit(**options)
+        (obstacle,) = refusal.value.outcome["obstacles"]
+        assert obstacle["code"] == code
+        return obstacle
+
+
+@pytest.fixture
+def site(cluster, request):
+    return Site(cluster, request.node.name.replace("[", "-").replace("]", ""))
+
+
+def create_policies(seed, loaded_at=0):
+    generator = np.random.default_rng(seed)
+    return pa.table(
+        {
+            "policy_id": seed * ROW_COUNT + np.arange(ROW_COUNT),
+            "claims": generator.poisson(0.2, ROW_COUNT),
+            "exposure": generator.random(ROW_COUNT).astype(np.float32),
+            "area": generator.choice(["A", "B", "é", None], ROW_COUNT).tolist(),
+            "loaded_at": np.full(ROW_COUNT, loaded_at, "datetime64[s]"),
+        }
+    )
+
+
+def create_cells(seed, row_count=ROW_COUNT):
+    """Rows without an identifier: every table has the same 36 distinct rows."""
+    generator = np.random.default_rng(seed)
+    return pa.table(
+        {
+            "claims": generator.integers(3, size=row_count),
+            "exposure": generator.choice([0.25, 1.0, np.nan], row_count),
+            "area": generator.choice(["A", "B", "é", None], row_count).tolist(),
+        }
+    )
+
+
+POLICIES = [create_policies(seed) for seed in range(4)]
+
+
+@pytest.mark.parametrize("row_count", [20, ROW_COUNT])
+def test_rows_in_another_order_type_and_encoding_are_found(site, row_count):
+    total = site.commit_tables(POLICIES)
+    table = POLICIES[1][:row_count].sort_by("exposure").select([4, 3, 2, 1, 0])
+    table = table.set_column(2, "exposure", table["exposure"].cast(pa.float64()))
+    table = table.set_column(3, "claims", table["claims"].cast(pa.float32()))
+    table = table.append_column("added", pa.nulls(row_count, pa.int8()))
+    site.write_file("retry", table, use_dictionary=False, compression="zstd", row_group_size=300)
+    paths = ["part-0", "part-1", "part-2", "part-3", "retry"]
+    for options in ({}, {"dry_run": True}, {"expect_rows": total + row_count}, {"files": paths}):
+        obstacle = site.expect_refusal(**options)
+        assert (obstacle["paths"], obstacle["workers"]) == (["part-1", "retry"], ["w0", "w1"])
+    site.expect_refusal(allow_repeats="other")
+    assert site.commit(allow_repeats="re*") == total + row_count
+    site.write_file("next", create_policies(9))
+    assert site.commit() == total + row_count + ROW_COUNT
+
+
+def test_overwrite_with_stable_names_commits_only_when_it_has_finished(site):
+    total = site.commit_tables(POLICIES)
+    shuffled = pa.concat_tables(POLICIES).take(np.random.default_rng(0).permutation(total))
+    for index in range(4):
+        site.write_file(
+            f"part-{index}", shuffled.slice(index * ROW_COUNT, ROW_COUNT), f"w{index % 2}"
+        )
+        if index < 3:
+            site.expect_refusal(expect_rows=total)
+    assert site.commit() == total
+
+
+def test_leftover_parts_refuse_a_first_commit(site):
+    directory = site.get_path("part").parent
+    for file_row_count in (1000, 1500):
+        ds.write_dataset(
+            pa.concat_tables(POLICIES),
+            directory,
+            format="parquet",
+            use_threads=False,
+            max_rows_per_file=file_row_count,
+            max_rows_per_group=file_row_count,
+            existing_data_behavior="overwrite_or_ignore",
+        )
+    site.cluster.client.create_dataset(site.name, 1)
+    assert {"part-6.parquet", "part-7.parquet"} <= set(site.expect_refusal()["paths"])
+    for index in (6, 7):
+        (directory / f"part-{index}.parquet").unlink()
+    assert site.commit() == 4 * ROW_COUNT
+
+
+def test_rewrite_whose_deletion_missed_the_only_copy(site):
+    total = site.commit_tables(POLICIES)
+    site.write_file("rewritten", POLICIES[1], compression="zstd")
+    site.expect_refusal()
+    assert site.commit(remove="part-1", expect_rows=total) == total
+
+
+def test_key_ignores_the_load_timestamp_and_can_be_set_later(site):
+    total = site.commit_tables(POLICIES)
+    site.write_file("retry", create_policies(1, loaded_at=60)[:1])
+    words = ["dataset", "create", site.name, "--workers", 2, "--key"]
+    site.cluster.run_command(*words, "polcy_id")
+    assert "Did you mean 'policy_id'?" in site.expect_refusal("comparison_failed")["message"]
+    assert "key (policy_id)" in site.cluster.run_command(*words, "policy_id").stdout
+    assert site.expect_refusal()["paths"] == ["part-1", "retry"]
+    site.get_path("retry").unlink()
+    site.write_file("part-1", create_policies(1, loaded_at=60), "w1")
+    assert site.commit() == total
+
+
+def test_compaction_of_common_values_is_refused_until_its_input_is_deleted(site):
+    tables = [create_cells(seed, 1000 + seed) for seed in range(6)]
+    total = site.commit_tables(tables)
+    site.write_file("compacted", pa.concat_tables(tables[1:4]).sort_by("claims"))
+    assert site.expect_refusal()["paths"] == ["compacted", "part-1", "part-2", "part-3"]
+    for index in (1, 2, 3):
+        site.get_path(f"part-{index}", f"w{index % 2}").unlink()
+    assert site.commit(expect_rows=total) == total
+
+
+def test_appends_of_common_values_need_no_option(site):
+    total = site.commit_tables([create_cells(seed) for seed in range(4)])
+    site.write_file("equal_size", create_cells(4))
+    site.write_file("month=2/same_cells", create_cells(0))
+    assert site.commit() == total + 2 * ROW_COUNT
+
+
+def test_policy_months_without_an_identifier_need_no_option(site):
+    def create_month(seed):
+        table = POLICIES[0].drop_columns(["policy_id", "claims"])
+        return table.append_column("claims", [np.random.default_rng(seed).poisson(0.01, ROW_COUNT)])
+
+    site.commit_tables([create_month(seed) for seed in range(3)])
+    site.write_file("next", create_month(3))
+    assert site.commit() == 4 * ROW_COUNT
+    site.write_file("retry", create_month(3), compression="zstd")
+    assert site.expect_refusal()["paths"] == ["next", "retry"]
+
+
+@pytest.mark.parametrize("node", ["coordinator-1", "w1"])
+def test_samples_survive_a_restart_and_damaged_state(site, node):
+    site.commit_tables(POLICIES)
+    site.cluster.kill(node)
+    saved_files = list(site.cluster.configuration_path.parent.rglob(f"samples/{site.name}"))
+    assert len(saved_files) == 2
+    for file in saved_files:
+        file.write_bytes(file.read_bytes()[:100])
+    site.cluster.recover()
+    site.write_file("retry", POLICIES[1][500:])
+    assert site.expect_refusal()["paths"] == ["part-1", "retry"]
+
+
+def test_block_that_is_held_as_pieces_is_compared(site):
+    site.write_file("whole", POLICIES[0])
+    site.cluster.run_command("block", "split", site.get_path("whole"), "--pieces", 3)
+    site.get_path("whole").unlink(missing_ok=True)
+    site.cluster.client.create_dataset(site.name, 1)
+    assert site.commit() == ROW_COUNT
+    site.write_file("retry", POLICIES[0][-100:], "w1")
+    assert "retry" in site.expect_refusal()["paths"]
+
+
+def test_block_list_states_the_paths_and_hashes(site, tmp_path):
+    site.commit_tables(POLICIES)
+    output = tmp_path / "output"
+    (output / "month=1").mkdir(parents=True)
+    for index, table in enumerate(POLICIES):
+        pq.write_table(table, output / f"part-{index}")
+    pq.write_table(create_policies(5), output / "month=1/a b")
+    (tmp_path / "list").write_text(site.cluster.run_command("block", "list", output).stdout)
+    words = ["dataset", "commit", site.name, "--files", tmp_path / "list"]
+    site.write_file("month=1/a b", create_policies(6))
+    assert "missing_listed_files" in site.cluster.run_command(*words, exit_code=3).stdout
+    site.write_file("month=1/a b", create_policies(5))
+    assert site.cluster.run_json(*words)["row_count"] == 5 * ROW_COUNT
+    (output / "_temporary").mkdir()
+    refused = site.cluster.run_command("block", "list", output, exit_code=3)
+    assert "_temporary" in refused.stderr and not refused.stdout
+
+
+def test_more_replicas_than_workers_are_rejected(cluster):
+    words = ["dataset", "create", "invalid", "--workers", 2, "--replicas", 3]
+    assert "replica count (3) exceeds" in cluster.run_command(*words, exit_code=2).stderr
+    assert "invalid" not in cluster.client.list_datasets()
