@@ -165,11 +165,6 @@ def test_empty_files_may_have_equal_bytes(dataset):
 def test_tombstoned_copies_are_reported_and_left_out(dataset):
     dataset.create_and_commit({"a": [X, Y], "b": [X, Y]})
     dataset.commit({"a": [RESTATED_X], "b": [RESTATED_X]}, remove=("y",))
-    assert dataset.expect_refusal("omitted_files", {"a": [RESTATED_X], "b": [X, Y]}).paths == (
-        "x",
-        "y",
-    )
-    dataset.commit({"a": [RESTATED_X], "b": [X, Y]}, "unchanged", expect_rows=1)
     outcome = dataset.commit({"a": [RESTATED_X], "b": [X, Y]}, "unchanged")
     assert [(block.path, block.workers) for block in outcome.tombstoned] == [
         ("x", ("b",)),

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fewround.datasets import difference as difference_module
-from fewround.datasets.plan import compute_tombstone_times, create_outcome, list_next_members
+from fewround.datasets.plan import compute_change_times, create_outcome, list_next_members
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.rules import find_obstacles
 from fewround.protocol.api import CommitRequest
@@ -40,7 +40,7 @@ def plan_commit(record, blocks, committed_ids, request, inventories):
         outcome=create_outcome(difference, find_obstacles(difference)),
         blocks=difference.blocks,
         members=list_next_members(difference),
-        tombstone_times=compute_tombstone_times(difference),
+        change_times=compute_change_times(difference),
     )
 
 
@@ -90,8 +90,8 @@ def test_random_histories_keep_the_invariants(worker_local_paths, monkeypatch):
                 assert_rows_are_held_or_replaced(blocks, plan.blocks)
             entry = create_entry(record, blocks, plan.blocks, committed_ids, 0.0)
             assert (entry.snapshot is not None) == (plan.outcome.status == "committed")
-            members, times = tuple(plan.members), plan.tombstone_times
-            record = replace(entry.dataset, members=members, tombstone_times=times)
+            members, times = tuple(plan.members), plan.change_times
+            record = replace(entry.dataset, members=members, change_times=times)
             blocks = plan.blocks
             committed_ids |= entry.new_identities
             retry = replace(request, reinstate=())

@@ -87,6 +87,12 @@ def test_removal_and_reinstatement_need_confirmation(cluster, tmp_path):
     assert "0.parquet" in cluster.run_command("dataset", "commit", "removal", exit_code=3).stdout
     cluster.run_command("dataset", "commit", "removal", "--remove", "0.*")
     shutil.move(tmp_path / "saved", path)
+    with pytest.raises(RefusalError, match=r"not committed: 0\.parquet"):
+        fit_dataset(cluster, "removal")
+    assert (
+        "omitted_files" in cluster.run_command("dataset", "commit", "removal", exit_code=3).stdout
+    )
+    cluster.run_command("dataset", "commit", "removal", "--expect-rows", len(TABLE) - 2000)
     assert_matches_pooled_fit(fit_dataset(cluster, "removal"), TABLE[2000:])
     cluster.run_command("dataset", "commit", "removal", "--reinstate", "0.*")
     assert_matches_pooled_fit(fit_dataset(cluster, "removal"), TABLE)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fewround.datasets.difference import Difference, compute_difference
 from fewround.datasets.obstacles import create_obstacle
-from fewround.datasets.plan import compute_tombstone_times, create_outcome, list_next_members
+from fewround.datasets.plan import compute_change_times, create_outcome, list_next_members
 from fewround.datasets.replicas import ReplicaIndex, get_file_identity, locate_blocks
 from fewround.datasets.rules import find_obstacles
 from fewround.protocol.api import CommitRequest
@@ -63,7 +63,7 @@ async def commit_dataset(
         dataset,
         difference.blocks,
         list_next_members(difference),
-        tombstone_times=compute_tombstone_times(difference),
+        change_times=compute_change_times(difference),
         idempotency_key=request.idempotency_key,
         request_digest=_compute_request_digest(request),
     )

@@ -220,6 +220,7 @@ class JobService:
             priority=status.priority,
             submitted_at=status.submitted_at,
             delay_timeout=submission.delay_timeout,
+            change_times=repository.datasets[status.dataset].change_times,
         )
         members = set(repository.datasets[status.dataset].members)
         return Execution(self._driver, job, create_program(submission, fits), members)

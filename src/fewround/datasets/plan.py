@@ -1,6 +1,7 @@
 """What a commit reports and saves, from its difference and its obstacles."""
 
 from collections.abc import Iterator, Mapping
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -15,7 +16,8 @@ def create_outcome(difference: Difference, obstacles: list[Obstacle]) -> CommitO
     """Return the response, whose `snapshot` is still the previous one."""
     dataset, held_blocks = difference.dataset, difference.replicas.blocks
     changes = sorted(_list_changes(difference), key=lambda change: (change.path, change.id))
-    tombstones = _list_next_tombstones(difference)
+    once_committed = {*difference.tombstones, *difference.reinstated, *difference.previous}
+    tombstones = once_committed.intersection(difference.held).difference(difference.selected)
     retained = filter(difference.matches_remove, difference.selected - difference.added)
     outcome = CommitOutcome(
         status="committed" if changes or dataset.latest_snapshot is None else "unchanged",
@@ -46,18 +48,13 @@ def list_next_members(difference: Difference) -> set[str]:
     return members
 
 
-def compute_tombstone_times(difference: Difference) -> Mapping[str, float]:
-    """Return `DatasetRecord.tombstone_times` for the next snapshot."""
-    replicas, previous_times = difference.replicas, difference.dataset.tombstone_times
-    times = {name: time for name, time in previous_times.items() if name not in replicas.workers}
-    for _, worker, changed_at in replicas.iterate_copies(_list_next_tombstones(difference)):
-        times[worker] = max(changed_at, times.get(worker, changed_at))
+def compute_change_times(difference: Difference) -> Mapping[str, float]:
+    """Return `DatasetRecord.change_times` for the next snapshot."""
+    inventories, get_time = difference.replicas.inventories, attrgetter("changed_at")
+    times = dict(difference.dataset.change_times)
+    for worker in sorted(difference.replicas.workers):
+        times[worker] = max(map(get_time, inventories[worker].files), default=0.0)
     return times
-
-
-def _list_next_tombstones(difference: Difference) -> set[str]:
-    once_committed = {*difference.tombstones, *difference.reinstated, *difference.previous}
-    return (once_committed & {*difference.held}).difference(difference.selected)
 
 
 def _list_changes(difference: Difference) -> Iterator[Change]:

@@ -4,6 +4,7 @@
 alternatives.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from posixpath import dirname
@@ -176,7 +177,8 @@ def _check_replacements(difference: Difference) -> Iterator[Obstacle]:
 
 def _check_omitted_files(difference: Difference) -> Iterator[Obstacle]:
     """Report the files that have arrived since the last commit, and that add no rows."""
-    replicas, reported_times = difference.replicas, difference.dataset.tombstone_times
+    replicas, change_times = difference.replicas, difference.dataset.change_times
+    default_time = -math.inf if change_times else math.inf  # format version 1 recorded no times
     # The rule for dropped blocks reports a tombstone that has displaced the current version.
     displaced = {
         location
@@ -187,7 +189,7 @@ def _check_omitted_files(difference: Difference) -> Iterator[Obstacle]:
     omitted = {
         key
         for key, worker, changed_at in replicas.iterate_copies(difference.tombstones)
-        if changed_at > reported_times.get(worker, -1.0)
+        if changed_at > change_times.get(worker, default_time)
         and displaced.isdisjoint(difference.get_locations(key))
     }
     for key in (

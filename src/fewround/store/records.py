@@ -87,8 +87,8 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     worker_local_paths: bool
     key_columns: tuple[str, ...] = ()  # empty stands for all columns
     members: tuple[str, ...] = ()
-    # By worker, the latest status change time of the tombstoned copies that a commit has left out.
-    tombstone_times: dict[str, float] = {}
+    # By worker, the latest status change time of its files at the last commit that it answered.
+    change_times: dict[str, float] = {}
     latest_snapshot: str | None = None
     snapshots: dict[str, SnapshotRecord] = {}  # by id, oldest first
     sequence: int = 0  # of the last log entry; an entry that changes only holders has no snapshot

@@ -192,7 +192,7 @@ class Repository:
         blocks: BlockTable,
         members: Iterable[str],
         *,
-        tombstone_times: Mapping[str, float] | None = None,
+        change_times: Mapping[str, float] | None = None,
         idempotency_key: str | None = None,
         request_digest: str = "",
     ) -> DatasetRecord:
@@ -205,7 +205,7 @@ class Repository:
             raise ConflictError(f"Dataset {name!r} changed during the commit. Commit again.")
         previous = await self.load_blocks(expected)
         dataset = replace(
-            expected, members=tuple(sorted(members)), tombstone_times=dict(tombstone_times or {})
+            expected, members=tuple(sorted(members)), change_times=dict(change_times or {})
         )
         if dataset == expected and blocks == previous and expected.latest_snapshot is not None:
             return expected

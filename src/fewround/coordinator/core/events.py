@@ -48,6 +48,7 @@ class JobOpened(Struct, frozen=True, kw_only=True):
     priority: int
     submitted_at: float
     delay_timeout: float
+    change_times: Mapping[str, float] = {}  # `DatasetRecord.change_times`
 
 
 class ExchangeRequested(Struct, frozen=True, kw_only=True):

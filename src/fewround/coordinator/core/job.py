@@ -21,6 +21,7 @@ from fewround.coordinator.core.reasons import (
     describe_pending_scans,
     describe_uncommitted_paths,
     describe_unreachable_rows,
+    find_redelivered_paths,
     find_uncommitted_paths,
 )
 from fewround.coordinator.core.row_coverage import Discard, RowCoverage
@@ -88,8 +89,10 @@ class JobRun:
         elif self._locations.has_only_blocks_of(worker, self.job.snapshot):
             return
         paths = find_uncommitted_paths(inventory, self.job.snapshot, self.job.committed_ids, cutoff)
+        committed_time = self.job.change_times.get(worker, math.inf)
+        paths += find_redelivered_paths(inventory, self.job.snapshot, committed_time, cutoff)
         if paths:
-            self._uncommitted_paths[worker] = paths
+            self._uncommitted_paths[worker] = sorted(set(paths))
 
     def record_contribution(self, worker: str, message: Contribution) -> None:
         discard: Discard | None = Discard.STALE

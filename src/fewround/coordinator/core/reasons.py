@@ -35,6 +35,19 @@ def find_uncommitted_paths(
     return paths
 
 
+def find_redelivered_paths(
+    inventory: Inventory, snapshot: Snapshot, committed_time: float, cutoff: float
+) -> list[str]:
+    """List the files, tombstoned or not, that arrived at new paths after `committed_time`."""
+    paths = [
+        file.path
+        for file in inventory.files
+        if committed_time < file.changed_at <= cutoff
+        and file.block_id not in snapshot.block_indices
+    ]
+    return sorted(set(paths).difference(snapshot.block_columns[1])) if paths else []
+
+
 def describe_uncommitted_paths(snapshot: Snapshot, paths: Mapping[str, list[str]]) -> Reason:
     """`paths` has each worker's uncommitted paths."""
     located = (f"{path} on {worker}" for worker in sorted(paths) for path in paths[worker])
