@@ -219,7 +219,9 @@ def test_nightly_script_can_be_retried_at_any_step(cluster, tmp_path):
     environment["PATH"] = f"{Path(sys.executable).parent}:{environment['PATH']}"
     result = tmp_path / "fits" / "2030-01-01.json"
 
-    def run_script(options=("--expect-rows", f"{len(TABLE):,}")):
+    stated_result = ("--expect-rows", f"{len(TABLE):,}")
+
+    def run_script(options=stated_result):
         words = ["nightly", tmp_path / "model.toml", result.parent, result.stem]
         return subprocess.run([NIGHTLY_SCRIPT, *words, *options], env=environment).returncode
 

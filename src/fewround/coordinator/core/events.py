@@ -1,6 +1,6 @@
 """The inputs and outputs of the coordinator core."""
 
-from collections.abc import Container
+from collections.abc import Container, Mapping
 
 from msgspec import Struct
 
