@@ -73,6 +73,6 @@ def test_offset_column_that_holds_the_log_exposure_is_refused():
 
 def test_removed_term_must_name_a_column():
     frame = create_policies(600)
-    with pytest.raises(RefusalError, match="no column 'band'"):
-        fit_locally(frame, "claims ~ age-band")
+    with pytest.raises(RefusalError, match=r"no column 'band'.*'age-band'.*backquotes"):
+        fit_locally(frame.assign(**{"age-band": "young"}), "claims ~ age-band")
     assert len(fit_locally(frame, "claims ~ age - channel")["coefficients"]) == 2

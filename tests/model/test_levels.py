@@ -242,3 +242,13 @@ def test_rebinding_replaces_where_and_adds_factors():
     assert (after.center, after.scale, after.maximum) == (before.center, before.scale, 50)
     with pytest.raises(RefusalError, match="no level 'c'"):
         run_program(rebind_design(design, None), [create_source(table)])
+
+
+def test_unknown_level_is_reported_with_its_block_and_row_count():
+    sources = [create_source(pa.table({"y": [1, 2, 3], "a": list(x)})) for x in ("aba", "zaz")]
+    program = bind_design(ModelSpecification(formula="y ~ C(a, levels=['a', 'b'])"))
+    with pytest.raises(RefusalError, match="no level 'z'") as raised:
+        run_program(program, sources)
+    (error,) = raised.value.errors
+    assert (error.column, error.row_count) == ("C(a, levels=['a', 'b'])[z]", 2)
+    assert error.block_id

@@ -11,6 +11,7 @@ import pandas as pd
 import statsmodels.api as sm
 import statsmodels.formula.api as smf
 
+from fewround import Fit
 from fewround.cluster.local import stop_cluster
 from tests.support.cluster import create_environment
 
@@ -44,6 +45,9 @@ def test_tutorial(tmp_path):
         assert np.corrcoef(ratios, range(len(ratios)))[0, 1] > 0.8
     assert re.search(r"^annual_mileage .* added$", output, re.M)
     assert "is verified" in output
+    assert "Deviance test: the second fit" in output
+    assert "Filter: hash(policy_id) % 5 == 0 (excludes" in output
+    assert abs(Fit.load(tmp_path / "premium.json").result.actual_over_expected - 1) < 0.01
     for name in ("frequency.html", "severity.html"):
         assert "Gini" in (tmp_path / name).read_text()
     assert "C(bonus_class)" in set(pd.read_csv(tmp_path / "frequency.csv").table)

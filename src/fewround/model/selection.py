@@ -113,6 +113,8 @@ class Selection:
             if name not in plan.value_names:
                 note = "Check its name, or put it in quotes if it is a value."
             hint = suggest_match(name, batch.column_names) or f" {note or 'Check its name.'}"
+            if hint.startswith(" Did you mean") and "-" in hint:  # an operator in a formula
+                hint += " In a formula, enclose that name in backquotes."
             if name.lower() in ("true", "false"):
                 hint = f" Write {name.capitalize()} for the boolean value."
             self.add_error(

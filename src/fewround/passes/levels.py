@@ -21,6 +21,7 @@ from fewround.columns.operations import (
     index_column,
     is_entirely_null,
 )
+from fewround.errors import abbreviate_names
 from fewround.expressions.nodes import list_columns, resolve_alternatives
 from fewround.limits import MAXIMUM_LABEL_LENGTH, MAXIMUM_LEVEL_COUNT
 from fewround.model.column_types import ColumnKinds, record_column_kinds
@@ -33,6 +34,7 @@ from fewround.protocol.rows import Batch, Column
 from fewround.protocol.specification import ModelSpecification
 
 _SAMPLE_ROW_COUNT = 256  # per batch; only centres and scales, which no result depends on, use it
+_NAMED_LABEL_COUNT = 10
 _INFINITIES = (math.inf, -math.inf)
 
 
@@ -42,6 +44,7 @@ class Probe(Struct, frozen=True):
     input: Input
     kind: Literal["inferred", "factor", "number"]
     allows_nulls: bool = False
+    unknown_labels: tuple[Label, ...] = ()  # of a factor; their rows are errors
 
 
 def resolve_roles(roles: Roles, column_names: Container[str]) -> Roles:
@@ -151,6 +154,8 @@ class _Validator:
         self._result.probes[index].kinds.add(column.kind)
         if probe.kind == "factor" or (probe.kind == "inferred" and column.kind == "string"):
             self._add_levels(selection, index, item, column)
+            if probe.unknown_labels:
+                _report_unknown_labels(selection, probe, index_column(column))
         elif (column := selection.check_number(item, column)) and not selection.errors:
             self._add_statistics(index, column)
 
@@ -192,6 +197,28 @@ class _Validator:
         weight = row_count / len(sample)
         summary.total += sample.sum() * weight
         summary.square_total += sample.dot(sample) * weight
+
+
+def _report_unknown_labels(selection: Selection, probe: Probe, column: Column) -> None:
+    name, unknown = probe.input.name, probe.unknown_labels
+    labels, problem = (
+        convert_to_labels(column.kind, get_entries(column)),
+        describe_unknown_labels(probe),
+    )
+    # The first labels are named as coefficients are, and the others count under the factor.
+    terms = dict.fromkeys(unknown[_NAMED_LABEL_COUNT:], name)
+    terms |= {label: f"{name}[{label}]" for label in unknown[:_NAMED_LABEL_COUNT]}
+    for term in dict.fromkeys(terms.values()):
+        if row_count := count_rows(column, np.array([terms.get(x) == term for x in labels])):
+            selection.add_error("invalid_value", term, problem, row_count)
+
+
+def describe_unknown_labels(probe: Probe) -> str:
+    return (
+        f"{probe.input.name} has no level {abbreviate_names(map(repr, probe.unknown_labels))},"
+        " which the data has. Name a level for new labels with C(..., fallback='label'), exclude"
+        " the rows with `where`, or fit without fixed levels."
+    )
 
 
 def describe_level_limit(name: str) -> str:

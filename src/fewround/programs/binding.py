@@ -123,7 +123,8 @@ def rebind_design(
         observed = create_observed_factor(component, statistics.factors[factor.name])
         check_label_types(observed, factor.levels)
         if factor.fallback_index is None:
-            check_known_labels(factor.name, observed.levels, factor.levels)
+            rows = replace(design, specification=specification, roles=statistics.roles)
+            yield from check_known_labels(rows, observed, factor.levels)
     variables = tuple(
         replace(
             item,

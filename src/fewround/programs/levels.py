@@ -1,17 +1,22 @@
 """The choice of each factor's levels, reference and fallback."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError, abbreviate_names, suggest_match
 from fewround.limits import MAXIMUM_LEVEL_COUNT
-from fewround.model.design import Design, Factor
+from fewround.model.design import Design, Factor, Input
 from fewround.model.families import get_family
 from fewround.model.formula import Component
-from fewround.passes.levels import LevelTotalsRequest, describe_level_limit
-from fewround.programs.column_statistics import LabelSummary
+from fewround.passes.levels import (
+    LevelTotalsRequest,
+    Probe,
+    describe_level_limit,
+    describe_unknown_labels,
+)
+from fewround.programs.column_statistics import LabelSummary, summarize_inputs
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.results import MergedLevel
@@ -63,6 +68,8 @@ def choose_levels(
     for factor in observed.factors:
         approved = _find_frozen_factor(factor, frozen)
         choice = _LevelChoice(factor, components[factor.name], approved, totals.get(factor.name))
+        if components[factor.name].fallback is None:
+            yield from check_known_labels(observed, factor, choice.levels)
         merged_levels += choice.merge_levels(merges_claim_free)
         factors.append(choice.create_factor())
     return tuple(factors), merged_levels
@@ -76,17 +83,14 @@ def _find_frozen_factor(factor: Factor, frozen: Design | None) -> Factor | None:
     return matches[0] if matches else None
 
 
-def check_known_labels(name: str, labels: Iterable[Label], levels: Sequence[Label]) -> None:
+def check_known_labels(design: Design, observed: Factor, levels: Sequence[Label]) -> Steps[None]:
+    """Refuse labels outside `levels`, after an exchange that finds their files and row counts."""
     known = set(levels)
-    if unknown := [label for label in labels if label not in known]:
-        message = (
-            f"{name} has no level {abbreviate_names(map(repr, unknown))}, which the data has."
-            " Name a level for new labels with C(..., fallback='label'), exclude the rows with"
-            " `where`, or fit without fixed levels."
-        )
-        raise RefusalError(
-            "invalid_value", message, [f"{name}[{label}]" for label in unknown[:100]]
-        )
+    if unknown := tuple(label for label in observed.levels if label not in known):
+        probe = Probe(Input(observed.name, observed.expression), "factor", True, unknown)
+        yield from summarize_inputs(design.specification, design.roles, [probe])
+        # No row has the label itself: it is the `missing` label of null rows.
+        raise RefusalError("invalid_value", describe_unknown_labels(probe), [observed.name])
 
 
 def check_label_types(observed: Factor, levels: Sequence[Label]) -> None:
@@ -112,18 +116,18 @@ class _LevelChoice:
         self._observed = observed
         self._component = component
         self._frozen = frozen
-        self._levels = list(frozen.levels if frozen else component.levels or observed.levels)
+        self.levels = list(frozen.levels if frozen else component.levels or observed.levels)
         rows = np.zeros((len(observed.levels), 3)) if totals is None else totals.T
         self._totals = dict(zip(observed.levels, rows.tolist(), strict=True))
         self._merged: list[Label] = []
-        check_label_types(observed, self._levels)
+        check_label_types(observed, self.levels)
 
     def _find_level(self, role: str, label: Label) -> int:
-        if label in self._levels:
-            return self._levels.index(label)
-        name, levels = self._observed.name, [repr(level) for level in self._levels]
-        hint = suggest_match(str(label), map(str, self._levels)) if isinstance(label, str) else ""
-        if str(label) in map(str, self._levels):
+        if label in self.levels:
+            return self.levels.index(label)
+        name, levels = self._observed.name, [repr(level) for level in self.levels]
+        hint = suggest_match(str(label), map(str, self.levels)) if isinstance(label, str) else ""
+        if str(label) in map(str, self.levels):
             hint = f" Write it {'without' if isinstance(label, str) else 'in'} quotes."
         message = (
             f"The {role} {label!r} is not a level of {name}.{hint}"
@@ -134,13 +138,12 @@ class _LevelChoice:
     def merge_levels(self, merges_claim_free: bool) -> list[MergedLevel]:
         name, fallback = self._observed.name, self._component.fallback
         if fallback is None:
-            check_known_labels(name, self._observed.levels, self._levels)
             self._check_presence()
             return []
-        fallback = self._levels[self._find_level("fallback", fallback)]
-        known = set(self._levels)
+        fallback = self.levels[self._find_level("fallback", fallback)]
+        known = set(self.levels)
         records = []
-        for label in dict.fromkeys([*self._levels, *self._observed.levels]):
+        for label in dict.fromkeys([*self.levels, *self._observed.levels]):
             row_count, exposure, claim_count = self._totals.get(label, (0, 0.0, 0))
             if label not in known:
                 reason = "new"
@@ -160,12 +163,12 @@ class _LevelChoice:
                 )
             )
         merged = set(self._merged)
-        self._levels = [level for level in self._levels if level not in merged]
+        self.levels = [level for level in self.levels if level not in merged]
         return records
 
     def _check_presence(self) -> None:
         name = self._observed.name
-        if absent := [level for level in self._levels if level not in self._totals]:
+        if absent := [level for level in self.levels if level not in self._totals]:
             message = (
                 f"No selected row has the level {abbreviate_names(map(repr, absent))} of {name}, so"
                 " it has no estimate. Merge such levels with C(..., fallback='label'), or fit"
@@ -179,20 +182,20 @@ class _LevelChoice:
         if self._frozen is not None:
             return self._frozen.levels[self._frozen.reference_index]
         if not self._component.uses_exposure_reference:
-            return self._levels[0]
-        exposures = {level: self._totals.get(level, (0, 0.0))[1] for level in self._levels}
+            return self.levels[0]
+        exposures = {level: self._totals.get(level, (0, 0.0))[1] for level in self.levels}
         for label in self._merged:
             exposures[self._component.fallback] += self._totals.get(label, (0, 0.0))[1]
         threshold = max(exposures.values()) * (1 - 1e-9)  # rounding must not decide a tie
-        return next(level for level in self._levels if exposures[level] >= threshold)
+        return next(level for level in self.levels if exposures[level] >= threshold)
 
     def create_factor(self) -> Factor:
         fallback, reference = self._component.fallback, self._choose_reference()
         return replace(
             self._observed,
-            levels=tuple(self._levels),
+            levels=tuple(self.levels),
             reference_index=self._find_level(
                 "reference", fallback if reference in self._merged else reference
             ),
-            fallback_index=None if fallback is None else self._levels.index(fallback),
+            fallback_index=None if fallback is None else self.levels.index(fallback),
         )

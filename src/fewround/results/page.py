@@ -44,9 +44,10 @@ def render_report(fit: FitResult, *evaluations: EvaluationResult) -> str:
         "AIC": format_number(fit.aic, 6),
         "Dispersion": format_number(fit.dispersion),
     }
-    if fit.residual_degrees_of_freedom > 0:
-        pearson_dispersion = fit.pearson_chi2 / fit.residual_degrees_of_freedom
-        figures["Pearson dispersion"] = format_number(pearson_dispersion)
+    if fit.pearson_dispersion is not None:
+        figures["Pearson dispersion"] = format_number(fit.pearson_dispersion)
+    if fit.actual_over_expected is not None:
+        figures["Total actual/expected"] = format_number(fit.actual_over_expected)
     subtitle = [f"Job {fit.job_id}", format_time(manifest.finished_at), *_list_settings(fit)]
     response = fit.design["roles"]["response"]["name"]
     page = Page(
