@@ -91,8 +91,8 @@ class Scenario:
             self.handle_event(events.TimeElapsed(0.1))
 
     def get_coverage(self):
-        [closure] = self.outputs
-        return [(entry.worker, *rows) for entry in closure.contributions for rows in entry.ranges]
+        [result] = self.outputs
+        return [(entry.worker, *rows) for entry in result.contributions for rows in entry.ranges]
 
 
 def test_duplicate_is_counted_once():
@@ -244,7 +244,7 @@ def test_worker_with_a_stalled_scan_counts_as_silent():
     assert scenario.outputs == [events.StartProgram("job", ["first"])]
 
 
-def test_later_job_reuses_the_assignment_until_the_holdings_change():
+def test_later_job_reuses_the_assignment_until_the_block_locations_change():
     scenario = Scenario(first="ab", second="cd")
     scenario.start_exchange(job_id="1")
     scenario.paused = {"first", "second"}  # no scan replaces their inventories

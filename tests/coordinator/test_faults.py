@@ -43,7 +43,7 @@ def cluster(faulty_cluster):
 
 
 def count_exchanges(cluster):
-    """Return the number of exchanges before the first round, without the survey of holders."""
+    """Return the number of exchanges before the first round, without the inventory scan."""
     return len(check_result(cluster, submit_fit(cluster))["manifest"]["exchanges"]) - 1
 
 

@@ -118,7 +118,7 @@ async def test_result_that_cannot_be_encoded_fails_only_its_job(tmp_path, monkey
     async def return_document(self):
         return {"value": object()}
 
-    monkeypatch.setattr(execution.Execution, "run", return_document)
+    monkeypatch.setattr(execution.Execution, "run_job", return_document)
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         job_id = (await leader.jobs.submit_job(SUBMISSION)).job_id
         assert (await leader.jobs.wait_for_job(job_id, 60)).status == "failed"

@@ -1,4 +1,4 @@
-"""The promises, checked without the ledger's own data structures."""
+"""The promises, checked without the data structures of `RowCoverage`."""
 
 import zlib
 from collections import defaultdict
@@ -58,7 +58,7 @@ class ExchangeAudit:
                 )
         self.checked_count = len(accepted)
 
-    def check_closure(self, contributions):
+    def check_exchange_result(self, contributions):
         self.ranges_by_block.clear()
         self.checked_count = 0
         self.check_accepted(contributions)

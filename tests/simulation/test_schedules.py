@@ -21,29 +21,29 @@ def test_promises_hold_with_a_thousand_workers():
     assert run_schedule(0)["complete"]
 
 
-def ignore_epoch(ledger, token):
-    return replace(token, epoch=ledger.token.epoch) == ledger.token
+def ignore_epoch(coverage, token):
+    return replace(token, epoch=coverage.token.epoch) == coverage.token
 
 
-def ignore_last_range(ledger):
-    return len(list(ledger.get_uncovered_rows())) <= 1
+def ignore_last_range(coverage):
+    return len(list(coverage.get_uncovered_rows())) <= 1
 
 
-def ignore_last_row(ledger):
-    return sum(stop - start for _, start, stop in ledger.get_uncovered_rows()) <= 1
+def ignore_last_row(coverage):
+    return sum(stop - start for _, start, stop in coverage.get_uncovered_rows()) <= 1
 
 
-def ignore_repeated_parts(ledger):
+def ignore_repeated_parts(coverage):
     """Unlike the two above, this leaves the constant-time path of a repeated exchange in use."""
-    return not ledger._rows
+    return not coverage._rows
 
 
 @pytest.mark.parametrize(
     ("owner", "guard", "replacement", "promise"),
     [
-        (RowCoverage, "is_current", lambda ledger, token: True, "promise 2"),
+        (RowCoverage, "is_current", lambda coverage, token: True, "promise 2"),
         (RowCoverage, "is_current", ignore_epoch, "promise 2"),
-        (RowCoverage, "is_disjoint", lambda ledger, ranges: True, "promise 1"),
+        (RowCoverage, "is_disjoint", lambda coverage, ranges: True, "promise 1"),
         (RowCoverage, "is_complete", ignore_last_range, "promise 4"),
         (RowCoverage, "is_complete", ignore_last_row, "promise 4"),
         (RowCoverage, "is_complete", ignore_repeated_parts, "promise 4"),

@@ -151,7 +151,7 @@ class World:
             case events.StartProgram(job_id):
                 self.schedule(0.001, self._request_exchange, leader, job_id, 0)
             case events.ResumeProgram(job_id, token, contributions, _, discarded):
-                leader.audits.pop(job_id).check_closure(contributions)
+                leader.audits.pop(job_id).check_exchange_result(contributions)
                 self.statistics.update(discarded)
                 if token.exchange_index + 1 < EXCHANGE_COUNT:
                     delay = self.random.uniform(0, 0.02)

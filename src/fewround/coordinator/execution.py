@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import Set
-from typing import Any
 
 import xxhash
 from msgspec.structs import replace
@@ -41,7 +40,7 @@ class Execution:
         if run is None:
             return status
         covered = run.exchange.covered_row_count if run.exchange else 0
-        is_queued = not run.is_started and not run.survey.pending
+        is_queued = not run.is_started and not run.scan.pending
         return replace(
             status,
             status="delayed" if run.delay_reason else "queued" if is_queued else "running",
@@ -51,7 +50,7 @@ class Execution:
             ),
         )
 
-    async def run(self) -> Any:
+    async def run_job(self) -> Result:
         """Return the result, or raise `RefusalError` or `JobFailedError`."""
         self._driver.open_job(self._job)
         try:
@@ -60,7 +59,7 @@ class Execution:
             metrics.WORKER_BYTES.inc(self._driver.byte_counts[self._job.job_id])
             self._driver.close_job(self._job.job_id)
 
-    async def _run_program(self) -> Any:
+    async def _run_program(self) -> Result:
         job, snapshot = self._job, self._job.snapshot
         started_at, start_time = time.time(), time.perf_counter()
         step = await asyncio.to_thread(resume_program, self._program, None, snapshot)
@@ -82,8 +81,6 @@ class Execution:
             for aggregate in aggregates:
                 aggregate.sums = NO_SUMS  # the records outlive the arrays, which can be large
 
-        if not isinstance(step, Result):
-            return step
         exchanges, rounds = describe_exchanges(records, snapshot)
         network_bytes = self._driver.byte_counts[job.job_id]
         manifest = replace(

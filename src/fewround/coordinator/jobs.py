@@ -152,7 +152,7 @@ class JobService:
             del self._job_ids_by_key[status.idempotency_key]
 
     def _find_equivalent_job(self, status: JobStatus) -> JobStatus | None:
-        """Return the job that a repeated idempotency key stands for, unless it must run again."""
+        """Return the earlier job with the same idempotency key, unless it must run again."""
         key = status.idempotency_key
         earlier = self._repository.jobs.get(self._job_ids_by_key.get(key, "")) if key else None
         if earlier is None or earlier.status in ("cancelled", "failed"):
@@ -179,7 +179,7 @@ class JobService:
         content = None
         try:
             job.execution = await self._prepare_execution(status, submission)
-            content = encode_json(await job.execution.run())
+            content = encode_json(await job.execution.run_job())
             status = replace(status, status="complete")
         except RefusalError as error:
             status = replace(status, status="refused", reason=error.reason)

@@ -2,7 +2,6 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
-from typing import Any
 
 from fewround.errors import ReasonCode, RefusalError, abbreviate_names
 from fewround.programs.fit import fit_model
@@ -11,8 +10,8 @@ from fewround.programs.recomputation import recompute_fit
 from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates
 from fewround.protocol.api import AnySubmission, EvaluationSubmission, FitSubmission
 from fewround.protocol.datasets import Snapshot
-from fewround.protocol.exchange import Program
-from fewround.protocol.results import FitResult
+from fewround.protocol.exchange import Exchange, Program
+from fewround.protocol.results import FitResult, Result
 
 # The code of a refusal with several kinds of error is the first of these that occurs.
 _CODE_ORDER: tuple[ReasonCode, ...] = ("invalid_model", "limit_exceeded", "null_value")
@@ -40,7 +39,7 @@ def create_program(submission: AnySubmission, fits: Mapping[str, FitResult]) -> 
 
 def resume_program(
     program: Program, aggregates: Sequence[Aggregate] | None, snapshot: Snapshot
-) -> Any:
+) -> Exchange | Result:
     """Resume `program` with the sum of the packed `aggregates`, or start it if they are None."""
     try:
         if aggregates is None:
@@ -50,7 +49,8 @@ def resume_program(
             raise _describe_data_errors(merged.errors, snapshot)
         return program.send(merged)
     except StopIteration as stop:
-        return stop.value
+        result: Result = stop.value
+        return result
 
 
 def _describe_data_errors(errors: Sequence[DataError], snapshot: Snapshot) -> RefusalError:

@@ -11,6 +11,7 @@ from typing import Any, Generic
 
 from msgspec import Struct
 
+from fewround.protocol import results
 from fewround.protocol.aggregate import Aggregate, Result, unpack_result
 
 
@@ -35,7 +36,7 @@ class Exchange:
 # A part of a program, which `yield from` runs.
 Steps = Generator[Exchange, Aggregate, Result]
 # The coordinator sets the job id of the returned result and completes its manifest.
-Program = Generator[Exchange, Aggregate, Any]
+Program = Generator[Exchange, Aggregate, results.Result]
 
 
 def run_exchange(name: str, request: Request[Result], **options: Any) -> Steps[Result]:

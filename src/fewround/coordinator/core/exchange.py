@@ -50,7 +50,7 @@ class _Assignment:
     assigned_at: float
     sent_at: float
     is_slow: bool = False
-    is_hedged: bool = False  # its rows are offered to other holders
+    is_hedged: bool = False  # its rows are also assigned to other holders
 
 
 class ExchangeRun:
@@ -85,7 +85,7 @@ class ExchangeRun:
         self._repeated_task_count = 0  # the other tasks' times include decoding
         self._reply_bytes = 8 * request.reply_shape[0]
         self._held_sums: list[FloatArray] = []
-        # The registry version that the tasks reflect; None once they need another review.
+        # The registry version that the tasks reflect; None once they must be scheduled again.
         self._scheduled_version: int | None = None
 
     def start_tasks(self, parts: Iterable[tuple[str, Part]]) -> list[Send]:
@@ -117,7 +117,7 @@ class ExchangeRun:
             self.record_failure(worker, TaskFailure(message.token, message.index, None, problem))
             return None
         self.outstanding.pop(message.index, None)
-        if not self.coverage.accept(assignment.part):
+        if not self.coverage.accept_ranges(assignment.part):
             self._scheduled_version = None
             return Discard.OVERLAP
         self.accepted[message.index] = AcceptedContribution(
@@ -151,7 +151,7 @@ class ExchangeRun:
         return [Send(worker, entry.task)] if entry and is_running else []
 
     def drop_worker(self, worker: str) -> None:
-        """Forget the tasks of a closed connection; the worker cancels them itself."""
+        """Remove the tasks of a closed connection; the worker cancels them itself."""
         self.outstanding = {
             index: entry for index, entry in self.outstanding.items() if entry.worker != worker
         }
@@ -220,7 +220,7 @@ class ExchangeRun:
     def _schedule_rows(self) -> list[Send]:
         self._scheduled_version = self._registry.version
         ready = set(self._registry.list_workers(Liveness.READY))
-        relied_on: dict[int, Part] = {}  # by id
+        unhedged_parts: dict[int, Part] = {}  # by id
         running: set[tuple[str, str]] = set()  # workers and blocks of the hedged tasks
         for entry in self.outstanding.values():
             entry.is_hedged = entry.worker not in ready or (
@@ -229,9 +229,9 @@ class ExchangeRun:
             if entry.is_hedged:
                 running.update((entry.worker, block_id) for block_id, _, _ in entry.part)
             else:
-                relied_on[id(entry.part)] = entry.part
-        pending = self.coverage.get_uncovered_rows(relied_on).copy()
-        for part in relied_on.values():
+                unhedged_parts[id(entry.part)] = entry.part
+        pending = self.coverage.get_uncovered_rows(unhedged_parts).copy()
+        for part in unhedged_parts.values():
             if not self.coverage.has_part(part):
                 pending.remove(part)
 
@@ -241,21 +241,21 @@ class ExchangeRun:
         candidates = []
         for candidate in self._locations.find_holders(pending):
             if not (is_unrestricted and candidate[1] and ready.issuperset(candidate[1])):
-                candidate = self._narrow_holders(*candidate, ready, running)
+                candidate = self._filter_holders(*candidate, ready, running)
             if candidate[1]:
                 candidates.append(candidate)
         schedule = Schedule()
         schedule.add_rows(candidates, self._registry.speeds, {})
         return [self._create_task(worker, part) for worker, part in schedule.list_parts()]
 
-    def _narrow_holders(
+    def _filter_holders(
         self,
         row_range: RowRange,
         holders: Sequence[str],
         ready: set[str],
         running: set[tuple[str, str]],
     ) -> Candidate:
-        """Keep the holders that can start on `row_range` now, and note it if none is reachable."""
+        """Keep the holders that can start on `row_range` now. Record it if none is reachable."""
         eligible = [name for name in holders if not self._is_excluded(name, row_range)]
         if not any(map(self._is_reachable, eligible)):
             self.unreachable.append(row_range)

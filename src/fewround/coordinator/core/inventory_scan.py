@@ -11,7 +11,7 @@ RETRANSMISSION_SECONDS = 10.0
 
 
 class InventoryScan:
-    """Tracks which workers have scanned the dataset since the survey began."""
+    """Tracks which workers have scanned the dataset since its creation."""
 
     def __init__(
         self,
@@ -32,7 +32,7 @@ class InventoryScan:
         self._retransmitted_at = registry.now
 
     def expect_reply(self, worker: str) -> None:
-        """Wait for the worker's next scan of the dataset, whichever survey requests it."""
+        """Wait for the worker's next scan of the dataset, whichever `InventoryScan` requests it."""
         if worker not in self.answered:
             self.pending.setdefault(worker, self._registry.now)
 

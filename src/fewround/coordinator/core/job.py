@@ -1,4 +1,4 @@
-"""One job in progress: its survey of the holders, its current exchange and its delay."""
+"""One job in progress: its inventory scan, its current exchange and its delay."""
 
 import math
 from collections import Counter
@@ -43,12 +43,12 @@ class JobRun:
     def __init__(
         self,
         job: JobOpened,
-        survey: InventoryScan,
+        scan: InventoryScan,
         registry: WorkerRegistry,
         locations: BlockLocations,
     ) -> None:
         self.job = job
-        self.survey = survey
+        self.scan = scan
         self.exchange: ExchangeRun | None = None
         self.is_started = False
         self.delay_reason: Reason | None = None
@@ -78,7 +78,7 @@ class JobRun:
         A resumed job counts as submitted now, since the clocks of two leaders may disagree,
         unless the worker still has the inventory that it sent to the earlier leader.
         """
-        requested_at = self.survey.record_reply(worker, reply)
+        requested_at = self.scan.record_reply(worker, reply)
         if requested_at is None or self.job.committed_ids is None:
             return
         age = requested_at - self._opened_at - _SUBMISSION_MARGIN_SECONDS
@@ -104,15 +104,15 @@ class JobRun:
     def record_failure(self, worker: str, message: TaskFailure) -> list[Send]:
         if self.exchange:
             self.exchange.record_failure(worker, message)
-        return [self.survey.request_scan(worker)]
+        return [self.scan.request_scan(worker)]
 
     def drop_worker(self, worker: str) -> None:
-        self.survey.pending.pop(worker, None)
+        self.scan.pending.pop(worker, None)
         if self.exchange:
             self.exchange.drop_worker(worker)
 
     def check_timeouts(self, elapsed_seconds: float) -> list[Send]:
-        instructions = self.survey.check_timeouts()
+        instructions = self.scan.check_timeouts()
         if self.exchange:
             instructions += self.exchange.check_timeouts()
         was_delayed = self.delay_reason is not None  # else the delay began within this tick
@@ -123,14 +123,14 @@ class JobRun:
             if self.is_started and self._registry.now - scanned_at > _RESCAN_SECONDS:
                 self._locations.rescanned_at = self._registry.now
                 instructions += [
-                    self.survey.request_scan(worker)
+                    self.scan.request_scan(worker)
                     for worker in self._registry.list_workers(Liveness.READY)
-                    if worker in self.survey.answered
+                    if worker in self.scan.answered
                 ]
         return instructions
 
-    def advance(self, is_admitted: bool) -> list[Instruction]:
-        """Take the next step, if the job's state allows one."""
+    def update_state(self, is_admitted: bool) -> list[Instruction]:
+        """Return the instructions of the job's next transition, if its state allows one."""
         job_id = self.job.job_id
         if self.delay_reason and self._delayed_seconds > self.job.delay_timeout:
             return [RefuseJob(job_id, self.delay_reason)]
@@ -139,12 +139,12 @@ class JobRun:
         if self._uncommitted_paths:
             reason = describe_uncommitted_paths(self.job.snapshot, self._uncommitted_paths)
             return [RefuseJob(job_id, reason)]
-        if not is_admitted:  # delayed jobs that all resume at once take their turns again
+        if not is_admitted:  # delayed jobs that resume together are admitted again in order
             return []
         if not self.is_started:
             self.is_started = True
             inventories = self._locations.inventories
-            scanned = [name for name in self.survey.answered if not inventories[name].stall_reason]
+            scanned = [name for name in self.scan.answered if not inventories[name].stall_reason]
             return [StartProgram(job_id, sorted(scanned))]
         if not self.exchange:
             return []
@@ -156,11 +156,11 @@ class JobRun:
         return self.exchange.cancel_tasks(self.exchange.outstanding) if self.exchange else []
 
     def _is_waiting_for_scans(self) -> bool:
-        """A responsive worker may be hashing the very files that must refuse the job."""
+        """A responsive worker may be hashing the files that must refuse the job."""
         is_required = self.job.committed_ids is not None or not self.is_started
         if self.job.committed_ids is None and self._registry.now - self._opened_at > LATE_SECONDS:
             is_required = False
-        return is_required and self.survey.is_waiting_for(Liveness.READY)
+        return is_required and self.scan.is_waiting_for(Liveness.READY)
 
     def _update_delay_reason(self) -> None:
         if self.exchange and self.exchange.unreachable:
@@ -173,7 +173,7 @@ class JobRun:
                     self.exchange.failure_messages,
                 )
         elif self._registry.now - self._opened_at > SILENT_SECONDS and self._is_waiting_for_scans():
-            self.delay_reason = describe_pending_scans(self.job.snapshot, list(self.survey.pending))
+            self.delay_reason = describe_pending_scans(self.job.snapshot, list(self.scan.pending))
         else:
             self.delay_reason = None
 

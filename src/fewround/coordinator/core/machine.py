@@ -38,54 +38,54 @@ class Core:
         self.registry = WorkerRegistry()
         self.jobs: dict[str, JobRun] = {}
         self._locations: defaultdict[str, BlockLocations] = defaultdict(BlockLocations)
-        self._surveys: dict[str, InventoryScan] = {}  # those that no job owns, by request id
+        self._scans: dict[str, InventoryScan] = {}  # those that no job owns, by request id
         self._planner = Planner(self.registry)
         self._scan_ids = itertools.count(1)
 
     def handle_event(self, event: Event) -> list[Instruction]:
         instructions: list[Instruction] = []
         match event:
-            case MessageReceived(worker, Heartbeat()):  # it lets no job or survey advance
+            case MessageReceived(worker, Heartbeat()):  # it changes no job or scan
                 self.registry.record_message(worker)
                 return instructions
             case MessageReceived():
                 instructions += self._handle_message(event)
             case TimeElapsed(seconds):
                 self.registry.advance_clock(seconds)
-                for survey in self._surveys.values():
-                    instructions += survey.check_timeouts()
+                for scan in self._scans.values():
+                    instructions += scan.check_timeouts()
                 for run in self.jobs.values():
                     instructions += run.check_timeouts(seconds)
             case WorkerConnected(worker, cached_block_ids):
                 self.registry.add_worker(worker)
                 for block_id in cached_block_ids:
                     self._planner.owners.setdefault((block_id, 0), worker)
-                for survey in self._list_surveys():
-                    survey.expect_reply(worker)
-                by_dataset = {survey.dataset: survey for survey in self._list_surveys()}
-                instructions += [survey.request_scan(worker) for survey in by_dataset.values()]
+                for scan in self._list_scans():
+                    scan.expect_reply(worker)
+                by_dataset = {scan.dataset: scan for scan in self._list_scans()}
+                instructions += [scan.request_scan(worker) for scan in by_dataset.values()]
             case WorkerDisconnected(worker):
                 self.registry.remove_worker(worker)
-                for survey in self._surveys.values():
-                    survey.pending.pop(worker, None)
+                for scan in self._scans.values():
+                    scan.pending.pop(worker, None)
                 for run in self.jobs.values():
                     run.drop_worker(worker)
             case JobOpened():
                 dataset = event.snapshot.dataset
-                survey = self._create_survey(dataset, event.job_id)
+                scan = self._create_scan(dataset, event.job_id)
                 self.jobs[event.job_id] = JobRun(
-                    event, survey, self.registry, self._locations[dataset]
+                    event, scan, self.registry, self._locations[dataset]
                 )
-                instructions += survey.request_all_scans()
+                instructions += scan.request_all_scans()
             case ExchangeRequested() if event.job_id in self.jobs:
                 run = self.jobs[event.job_id]
                 instructions += run.start_exchange(event, self.epoch, self._planner)
             case JobClosed(job_id) if job_id in self.jobs:
                 instructions += self.jobs.pop(job_id).cancel_tasks()
             case InventoriesRequested(request_id, dataset):
-                self._surveys[request_id] = self._create_survey(dataset, None)
-                instructions += self._surveys[request_id].request_all_scans()
-        return instructions + self._advance_jobs() + self._close_surveys()
+                self._scans[request_id] = self._create_scan(dataset, None)
+                instructions += self._scans[request_id].request_all_scans()
+        return instructions + self._update_jobs() + self._report_complete_scans()
 
     def get_locations(self, dataset: str) -> BlockLocations:
         return self._locations[dataset]
@@ -114,40 +114,40 @@ class Core:
                 self.registry.version += locations.record_scan(worker, message)
                 self._planner.prune_owners(locations.dropped_ids)
                 if worker in locations.inventories:
-                    for survey in self._surveys.values():
-                        survey.record_reply(worker, message)
+                    for scan in self._scans.values():
+                        scan.record_reply(worker, message)
                     for run in self.jobs.values():
                         run.record_scan(worker, message)
         return []
 
-    def _advance_jobs(self) -> list[Instruction]:
+    def _update_jobs(self) -> list[Instruction]:
         instructions: list[Instruction] = []
         running_count = 0
         for run in sorted(self.jobs.values(), key=_rank_job):
-            for instruction in run.advance(running_count < MAXIMUM_RUNNING_JOB_COUNT):
+            for instruction in run.update_state(running_count < MAXIMUM_RUNNING_JOB_COUNT):
                 instructions.append(instruction)
                 if isinstance(instruction, RefuseJob | FailJob):
                     instructions += self.jobs.pop(instruction.job_id).cancel_tasks()
             running_count += run.is_started and not run.delay_reason
         return instructions
 
-    def _close_surveys(self) -> list[Instruction]:
+    def _report_complete_scans(self) -> list[Instruction]:
         instructions: list[Instruction] = []
-        for request_id, survey in list(self._surveys.items()):
-            if not survey.is_waiting_for(Liveness.READY, Liveness.LATE):
-                del self._surveys[request_id]
-                known = self._locations[survey.dataset].inventories
-                inventories = {worker: known[worker] for worker in sorted(survey.answered)}
+        for request_id, scan in list(self._scans.items()):
+            if not scan.is_waiting_for(Liveness.READY, Liveness.LATE):
+                del self._scans[request_id]
+                known = self._locations[scan.dataset].inventories
+                inventories = {worker: known[worker] for worker in sorted(scan.answered)}
                 instructions.append(ReportInventories(request_id, inventories))
         return instructions
 
-    def _create_survey(self, dataset: str, job_id: str | None) -> InventoryScan:
+    def _create_scan(self, dataset: str, job_id: str | None) -> InventoryScan:
         return InventoryScan(
             dataset, job_id, self.registry, self._locations[dataset], self._scan_ids
         )
 
-    def _list_surveys(self) -> list[InventoryScan]:
-        return [*self._surveys.values(), *(run.survey for run in self.jobs.values())]
+    def _list_scans(self) -> list[InventoryScan]:
+        return [*self._scans.values(), *(run.scan for run in self.jobs.values())]
 
 
 def _rank_job(run: JobRun) -> tuple[int, bool, float]:

@@ -79,7 +79,7 @@ class RowCoverage:
         self._parts = {id(part): part for part in parts}
 
     def get_uncovered_rows(self, omitted_part_ids: Container[int] = ()) -> RowSet:
-        """Dissolve the parts into the returned set, except those whose `id` is omitted."""
+        """Move the parts' rows into the returned set, except those whose `id` is omitted."""
         for key in [key for key in self._parts if key not in omitted_part_ids]:
             self._rows.add(self._parts.pop(key))
         return self._rows
@@ -98,7 +98,7 @@ class RowCoverage:
         """Return whether the accepted ranges cover every row of the snapshot."""
         return not self._parts and not self._rows
 
-    def accept(self, ranges: Sequence[RowRange]) -> bool:
+    def accept_ranges(self, ranges: Sequence[RowRange]) -> bool:
         """Count `ranges`, unless one of their rows is counted already."""
         if not self.is_disjoint(ranges):
             return False

@@ -63,7 +63,7 @@ class Schedule:
         self.rebalance_rows(speeds, owners)
 
     def rebalance_rows(self, speeds: Mapping[str, float], owners: Owners) -> None:
-        """Relieve the overloaded workers. The ranges of the others are not visited."""
+        """Move ranges from overloaded workers. The ranges of the others are not visited."""
         loads = {name: count / speeds.get(name, 1.0) for name, count in self._row_counts.items()}
         if not loads:
             return

@@ -14,7 +14,7 @@ _SPEED_SMOOTHING = 0.25
 
 class Liveness(Enum):
     READY = auto()
-    LATE = auto()  # owes a reply and has missed heartbeats: its rows go to other holders
+    LATE = auto()  # a reply is pending and heartbeats are missing: other holders get its rows
     SILENT = auto()  # treated as absent, although its connection is open
 
 
@@ -25,7 +25,7 @@ class _Worker:
 
 
 class WorkerRegistry:
-    """The connected workers. Suspicion only redirects work: a late worker's sums stay valid."""
+    """The connected workers. Liveness only affects scheduling: a late reply stays valid."""
 
     def __init__(self) -> None:
         self.now = 0.0
@@ -61,7 +61,7 @@ class WorkerRegistry:
                 self._set_liveness(worker, Liveness.SILENT)
 
     def check_reply(self, name: str, requested_at: float) -> None:
-        """Mark a worker as late if it owes a reply since `requested_at` and sends nothing."""
+        """Mark a worker as late if it has sent nothing for `LATE_SECONDS` after `requested_at`."""
         worker = self._workers[name]
         is_overdue = self.now - max(worker.last_message_time, requested_at) > LATE_SECONDS
         if is_overdue and worker.liveness is Liveness.READY:
