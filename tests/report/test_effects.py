@@ -152,3 +152,10 @@ def test_indicator_is_held_at_a_value_that_rows_have(policies):
     cards = list_cards(Fit(fit_locally(frame, "claims ~ age * is_urban")))
     assert cards["age"].note.endswith("at is_urban = 1")
     assert [series.name for series in cards["age × is_urban"].line_chart.series] == ["0", "1"]
+
+
+def test_comparison_of_nested_fits_states_the_deviance_test(deployment):
+    cluster, fit = deployment
+    smaller = cluster.client.fit("policies", "claims ~ area", exposure="exposure")
+    expected = f"second fit lowers the deviance by {smaller.deviance - fit.deviance:,.2f}"
+    assert expected in smaller.render_comparison(fit)

@@ -179,6 +179,10 @@ def test_first_screen_states_the_guarantee(results, open_report, width):
     assert box["y"] + box["height"] < 700
     assert text.startswith("Complete and verified")
     assert "all 12,000 rows of dataset policies" in text
+    figures = dict(x.split("\n") for x in page.locator("header .figures div").all_inner_texts())
+    fit = Fit(results[1][0])
+    assert figures["Total actual/expected"] == "1"
+    assert figures["Pearson dispersion"] == f"{fit.pearson_chi2 / fit.df_resid:.4g}"
     stated = float(re.search(r"within (\S+) standard errors", text)[1])
     assert 1 <= stated / results[1][0]["manifest"]["diagnostics"]["drift_bound"] <= 1.1
 
