@@ -63,12 +63,18 @@ def run_launcher(
         text=True,
         env=os.environ | LAUNCHER_ENVIRONMENT,
         umask=0o077,
+        process_group=0,  # with its compilers; each node leaves the group
     ) as launcher:
         assert launcher.stdin and launcher.stdout
-        with launcher.stdin:
-            json.dump([(node.role, node.name) for node in nodes], launcher.stdin)
-        for line in launcher.stdout:
-            on_notice(line.rstrip())
+        try:
+            with launcher.stdin:
+                json.dump([(node.role, node.name) for node in nodes], launcher.stdin)
+            for line in launcher.stdout:
+                on_notice(line.rstrip())
+        except BaseException:  # it must start no node after the caller has stopped the cluster
+            os.killpg(launcher.pid, signal.SIGKILL)
+            launcher.wait()
+            raise
     if launcher.returncode != 0:
         raise ClusterError(f"the launcher of the nodes exited with code {launcher.returncode}")
 
