@@ -45,6 +45,31 @@ def test_rewrite_that_missed_an_old_disk(dataset, replica_count, is_return_commi
     dataset.expect_blocks(NEW, *others)
 
 
+def test_rewrite_that_missed_the_only_recorded_holder(dataset):
+    dataset.create_and_commit({"a": [OLD, X], "b": [OLD], "c": [X]}, replica_count=2)
+    dataset.commit({"a": [X], "b": [OLD], "c": [X]}, "unchanged", expect_rows=11)
+    disks = {"a": [X, NEW], "b": [OLD], "c": [X, NEW]}
+    obstacle = dataset.expect_refusal("incomplete_rewrite", disks)
+    assert "month=1/old (fewer than 2 copies; still on b)" in obstacle.message
+    dataset.commit(disks, "dry_run", dry_run=True, expect_rows=22)
+    dataset.commit(disks, remove=(OLD.path,), expect_rows=12)
+    dataset.expect_blocks(X, NEW)
+
+
+def test_earlier_list_does_not_drop_a_later_file_that_is_lost(dataset):
+    dataset.create_and_commit({"a": [X]})
+    dataset.commit({"a": [X, Y]})
+    assert dataset.expect_refusal("unlisted_files", {"a": [X]}, files=["x"]).paths == ("y",)
+    dataset.commit({"a": [Y]}, "dry_run", dry_run=True, files=["y"])
+    dataset.commit({"a": [X]}, files=["x"], remove=("y",))
+
+
+def test_list_does_not_drop_a_file_that_a_silent_holder_may_have(dataset):
+    dataset.create_and_commit({"a": [X, Y], "b": [X, Y]}, replica_count=2)
+    dataset.expect_refusal("unlisted_files", {"a": [Y]}, files=["y"])
+    dataset.commit({"a": [Y]}, files=["y"], remove=("x",))
+
+
 def test_compaction_into_a_committed_path_that_missed_a_copy(dataset):
     dataset.create_and_commit({"a": [X, Y], "b": [Y]})
     dataset.expect_refusal("incomplete_rewrite", {"a": [create_file("x", "xy", 11)], "b": [Y]})
@@ -54,7 +79,6 @@ def test_compaction_into_a_committed_path_that_missed_a_copy(dataset):
 @pytest.mark.parametrize(
     "disks",
     [
-        {"a": [], "b": [OLD, OTHER, NEW], "c": [X, NEW]},
         {"a": [create_file("2/z")], "b": [OLD, OTHER, create_file("2/z")], "c": [X]},
         {
             "a": [OTHER, create_file("month=3/z")],
@@ -65,7 +89,6 @@ def test_compaction_into_a_committed_path_that_missed_a_copy(dataset):
         {"a": [OTHER], "b": [OLD, OTHER, NEW], "c": [X, NEW], "d": [OLD]},
     ],
     ids=[
-        "empty_disk",
         "other_directory",
         "other_partition",
         "move_to_member",

@@ -12,7 +12,7 @@ from fewround.datasets.difference import Difference, compute_difference
 from fewround.datasets.obstacles import create_obstacle
 from fewround.datasets.plan import compute_change_times, create_outcome, list_next_members
 from fewround.datasets.replicas import ReplicaIndex, get_file_identity, locate_blocks
-from fewround.datasets.rules import find_obstacles
+from fewround.datasets.rules import check_rollback, find_obstacles, list_unconfirmed_removals
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import BlockLocation, CommitOutcome, DatasetDescription, Obstacle
 from fewround.protocol.datasets import Inventory
@@ -52,7 +52,9 @@ async def commit_dataset(
     )
     if earlier:
         return _check_reused_key(difference, earlier)
-    comparison = RowComparison(find_obstacles(difference))
+    comparison = RowComparison(
+        find_obstacles(difference) or await _find_rollback(repository, difference)
+    )
     if compare_rows and not comparison.obstacles:
         comparison = await compare_rows(difference)
     outcome = create_outcome(difference, comparison.obstacles)
@@ -86,6 +88,18 @@ async def record_members(
     if workers:
         with suppress(StoreFullError):  # no commit can be saved either
             await repository.add_members(name, workers)
+
+
+async def _find_rollback(repository: Repository, difference: Difference) -> list[Obstacle]:
+    """Only a snapshot with the same counts is loaded, since no other can have the same blocks."""
+    dataset, counts = difference.dataset, (len(difference.blocks), difference.row_count)
+    records = dataset.snapshots.values() if list_unconfirmed_removals(difference) else ()
+    for summary in (record.summary for record in records):
+        if (summary.block_count, summary.row_count) == counts:
+            earlier = await repository.load_snapshot(dataset.name, summary.id)
+            if obstacles := list(check_rollback(difference, earlier)):
+                return obstacles
+    return []
 
 
 def _compute_request_digest(request: CommitRequest) -> str:

@@ -56,7 +56,7 @@ _MESSAGES: dict[ObstacleCode, str] = {
         f"{{examples}}. Delete or restore the copies, or {_STATEMENT}."
     ),
     "incomplete_rewrite": (
-        "These committed files are gone from some of their last holders, as after a rewrite whose "
+        "These committed files have lost some of their copies, as after a rewrite whose "
         "deletion missed a copy: {examples}. If new files replace them, delete the remaining "
         "copies or add --remove GLOB, and commit with the producer's --expect-rows N. Otherwise "
         f"restore them, or {_STATEMENT}."
@@ -82,8 +82,8 @@ _MESSAGES: dict[ObstacleCode, str] = {
     ),
     "unlisted_files": (
         "These committed files are not in --files, and are not known to be deleted: {examples}. "
-        "If the list is from an earlier delivery, discard it. Otherwise delete the files, or "
-        "confirm their removal with --remove GLOB."
+        "If the list is from an earlier delivery, discard it. Otherwise confirm their removal "
+        "with --remove GLOB."
     ),
     "fewer_rows": (
         "These files have fewer rows than their committed versions, as after a writer's failure: "

@@ -12,6 +12,7 @@ from posixpath import dirname
 from fewround.datasets.difference import Difference, list_committed_names, match_globs
 from fewround.datasets.obstacles import create_block_obstacle, create_file_obstacle, create_obstacle
 from fewround.protocol.commit import Obstacle, ObstacleCode
+from fewround.protocol.datasets import Snapshot
 from fewround.store.records import HeldBlock
 
 
@@ -38,13 +39,29 @@ def check_order(difference: Difference) -> Iterator[Obstacle]:
         block = difference.previous[key]
         is_held = key in difference.held and key not in difference.partial
         if (
-            (is_held or silent_workers.issuperset(block.holders))
+            (is_held or not silent_workers.isdisjoint(block.holders))
             and files.keys().isdisjoint(list_committed_names(block))
             and not difference.find_successor(block.former_locations)
             and not difference.matches_remove(key)
         ):
             unlisted.append(difference.replicas.blocks[key] if is_held else block)
     yield from _report_blocks("unlisted_files", unlisted)
+
+
+def check_rollback(difference: Difference, earlier: Snapshot) -> Iterator[Obstacle]:
+    """A list of an `earlier` snapshot's files is outdated, even if the later ones are now lost."""
+    if {(block.path, block.id) for block in earlier.blocks} == {
+        (block.path, block.id) for block in difference.blocks.values()
+    }:
+        yield from _report_blocks("unlisted_files", list_unconfirmed_removals(difference))
+
+
+def list_unconfirmed_removals(difference: Difference) -> list[HeldBlock]:
+    """Return the blocks that a list without new files drops, and that --remove does not match."""
+    if difference.files is None or difference.added:
+        return []
+    keys = (key for key in difference.dropped if not difference.matches_remove(key))
+    return [difference.previous[key] for key in keys]
 
 
 def check_repeated_files(difference: Difference) -> Iterator[Obstacle]:
@@ -260,7 +277,7 @@ def _check_partial_deletions(difference: Difference) -> Iterator[Obstacle]:
         or blocks[key].row_count > difference.previous[replaced[key]].row_count
         for worker in blocks[key].holders
     }
-    removals, rewrites = [], []
+    removals, rewrites = [], set()
     for key in difference.selected - difference.added - difference.superseded:
         previous, lost_holders = difference.previous[key], difference.list_lost_holders(key)
         new_holders = set(blocks[key].holders).difference(previous.holders)
@@ -269,24 +286,41 @@ def _check_partial_deletions(difference: Difference) -> Iterator[Obstacle]:
         elif len(new_holders & members) < len(lost_holders) and any(  # it has not moved
             (worker, dirname(previous.path)) in grown_directories for worker in lost_holders
         ):
-            rewrites.append(key)
+            rewrites.add(key)
+    # The holder that has lost its copy may be one that no commit has recorded.
+    # While a file is unreadable or a member is silent, its copies cannot be counted.
+    is_countable = not (difference.replicas.unreadable or difference.replicas.silent_workers)
+    directories = {directory for _, directory in grown_directories if is_countable}
+    for key, block in difference.blocks.items() if directories else ():
+        if (
+            len(block.holders) < difference.dataset.replica_count
+            and dirname(block.path) in directories
+            and key not in difference.added
+            and key not in difference.superseded
+            and not (key in difference.previous and difference.matches_remove(key))
+        ):
+            rewrites.add(key)
     if removals:
         yield _create_deletion_obstacle(difference, "incomplete_removal", removals)
     if rewrites and difference.request.expect_rows is None:  # the total's obstacle names them
-        yield _create_deletion_obstacle(difference, "incomplete_rewrite", rewrites)
+        yield _create_deletion_obstacle(difference, "incomplete_rewrite", sorted(rewrites))
 
 
 def _create_deletion_obstacle(
     difference: Difference, code: ObstacleCode, keys: list[str]
 ) -> Obstacle:
+    def describe_loss(key: str) -> str:
+        if key in difference.previous and (workers := difference.list_lost_holders(key)):
+            return f"gone from {', '.join(sorted(workers))}"
+        return f"fewer than {difference.dataset.replica_count} copies"
+
     blocks = [difference.replicas.blocks[key] for key in keys]
     return create_obstacle(
         code,
         paths=(location for block in blocks for location in block.get_locations()),
         workers=(worker for block in blocks for worker in block.holders),
         examples=(
-            f"{' = '.join(block.get_locations())} (gone from "
-            f"{', '.join(sorted(difference.list_lost_holders(key)))}; "
+            f"{' = '.join(block.get_locations())} ({describe_loss(key)}; "
             f"still on {', '.join(block.holders)})"
             for key, block in zip(keys, blocks, strict=True)
         ),
