@@ -24,6 +24,9 @@ def parse_arguments():
     observe = commands.add_parser("observe", help="check a deployment under external faults")
     check = commands.add_parser("check", help="check a recorded history again")
     run.add_argument("--coordinators", type=int, choices=(1, 3), default=3)
+    run.add_argument("--identity", choices=data.IDENTITIES, default="none", help="of the rows")
+    run.add_argument("--job-clients", type=int, help="clients that submit jobs (default: 9)")
+    run.add_argument("--pause-factor", type=float, default=1, help="scales pauses of the producer")
     generate.add_argument("data_root", type=Path, help="receives worker-INDEX/history/")
     generate.add_argument("--worker-index", type=int, help="write only this share (from 0)")
     observe.add_argument("--config", type=Path, required=True, help="the client's cluster.json")
@@ -69,7 +72,13 @@ def main():
     schedule = {"seed": arguments.seed, "seconds": arguments.seconds}
     if arguments.command == "run":
         events = runs.run_local(
-            arguments.output, coordinator_count=arguments.coordinators, **schedule, **size
+            arguments.output,
+            coordinator_count=arguments.coordinators,
+            identity=arguments.identity,
+            job_client_count=arguments.job_clients,
+            pause_factor=arguments.pause_factor,
+            **schedule,
+            **size,
         )
     else:
         events = runs.observe_deployment(arguments.output, arguments.config, **schedule, **size)

@@ -30,6 +30,21 @@ def list_uncommitted_paths(history, snapshot, files):
     return [path for path, rows in files.items() if not (rows[0] in ids if rows else path in paths)]
 
 
+def list_redelivered_paths(history, job, snapshot, worker):
+    """Return the paths, outside `snapshot`, that were written since a commit scanned `worker`."""
+    scan_times = [
+        call["start"]
+        for call, outcome in history.list_responses("commit_dataset")
+        if call["end"] < job.submitted_at
+        and outcome["status"] != "refused"
+        and worker not in outcome["silent_workers"]
+        and "idempotency_key" not in call["request"]  # a repeated commit needs no scan
+    ]
+    earlier = history.get_constant_files(worker, max(scan_times, default=0), job.finished_at)
+    paths = set().union(*history.list_disk_states(worker, job.submitted_at, job.finished_at))
+    return paths - earlier.keys() - {block["path"] for block in history.get_descriptions(snapshot)}
+
+
 def has_damaged_or_changing_copy(history, job, path):
     """A file that is being overwritten is damaged until the write ends."""
     for worker in history.list_workers():
@@ -72,6 +87,8 @@ def explain_false_uncommitted_refusal(history, job, snapshot, paths):
         for files in history.list_disk_states(worker, job.submitted_at, job.finished_at)
         for path in list_uncommitted_paths(history, snapshot, files)
     }
+    for worker in history.list_workers():
+        uncommitted_paths |= list_redelivered_paths(history, job, snapshot, worker)
     if not paths or not set(paths) <= uncommitted_paths:
         return f"the uncommitted paths were {sorted(uncommitted_paths)}"
     return None

@@ -2,9 +2,11 @@
 
 from collections import Counter
 
-from tests.history import answer_checks, cause_checks, consistency_checks
+from tests.history import answer_checks, cause_checks, commit_checks, consistency_checks
 
-CHECKS = answer_checks.CHECKS + consistency_checks.CHECKS + cause_checks.CHECKS
+CHECKS = (
+    answer_checks.CHECKS + consistency_checks.CHECKS + commit_checks.CHECKS + cause_checks.CHECKS
+)
 
 
 def find_violations(history):
@@ -32,6 +34,11 @@ def summarize_history(history):
             job.final_body["reason"]["code"] for job in history.list_jobs("refused")
         ),
         "snapshots": len(history.deliveries),
+        "deliveries": Counter(delivery.get("kind", "initial") for delivery in history.deliveries),
+        "commits": Counter(
+            outcome["status"] for _, outcome in history.list_responses("commit_dataset")
+        ),
+        "commits_of_finished_deliveries": len(list(commit_checks.list_finished_commits(history))),
         "commit_obstacles": Counter(
             obstacle["code"]
             for _, outcome in history.list_responses("commit_dataset")

@@ -12,6 +12,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from fewround import Client, ClientError
+from fewround.client.errors import CommitRefusedError
 from tests.history.data import DATASET
 from tests.history.recorder import CallError
 
@@ -120,6 +121,14 @@ class PythonClient:
 
     def delete_job(self, job_id):
         return self.call_method("delete_job", job_id)
+
+    def commit_dataset(self, **options):
+        try:
+            return self.client.commit_dataset(DATASET, **options)
+        except CommitRefusedError as error:
+            return error.outcome
+        except ClientError as error:
+            raise CallError(error.code, str(error)) from error
 
 
 class CommandClient:

@@ -105,10 +105,23 @@ def check_fresh_reads(history):
 
 
 def list_latest_snapshots(history):
-    """Return (call, delivery index) for each call that read or set the latest snapshot."""
+    """Return (call, delivery index) for each call that read or set the latest snapshot.
+
+    A repeated commit may return the snapshot that its idempotency key has made.
+    """
+    created = defaultdict(set)  # by key, the snapshots that it may have made
+    for call in history.list_calls("commit_dataset"):
+        if call["error"] or call["response"]["status"] == "committed":
+            created[call["request"].get("idempotency_key")].update(
+                delivery["snapshot"]
+                for delivery in history.deliveries
+                if delivery["start"] < call["end"] and call["start"] < delivery["end"]
+            )
+    created.pop(None, None)
     pairs = [
         (call, response["snapshot"])
         for call, response in history.list_responses("commit_dataset", "get_dataset")
+        if response["snapshot"] not in created[call["request"].get("idempotency_key")]
     ]
     for job in history.jobs.values():
         if job.submission["snapshot"] in (None, "latest"):

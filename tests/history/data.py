@@ -1,7 +1,7 @@
 """Deterministic blocks whose rows come from a finite grid, so that counts describe them exactly."""
 
 import functools
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass, replace
 
 import numpy as np
 import pyarrow as pa
@@ -11,6 +11,9 @@ import xxhash
 DATASET = "history"
 BLOCKS_PER_WORKER = 3
 REPLICA_COUNT = 2
+IDENTIFIER = "policy_id"
+# Files have no identifier, so that most rows repeat; an identifier; or one that is the key.
+IDENTITIES = ("none", "column", "key")
 GRID = {
     "region": np.array(["A", "B", "C", "D", "E", "F"]),
     "power": np.arange(4, 8, dtype=np.int16),
@@ -22,53 +25,104 @@ GRID_SHAPE = tuple(len(values) for values in GRID.values())
 
 
 @dataclass(frozen=True)
-class Block:
-    """One version of one file. `version` changes its rows, but not their number.
+class RowRange:
+    """Rows `start` to `stop` of the `row_count` that `index` and `version` generate.
 
-    `name_version` changes its path. The rows of the blocks in `merged` follow its own.
+    Each round of late claims changes one row in twenty.
     """
 
     index: int
-    version: int
-    base_row_count: int
+    row_count: int
+    start: int
+    stop: int
+    version: int = 0
+    late_claim_rounds: int = 0
+
+
+@dataclass(frozen=True)
+class Block:
+    """One version of one file. `name_version` changes its path, and `encoding` only its bytes."""
+
+    index: int
+    ranges: tuple
+    has_identifier: bool = False
     name_version: int = 0
-    merged: tuple = ()
+    encoding: int = 0
 
     @property
     def path(self):
         return f"part-{self.index:04}-{self.name_version}.parquet"
 
     @property
-    def own_row_count(self):
-        return self.base_row_count * (2 + self.index * 3 % 5) // 4 + self.index
-
-    @property
     def row_count(self):
-        return self.own_row_count + sum(block.row_count for block in self.merged)
+        return sum(rows.stop - rows.start for rows in self.ranges)
 
     @property
     def id(self):
         return xxhash.xxh3_128_hexdigest(encode_block(self))
 
     def describe(self):
-        fields = ("index", "version", "base_row_count", "path", "row_count", "id")
-        merged = [block.describe() for block in self.merged]
-        return {name: getattr(self, name) for name in fields} | {"merged": merged}
+        fields = {name: getattr(self, name) for name in ("index", "path", "row_count", "id")}
+        return fields | {"ranges": list(map(astuple, self.ranges))}
+
+    def restate_rows(self):
+        """Change all values but the identifiers."""
+        ranges = (replace(rows, version=rows.version + 1) for rows in self.ranges)
+        return replace(self, ranges=tuple(ranges))
+
+    def add_late_claims(self):
+        ranges = (replace(x, late_claim_rounds=x.late_claim_rounds + 1) for x in self.ranges)
+        return replace(self, ranges=tuple(ranges))
+
+    def rename_file(self):
+        return replace(self, name_version=self.name_version + 1)
 
 
-def generate_codes(block):
-    """Return each column's grid indices. Every block version has its own claim frequencies."""
-    generator = np.random.default_rng([block.index, block.version])
+def create_block(index, base_row_count, identity="none"):
+    row_count = base_row_count * (2 + index * 3 % 5) // 4 + index
+    return Block(index, (RowRange(index, row_count, 0, row_count),), identity != "none")
+
+
+def split_ranges(ranges, row_count):
+    """Return the ranges of the first `row_count` rows, and those of the other rows."""
+    head, tail = [], []
+    for rows in ranges:
+        boundary = min(rows.start + row_count, rows.stop)
+        row_count -= boundary - rows.start
+        head += [replace(rows, stop=boundary)] if boundary > rows.start else []
+        tail += [replace(rows, start=boundary)] if boundary < rows.stop else []
+    return tuple(head), tuple(tail)
+
+
+def exchange_rows(first, second, row_count):
+    """Return both blocks, after the first `row_count` rows of each move to the end of the other."""
+    first_head, first_tail = split_ranges(first.ranges, row_count)
+    second_head, second_tail = split_ranges(second.ranges, row_count)
+    return (
+        replace(first, ranges=first_tail + second_head),
+        replace(second, ranges=second_tail + first_head),
+    )
+
+
+def generate_range_codes(rows):
+    """Return each column's grid indices. Every version has its own claim frequencies."""
+    generator = np.random.default_rng([rows.index, rows.version])
     region, power, age, exposure = (
-        generator.integers(size, size=block.own_row_count) for size in GRID_SHAPE[:-1]
+        generator.integers(size, size=rows.row_count) for size in GRID_SHAPE[:-1]
     )
     region_effects = generator.normal(scale=0.25, size=GRID_SHAPE[0])
     # The slope alternates by index and version, so that no block's is close to the pooled one.
-    power_slope = 0.1 + 0.1 * (-1) ** (block.index + block.version)
+    power_slope = 0.1 + 0.1 * (-1) ** (rows.index + rows.version)
     rate = np.exp(-1 + region_effects[region] + power_slope * power - 0.04 * age)
     claims = generator.poisson(rate * GRID["exposure"][exposure])
-    codes = region, power, age, exposure, np.minimum(claims, GRID_SHAPE[-1] - 1)
-    return tuple(np.hstack([codes, *map(generate_codes, block.merged)]))
+    for offset in range(rows.late_claim_rounds):
+        claims[offset % 20 :: 20] += 1
+    codes = np.array([region, power, age, exposure, np.minimum(claims, GRID_SHAPE[-1] - 1)])
+    return codes[:, rows.start : rows.stop]
+
+
+def generate_codes(block):
+    return tuple(np.hstack([generate_range_codes(rows) for rows in block.ranges]))
 
 
 @functools.cache
@@ -82,18 +136,24 @@ def count_rows(block):
 def encode_block(block):
     codes = zip(GRID.items(), generate_codes(block), strict=True)
     table = pa.table({name: pa.array(values).take(code) for (name, values), code in codes})
+    if block.has_identifier:
+        identifiers = [x.index * 10**9 + np.arange(x.start, x.stop) for x in block.ranges]
+        table = table.append_column(IDENTIFIER, pa.array(np.concatenate(identifiers)))
+    if block.encoding:
+        table = table.take(np.random.default_rng(block.encoding).permutation(len(table)))
     output = pa.BufferOutputStream()
     pq.write_table(
         table,
         output,
-        compression=("zstd", "snappy", "gzip")[block.index % 3],
+        compression=("zstd", "snappy", "gzip")[(block.index + block.encoding) % 3],
         row_group_size=(50_000, 1_000_000)[block.index % 2],
     )
     return output.getvalue().to_pybytes()
 
 
-def list_initial_blocks(worker_count, base_row_count):
-    return [Block(index, 0, base_row_count) for index in range(BLOCKS_PER_WORKER * worker_count)]
+def list_initial_blocks(worker_count, base_row_count, identity="none"):
+    block_count = BLOCKS_PER_WORKER * worker_count
+    return [create_block(index, base_row_count, identity) for index in range(block_count)]
 
 
 def get_worker_name(worker_index):

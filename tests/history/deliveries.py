@@ -1,44 +1,112 @@
 """A producer that makes one change at a time, replica by replica, and commits it."""
 
 import time
+import uuid
 from dataclasses import replace
 
-from tests.history.data import Block
+from tests.history import data
 from tests.history.disks import create_file
+
+LONG_PAUSE_INTERVAL = 8  # deliveries
+TEMPORARY_PATHS = ("_temporary/0/part-00000.parquet", ".part-00000.parquet.Xa3kQz")
 
 
 def count_rows(blocks):
     return sum(block.row_count for block in blocks)
 
 
-class Producer:
-    """Each `deliver_` method edits `blocks` and the disks, and returns the commit's options."""
+def list_statements(previous_blocks, blocks):
+    """Return each set of commit options that must suffice once `blocks` are delivered."""
+    paths = {block.path for block in blocks}
+    removed = [block.path for block in previous_blocks if block.path not in paths]
+    statements = [
+        {"expect_rows": count_rows(blocks)},
+        {"files": dict.fromkeys(sorted(paths))},
+        {"files": {block.path: block.id for block in blocks}},
+    ]
+    if not removed:
+        return [*statements, {}, {}, {}]
+    statements += [statement | {"remove": removed} for statement in statements]
+    if set(blocks) <= set(previous_blocks):
+        statements.append({"remove": removed})
+    return statements
 
-    def __init__(self, workload, disks, client, generator):
+
+class Producer:
+    """Each `deliver_` method edits `blocks`, calls `start_delivery`, and then edits the disks.
+
+    It returns the blocks whose copies it has left on some disks by mistake.
+    `identity` is one of `data.IDENTITIES`.
+    """
+
+    def __init__(self, workload, disks, clients, generator, identity="none", pause_factor=1):
         self.workload, self.disks = workload, disks
-        self.client, self.generator = client, generator
+        self.clients, self.generator = clients, generator
+        self.identity, self.pause_factor = identity, pause_factor
         self.pending_deliveries = []
+        self.statements = []
+        self.next_index = len(disks.versions[0])
 
     def run_next_delivery(self):
         if not self.pending_deliveries:
             self.pending_deliveries = [
                 *[self.deliver_restatement] * 3,
                 *[self.deliver_resize, self.deliver_rewrite] * 2,
-                self.deliver_compaction,
+                *[self.deliver_compaction, self.deliver_reencoding, self.deliver_batch],
             ]
+            if self.identity != "none":
+                self.pending_deliveries += [self.deliver_reshuffle, self.deliver_undeleted_rewrite]
             self.generator.shuffle(self.pending_deliveries)
         self.run_delivery(self.pending_deliveries.pop())
         # The mean interval is under 5 s. The long one lets waiting jobs outlast an outage.
-        self.workload.stopping.wait(self.generator.uniform(1, 3) if self.pending_deliveries else 24)
+        is_long = len(self.disks.versions) % LONG_PAUSE_INTERVAL == 1
+        seconds = 24 if is_long else self.generator.uniform(1, 3)
+        self.workload.stopping.wait(seconds * self.pause_factor)
 
     def run_delivery(self, deliver):
         blocks = list(self.disks.versions[-1])
         with self.workload.record_delivery(blocks) as event:
-            options = deliver(blocks)
-            if self.generator.random() < 0.5:
-                options["expect_rows"] = count_rows(blocks)
-            self.workload.recorder.call(self.client, "commit_dataset", **options)
-            self.workload.commit_blocks(self.client, event, blocks)
+            event["kind"] = deliver.__name__.removeprefix("deliver_")
+            leftovers = deliver(blocks)
+            event["finished_at"] = self.workload.recorder.get_time()
+            while not self.commit_statement():
+                for block in leftovers:
+                    self.disks.delete_block(block)
+                time.sleep(0.2)
+            self.workload.commit_blocks(self.clients[0], event, blocks)
+        self.disks.batch_paths = set()
+
+    def start_delivery(self, blocks):
+        """Publish the commits of this delivery, which other clients send too early and too late."""
+        self.statements = list_statements(self.disks.versions[-1], blocks)
+        self.disks.versions.append(blocks)
+        self.workload.commit_requests.append(
+            [
+                {"parent": self.workload.snapshots[-1], "idempotency_key": uuid.uuid4().hex} | entry
+                for entry in self.statements
+            ]
+        )
+
+    def commit_statement(self):
+        """Return whether a commit with one of the sufficient sets of options is accepted."""
+        client, index = self.generator.choice(self.clients), self.draw_index(self.statements)
+        request = self.statements[index]
+        if client is self.clients[0]:  # the others add the parent and the key themselves
+            request = self.workload.commit_requests[-1][index]
+        outcome = self.workload.retry_call(client, "commit_dataset", **request)
+        return outcome and outcome["status"] != "refused"
+
+    def commit_unfinished_delivery(self):
+        """`check_snapshots` reports it if the snapshot is then not that of a whole delivery."""
+        for options in ({}, self.generator.choice(self.statements)):
+            self.workload.retry_call(self.clients[0], "commit_dataset", **options)
+
+    def draw_index(self, values):
+        return self.generator.randrange(len(values))
+
+    def create_block(self):
+        self.next_index += 1
+        return data.create_block(self.next_index, self.disks.base_row_count, self.identity)
 
     def write_replicas(self, block, file):
         for worker in self.disks.get_holders(block):
@@ -46,81 +114,115 @@ class Producer:
             self.disks.update_files(worker, {block.path: file}, in_place)
             time.sleep(self.generator.uniform(0, 0.4))
 
-    def commit_without_options(self):
-        """Commit an unfinished delivery. `check_snapshots` reports it if that is accepted."""
-        self.workload.retry_call(self.client, "commit_dataset")
-
-    def record_holders(self, block):
-        """Return once a commit has seen `block` on both holders, as the rewrite rule requires."""
-        disks = self.disks
-        files = {entry.path: entry.id for entry in disks.versions[-1]}
-
-        def is_replicated():
-            copies = [disks.files[worker].get(block.path) for worker in disks.get_holders(block)]
-            return copies == [create_file(block)] * len(copies)
-
-        while True:
-            was_replicated = is_replicated()
-            outcome = self.workload.retry_call(self.client, "commit_dataset", files=files)
-            is_recorded = (
-                outcome and outcome["status"] != "refused" and not outcome["silent_workers"]
-            )
-            if was_replicated and is_recorded and is_replicated():
-                return
-            time.sleep(0.2)
-
     def deliver_restatement(self, blocks):
-        index = self.generator.randrange(len(blocks))
-        block = blocks[index] = replace(blocks[index], version=blocks[index].version + 1)
-        self.disks.versions.append(blocks)
+        index = self.draw_index(blocks)
+        block = blocks[index] = blocks[index].restate_rows()
+        self.start_delivery(blocks)
         self.write_replicas(block, create_file(block))
-        return {}
+        return []
 
     def deliver_resize(self, blocks):
         """Append a file, or remove the oldest one."""
         if len(blocks) <= len(self.disks.versions[0]):
-            unused_index = len(self.disks.versions[0]) + len(self.disks.versions)
-            blocks.append(Block(unused_index, 0, blocks[0].base_row_count))
-            self.disks.versions.append(blocks)
+            blocks.append(self.create_block())
+            self.start_delivery(blocks)
             self.write_replicas(blocks[-1], create_file(blocks[-1]))
-            return {}
-        block = blocks.pop(0)
-        self.disks.versions.append(blocks)
-        self.write_replicas(block, None)
-        return {"remove": [block.path]}
+        else:
+            block = blocks.pop(0)
+            self.start_delivery(blocks)
+            self.write_replicas(block, None)
+        return []
+
+    def deliver_batch(self, blocks):
+        """Append two files, while their common holder has a writer's temporary file.
+
+        With that holder, no disk fault hides one file without leaving a trace of the delivery.
+        """
+        if len(blocks) > len(self.disks.versions[0]):
+            return self.deliver_resize(blocks)
+        disks, batch = self.disks, [self.create_block(), self.create_block()]
+        worker, *others = self.generator.sample(disks.workers, len(disks.workers))
+        for block in batch:
+            disks.holders[block.path] = [worker, self.generator.choice(others)]
+        disks.batch_paths = {block.path for block in batch}
+        blocks += batch
+        with disks.hold_temporary_file(worker, self.generator.choice(TEMPORARY_PATHS)):
+            self.start_delivery(blocks)
+            self.write_replicas(batch[0], create_file(batch[0]))
+            self.commit_unfinished_delivery()
+            self.write_replicas(batch[1], create_file(batch[1]))
+        return []
 
     def deliver_rewrite(self, blocks):
         """Restate a file under a new name. One holder of the old file may have an old disk.
 
-        The other holder receives the new file. Otherwise two old disks would turn the rewrite into
-        an ordinary append, which only `--expect-rows` or `--files` can detect.
+        That holder may be the only one that the last commit saw.
         """
-        disks, index = self.disks, self.generator.randrange(len(blocks))
+        disks, index = self.disks, self.draw_index(blocks)
         old = blocks[index]
-        new = replace(old, version=old.version + 1, name_version=old.name_version + 1)
-        self.record_holders(old)
+        stale_holder, holder = self.generator.sample(disks.get_holders(old), 2)
+        if self.generator.random() < 0.5:
+            disks.update_files(holder, {old.path: None})
+            self.workload.retry_call(
+                self.clients[0], "commit_dataset", expect_rows=count_rows(blocks)
+            )
+        new = self.generator.choice([old.restate_rows, old.add_late_claims])().rename_file()
         blocks[index], file = new, create_file(new)
         with disks.lock:
-            stale_holder, holder = self.generator.sample(disks.get_holders(old), 2)
             others = [worker for worker in disks.workers if worker not in (stale_holder, holder)]
             disks.holders[new.path] = [holder, self.generator.choice(others or [stale_holder])]
-            disks.versions.append(blocks)
+            self.start_delivery(blocks)
             disks.delete_block(old)
         self.write_replicas(new, file)
         if self.generator.random() < 0.75:
             disks.update_files(stale_holder, {old.path: create_file(old)})
-        self.commit_without_options()
-        return {"remove": [old.path], "expect_rows": count_rows(blocks)}
+        self.commit_unfinished_delivery()
+        return [old]
+
+    def deliver_undeleted_rewrite(self, blocks):
+        """Restate a file under a new name, and miss all of its holders."""
+        index = self.draw_index(blocks)
+        old = blocks[index]
+        new = old.restate_rows() if self.identity == "key" else old.add_late_claims()
+        blocks[index] = new.rename_file()
+        self.write_before_deletion(blocks, blocks[index])
+        return [old]
+
+    def deliver_reencoding(self, blocks):
+        """Write one file's rows again, with another codec, row order and name."""
+        index = self.draw_index(blocks)
+        old = blocks[index]
+        blocks[index] = replace(old, encoding=old.encoding + 1).rename_file()
+        self.write_before_deletion(blocks, blocks[index])
+        self.disks.delete_block(old)
+        return []
 
     def deliver_compaction(self, blocks):
-        """Merge the two smallest files, and delete them only after an attempt to commit."""
+        """Merge the two smallest files, and attempt to commit before each is deleted."""
         limit = sorted(block.row_count for block in blocks)[1]
-        first, *others = (block for block in blocks if block.row_count <= limit)
-        new = replace(first, name_version=first.name_version + 1, merged=(*first.merged, *others))
-        blocks[:] = [*(block for block in blocks if block.row_count > limit), new]
-        self.disks.versions.append(blocks)
-        self.write_replicas(new, create_file(new))
-        self.commit_without_options()
-        for block in (first, *others):
+        inputs = [block for block in blocks if block.row_count <= limit]
+        ranges = tuple(rows for block in inputs for rows in block.ranges)
+        blocks[:] = [block for block in blocks if block.row_count > limit]
+        blocks.append(replace(inputs[0], ranges=ranges).rename_file())
+        self.write_before_deletion(blocks, blocks[-1])
+        for block in inputs:
             self.disks.delete_block(block)
-        return {"expect_rows": count_rows(blocks)}
+            self.commit_unfinished_delivery()
+        return []
+
+    def write_before_deletion(self, blocks, new):
+        self.start_delivery(blocks)
+        self.write_replicas(new, create_file(new))
+        self.commit_unfinished_delivery()
+
+    def deliver_reshuffle(self, blocks):
+        """Overwrite two files with the same rows in another order, and unchanged row counts."""
+        indices = self.generator.sample(range(len(blocks)), 2)
+        first, second = (blocks[index] for index in indices)
+        row_count = int(min(first.row_count, second.row_count) * self.generator.uniform(0.1, 0.9))
+        blocks[indices[0]], blocks[indices[1]] = data.exchange_rows(first, second, row_count)
+        self.start_delivery(blocks)
+        for index in indices:
+            self.write_replicas(blocks[index], create_file(blocks[index]))
+            self.commit_unfinished_delivery()
+        return []

@@ -1,7 +1,9 @@
 """The workers' data directories. Every change to their files is recorded in the history."""
 
+import contextlib
 import dataclasses
 import json
+import shutil
 import tempfile
 import threading
 from pathlib import Path
@@ -38,14 +40,15 @@ def split_block(block, piece_count):
 
 
 class Disks:
-    def __init__(self, recorder, data_root, worker_count, base_row_count):
-        self.recorder, self.data_root = recorder, data_root
+    def __init__(self, recorder, data_root, worker_count, base_row_count, identity="none"):
+        self.recorder, self.data_root, self.base_row_count = recorder, data_root, base_row_count
         self.lock = threading.RLock()
         self.workers = [data.get_worker_name(index) for index in range(worker_count)]
         self.files = {worker: {} for worker in self.workers}
         # The intended blocks after each delivery; the last entry is current.
-        self.versions = [data.list_initial_blocks(worker_count, base_row_count)]
+        self.versions = [data.list_initial_blocks(worker_count, base_row_count, identity)]
         self.holders = {}
+        self.batch_paths = set()  # of a delivery of several new files, until it is committed
         self.repair_disks()
 
     def get_holders(self, block):
@@ -64,6 +67,16 @@ class Disks:
                     (Path.write_bytes if in_place else data.write_atomically)(path, file.content)
                     files[name] = file
             event["files"] = {name: file.rows for name, file in files.items()}
+
+    @contextlib.contextmanager
+    def hold_temporary_file(self, worker, name):
+        directory = self.data_root / worker / data.DATASET
+        with self.recorder.record_event("temporary_file", worker=worker, path=name):
+            (directory / name).parent.mkdir(parents=True, exist_ok=True)
+            (directory / name).write_bytes(b"PAR1")
+            yield
+            top = directory / Path(name).parts[0]
+            (shutil.rmtree if top.is_dir() else Path.unlink)(top)
 
     def replace_disk(self, worker, blocks):
         """Leave on `worker` exactly its share of `blocks`."""

@@ -93,7 +93,8 @@ class FaultInjector:
         )
 
     def draw_block(self):
-        blocks = self.disks.versions[-1]
+        """Exclude an uncommitted batch: a part of it without any copy would leave no trace."""
+        blocks = [x for x in self.disks.versions[-1] if x.path not in self.disks.batch_paths]
         return blocks[int(self.generator.random() * len(blocks))]
 
     def find_leader(self):
@@ -156,7 +157,7 @@ class FaultInjector:
     def run_on_old_store(self):
         """Let the workers see the current store, exchange it for a while, and put it back."""
         self.restart_nodes()
-        time.sleep(self.generator.uniform(1.5, 2.5))  # the leader sends its mark within 1 s
+        time.sleep(self.generator.uniform(1.5, 2.5))  # the leader sends its revision within 1 s
         names, directory = self.cluster.list_store_nodes(), self.cluster.store_directory
         self.kill_nodes("replace_store", names)
         directory.rename(directory.with_suffix(".current"))

@@ -4,7 +4,7 @@ import json
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from tests.history.data import Block
+from tests.history.data import Block, RowRange
 from tests.history.workload import FINAL_STATUSES
 
 
@@ -151,12 +151,7 @@ class History:
 
 def create_blocks(descriptions):
     return tuple(
-        Block(
-            block["index"],
-            block["version"],
-            block["base_row_count"],
-            merged=create_blocks(block["merged"]),
-        )
+        Block(block["index"], tuple(RowRange(*rows) for rows in block["ranges"]))
         for block in descriptions
     )
 

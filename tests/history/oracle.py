@@ -68,10 +68,12 @@ MODELS_BY_FORMULA = {model.specification["formula"]: model for model in MODELS}
 # Formulas without a pooled estimate on any snapshot, and the code that must refuse each.
 REFUSAL_CODES = {
     "claims ~ age + power + I(age + power)": "aliasing",
-    "claims ~ power + C(claims == 0 and age == 18)": "separation",
+    "claims ~ power + C(age == 18)": "separation",
+    "claims ~ power + C(claims == 0 and age == 18)": "invalid_model",
     "claims ~ age + absent_column": "invalid_model",
     "claims ~ log(age - 18)": "invalid_value",
 }
+REFUSAL_FILTERS = {"claims ~ power + C(age == 18)": "claims == 0 or age > 18"}
 
 # Inverse link, its derivative by the mean, variance function and unit deviance.
 FAMILIES = {

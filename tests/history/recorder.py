@@ -5,6 +5,7 @@
 | `call`     | `client`, `operation`, `request`, and `response` or the code in `error`   |
 | `delivery` | `blocks` that the dataset should have, and the `snapshot` committed for them |
 | `disk`     | `worker`, and its `files` from then on: path -> [id, start, stop] or null |
+| `temporary_file` | `worker` has a writer's temporary file at `path` from `start` to `end` |
 | `fault`    | `action`, and the `nodes` that it makes unreachable until `end`           |
 | `old_store`| None. Coordinators run on an old or empty store from `start` to `end`     |
 | `timeout`  | `message`: something did not end after the faults were healed             |

@@ -5,7 +5,8 @@ import random
 import time
 
 from tests.history import data
-from tests.history.clients import HttpClient
+from tests.history.clients import HttpClient, PythonClient
+from tests.history.commit_checks import PRODUCER_PREFIX
 from tests.history.deliveries import Producer
 from tests.history.disks import Disks
 from tests.history.faults import FaultInjector, LocalCluster
@@ -27,6 +28,11 @@ def open_recorder(output_directory):
         recorder.record_timeout(str(error))
 
 
+def create_dataset(workload, worker_count, **settings):
+    settings |= {"worker_count": worker_count, "replica_count": data.REPLICA_COUNT}
+    workload.retry_call(workload.client, "create_dataset", **settings)
+
+
 def commit_initial_blocks(workload, blocks):
     with workload.record_delivery(blocks) as event:
         workload.commit_blocks(workload.client, event, blocks)
@@ -46,20 +52,36 @@ def inject_faults(injector, workload, seconds):
         injector.run_episode(injector.draw_faults())
 
 
-def run_local(output_directory, seed, seconds, coordinator_count, worker_count, base_row_count):
+def run_local(
+    output_directory,
+    seed,
+    seconds,
+    coordinator_count,
+    worker_count,
+    base_row_count,
+    identity="none",
+    job_client_count=None,
+    pause_factor=1,
+):
     """Inject faults for `seconds`, heal them, kill and restart all nodes, and read everything."""
     data_root = output_directory / "data"
     cluster = LocalCluster(data_root, output_directory / "state", coordinator_count)
     with open_recorder(output_directory) as recorder, contextlib.ExitStack() as cleanup:
-        disks = Disks(recorder, data_root, worker_count, base_row_count)
+        for index in range(worker_count):
+            (data_root / data.get_worker_name(index)).mkdir(parents=True)
         cleanup.callback(cluster.stop_nodes)
         cluster.start_nodes()
-        workload = Workload(recorder, cluster.configuration_path, seed, delay_timeout=3)
+        disks = Disks(recorder, data_root, worker_count, base_row_count, identity)
+        path = cluster.configuration_path
+        workload = Workload(recorder, path, seed, delay_timeout=3)
         cleanup.callback(workload.abort_clients)
+        settings = {"key_columns": [data.IDENTIFIER]} if identity == "key" else {}
+        create_dataset(workload, worker_count, **settings)
         commit_initial_blocks(workload, disks.versions[0])
-        workload.start_clients()
-        producer_client = HttpClient("producer", cluster.configuration_path)
-        producer = Producer(workload, disks, producer_client, random.Random(f"{seed}/producer"))
+        workload.start_clients(job_client_count)
+        clients = [HttpClient(PRODUCER_PREFIX, path), PythonClient(f"{PRODUCER_PREFIX}-1", path)]
+        generator = random.Random(f"{seed}/producer")
+        producer = Producer(workload, disks, clients, generator, identity, pause_factor)
         workload.repeat_step("producer", producer.run_next_delivery)
         injector = FaultInjector(recorder, cluster, disks, seed)
         inject_faults(injector, workload, seconds)
@@ -75,8 +97,7 @@ def observe_deployment(
     """Run the clients for `seconds` against workers that serve the files of `generate`."""
     with open_recorder(output_directory) as recorder:
         workload = Workload(recorder, configuration_path, seed, delay_timeout=20)
-        settings = {"worker_count": worker_count, "replica_count": data.REPLICA_COUNT}
-        workload.retry_call(workload.client, "create_dataset", **settings)
+        create_dataset(workload, worker_count)
         commit_initial_blocks(workload, data.list_initial_blocks(worker_count, base_row_count))
         print(f"Clients start at {time.time():.0f} and run for {seconds} s", flush=True)
         workload.start_clients()

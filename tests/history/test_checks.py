@@ -1,7 +1,6 @@
 """Each check fails on a real history that was edited to violate its promise."""
 
 import copy
-import dataclasses
 import json
 import random
 
@@ -9,6 +8,8 @@ import pytest
 
 from tests.history import data
 from tests.history.checker import CHECKS, find_violations
+from tests.history.clients import HttpClient
+from tests.history.commit_checks import PRODUCER_PREFIX
 from tests.history.deliveries import Producer
 from tests.history.history import History, create_blocks
 from tests.history.oracle import MODELS, fit_pooled
@@ -20,7 +21,8 @@ def recorded_events(system):
     """Every model is fitted before and after one restatement."""
     workload = system.workload
     workload.read_final_state()
-    producer = Producer(workload, system.disks, workload.client, random.Random(1))
+    client = HttpClient(PRODUCER_PREFIX, system.cluster.configuration_path)
+    producer = Producer(workload, system.disks, [client], random.Random(1))
     producer.run_delivery(producer.deliver_restatement)
     workload.read_final_state()
     workload.retry_call(workload.client, "get_status")
@@ -161,6 +163,12 @@ def refuse_absent_block_as_unreadable(editor):
     editor.refuse_job("unreadable_block", [editor.blocks[0].path], delay_timeout=0)
 
 
+def refuse_last_commit(editor, code, **fields):
+    editor.get_last_response("commit_dataset").update(
+        status="refused", obstacles=[{"code": code}], **fields
+    )
+
+
 def replace_store(editor, *errors):
     """Append one call for each of `errors` while the store is old. None is a response."""
     start = editor.events[-1]["end"]
@@ -226,6 +234,19 @@ EDITS = {
         "fewer_rows": lambda e: add_to(e.get_last_response("commit_dataset"), "row_count", -1),
         "other_than_requested": lambda e: e.job.submission.update(snapshot=e.snapshots[1]),
     },
+    "check_finished_deliveries": {
+        "false_repetition": lambda e: refuse_last_commit(e, "repeated_rows"),
+        "silent_without_a_fault": lambda e: refuse_last_commit(e, "other", silent_workers=["a"]),
+        "delivery_left_out": lambda e: e.get_last_response("commit_dataset").update(
+            snapshot=e.snapshots[0]
+        ),
+    },
+    "check_snapshot_sequence": {
+        "partial_delivery": lambda e: e.get_last_response("get_dataset")["snapshots"].insert(
+            1, {"id": "new"}
+        ),
+        "other_order": lambda e: e.get_last_response("get_dataset")["snapshots"].reverse(),
+    },
     "check_termination": {
         "unfinished_job": leave_job_unfinished,
         "timeout": lambda e: e.events.append({"type": "timeout", "end": 0, "message": "No leader"}),
@@ -282,7 +303,7 @@ def test_one_wrong_block_moves_the_estimate_by_half_a_standard_error(model):
     pooled = fit_pooled(model, blocks)
     for block in blocks:
         others = tuple(other for other in blocks if other != block)
-        for wrong in (others, (*blocks, block), (*others, dataclasses.replace(block, version=1))):
+        for wrong in (others, (*blocks, block), (*others, block.restate_rows())):
             drifts = [
                 abs(estimate - pooled.estimates[name]) / pooled.standard_errors[name]
                 for name, estimate in fit_pooled(model, wrong).estimates.items()

@@ -7,10 +7,18 @@ from tests.history.history import History
 from tests.history.runs import MINIMUM_FIT_COUNT, run_local
 
 
-@pytest.mark.parametrize(("coordinator_count", "seed"), [(1, 1), (3, 3)])
-def test_promises_hold_under_faults(tmp_path, coordinator_count, seed):
+@pytest.mark.parametrize(
+    ("coordinator_count", "seed", "identity"), [(1, 1, "none"), (3, 3, "none"), (1, 2, "key")]
+)
+def test_promises_hold_under_faults(tmp_path, coordinator_count, seed, identity):
     events = run_local(
-        tmp_path, seed, 15, coordinator_count, worker_count=3, base_row_count=100_000
+        tmp_path,
+        seed,
+        15,
+        coordinator_count,
+        worker_count=3,
+        base_row_count=100_000,
+        identity=identity,
     )
     history = History(events)
     assert find_violations(history) == {}, f"The history and the logs are in {tmp_path}"

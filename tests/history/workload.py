@@ -10,12 +10,13 @@ from concurrent.futures import Future
 
 from tests.history.clients import CommandClient, HttpClient, PythonClient
 from tests.history.data import DATASET
-from tests.history.oracle import MODELS, REFUSAL_CODES
+from tests.history.oracle import MODELS, REFUSAL_CODES, REFUSAL_FILTERS
 
 TRANSIENT_ERRORS = {"unreachable", "not_leader", "starting", "store_unavailable", "unfinished"}
 FINAL_STATUSES = {"complete", "refused", "cancelled", "failed"}
 RECOVERY_TIMEOUT = 180
 LIST_LIMIT = 1_000_000
+JOB_CLIENT_TYPES = [HttpClient, PythonClient] * 4 + [CommandClient]
 
 
 class Workload:
@@ -30,6 +31,7 @@ class Workload:
         self.job_ids = []
         self.complete_job_ids = []
         self.snapshots = []
+        self.commit_requests = []  # for each delivery, the requests that state its result
 
     def retry_call(self, client, operation, **request):
         """Return the first response, or None after an error that a repetition cannot resolve."""
@@ -75,7 +77,8 @@ class Workload:
     def draw_submission(self, generator):
         model = generator.choice(MODELS).specification
         if generator.random() < 0.06:
-            model = {"formula": generator.choice(list(REFUSAL_CODES))}
+            formula = generator.choice(list(REFUSAL_CODES))
+            model = {"formula": formula, "where": REFUSAL_FILTERS.get(formula)}
         snapshots = [None, "latest", self.snapshots[-1], self.snapshots[-2:][0]]
         return self.create_submission(
             model,
@@ -136,6 +139,18 @@ class Workload:
         self.recorder.call(client, generator.choice(["commit_dataset", "get_dataset"]))
         self.stopping.wait(generator.uniform(0, 0.8))
 
+    def commit_out_of_order(self, client, generator):
+        """Send the commit of a delivery in progress, or retry, delay or rerun an earlier one."""
+        if self.commit_requests:
+            requests = generator.choice(self.commit_requests[-generator.choice([1, 1, 3, 30]) :])
+            request = dict(generator.choice(requests))
+            if generator.random() < 0.5:  # its first copy never arrived
+                request["idempotency_key"] = uuid.uuid4().hex
+            if any(request.get("files", {}).values()) and generator.random() < 0.7:
+                del request["parent"]  # a script runs again, and knows only its list of hashes
+            self.recorder.call(client, "commit_dataset", **request)
+        self.stopping.wait(generator.uniform(0, 0.8))
+
     def repeat_step(self, name, run_step, *arguments):
         def run_loop():
             while not self.stopping.is_set():
@@ -146,15 +161,16 @@ class Workload:
     def start_loop(self, name, run_step, client):
         self.repeat_step(name, run_step, client, random.Random(f"{self.seed}/{name}"))
 
-    def start_clients(self):
+    def start_clients(self, job_client_count=None):
         path = self.configuration_path
         self.deadline = float("inf")
-        for index, client_type in enumerate([HttpClient, PythonClient] * 4 + [CommandClient]):
+        for index, client_type in enumerate(JOB_CLIENT_TYPES[:job_client_count]):
             name = f"{client_type.__name__}-{index}"
             self.start_loop(name, self.run_job, client_type(name, path))
         clients = [HttpClient("duplicate-0", path), PythonClient("duplicate-1", path)]
         self.start_loop("duplicates", self.run_duplicates, clients)
         self.start_loop("committer", self.commit_changes, HttpClient("committer", path))
+        self.start_loop("scheduler", self.commit_out_of_order, HttpClient("scheduler", path))
         self.start_loop("monitor", self.poll_status, HttpClient("monitor", path, timeout=1.0))
         for index in range(len(self.client.urls)):
             name = f"reader-{index}"

@@ -1,0 +1,71 @@
+"""Checks of commits against what the producer meant. Each yields a message per violation."""
+
+from collections import Counter
+
+from tests.history.consistency_checks import describe_call
+from tests.history.data import REPLICA_COUNT
+
+PRODUCER_PREFIX = "producer"  # of the names of the clients that send sufficient options
+ORDER_CODES = {"stale_parent"}
+WORKER_FAILURE_CODES = {"comparison_failed"}
+RECONNECTION_SECONDS = 3.0
+
+
+def has_exact_files(history, delivery, call):
+    """Return whether the disks had all replicas of `delivery`, and nothing else, during `call`."""
+    copies = Counter()
+    for worker in history.list_workers():
+        first, *others = history.list_disk_states(worker, call["start"], call["end"])
+        if None in first.values() or any(files != first for files in others):
+            return False
+        copies.update((path, *rows) for path, rows in first.items())
+    return copies == {
+        (block["path"], block["id"], 0, block["row_count"]): REPLICA_COUNT
+        for block in delivery["blocks"]
+    }
+
+
+def list_finished_commits(history):
+    """Yield (delivery, call) for each commit that the producer sent for a correct delivery."""
+    calls = [
+        call
+        for call, _ in history.list_responses("commit_dataset")
+        if call["client"].startswith(PRODUCER_PREFIX)
+    ]
+    for delivery in history.deliveries:
+        finished_at = delivery.get("finished_at", delivery["end"])
+        for call in calls:
+            is_after_delivery = finished_at < call["start"] and call["end"] < delivery["end"]
+            if is_after_delivery and has_exact_files(history, delivery, call):
+                yield delivery, call
+
+
+def check_finished_deliveries(history):
+    """A finished, correct delivery commits, unless a node fails or another commit has taken it."""
+    for delivery, call in list_finished_commits(history):
+        outcome = call["response"]
+        codes = {obstacle["code"] for obstacle in outcome["obstacles"]}
+        faults = history.list_faults(call["start"] - RECONNECTION_SECONDS, call["end"])
+        if outcome["status"] != "refused":
+            if delivery["snapshot"] not in (None, outcome["snapshot"]):
+                yield f"{describe_call(call)} returned {outcome['snapshot']}, not its delivery"
+        elif codes <= ORDER_CODES and outcome["snapshot"] == delivery["snapshot"]:
+            continue
+        elif not (
+            any(fault["nodes"] for fault in faults)
+            and (outcome["silent_workers"] or codes <= WORKER_FAILURE_CODES)
+        ):
+            yield f"{describe_call(call)} refused a correct delivery: {outcome['obstacles']}"
+
+
+def check_snapshot_sequence(history):
+    """A dataset has one snapshot for each delivery, in their order, and no other."""
+    expected = [delivery["snapshot"] for delivery in history.deliveries]
+    for call, response in history.list_responses("get_dataset"):
+        listed = [snapshot["id"] for snapshot in reversed(response["snapshots"])]
+        if listed != expected[: len(listed)]:
+            unexpected = [name for name in listed if name not in expected]
+            yield f"{describe_call(call)} listed {unexpected or listed}, unlike the deliveries"
+
+
+CHECKS = [check_finished_deliveries, check_snapshot_sequence]
