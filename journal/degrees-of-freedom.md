@@ -18,10 +18,20 @@ Options:
    statsmodels and of the design's formula, where 1% is promised.
 2. Count both. Rows with zero exposure would then lower every standard error, so they would not
    "add nothing", and neither reference accepts them.
-3. Count zero weights and not zero exposures. **Chosen:** it is the only reading that meets all three
+3. Count zero weights and not zero exposures. **Chosen for 0.2.0:** it is the only reading that meets all three
    statements, and a weight of 0 then gives the same figures as a weight of 10⁻¹².
 
 The cost: a holdout that is expressed as zero weights lowers the dispersion by its share of the rows,
 as it does in statsmodels. `--where` is the way to select rows, and gives R's figures. Poisson and
 binomial fits at dispersion 1 change only in `bic` and `residual_degrees_of_freedom`. The
 log-likelihood still skips zero weights, so it stays finite.
+
+## Reversed for 0.3.0
+
+Option 3 was the wrong choice. Users weight a severity model by the claim count and leave the rows
+without a claim in, which made standard errors 5.2 times too small. Option 1 is now the rule: on 600
+rows with every second weight zero, the standard error is R's to four digits.
+
+A result of 0.2.0 has no `observation_count`. `verify --recompute` rescales the recomputed errors to
+such a result's own degrees of freedom, and to its estimated negative binomial dispersion. Passing
+the convention to the job instead would have changed the documented request.

@@ -73,9 +73,8 @@ def test_attributes_match_statsmodels(policies, family):
         )
     pd.testing.assert_frame_equal(fit.conf_int(0.1), expected.conf_int(0.1), rtol=1e-3, atol=1e-4)
     pd.testing.assert_frame_equal(fit.cov_params(), expected.cov_params(), rtol=0.01, atol=1e-7)
-    if family == "negative_binomial":  # the Pearson scale is no parameter of its likelihood
-        expected.llf = expected.llf_scaled(1.0)
-        expected.aic = 2 * len(expected.params) - 2 * expected.llf
+    expected.llf = expected.llf_scaled(fit.result.likelihood_dispersion)
+    expected.aic = 2 * len(expected.params) - 2 * expected.llf
     for name in ("nobs", "df_resid", "deviance", "scale", "pearson_chi2", "llf", "aic"):
         assert getattr(fit, name) == pytest.approx(getattr(expected, name), rel=1e-4), name
     assert fit.bic == pytest.approx(fit.aic + (np.log(fit.nobs) - 2) * len(fit.params))

@@ -34,23 +34,31 @@ def get_grid_spacing(family: Family) -> float:
     return max(excess / 16, _MINIMUM_SPACING)
 
 
-def transform_rows(
-    family: Family, response: FloatArray, weights: FloatArray | None
-) -> tuple[FloatArray, float]:
-    """Return each row's u, and the sum of c. No weight is zero, and no response at a boundary."""
-    positions = np.zeros(len(response)) if weights is None else np.log(weights)
-    if family.link == "identity":
-        return positions, 0.0
-    log_response = np.log(response)
-    if family.parameter_name == "power":
-        positions += (2.0 - family.parameter) * log_response
-    return positions, -float(log_response.sum())
-
-
 def sum_on_grid(
+    family: Family, response: FloatArray, weights: FloatArray | None, indices: range
+) -> tuple[FloatArray, FloatArray]:
+    """Return the saturated log-likelihood and its error, at log φ = index * spacing.
+
+    No weight may be zero, and no response at a boundary.
+    """
+    positions = np.zeros(1) if weights is None else np.log(weights)
+    constant = 0.0
+    if family.link == "identity":  # g is linear, so all rows may be at their mean
+        positions = positions.mean(keepdims=True)
+    else:
+        log_response = np.log(response)
+        constant = -float(log_response.sum())
+        if family.parameter_name == "power":
+            positions = positions + (2.0 - family.parameter) * log_response
+    sums, errors = _sum_positions(family, positions, indices)
+    multiplicity = len(response) // len(positions)
+    return multiplicity * sums + constant, multiplicity * errors
+
+
+def _sum_positions(
     family: Family, positions: FloatArray, indices: range
 ) -> tuple[FloatArray, FloatArray]:
-    """Return Σ g(u - log φ) and its error, at log φ = index * spacing for each of `indices`."""
+    """Return Σ g(u - log φ) over the values u in `positions`, and its error."""
     scaled = positions / get_grid_spacing(family)
     cells = np.floor(scaled)
     first_cell = int(cells.min())

@@ -7,7 +7,7 @@ import numpy as np
 from fewround.columns.operations import get_float_values
 from fewround.kernels.predictor import compute_predictor
 from fewround.model.design import EncodedBatch
-from fewround.model.dispersion_grid import sum_on_grid, transform_rows
+from fewround.model.dispersion_grid import sum_on_grid
 from fewround.model.families import Family, get_family
 from fewround.passes.contract import DesignRequest
 from fewround.passes.encoded_rows import find_sides
@@ -58,11 +58,10 @@ class LikelihoodRequest(DesignRequest[LikelihoodResult], frozen=True):
         response: FloatArray,
         weights: FloatArray | None,
     ) -> None:
-        positions, constant = transform_rows(family, response, weights)
         indices = range(self.grid_start, self.grid_start + self.grid_length)
-        sums, errors = sum_on_grid(family, positions, indices)
+        sums, errors = sum_on_grid(family, response, weights, indices)
         if np.isfinite(sums + errors).all():
-            result.saturated_log_likelihoods += sums + constant
+            result.saturated_log_likelihoods += sums
             result.interpolation_errors += errors
         else:
             result.overflow_count += 1
