@@ -1,0 +1,74 @@
+"""Deliveries as arrays of row values, checked for repeats without files or workers."""
+
+import numpy as np
+
+from fewround.datasets.repeats import find_repeats
+from fewround.datasets.sample_index import SampleIndex, compute_maximum_hash
+from fewround.protocol.rows import Batch, Column
+from fewround.protocol.samples import HashSettings
+from fewround.store.records import HeldBlock
+from fewround.worker.samples import sample_batch
+
+
+def find_repeated_files(kept, new, salt, has_key=False):
+    """Return the indices in `new` of the refused files. A file has one integer for each row."""
+    files = {f"kept-{index:05}": values for index, values in enumerate(kept)}
+    files |= {str(index): values for index, values in enumerate(new)}
+    maximum_hash = compute_maximum_hash(sum(map(len, files.values())))
+    indexes = [{}, {}]
+    for name, values in files.items():
+        batch = Batch(name, 0, len(values), {"value": Column("integer", values)}, ["value"])
+        indexes[name.isdecimal()][name] = sample_batch(batch, HashSettings(salt, ()), maximum_hash)
+    blocks = {name: HeldBlock(name, name, len(values), ()) for name, values in files.items()}
+    indexes = [SampleIndex.from_samples(samples, maximum_hash) for samples in indexes]
+    return sorted(map(int, find_repeats(blocks, *indexes, has_key)))
+
+
+def draw_distinct(generator, file_count, row_count):
+    return list(generator.integers(2**62, size=(file_count, row_count)))
+
+
+def draw_uniform(value_count):
+    return lambda generator, *shape: list(generator.integers(value_count, size=shape))
+
+
+def draw_skewed(generator, file_count, row_count):
+    return list(generator.zipf(1.1, (file_count, row_count)))
+
+
+def draw_by_region(generator, file_count, row_count):
+    """Three files share each region's values."""
+    regions = generator.permutation(file_count) // 3
+    return [region * 10**9 + generator.integers(20 * row_count, size=row_count) for region in regions]
+
+
+def draw_adjacent_twins(generator, file_count, row_count):
+    """In a sorted table, 5% of the rows equal the row before."""
+    values = np.cumsum(generator.random(file_count * row_count) > 0.05)
+    return np.split(values, file_count)
+
+
+def draw_policy_months(generator, file_count, row_count):
+    """A file is a month. 3% of the policies are replaced each month, and 0.5% have a claim."""
+    policies, files = generator.integers(2**60, size=row_count), []
+    for _ in range(file_count):
+        is_replaced = generator.random(row_count) < 0.03
+        policies = np.where(is_replaced, generator.integers(2**60, size=row_count), policies)
+        files.append(2 * policies + (generator.random(row_count) < 0.005))
+    return files
+
+
+def draw_sharded_policy_months(generator, file_count, row_count):
+    shards = [draw_policy_months(generator, file_count // 4, row_count) for _ in range(4)]
+    return [file for month in zip(*shards, strict=True) for file in month]
+
+
+CORRECT_DELIVERIES = {
+    "distinct": draw_distinct,
+    **{f"{count:.0e}_values": draw_uniform(int(count)) for count in (2, 1e2, 1e4, 1e6, 1e8, 1e10)},
+    "skewed": draw_skewed,
+    "by_region": draw_by_region,
+    "adjacent_twins": draw_adjacent_twins,
+    "policy_months": draw_policy_months,
+    "sharded_policy_months": draw_sharded_policy_months,
+}
