@@ -39,7 +39,9 @@ def draw_skewed(generator, file_count, row_count):
 def draw_by_region(generator, file_count, row_count):
     """Three files share each region's values."""
     regions = generator.permutation(file_count) // 3
-    return [region * 10**9 + generator.integers(20 * row_count, size=row_count) for region in regions]
+    return [
+        region * 10**9 + generator.integers(20 * row_count, size=row_count) for region in regions
+    ]
 
 
 def draw_adjacent_twins(generator, file_count, row_count):

@@ -8,31 +8,29 @@ journal/repeated-rows.md derives the tests and has their error rates.
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import reduce
-from operator import attrgetter, or_
-from posixpath import dirname
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fewround.datasets.difference import Difference, list_committed_names, match_globs
+from fewround.datasets.equal_files import find_compactions, find_equal_files
+from fewround.datasets.independence import (
+    FALSE_REFUSAL_PROBABILITY,
+    REQUIRED_EVIDENCE,
+    find_overlapping_files,
+    measure_underdispersion,
+)
 from fewround.datasets.obstacles import create_obstacle
-from fewround.datasets.sample_index import BlockDigest, SampleIndex, number_values
+from fewround.datasets.sample_index import SampleIndex, expand_ranges, number_values
 from fewround.errors import abbreviate_names
 from fewround.protocol.commit import Obstacle
-from fewround.protocol.samples import HASH_LIMIT
 from fewround.store.changelog import BlockTable
-from fewround.store.records import HeldBlock
 
-_FALSE_REFUSAL_PROBABILITY = 1e-6  # of each test
-_REQUIRED_EVIDENCE = -math.log(_FALSE_REFUSAL_PROBABILITY)  # as a log likelihood ratio
 _MINIMUM_MATCH_COUNT = 3  # fewer can be collisions of the hash function
 _MAXIMUM_TESTED_COPIES = 4  # rows with more copies are common values, and carry little evidence
 _MAXIMUM_EXPANDED_ENTRIES = 8  # of one hash in the committed index
-_MINIMUM_DISTINCT_ROWS = 16  # files with fewer can be equal by chance
-_MAXIMUM_SEARCHED_OUTPUTS = 16  # in one directory, whose inputs are searched one by one
 
 Counts = NDArray[np.int64]
 Partners = defaultdict[str, set[str]]  # by new block, the blocks that have some of its rows
@@ -85,16 +83,19 @@ def find_repeats(
     """Return the blocks of `new` that repeat rows of other `blocks`."""
     partners: Partners = defaultdict(set)
     digests = {**committed.digests, **new.digests}
-    _add_equal_files(partners, blocks, digests, new.block_ids, has_key)
-    if not len(new.hashes):
-        is_unique = has_key
-    else:
+    pairs = list(find_equal_files(blocks, digests, new.block_ids, has_key))
+    is_unique = False
+    if len(new.hashes):
         matches = _match_samples(blocks, committed, new)
         is_unique = new.counts.max() == 1 and not committed.statistics.value_counts.any()
         if (matches.block_counts > 1).any():
             _add_partners(partners, matches, _test_blocks(matches, has_key, is_unique))
-    if not is_unique:
-        _add_compactions(partners, blocks, digests, new.block_ids)
+            if not has_key:
+                pairs += find_overlapping_files(blocks, committed, new)
+    if new.block_ids and not is_unique:
+        pairs += find_compactions(blocks, digests, new.block_ids)
+    for key, other in pairs:
+        partners[key].add(other)
     return partners
 
 
@@ -108,7 +109,7 @@ def _match_samples(blocks: BlockTable, committed: SampleIndex, new: SampleIndex)
     found = found[committed.hashes[starts[found]] == values[found]]
     sizes = committed.hashes.searchsorted(values[found], "right") - starts[found]
     sizes = np.minimum(sizes, _MAXIMUM_EXPANDED_ENTRIES)
-    entries = np.arange(sizes.sum()) + np.repeat(starts[found] - (np.cumsum(sizes) - sizes), sizes)
+    entries = expand_ranges(starts[found], sizes)
     is_kept_block = np.array([key in blocks for key in committed.block_ids], np.bool_)
     is_kept = is_kept_block[committed.block_indices[entries]]
     kept_values, entries = np.repeat(found, sizes)[is_kept], entries[is_kept]
@@ -136,7 +137,7 @@ def _test_blocks(matches: _Matches, has_key: bool, is_unique: bool) -> NDArray[n
     total_size = committed_size + len(new.hashes)
     if has_key:
         collision_probability = len(new.hashes) * total_size / new.maximum_hash
-        is_exact = collision_probability < _FALSE_REFUSAL_PROBABILITY
+        is_exact = collision_probability < FALSE_REFUSAL_PROBABILITY
         return (shared_counts > 0) & (is_exact or match_count >= _MINIMUM_MATCH_COUNT)
 
     # The share of rows that recur: in two committed files, or in three files with a new one.
@@ -155,9 +156,9 @@ def _test_blocks(matches: _Matches, has_key: bool, is_unique: bool) -> NDArray[n
         other_share = (committed_size**2 + np.square(sizes, dtype=float).sum()) / total_size**2
         evidence = -match_count * math.log1p(-min(other_share, 1 - 1e-9))
         delivery_evidence = max(delivery_evidence, 1.5 * evidence)  # a probability of 1e-4
-    is_repeated = block_evidence > _REQUIRED_EVIDENCE + math.log(block_count)
+    is_repeated = block_evidence > REQUIRED_EVIDENCE + math.log(block_count)
     is_repeated &= exceeds_recurrence(shared_counts, sizes)
-    if delivery_evidence > _REQUIRED_EVIDENCE:
+    if delivery_evidence > REQUIRED_EVIDENCE:
         is_repeated |= exceeds_recurrence(shared_counts, sizes) & (
             2 * shared_counts * sizes.sum() >= sizes * shared_counts.sum()
         )
@@ -165,11 +166,7 @@ def _test_blocks(matches: _Matches, has_key: bool, is_unique: bool) -> NDArray[n
 
 
 def _measure_excess(matches: _Matches) -> tuple[NDArray[np.float64], float]:
-    """Return the evidence against independent files: for each new block, and for all together.
-
-    In independent files, whatever their distributions, the copies of a value that lie in one
-    group of files follow a mixture of binomials. Copied rows are spread more evenly than that.
-    """
+    """Return the evidence against independent files: for each new block, and for all together."""
     new, block_count = matches.new, len(matches.new.block_ids)
     entry_row_counts = matches.row_counts[matches.value_indices]
     block_evidence, delivery_evidence = np.zeros(block_count), 0.0
@@ -184,7 +181,7 @@ def _measure_excess(matches: _Matches) -> tuple[NDArray[np.float64], float]:
         np.add.at(table, (new.block_indices[is_entry], new.counts[is_entry]), 1)
         table[-1] = np.bincount(matches.new_row_counts[is_value], minlength=copy_count + 1)
         table[:, 0] = value_count - table.sum(axis=1)
-        evidence, expected = _test_underdispersion(table)
+        evidence, expected = measure_underdispersion(table)
         block_evidence = np.maximum(block_evidence, evidence[:-1])
         # With many blocks, each expects too few repeats within itself, but their total does not.
         total, expected_total = table[:-1, 2:].sum(), expected[:-1, 2:].sum() / 2
@@ -193,22 +190,6 @@ def _measure_excess(matches: _Matches) -> tuple[NDArray[np.float64], float]:
             delivery_evidence = max(delivery_evidence, deficit)
         delivery_evidence = max(delivery_evidence, float(evidence[-1]))
     return block_evidence, delivery_evidence
-
-
-def _test_underdispersion(
-    table: NDArray[np.float64],
-) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Fit a binomial to each row of frequencies. Return the evidence, and the fitted table."""
-    trial_count = table.shape[1] - 1
-    outcomes, totals = np.arange(trial_count + 1), table.sum(axis=1, keepdims=True)
-    means = (table @ outcomes)[:, None] / totals
-    probabilities = means / trial_count
-    combinations = np.array([math.comb(trial_count, outcome) for outcome in outcomes])
-    expected = totals * combinations * probabilities**outcomes
-    expected *= (1 - probabilities) ** (trial_count - outcomes)
-    ratios = np.divide(table, expected, out=np.ones_like(table), where=(table > 0) & (expected > 0))
-    is_underdispersed = ((table - expected) @ outcomes**2) < 0
-    return (table * np.log(ratios)).sum(axis=1) * is_underdispersed, expected
 
 
 def _add_partners(partners: Partners, matches: _Matches, is_repeated: NDArray[np.bool_]) -> None:
@@ -233,67 +214,3 @@ def _add_partners(partners: Partners, matches: _Matches, is_repeated: NDArray[np
     is_named = np.isin(blocks, np.flatnonzero(is_repeated)) & (8 * counts > highest_counts[blocks])
     for block, other in zip(blocks[is_named].tolist(), others[is_named].tolist(), strict=True):
         partners[block_ids[block]].add(block_ids[other])
-
-
-def _add_equal_files(
-    partners: Partners,
-    blocks: BlockTable,
-    digests: Mapping[str, BlockDigest],
-    new_ids: Sequence[str],
-    has_key: bool,
-) -> None:
-    """Compare digests, which cover every row of a file of any size."""
-    new_digests = {
-        digests[key].digest for key in new_ids if has_key or _has_distinct_rows([digests[key]])
-    }
-    equal_ids: defaultdict[int, list[str]] = defaultdict(list)
-    for key, (digest, _) in digests.items():
-        if digest in new_digests and key in blocks:
-            equal_ids[digest].append(key)
-    for key in new_ids:
-        if others := set(equal_ids[digests[key].digest][:_MAXIMUM_EXPANDED_ENTRIES]) - {key}:
-            partners[key] |= others
-
-
-def _add_compactions(
-    partners: Partners,
-    blocks: BlockTable,
-    digests: Mapping[str, BlockDigest],
-    new_ids: Sequence[str],
-) -> None:
-    """Find new files with exactly the rows of kept ones, even where every row is a common value.
-
-    Digests add up. The inputs are searched among neighbours by size, path or modification time.
-    """
-    is_new = set(new_ids).__contains__
-    directories = {dirname(blocks[key].path) for key in new_ids}
-    groups: defaultdict[str | None, list[HeldBlock]] = defaultdict(list)
-    for block in blocks.values():
-        if block.row_count:
-            groups[None].append(block)
-            if (directory := block.path.rpartition("/")[0]) in directories:
-                groups[directory].append(block)
-    for group in groups.values():
-        outputs = [block.id for block in group if is_new(block.id)]
-        candidates = [outputs]
-        if 1 < len(outputs) <= _MAXIMUM_SEARCHED_OUTPUTS:
-            candidates += [[key] for key in outputs]
-        for attribute in ("row_count", "path", "modified_at"):
-            ordered = [b.id for b in sorted(group, key=attrgetter(attribute)) if not is_new(b.id)]
-            terms = np.array([0, *(digests[key].digest for key in ordered)], np.uint64)
-            sums = np.cumsum(terms) % np.uint64(HASH_LIMIT)
-            for keys in candidates:
-                if not _has_distinct_rows([digests[key] for key in keys]):
-                    continue
-                total = np.uint64(sum(digests[key].digest for key in keys) % HASH_LIMIT)
-                _, starts, stops = np.intersect1d(
-                    (sums + total) % np.uint64(HASH_LIMIT), sums, return_indices=True
-                )
-                if len(starts) and starts[0] < stops[0]:
-                    for key in keys:
-                        partners[key].update(ordered[starts[0] : stops[0]])
-
-
-def _has_distinct_rows(digests: Sequence[BlockDigest]) -> bool:
-    mask: int = reduce(or_, (digest.residue_mask for digest in digests), 0)
-    return mask.bit_count() >= _MINIMUM_DISTINCT_ROWS

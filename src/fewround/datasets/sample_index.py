@@ -103,4 +103,11 @@ def number_values(hashes: Hashes) -> NDArray[np.int64]:
     return ranks
 
 
+def expand_ranges(starts: NDArray[np.int64], sizes: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return the concatenation of `range(start, start + size)` for each start and size."""
+    indices = np.repeat(starts - (np.cumsum(sizes) - sizes), sizes)
+    indices += np.arange(len(indices))
+    return indices
+
+
 EMPTY_INDEX = SampleIndex.from_samples({}, HASH_LIMIT - 1)

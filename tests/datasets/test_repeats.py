@@ -1,0 +1,78 @@
+"""The statistical tests for repeated rows, on seeded deliveries."""
+
+import numpy as np
+import pytest
+
+from fewround.datasets.sample_index import SampleIndex, compute_maximum_hash
+from fewround.protocol.samples import HASH_LIMIT, RowSample
+from tests.support.repeats import CORRECT_DELIVERIES, draw_distinct, find_repeated_files
+
+
+@pytest.mark.parametrize("kind", CORRECT_DELIVERIES)
+@pytest.mark.parametrize(("file_count", "new_count"), [(12, 12), (12, 1), (60, 60), (60, 30)])
+def test_legitimate_repeats_are_accepted(kind, file_count, new_count):
+    for seed in range(3):
+        files = CORRECT_DELIVERIES[kind](np.random.default_rng(seed), file_count, 2000)
+        kept_count = file_count - new_count
+        assert find_repeated_files(files[:kept_count], files[kept_count:], seed) == []
+
+
+@pytest.mark.parametrize("kind", sorted(CORRECT_DELIVERIES.keys() - {"2e+00_values"}))
+def test_copy_of_a_file_is_found_in_any_data(kind):
+    generator = np.random.default_rng(0)
+    *kept, new = CORRECT_DELIVERIES[kind](generator, 12, 2000)
+    assert find_repeated_files(kept, [new, generator.permutation(kept[3])], 0) == [1]
+
+
+@pytest.mark.parametrize(
+    "kind", ["distinct", "1e+04_values", "1e+06_values", "skewed", "by_region", "adjacent_twins"]
+)
+def test_part_of_a_file_is_found_among_chance_repeats(kind):
+    *kept, new = CORRECT_DELIVERIES[kind](np.random.default_rng(0), 100, 2000)
+    assert find_repeated_files(kept, [new, kept[3][:1000]], 0) == [1]
+    assert find_repeated_files(kept, [np.r_[kept[1], kept[7]], new], 0) == [0]
+
+
+def test_reshuffle_of_many_files_is_found_in_a_first_commit():
+    generator = np.random.default_rng(0)
+    files = draw_distinct(generator, 2000, 100)
+    overwritten = np.split(generator.permutation(np.concatenate(files)), 2000)[:1000]
+    assert len(find_repeated_files([], overwritten + files[1000:], 0)) > 1900
+
+
+@pytest.mark.parametrize(
+    ("has_key", "new_count", "row_count"), [(False, 1, 200), (True, 25, 200), (False, 25, 1200)]
+)
+def test_stated_row_count_is_found(has_key, new_count, row_count):
+    """The dataset has 4 million rows, so 0.1 sqrt(N) is 200."""
+    files = draw_distinct(np.random.default_rng(0), 50, 80_000)
+    files[-1][:row_count] = files[0][:row_count]
+    for salt in range(5):
+        repeated = find_repeated_files(files[:-new_count], files[-new_count:], salt, has_key)
+        assert repeated == [new_count - 1]
+
+
+@pytest.mark.parametrize("row_count", [1, 10**4, 10**7, 4 * 10**10, 2**53])
+def test_sample_has_ten_of_the_rows_that_move_an_estimate(row_count):
+    rate = (compute_maximum_hash(row_count) + 1) / HASH_LIMIT
+    assert rate == 1 or rate * 0.1 * row_count**0.5 > 9.99
+
+
+def test_merge_drops_removed_blocks_and_takes_the_lower_rate():
+    def create_index(maximum_hash, **hashes):
+        samples = {
+            key: RowSample(maximum_hash, np.uint64(values).tobytes(), b"\1" * len(values), 0, 0)
+            for key, values in hashes.items()
+        }
+        return SampleIndex.from_samples(samples, maximum_hash)
+
+    index = create_index(9, a=[1, 5], b=[2, 4, 9]).merge(create_index(8, c=[3, 4]), {"b", "c"})
+    blocks = [index.block_ids[position] for position in index.block_indices]
+    assert sorted(zip(index.hashes.tolist(), blocks, strict=True)) == [
+        (2, "b"),
+        (3, "c"),
+        (4, "b"),
+        (4, "c"),
+    ]
+    assert index.hashes.tolist() == [2, 3, 4, 4] and index.digests.keys() == {"b", "c"}
+    assert (index.statistics.value_counts[2], index.statistics.shared_entry_count) == (1, 2)
