@@ -9,12 +9,10 @@ import pytest
 from fewround.errors import RefusalError
 from fewround.kernels.predictor import compute_predictor
 from fewround.model.families import get_family
-from fewround.model.predictor_bounds import create_predictor_bounds
 from fewround.model.saved import convert_to_working, load_model
 from fewround.passes.settings import Settings
-from fewround.programs.steps import shorten_step
 from fewround.protocol.specification import FitOptions, ModelSpecification
-from tests.support.designs import bind_tables, encode_tables
+from tests.support.designs import encode_tables
 from tests.support.oracle import fit_dense
 from tests.support.portfolios import (
     FAMILY_FIELDS,
@@ -117,7 +115,7 @@ def test_response_units(family, unit):
     assert get_round_count(result) <= 2
 
 
-@pytest.mark.parametrize("outlier", [1e5, 1e9])
+@pytest.mark.parametrize("outlier", [1e5, 1e9, 1e12])
 @pytest.mark.parametrize(
     ("family", "response", "sign"),
     [("poisson", 0, -1), ("tweedie", 0, -1), ("binomial", 0, -1), ("binomial", 1, 1)],
@@ -130,6 +128,10 @@ def test_outlier_that_agrees_with_the_model_has_no_influence(family, response, s
     result = fit_blocks(split_rows(pd.concat([frame, row])), family=family)
 
     assert expected.measure_drift(result["coefficients"]) <= 0.01
+    if outlier >= 1e9:  # about the mean of all rows, the information has a condition number of 1e11
+        (variable,) = (item for item in load_model(result)[0].variables if item.name == "x")
+        assert abs(variable.center) < 100
+        assert result["manifest"]["diagnostics"]["condition_number"] < 1e5
 
 
 @ALL_FAMILIES
@@ -265,27 +267,17 @@ def test_start_survives_new_levels_and_terms():
 
 
 @ALL_FAMILIES
-def test_start_far_from_the_estimate(family):
+@pytest.mark.parametrize("formula", [FORMULA, "y ~ 0 + x + z"])
+@pytest.mark.parametrize("size", [3.0, 30.0, 300.0, -1e6])
+def test_start_far_from_the_estimate(family, formula, size):
     frame = create_frame(family)
-    earlier = fit_blocks([frame], family=family)
+    earlier = fit_blocks([frame], formula, family)
     for index, coefficient in enumerate(earlier["coefficients"]):
-        coefficient["estimate"] = 300.0 * (-1) ** index
+        coefficient["estimate"] = size * (-1) ** index
 
-    result = fit_blocks(split_rows(frame), family=family, start=earlier)
+    result = fit_blocks(split_rows(frame), formula, family, start=earlier)
 
-    check_against_oracle(result, fit_dense(frame, FORMULA, family, **FAMILY_FIELDS[family]))
-
-
-@pytest.mark.parametrize("length", [1e3, 1e30, -1e200])
-def test_shortened_step_does_not_depend_on_the_excess_length(length):
-    """A step of zero would make the rounds repeat the same two estimates."""
-    bounds = create_predictor_bounds(bind_tables(FORMULA, create_frame("binomial")).design)
-    estimate, direction = bounds.constant, np.eye(len(bounds.constant))[-1]
-
-    step = shorten_step(bounds, estimate, length * direction)
-
-    assert bounds.bound_magnitude(step) == pytest.approx(2)
-    assert step[-1] * length > 0
+    check_against_oracle(result, fit_dense(frame, formula, family, **FAMILY_FIELDS[family]))
 
 
 @pytest.mark.parametrize("slope", [-45, -25, 25, 45])

@@ -36,6 +36,42 @@ def test_levels_without_claims_are_all_named(family, settings):
     assert (reason.code, reason.terms) == ("separation", ("C(a)[0]", "C(a)[T.3]"))
 
 
+@pytest.mark.parametrize(
+    ("term", "has_fallback_hint"),
+    [("C(a)", False), ("cut(a, [-1, 1.5, 3.5, 5])", False), ("C(label)", True)],
+)
+def test_fallback_is_recommended_only_for_unordered_levels(term, has_fallback_hint):
+    frame = create_frame("poisson")
+    frame["label"] = "class " + frame.a.astype(str)
+    frame.loc[frame.a == 4, "y"] = 0.0
+    reason = get_reason(frame, f"y ~ C(b) + {term}")
+    assert reason.code == "separation"
+    assert ("fallback" in reason.message) == has_fallback_hint
+
+
+@pytest.mark.parametrize("family", BOUNDARY_FAMILIES)
+def test_one_opposed_row_prevents_separation(family):
+    frame, formula = create_frame(family), f"{FORMULA} + u"
+    frame["u"] = frame.w * (frame.y == 0) * (frame.e < 0.3)
+    assert (
+        f"in {np.count_nonzero(frame.u)} of the rows" in get_reason(frame, formula, family).message
+    )
+
+    frame.loc[frame.y.idxmax(), "u"] = 1e-6
+    result = fit_blocks(split_rows(frame), formula, family)
+
+    check_against_oracle(result, fit_dense(frame, formula, family, **FAMILY_FIELDS[family]))
+
+
+@pytest.mark.parametrize("family", BOUNDARY_FAMILIES)
+def test_separation_is_found_from_a_start_that_saturates_the_rows(family):
+    frame, formula = create_frame(family), f"{FORMULA} + u"
+    earlier = fit_blocks([frame.assign(u=frame.o)], formula, family)
+    earlier["coefficients"][-1]["estimate"] = -500.0
+    frame["u"] = frame.w * (frame.y == 0) * (frame.e < 0.3)
+    assert get_reason(frame, formula, family, start=earlier).code == "separation"
+
+
 def test_binomial_level_without_failures():
     frame = create_frame("binomial")
     frame.loc[frame.a == 4, "y"] = 1.0
@@ -145,7 +181,7 @@ def test_tolerance_below_the_precision_of_the_response_is_not_converged():
     options = FitOptions(tolerance=1e-5)
     reason = get_reason(frame, family="gaussian", options=options, exchanges=exchanges)
     assert reason.code == "not_converged"
-    assert [exchange.name for exchange in exchanges].count("round") == 25
+    assert [exchange.name for exchange in exchanges].count("round") == 8
 
 
 def test_column_whose_coefficient_variance_would_overflow_is_named():

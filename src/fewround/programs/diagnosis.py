@@ -10,7 +10,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from fewround.errors import RefusalError, abbreviate_names
-from fewround.model.design import Design
+from fewround.model.design import Design, Factor
 from fewround.model.families import get_family
 from fewround.model.matrices import (
     ALIASING_CONDITION,
@@ -18,7 +18,7 @@ from fewround.model.matrices import (
     Decomposition,
     unpack_triangle,
 )
-from fewround.model.predictor_bounds import IndexArray, PredictorBounds
+from fewround.model.predictor_bounds import IndexArray
 from fewround.passes.diagnosis import DiagnosisRequest, list_indicator_terms
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
@@ -67,10 +67,31 @@ def _check_sides(design: Design, cell_counts: list[FloatArray], totals: FloatArr
         raise RefusalError(
             "separation",
             f"Every response is {boundaries} in {abbreviate_names(names)}, so no finite estimate"
-            " exists. Group each with another level, or exclude these rows. A level without claims"
-            " can also be merged by C(..., fallback='label'), where the label has claims.",
+            f" exists. {_suggest_grouping(design, separated)}",
             names,
         )
+
+
+def _suggest_grouping(design: Design, cell_indices: IndexArray) -> str:
+    """A fallback level would give an extreme class of an ordered factor another class's rate."""
+    terms = list_indicator_terms(design)
+    stops = np.cumsum([len(term.parameter_indices) for term in terms])
+    term_indices = np.searchsorted(stops, cell_indices, side="right")
+    factors = (design.factors[i] for index in term_indices for i in terms[index].factor_indices)
+    if any(map(_is_ordered, factors)):
+        return (
+            "Merge each ordered level with an adjacent one, by clip() or by wider bands in cut(),"
+            " or use the number itself as a term. Group any other level with a similar one."
+        )
+    return (
+        "Group each with another level, or exclude these rows. A level without claims can also be"
+        " merged by C(..., fallback='label'), where the label has claims."
+    )
+
+
+def _is_ordered(factor: Factor) -> bool:
+    is_number = any(type(level) in (int, float) for level in factor.levels)
+    return is_number or factor.expression.operator == "cut"
 
 
 def create_conditioning_refusal(design: Design, decomposition: Decomposition) -> RefusalError:
@@ -81,21 +102,6 @@ def create_conditioning_refusal(design: Design, decomposition: Decomposition) ->
         f"These columns are nearly linear combinations of each other: {abbreviate_names(names)}."
         f" The scaled condition number is {condition:.1e} and the limit is {MAXIMUM_CONDITION:.0e}."
         " Remove one of the terms, cap outlying values with clip(), or use poly() for powers.",
-        names,
-    )
-
-
-def create_separation_refusal(
-    design: Design, bounds: PredictorBounds, step: FloatArray
-) -> RefusalError:
-    """Name the coefficients that `step`, the direction of divergence, moves."""
-    magnitudes = bounds.compute_cell_magnitudes(step)
-    indices = np.sort(bounds.cell_parameters[magnitudes > 0.01 * magnitudes.max()])
-    names = _name_parameters(design, indices)
-    return RefusalError(
-        "separation",
-        f"A combination of {abbreviate_names(names)} predicts some responses exactly, so these"
-        " coefficients grow without limit. Remove one of the terms, or group their levels.",
         names,
     )
 

@@ -112,7 +112,8 @@ def solve_pairs(context: FitContext, anchor: FloatArray, sums: PairSums) -> Pair
         return PairSolution(anchor, math.inf)
     moment = sums.moment
     # The information-weighted mean of the local estimates, then a Newton step from there.
-    step = adjust_step(context, hessian, decomposition.solve(sums.gradient))
+    step = decomposition.solve(sums.gradient)
+    step = adjust_step(context.family, context.mean_response, context.bounds, hessian, step)
     displacement = decomposition.solve(moment) + step
     # Σ (θ - estimate)'H(θ - estimate) / 2 is the second-order term of the score of the intercept.
     spread = sums.spread + float(displacement @ (hessian @ displacement - 2 * moment))

@@ -1,33 +1,49 @@
-"""Newton rounds over all rows, until the stop rule is met or the fit is refused."""
+"""Newton rounds over all rows, until the stop rule is met or the fit is refused.
+
+A well-behaved fit takes plain steps. A step that raises the deviance, and a round that gains too
+little, are followed by a line search, which makes the iteration converge from any start.
+"""
 
 import math
-from collections.abc import Generator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+
+import numpy as np
 
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_ROUND_COUNT
+from fewround.model.design import get_coefficient_transform
+from fewround.model.matrices import Decomposition
+from fewround.model.predictor_bounds import create_predictor_bounds
 from fewround.passes.sampling import Sampling
 from fewround.programs.accuracy import Solution
 from fewround.programs.anchor import compute_null_intercept
-from fewround.programs.centering import convert_estimate, recenter_context
+from fewround.programs.centering import recenter_design
 from fewround.programs.context import FitContext
-from fewround.programs.diagnosis import (
-    create_conditioning_refusal,
-    create_separation_refusal,
-    diagnose_design,
-)
+from fewround.programs.diagnosis import create_conditioning_refusal, diagnose_design
+from fewround.programs.line_search import SAFE_CHANGE, search_line
 from fewround.programs.newton_step import NewtonStep, compute_newton_step
 from fewround.programs.null_model import NullFit, complete_null_fit, update_null_fit
 from fewround.programs.round_sums import RoundSums, correct_intercept, evaluate_estimate
 from fewround.programs.score_round import run_score_round
-from fewround.programs.steps import adjust_step, shorten_step
-from fewround.protocol.aggregate import Aggregate, FloatArray
-from fewround.protocol.exchange import Exchange
+from fewround.programs.separation import check_separation
+from fewround.programs.steps import adjust_step
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps
 
-# A start is abandoned for the null model if its deviance is this many times the null deviance.
+# A start is replaced by the null model if its deviance is this many times the null deviance.
 _START_DEVIANCE_RATIO = 1.5
-# A Newton step that moves no predictor by more than this lowers the deviance.
-_SAFE_CHANGE = 0.5
+# A round is slow if it leaves more than this share of the predicted decrease of the deviance.
+_SLOW_DECREASE_RATIO = 0.1
+# A separating step reaches at least this length in a line search.
+_SEPARATION_LENGTH = 2.0
+# The change of a predictor from which its row is presumed separated: by a step, and since the
+# null model.
+_STEP_MARGIN = 0.01
+_SATURATION_MARGIN = 10.0
+# In claims: a predicted decrease below which the estimate has stopped changing.
+_STATIONARY_DECREASE = 1e-3
+# The fit is refused after this many consecutive stalled rounds.
+_STALLED_ROUND_LIMIT = 8
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,96 +62,150 @@ class Convergence:
 
 def run_rounds(
     context: FitContext, estimate: FloatArray, tolerance: float, sampling: Sampling | None = None
-) -> Generator[Exchange, Aggregate, Convergence]:
+) -> Steps[Convergence]:
     """Iterate from any `estimate`, in working parameters, to a certified solution.
 
     With `sampling`, the first round takes its Hessian from that sample.
     """
     null_fit = NullFit(compute_null_intercept(context), math.inf, is_accurate=False)
-    newton: NewtonStep | None = None
+    newton: NewtonStep | None = None  # of the last round that did not raise the deviance
     rounds: list[RoundOutcome] = []
+    stalled_count, is_trial = 0, True  # a trial estimate may have raised the deviance
     if sampling is not None:
         estimate = yield from run_score_round(context, sampling, estimate)
         rounds.append(RoundOutcome(context.transform @ estimate, None))
-    while len(rounds) < MAXIMUM_ROUND_COUNT:
+    while len(rounds) < MAXIMUM_ROUND_COUNT and stalled_count < _STALLED_ROUND_LIMIT:
         null_intercept = None if null_fit.is_accurate else null_fit.intercept
         sums, null_sums = yield from evaluate_estimate(context, estimate, null_intercept)
         if null_sums is not None:
             null_fit = update_null_fit(context, null_fit, null_sums)
         sums = sums and correct_intercept(context, sums)
-        origin, deviance_limit = _get_backtrack_origin(context, newton, null_fit)
-        if sums is None or _is_overshoot(context, sums, origin, deviance_limit):
-            estimate = origin + shorten_step(context.bounds, origin, estimate - origin)
+        if sums is None or (is_trial and _is_overshoot(context, sums, newton, null_fit)):
+            if newton is None:
+                estimate = context.bounds.constant * null_fit.intercept
+            elif is_trial:
+                context, estimate = newton.context, (yield from _search_step(newton))
+            else:  # the deviance is lower, but another sum overflows
+                estimate = (estimate + _convert_origin(newton, context)) / 2
             rounds.append(RoundOutcome(context.transform @ estimate, None))
+            is_trial = False
             continue
+
+        slow_decrease = math.inf if newton is None else _SLOW_DECREASE_RATIO * newton.decrease
         newton = compute_newton_step(context, sums)
         if newton.solution is not None and newton.solution.is_accurate(tolerance):
             coefficients = context.transform @ newton.solution.estimate
             rounds.append(RoundOutcome(coefficients, newton.drift_bound))
             null_fit = yield from complete_null_fit(context, null_fit)
             return Convergence(context, newton.solution, null_fit.deviance, rounds)
-        context = recenter_context(context, sums.hessian)
-        if context is newton.context and _is_degenerate(newton):
-            break
-        estimate = sums.estimate + adjust_step(newton.context, sums.hessian, newton.step)
-        estimate = convert_estimate(estimate, newton.context, context)
+
+        is_trial = newton.decrease < slow_decrease
+        if is_trial:
+            estimate = _take_trial_step(newton)
+        else:
+            estimate = yield from _search_step(newton)
+        stalled_count = stalled_count + 1 if _is_stalled(newton) else 0
         rounds.append(RoundOutcome(context.transform @ estimate, newton.drift_bound))
+        context, estimate = _recenter(context, sums.hessian, estimate)
     if context.is_diagnosis_deferred:
         yield from diagnose_design(context.design)
-    raise _explain_failure(newton, tolerance)
-
-
-def _get_backtrack_origin(
-    context: FitContext, newton: NewtonStep | None, null_fit: NullFit
-) -> tuple[FloatArray, float]:
-    """Return the last good estimate, and the deviance above which a move from it is undone."""
     if newton is not None:
-        origin = convert_estimate(newton.sums.estimate, newton.context, context)
-        return origin, newton.sums.deviance * (1 + 1e-10)
-    bounds = context.bounds
-    limit = _START_DEVIANCE_RATIO * null_fit.deviance if bounds.has_constant else math.inf
-    return bounds.constant * null_fit.intercept, limit
+        yield from _check_separation(newton)
+    raise _explain_failure(newton, len(rounds), tolerance)
 
 
 def _is_overshoot(
-    context: FitContext, sums: RoundSums, origin: FloatArray, deviance_limit: float
+    context: FitContext, sums: RoundSums, newton: NewtonStep | None, null_fit: NullFit
 ) -> bool:
-    change = context.bounds.bound_magnitude(sums.estimate - origin)
-    return sums.deviance > deviance_limit and context.family.curvature_rate * change > _SAFE_CHANGE
+    """Return whether `sums` are worse than those of `newton` or, at the start, the null model."""
+    bounds = context.bounds
+    if newton is None:
+        origin = bounds.constant * null_fit.intercept
+        limit = _START_DEVIANCE_RATIO * null_fit.deviance
+        if not bounds.has_constant:  # the minimum can be above the null deviance
+            decrease = float(sums.gradient @ Decomposition(sums.hessian).solve(sums.gradient))
+            limit = limit if decrease > 0.1 * sums.deviance else math.inf
+    else:
+        origin, limit = _convert_origin(newton, context), newton.sums.deviance * (1 + 1e-10)
+    change = context.family.curvature_rate * bounds.bound_magnitude(sums.estimate - origin)
+    return sums.deviance > limit and change > SAFE_CHANGE
 
 
-def _is_degenerate(newton: NewtonStep) -> bool:
-    """Return whether the deviance has settled at an estimate with ill-conditioned information."""
-    is_settled = (
-        newton.context.family.curvature_rate == 0
-        or newton.decrease < 1e-3 * newton.context.claim_information
+def _is_stalled(newton: NewtonStep) -> bool:
+    """Return whether only rounding or conditioning can be what prevents an accurate solution."""
+    context = newton.context
+    if newton.solution is None and newton.decomposition.is_well_conditioned:
+        return False
+    is_quadratic = context.family.curvature_rate == 0
+    return is_quadratic or newton.decrease < _STATIONARY_DECREASE * context.claim_information
+
+
+def _take_trial_step(newton: NewtonStep) -> FloatArray:
+    context, sums = newton.context, newton.sums
+    return sums.estimate + adjust_step(
+        context.family, context.mean_response, context.bounds, sums.hessian, newton.step
     )
-    return is_settled and not newton.decomposition.is_well_conditioned
 
 
-def _explain_failure(newton: NewtonStep | None, tolerance: float) -> RefusalError:
-    if newton is not None and newton.solution is None:
-        context = newton.context
-        # Under separation the deviance settles while a predictor keeps moving by 1 per round.
-        is_moving = context.bounds.bound_magnitude(newton.step) > _SAFE_CHANGE
-        if (
-            context.can_be_separated
-            and is_moving
-            and newton.decrease < 100 * context.claim_information
-        ):
-            return create_separation_refusal(context.design, context.bounds, newton.step)
+def _search_step(newton: NewtonStep) -> Steps[FloatArray]:
+    """Return the best estimate along the Newton step, unless the rows prove to be separated."""
+    context, origin = newton.context, newton.sums.estimate
+    change = context.family.curvature_rate * context.bounds.bound_magnitude(newton.step)
+    length = yield from search_line(context.design, origin, newton.step, newton.decrease, change)
+    if length >= _SEPARATION_LENGTH or not newton.decomposition.is_well_conditioned:
+        yield from _check_separation(newton)
+    return origin + length * newton.step
+
+
+def _check_separation(newton: NewtonStep) -> Steps[None]:
+    """Under separation the step moves the separated rows, or the estimate has saturated them."""
+    context = newton.context
+    if context.can_be_separated and newton.solution is None:
+        yield from check_separation(context.design, context.bounds, newton.step, _STEP_MARGIN)
         if not newton.decomposition.is_well_conditioned:
-            return create_conditioning_refusal(context.design, newton.decomposition)
+            null_estimate = context.bounds.constant * compute_null_intercept(context)
+            displacement = newton.sums.estimate - null_estimate
+            yield from check_separation(
+                context.design, context.bounds, displacement, _SATURATION_MARGIN
+            )
+
+
+def _recenter(
+    context: FitContext, hessian: FloatArray, estimate: FloatArray
+) -> tuple[FitContext, FloatArray]:
+    """Return the context with new centres, if it needs any, and `estimate` in its parameters.
+
+    The summary keeps the old working parameters, so the new context is for rounds only.
+    """
+    design = recenter_design(context.design, context.bounds.constant, hessian)
+    if design.variables == context.design.variables:
+        return context, estimate
+    bounds, transform = create_predictor_bounds(design), get_coefficient_transform(design)
+    recentered = replace(context, design=design, bounds=bounds, transform=transform)
+    return recentered, np.asarray(np.linalg.solve(transform, context.transform @ estimate))
+
+
+def _convert_origin(newton: NewtonStep, context: FitContext) -> FloatArray:
+    """Return the estimate from which `newton` steps, in the working parameters of `context`."""
+    if context is newton.context:
+        return newton.sums.estimate
+    coefficients = newton.context.transform @ newton.sums.estimate
+    return np.asarray(np.linalg.solve(context.transform, coefficients))
+
+
+def _explain_failure(newton: NewtonStep | None, round_count: int, tolerance: float) -> RefusalError:
+    if newton is not None and not newton.decomposition.is_well_conditioned:
+        return create_conditioning_refusal(newton.context.design, newton.decomposition)
     if newton is not None and (newton.drift_bound or 0.0) > tolerance:
         return RefusalError(
             "not_converged",
-            f"After {MAXIMUM_ROUND_COUNT} rounds the drift bound is {newton.drift_bound:.2g}"
+            f"After {round_count} rounds the drift bound is {newton.drift_bound:.2g}"
             f" standard errors and the tolerance is {tolerance:g}. Raise the tolerance, or centre a"
             " response that is far larger than its residuals.",
         )
     return RefusalError(
         "not_converged",
-        f"The fit did not converge in {MAXIMUM_ROUND_COUNT} rounds. Cap outlying numeric columns"
+        f"The fit has no certificate after {round_count} rounds. Cap outlying numeric columns"
         " with clip() or take their logarithm, and check that the offset is on the scale of the"
         " linear predictor.",
     )

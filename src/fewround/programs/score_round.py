@@ -26,4 +26,6 @@ def run_score_round(
     decomposition = Decomposition(hessian)
     if sums.overflow_count or not decomposition.is_well_conditioned:
         return estimate
-    return estimate + adjust_step(context, hessian, decomposition.solve(sums.gradient))
+    step = decomposition.solve(sums.gradient)
+    step = adjust_step(context.family, context.mean_response, context.bounds, hessian, step)
+    return estimate + step

@@ -9,14 +9,11 @@ import numpy as np
 
 from fewround.model.families import Family
 from fewround.model.predictor_bounds import PredictorBounds
-from fewround.programs.context import FitContext
 from fewround.protocol.aggregate import FloatArray
 
 # Limits on the change of the predictor: its mean in any cell, and its root mean square.
 _CELL_STEP_LIMIT = 5.0
 _MEAN_STEP_LIMIT = 2.0
-# After a step that raised the deviance: the limit on the growth of the predictor's range.
-_BACKTRACK_LIMIT = 2.0
 _MINIMUM_RATIO = 1e-11
 
 
@@ -36,15 +33,20 @@ def solve_shift(newton_shift: FloatArray, lower_share: float) -> FloatArray:
     return np.asarray(np.log1p(upper) - np.log1p(lower))
 
 
-def adjust_step(context: FitContext, hessian: FloatArray, step: FloatArray) -> FloatArray:
+def adjust_step(
+    family: Family,
+    mean_response: float,
+    bounds: PredictorBounds,
+    hessian: FloatArray,
+    step: FloatArray,
+) -> FloatArray:
     """Return a Newton step corrected for the curvature in each cell, and limited in size."""
-    bounds = context.bounds
     column_weights = hessian @ bounds.constant
     total = float(column_weights @ bounds.constant if bounds.has_constant else hessian.max())
-    if context.family.curvature_rate == 0 or not total > 0:
+    if family.curvature_rate == 0 or not total > 0:
         return step
     # The shift of all rows comes first. It scales the information, and so the rest of the step.
-    lower_share, exact_limit = _get_shift_model(context)
+    lower_share, exact_limit = _get_shift_model(family, mean_response)
     newton_shift = float(np.clip(column_weights @ step / total, -exact_limit, exact_limit))
     shift = float(solve_shift(np.array(newton_shift), lower_share))
     growth = max(1 + (1 - lower_share) * newton_shift, _MINIMUM_RATIO) * math.exp(
@@ -54,7 +56,7 @@ def adjust_step(context: FitContext, hessian: FloatArray, step: FloatArray) -> F
 
     weights = bounds.sum_cells(column_weights)
     weights = np.where(weights > 1e-12 * total, weights, 0.0)
-    step = step + _correct_cells(context, step, hessian @ step, weights)
+    step = step + _correct_cells(bounds, step, hessian @ step, weights, lower_share, exact_limit)
     scores = hessian @ step
     size = max(
         float(np.abs(_compute_cell_means(bounds, scores, weights)).max()) / _CELL_STEP_LIMIT,
@@ -63,9 +65,8 @@ def adjust_step(context: FitContext, hessian: FloatArray, step: FloatArray) -> F
     return np.asarray(step / max(size, 1.0) + shift * bounds.constant)
 
 
-def _get_shift_model(context: FitContext) -> tuple[float, float]:
+def _get_shift_model(family: Family, mean: float) -> tuple[float, float]:
     """Return the `lower_share` of `solve_shift`, and the largest Newton step that it models."""
-    family, mean = context.family, context.mean_response
     power = get_variance_power(family)
     if power is not None:
         return power - 1, math.inf
@@ -79,46 +80,20 @@ def _compute_cell_means(
 
 
 def _correct_cells(
-    context: FitContext, step: FloatArray, scores: FloatArray, weights: FloatArray
+    bounds: PredictorBounds,
+    step: FloatArray,
+    scores: FloatArray,
+    weights: FloatArray,
+    lower_share: float,
+    exact_limit: float,
 ) -> FloatArray:
     """Replace the part of each cell's shift that its own parameter makes by the exact shift.
 
     The error of a Newton step is mostly in rare levels, where this removes its leading term.
     """
-    bounds = context.bounds
-    lower_share, exact_limit = _get_shift_model(context)
     shifts = _compute_cell_means(bounds, scores, weights)
     modelled = np.clip(shifts, -exact_limit, exact_limit)
     exact = np.clip(solve_shift(modelled, lower_share), -_CELL_STEP_LIMIT, _CELL_STEP_LIMIT)
     own_shifts = bounds.center_cells(bounds.gather_cells(step), weights)
     shares = np.clip(own_shifts / np.where(shifts == 0, np.inf, shifts), 0.0, 1.0)
     return bounds.combine_cells(shares * (exact - modelled))
-
-
-def shorten_step(bounds: PredictorBounds, estimate: FloatArray, step: FloatArray) -> FloatArray:
-    """Return at most half of a step that raised the deviance, within the present predictor range.
-
-    A row with an outlying value can move far without harm as long as the range does not grow.
-    """
-
-    def compute_growth(fraction: float) -> float:
-        moved = estimate + fraction * step
-        return max(
-            bounds.bound_above(sign * moved) - bounds.bound_above(sign * estimate)
-            for sign in (1.0, -1.0)
-        )
-
-    if compute_growth(0.5) <= _BACKTRACK_LIMIT:
-        return step / 2
-    # Saturated rows can make a step 1e30 times too long, and bisection from 0 would return 0.
-    safe, unsafe = 0.25, 0.5
-    while compute_growth(safe) > _BACKTRACK_LIMIT:
-        safe, unsafe = safe / 2, safe
-    for _ in range(30):
-        middle = (safe + unsafe) / 2
-        safe, unsafe = (
-            (middle, unsafe) if compute_growth(middle) <= _BACKTRACK_LIMIT else (safe, middle)
-        )
-    # Saturated rows would end at the opposite end of the range, and return in the next step.
-    narrowest = min(np.linspace(0.0, safe, 33).tolist(), key=compute_growth)
-    return step * (narrowest if compute_growth(narrowest) < -_BACKTRACK_LIMIT else safe)
