@@ -89,7 +89,7 @@ def test_logistic_quadratic_in_a_log_normal_column():
 @pytest.mark.parametrize("family", BOUNDARY_FAMILIES)
 def test_separation_agrees_with_a_linear_program(family):
     formula, outcomes = "y ~ x + z + u + x:z", []
-    shift = {"binomial": 1, "tweedie": 4}.get(family, 2)  # few positive responses
+    shift = {"binomial": 1, "tweedie": 5.5}.get(family, 2)  # few positive responses
     for seed in range(100):
         generator = np.random.default_rng(seed)
         frame = pd.DataFrame(generator.standard_t(3, (16, 3)), columns=list("xzu"))
