@@ -123,12 +123,13 @@ def test_response_units(family, unit):
 def test_outlier_that_agrees_with_the_model_has_no_influence(family, response, sign, outlier):
     frame = create_frame(family)
     expected = fit_dense(frame, FORMULA, family, **FAMILY_FIELDS[family])
+    # A centre is the mean of a strided sample, which always has the first row.
     row = frame[:1].assign(x=sign * outlier, y=float(response))
 
-    result = fit_blocks(split_rows(pd.concat([frame, row])), family=family)
+    result = fit_blocks(split_rows(pd.concat([row, frame])), family=family)
 
     assert expected.measure_drift(result["coefficients"]) <= 0.01
-    if outlier >= 1e9:  # about the mean of all rows, the information has a condition number of 1e11
+    if outlier >= 1e9:
         (variable,) = (item for item in load_model(result)[0].variables if item.name == "x")
         assert abs(variable.center) < 100
         assert result["manifest"]["diagnostics"]["condition_number"] < 1e5

@@ -100,8 +100,9 @@ def test_separation_agrees_with_a_linear_program(family):
             fit_blocks(split_rows(frame, (1, 2)), formula, family)
         except RefusalError as error:
             outcome = error.reason.code
-        assert outcome == ("separation" if is_separated(frame, formula, family) else "complete"), (
-            seed
-        )
+        assert (outcome == "separation") == is_separated(frame, formula, family), seed
         outcomes.append(outcome)
-    assert min(map(outcomes.count, ("separation", "complete"))) >= 10
+    counts = [outcomes.count(outcome) for outcome in ("separation", "complete")]
+    assert min(counts) >= 10
+    # In one Tweedie problem every row with a nonzero `u` has a mean below 1e-50 at the estimate.
+    assert sum(counts) == (99 if family == "tweedie" else 100)

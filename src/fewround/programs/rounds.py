@@ -40,8 +40,10 @@ _SEPARATION_LENGTH = 2.0
 # null model.
 _STEP_MARGIN = 0.01
 _SATURATION_MARGIN = 10.0
-# In claims: a predicted decrease below which the estimate has stopped changing.
+# In claims: a predicted decrease below which the estimate has stopped changing, and one below
+# which the score is rounding error.
 _STATIONARY_DECREASE = 1e-3
+_ROUNDING_DECREASE = 1e-22
 # The fit is refused after this many consecutive stalled rounds.
 _STALLED_ROUND_LIMIT = 8
 
@@ -133,11 +135,10 @@ def _is_overshoot(
 
 def _is_stalled(newton: NewtonStep) -> bool:
     """Return whether only rounding or conditioning can be what prevents an accurate solution."""
-    context = newton.context
+    decrease = newton.decrease / newton.context.claim_information
     if newton.solution is None and newton.decomposition.is_well_conditioned:
-        return False
-    is_quadratic = context.family.curvature_rate == 0
-    return is_quadratic or newton.decrease < _STATIONARY_DECREASE * context.claim_information
+        return decrease < _ROUNDING_DECREASE
+    return newton.context.family.curvature_rate == 0 or decrease < _STATIONARY_DECREASE
 
 
 def _take_trial_step(newton: NewtonStep) -> FloatArray:
