@@ -14,6 +14,8 @@ from fewround.passes.local_fits import PilotRequest
 from fewround.passes.metrics import ColumnRangeRequest, EvaluationRequest, ScoreRangeRequest
 from fewround.passes.round import RoundRequest
 from fewround.passes.score import ScoreRequest
+from fewround.passes.separation import SeparationRequest
+from fewround.passes.slopes import SlopesRequest
 from fewround.passes.summary import SummaryRequest
 from fewround.protocol.codec import create_decoder
 from fewround.protocol.messages import CoordinatorMessage, WorkerMessage
@@ -31,6 +33,8 @@ AnyRequest = (
     | RoundRequest
     | ScoreRangeRequest
     | ScoreRequest
+    | SeparationRequest
+    | SlopesRequest
     | SummaryRequest
 )
 
