@@ -129,6 +129,7 @@ def test_outlier_that_agrees_with_the_model_has_no_influence(family, response, s
     result = fit_blocks(split_rows(pd.concat([row, frame])), family=family)
 
     assert expected.measure_drift(result["coefficients"]) <= 0.01
+    assert result["actual_over_expected"] == pytest.approx(1, abs=0.01)
     if outlier >= 1e9:
         (variable,) = (item for item in load_model(result)[0].variables if item.name == "x")
         assert abs(variable.center) < 100

@@ -26,7 +26,8 @@ _EXACT_FIT_RESIDUAL = 1024.0
 class Solution:
     """The estimate after a Newton step, with bounds on its errors against the pooled fit."""
 
-    estimate: FloatArray  # working parameters
+    estimate: FloatArray  # working parameters, at the centres of the last round
+    coefficients: FloatArray  # the user's
     covariance: FloatArray  # of the user's coefficients
     deviance: float
     pearson: float
@@ -104,6 +105,7 @@ def assess_step(
     )
     return Solution(
         estimate=sums.estimate + step,
+        coefficients=transform @ (sums.estimate + step),
         covariance=dispersion * (expected_root @ expected_root.T),
         deviance=deviance,
         pearson=pearson,

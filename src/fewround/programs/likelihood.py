@@ -31,7 +31,9 @@ def assess_fit(context: FitContext, solution: Solution) -> Steps[GoodnessOfFit]:
     family = context.family
     # The score equation of the intercept makes the totals equal under a canonical link.
     is_balanced = family.is_canonical and context.bounds.has_constant
-    estimate = None if is_balanced else solution.estimate
+    estimate = None
+    if not is_balanced:  # the rounds may have moved the centres of `solution.estimate`
+        estimate = np.asarray(np.linalg.solve(context.transform, solution.coefficients), np.float64)
     indices = _choose_grid(context, solution)
     sums = None
     if indices or not is_balanced:

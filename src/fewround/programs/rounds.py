@@ -96,8 +96,7 @@ def run_rounds(
         slow_decrease = math.inf if newton is None else _SLOW_DECREASE_RATIO * newton.decrease
         newton = compute_newton_step(context, sums)
         if newton.solution is not None and newton.solution.is_accurate(tolerance):
-            coefficients = context.transform @ newton.solution.estimate
-            rounds.append(RoundOutcome(coefficients, newton.drift_bound))
+            rounds.append(RoundOutcome(newton.solution.coefficients, newton.drift_bound))
             null_fit = yield from complete_null_fit(context, null_fit)
             return Convergence(context, newton.solution, null_fit.deviance, rounds)
 
