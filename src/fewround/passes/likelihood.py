@@ -13,6 +13,9 @@ from fewround.passes.contract import DesignRequest
 from fewround.passes.encoded_rows import find_sides
 from fewround.protocol.aggregate import FloatArray
 
+# An outlier's mean can overflow at the estimate; actual over expected is then zero to rounding.
+_MAXIMUM_MEAN = 1e250
+
 
 @dataclass(slots=True)
 class LikelihoodResult:
@@ -36,12 +39,13 @@ class LikelihoodRequest(DesignRequest[LikelihoodResult], frozen=True):
         weights = None if batch.weights is None else get_float_values(batch.weights)
         if self.estimate is not None:
             means = family.compute_mean(compute_predictor(self.design, self.estimate, batch))
+            means = np.minimum(means, _MAXIMUM_MEAN)
             if weights is None:
                 result.actual += float(response.sum())
                 result.expected += float(means.sum())
-            else:  # the mean of a row with zero weight may be infinite
+            else:
                 result.actual += float((weights * response).sum())
-                result.expected += float((weights * means).sum(where=weights > 0))
+                result.expected += float((weights * means).sum())
         if self.grid_length:
             # A response at the lower boundary has probability 1 in the saturated model.
             is_counted = find_sides(family, batch)[0]
