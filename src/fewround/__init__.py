@@ -3,13 +3,13 @@
 import importlib
 from typing import TYPE_CHECKING
 
-__all__ = ["Client", "ClientError", "CommitRefusedError", "Fit", "RefusalError"]
+__all__ = ["Client", "ClientError", "CommitRefusedError", "Fit", "RateChangeError", "RefusalError"]
 __version__ = "0.2.0"
 
 if TYPE_CHECKING:
     from fewround.client.client import Client
     from fewround.client.errors import ClientError, CommitRefusedError
-    from fewround.client.fit import Fit
+    from fewround.client.fit import Fit, RateChangeError
     from fewround.errors import RefusalError
 
 _MODULES = {
@@ -17,6 +17,7 @@ _MODULES = {
     "ClientError": "fewround.client.errors",
     "CommitRefusedError": "fewround.client.errors",
     "Fit": "fewround.client.fit",
+    "RateChangeError": "fewround.client.fit",
     "RefusalError": "fewround.errors",
 }
 

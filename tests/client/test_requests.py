@@ -3,7 +3,6 @@
 import json
 import pickle
 from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -15,9 +14,9 @@ from fewround.client.submissions import create_fit_submission
 from tests.support.coordinator_stub import run_stub, write_configuration
 
 
-def test_numpy_scalars_and_fits_are_encoded():
+def test_numpy_scalars_are_encoded():
     settings = {"tolerance": np.float32(0.5), "priority": np.int64(3)}
-    submission = create_fit_submission("a", "y ~ 1", start=SimpleNamespace(job_id="7"), **settings)
+    submission = create_fit_submission("a", "y ~ 1", start="7", **settings)
     body = json.loads(encode_request(submission))
     assert (body["options"]["tolerance"], body["priority"], body["start"]) == (0.5, 3, "7")
     with pytest.raises(ClientError, match="finite"):

@@ -106,7 +106,9 @@ def run_program(program, sources, exchanges=None):
             exchanges.append(exchange)
         request = create_decoder(type(exchange.request)).decode(encode_value(exchange.request))
         replies = [
-            _decode_aggregate(encode_value(compute_reply(request, source))) for source in sources
+            _decode_aggregate(encode_value(compute_reply(request, source)))
+            for source in sources
+            if exchange.block_ids is None or source.block_id in exchange.block_ids
         ]
         aggregate = merge_aggregates(replies)
         if aggregate.errors:

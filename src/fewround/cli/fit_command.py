@@ -2,7 +2,7 @@
 
 from argparse import ArgumentParser, Namespace
 from collections.abc import Callable
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from fewround.cli.arguments import (
     UsageError,
@@ -11,19 +11,27 @@ from fewround.cli.arguments import (
     create_client,
     parse_finite_number,
 )
-from fewround.cli.input_files import is_file_name, read_model_file, read_result_file
+from fewround.cli.input_files import read_model_file
 from fewround.cli.output import check_output_path, print_document
 from fewround.cli.progress import wait_with_progress
-from fewround.client.submissions import create_fit_submission
+from fewround.client.submissions import create_fit_submission, is_file_name
+
+if TYPE_CHECKING:
+    from fewround.client.fit import Fit
 
 Options = dict[str, tuple[Callable[[str], object], str, str]]
 
 
-def parse_job_reference(text: str) -> str:
-    """An argument type for a job id, or for the result file of a job."""
-    from fewround.protocol.results import FitResult
+def parse_job_reference(text: str) -> "Fit | str":
+    """An argument type for a job id, or for a result file, whose job may have been deleted."""
+    if not is_file_name(text):
+        return text
+    from fewround.client.fit import Fit
 
-    return read_result_file(text, FitResult).job_id if is_file_name(text) else text
+    try:
+        return Fit.load(text)
+    except OSError as error:
+        raise UsageError(f"cannot read {text}: {error.strerror}") from error
 
 
 # Each key has its type, its placeholder and its help. These are the fields of `ModelSpecification`.
@@ -57,14 +65,18 @@ JOB_OPTIONS: Options = {
 CHOICES: dict[str, tuple[object, ...]] = {"dispersion": ("pearson", "fixed"), "order": (0, 1, 2)}
 
 
-def add_fit_arguments(parser: ArgumentParser) -> None:
-    parser.add_argument("dataset", metavar="DATASET")
-    parser.add_argument("--model", metavar="FILE.toml", help="a model file; options override it")
-    for key, (value_type, placeholder, description) in (MODEL_OPTIONS | JOB_OPTIONS).items():
+def add_options(parser: ArgumentParser, options: Options) -> None:
+    for key, (value_type, placeholder, description) in options.items():
         option = f"--{key.replace('_', '-')}"
         parser.add_argument(
             option, type=value_type, choices=CHOICES.get(key), metavar=placeholder, help=description
         )
+
+
+def add_fit_arguments(parser: ArgumentParser) -> None:
+    parser.add_argument("dataset", metavar="DATASET")
+    parser.add_argument("--model", metavar="FILE.toml", help="a model file; options override it")
+    add_options(parser, MODEL_OPTIONS | JOB_OPTIONS)
     completion = parser.add_mutually_exclusive_group()
     add_output_argument(completion)
     completion.add_argument("--no-wait", action="store_true", help="print only the job id")

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import os
 import re
 from argparse import ArgumentTypeError
 from collections.abc import Callable, Collection, Mapping
@@ -72,11 +71,6 @@ def read_model_file(path: str, parsers: Mapping[str, Callable[[str], object]]) -
         except (ArgumentTypeError, ValueError) as error:
             raise UsageError(f"{path}: {key}: {error}") from None
     return model
-
-
-def is_file_name(reference: str) -> bool:
-    """A job id has neither a dot nor a slash."""
-    return "." in reference or os.sep in reference or Path(reference).is_file()
 
 
 def read_result_file(path: str, result_type: type[ResultType]) -> ResultType:

@@ -17,6 +17,7 @@ from fewround.client.errors import ClientError
 # add_dataset_show_arguments(parser) and run_dataset_show(arguments), which returns the exit code.
 COMMANDS = {
     "fit": ("fit_command", "Fit a model to a dataset."),
+    "refit": ("refit_command", "Fit a saved model to the latest snapshot."),
     "jobs": ("job_commands", "List jobs, newest first."),
     "show": ("job_commands", "Print a job's result or progress."),
     "cancel": ("job_commands", "Cancel a job."),

@@ -7,7 +7,6 @@ from argparse import ArgumentParser, Namespace
 import msgspec
 
 from fewround.cli.arguments import UsageError, create_client
-from fewround.cli.input_files import is_file_name
 from fewround.cli.output import (
     EXIT_FAILURE,
     EXIT_REFUSED,
@@ -22,6 +21,7 @@ from fewround.cli.review_commands import add_selection_arguments, evaluate_on_cl
 from fewround.client.documents import decode_result, read_document, require_complete_result
 from fewround.client.errors import ClientError
 from fewround.client.review_text import format_verification
+from fewround.client.submissions import is_file_name
 from fewround.errors import RefusalError
 from fewround.protocol.results import EvaluationResult, FitResult, RefusedResult
 

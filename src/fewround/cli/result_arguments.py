@@ -3,9 +3,10 @@
 from argparse import ArgumentParser, Namespace
 
 from fewround.cli.arguments import add_client_arguments, create_client
-from fewround.cli.input_files import is_file_name, read_result_file
+from fewround.cli.input_files import read_result_file
 from fewround.cli.progress import wait_with_progress
 from fewround.client.documents import decode_result, require_complete_result
+from fewround.client.submissions import is_file_name
 from fewround.protocol.results import ResultType
 
 RESULT_HELP = "a job id, or a result file of `fewround fit --output`"

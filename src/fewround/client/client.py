@@ -15,6 +15,9 @@ from fewround.client.submissions import (
     create_evaluation,
     create_fit_submission,
     create_recomputation,
+    encode_fit_reference,
+    is_file_name,
+    omit_null_values,
 )
 
 # Results are decoded with msgspec, whose import takes 25 ms. It is deferred until a job is running.
@@ -48,6 +51,50 @@ class Client:
         check_setting_names(settings)
         job = self.submit(create_fit_submission(dataset, formula, **settings))
         return self.get_fit(job["job_id"])
+
+    def refit(self, fit: Fit | str | os.PathLike[str], **settings: Any) -> Fit:
+        """Fit a saved model to new rows and wait for it. The arguments are those of `submit_refit`.
+
+        Raise `RateChangeError`, which has the saved refit, if `max_rate_change` is exceeded.
+        """
+        from fewround.client.documents import require_complete_result
+        from fewround.client.fit import Fit, RateChangeError
+        from fewround.client.refit_text import describe_excess_rate_change
+
+        content = require_complete_result(self.wait(self.submit_refit(fit, **settings)["job_id"]))
+        if message := describe_excess_rate_change(content):
+            raise RateChangeError(message, Fit(content))
+        return Fit(content)
+
+    def submit_refit(
+        self,
+        fit: Fit | str | os.PathLike[str],
+        *,
+        snapshot: str | None = None,
+        max_rate_change: float | None = None,
+        priority: int | None = None,
+        idempotency_key: str | None = None,
+        delay_timeout: float | None = None,
+    ) -> Document:
+        """Return the status of the refit of `fit`: a `Fit`, a job id or a result file's path."""
+        if isinstance(fit, os.PathLike) or (isinstance(fit, str) and is_file_name(fit)):
+            from fewround.client.fit import Fit
+
+            fit = Fit.load(fit)
+        dataset = (
+            self.get_job(fit)["dataset"] if isinstance(fit, str) else fit.result.manifest.dataset
+        )
+        submission = {
+            "kind": "refit",
+            "dataset": dataset,
+            "fit": encode_fit_reference(fit),
+            "snapshot": snapshot,
+            "max_rate_change": max_rate_change,
+            "priority": priority,
+            "idempotency_key": idempotency_key,
+            "delay_timeout": delay_timeout,
+        }
+        return self.submit(omit_null_values(submission))
 
     def get_fit(self, job_id: str) -> Fit:
         """Wait for a submitted fit. Raise `RefusalError` if it is refused."""

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from fewround.client.documents import decode_result, read_document
+from fewround.client.errors import ClientError
 from fewround.client.summary import format_fit
 from fewround.files import write_atomically
 from fewround.protocol.results import EvaluationResult, FitResult, RecomputationResult, encode_json
@@ -160,6 +161,17 @@ class Fit:
 
         entries = self.result.coefficients
         return pd.Series({entry.name: getattr(entry, key) for entry in entries}, dtype=float)
+
+
+class RateChangeError(ClientError):
+    """A refit changed the mean rate by more than `max_rate_change`. `fit` is the saved refit."""
+
+    def __init__(self, message: str, fit: Fit) -> None:
+        super().__init__("rate_change", message)
+        self.fit = fit
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.message, self.fit), self.__dict__
 
 
 def _decode_evaluation(evaluation: Document) -> EvaluationResult:

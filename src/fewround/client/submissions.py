@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any
 
@@ -10,6 +11,25 @@ if TYPE_CHECKING:
     from fewround.protocol.results import FitResult
 
 Document = dict[str, Any]
+
+
+def is_file_name(reference: str) -> bool:
+    """A job id has neither a dot nor a slash."""
+    return "." in reference or os.sep in reference or os.path.isfile(reference)  # noqa: PTH113
+
+
+def encode_fit_reference(fit: Fit | FitResult | str | None) -> Document | str | None:
+    """Return a job id as it is, and of a result the part that a job reads."""
+    if fit is None or isinstance(fit, str):
+        return fit
+    import msgspec
+
+    from fewround.protocol.results import FitResult
+    from fewround.protocol.saved_fits import extract_saved_fit
+
+    result = fit if isinstance(fit, FitResult) else fit.result
+    document: Document = msgspec.to_builtins(extract_saved_fit(result))
+    return document
 
 
 def create_evaluation(
@@ -25,7 +45,7 @@ def create_evaluation(
         snapshot = manifest.snapshot
     return {
         "kind": "evaluate",
-        "job_id": fit.job_id,
+        "fit": encode_fit_reference(fit),
         "dataset": dataset or manifest.dataset,
         "snapshot": snapshot,
         "where": where,
@@ -70,8 +90,8 @@ def create_fit_submission(
             "model": omit_null_values({"formula": formula, **model}),
             "options": omit_null_values({"tolerance": tolerance, "order": order}),
             "snapshot": snapshot,
-            "start": getattr(start, "job_id", start),
-            "design_from": getattr(design_from, "job_id", design_from),
+            "start": encode_fit_reference(start),
+            "design_from": encode_fit_reference(design_from),
             "priority": priority,
             "idempotency_key": idempotency_key,
             "delay_timeout": delay_timeout,

@@ -1,5 +1,6 @@
 """The text form of a complete fit."""
 
+from fewround.client.refit_text import format_changes
 from fewround.client.text import escape_text, format_count, format_table, format_value
 from fewround.protocol.results import Coefficient, FitResult, MergedLevel
 from fewround.protocol.specification import ModelSpecification
@@ -20,6 +21,8 @@ def format_fit(fit: FitResult) -> str:
         "\n".join(map(format_merged_level, fit.merged_levels)),
         format_statistics(fit),
     ]
+    if fit.manifest.refit and fit.changes:
+        sections.append(format_changes(fit.manifest.refit, fit.changes))
     return "\n\n".join(filter(None, sections))
 
 

@@ -5,8 +5,15 @@ import msgspec
 from fewround.coordinator.documents import insert_blocks
 from fewround.coordinator.errors import ApiError
 from fewround.errors import abbreviate_names, suggest_match
-from fewround.protocol.api import JobStatus
+from fewround.protocol.api import (
+    AnySubmission,
+    EvaluationSubmission,
+    JobStatus,
+    list_fit_references,
+)
+from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.results import FitResult
+from fewround.protocol.saved_fits import SavedFit, extract_saved_fit
 from fewround.store.records import DatasetRecord
 from fewround.store.repository import Repository
 
@@ -40,17 +47,40 @@ def resolve_snapshot(dataset: DatasetRecord, requested: str | None) -> str:
     return requested
 
 
-def check_complete_fit(repository: Repository, job_id: str) -> None:
+async def load_fits(repository: Repository, submission: AnySubmission) -> dict[str, SavedFit]:
+    """Return each fit of `list_fit_references`, from the submission or from its job."""
+    return {
+        name: await _load_fit(repository, fit) if isinstance(fit, str) else fit
+        for name, fit in list_fit_references(submission).items()
+    }
+
+
+async def embed_fits(repository: Repository, submission: AnySubmission) -> AnySubmission:
+    """Replace job ids by their fits, so that those jobs may be deleted while this one runs."""
+    fields: dict[str, SavedFit | None] = {**await load_fits(repository, submission)}
+    if isinstance(submission, EvaluationSubmission):
+        fields["job_id"] = None
+    return msgspec.structs.replace(submission, **fields)
+
+
+async def list_new_blocks(
+    repository: Repository, previous: SavedFit, snapshot: Snapshot
+) -> list[Block] | None:
+    """Return the blocks that the snapshot of `previous` lacks, or None if it is not stored."""
+    dataset = repository.datasets.get(previous.dataset)
+    if dataset is None or previous.snapshot not in dataset.snapshots:
+        return None
+    known = (await repository.load_snapshot(previous.dataset, previous.snapshot)).block_indices
+    return [block for block in snapshot.blocks if block.row_count and block.id not in known]
+
+
+async def _load_fit(repository: Repository, job_id: str) -> SavedFit:
     job = get_job(repository, job_id)
-    if (job.kind, job.status) != ("fit", "complete"):
+    if (job.result_kind, job.status) != ("fit", "complete"):
         message = f"Job {job_id} is a {job.status} {job.kind} job; a complete fit is required."
         raise ApiError("conflict", message)
-
-
-async def load_fit(repository: Repository, job_id: str) -> FitResult:
-    """Return a complete fit's result without the manifest's block list."""
-    check_complete_fit(repository, job_id)
-    return msgspec.json.decode(await _load_stored_result(repository, job_id), type=FitResult)
+    content = await _load_stored_result(repository, job_id)
+    return extract_saved_fit(msgspec.json.decode(content, type=FitResult))
 
 
 async def render_result(repository: Repository, job: JobStatus, stored: bytes | None) -> bytes:

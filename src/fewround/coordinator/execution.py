@@ -121,6 +121,7 @@ class Execution:
                 digest=f"{xxhash.xxh3_64_hexdigest(request)}/{estimate_digest}",
                 reply_shape=pack_result(exchange.request.create_result()).shape,
                 accepts_quorum=exchange.accepts_quorum,
+                block_ids=exchange.block_ids,
             )
         )
         seconds = time.perf_counter() - start_time

@@ -17,12 +17,19 @@ from fewround.coordinator.documents import abbreviate_status, encode_unsuccessfu
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError, JobFailedError
 from fewround.coordinator.execution import Execution
-from fewround.coordinator.programs import create_program, list_referenced_jobs
+from fewround.coordinator.programs import create_program
 from fewround.errors import Reason, RefusalError
 from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
-from fewround.protocol.api import FINAL_STATES, AnySubmission, FitSubmission, JobStatus
+from fewround.protocol.api import (
+    FINAL_STATES,
+    AnySubmission,
+    FitSubmission,
+    JobStatus,
+    RefitSubmission,
+)
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.results import encode_json
+from fewround.protocol.saved_fits import SavedFit
 from fewround.protocol.submission_digests import compute_submission_digest
 from fewround.store.interface import (
     ConflictError,
@@ -92,8 +99,8 @@ class JobService:
             )
             if earlier := self._find_equivalent_job(status):
                 return self.get_status(earlier.job_id)
-            for job_id in list_referenced_jobs(submission):
-                catalog.check_complete_fit(self._repository, job_id)
+            submission = await catalog.embed_fits(self._repository, submission)
+            status = replace(status, formula=_get_formula(submission))
             if len(self.active) >= MAXIMUM_UNFINISHED_JOB_COUNT:
                 raise ApiError(
                     "too_many_jobs",
@@ -209,10 +216,9 @@ class JobService:
             message = f"Nothing is committed yet. Run `fewround dataset commit {status.dataset}`."
             raise RefusalError("uncommitted_changes", message, [status.dataset])
         snapshot = await repository.load_snapshot(status.dataset, status.snapshot)
-        fits = {
-            job_id: await catalog.load_fit(repository, job_id)
-            for job_id in list_referenced_jobs(submission)
-        }
+        fits, new_blocks = await catalog.load_fits(repository, submission), None
+        if isinstance(submission, RefitSubmission):
+            new_blocks = await catalog.list_new_blocks(repository, fits["fit"], snapshot)
         job = JobOpened(
             job_id=status.job_id,
             snapshot=snapshot,
@@ -223,7 +229,7 @@ class JobService:
             change_times=repository.datasets[status.dataset].change_times,
         )
         members = set(repository.datasets[status.dataset].members)
-        return Execution(self._driver, job, create_program(submission, fits), members)
+        return Execution(self._driver, job, create_program(submission, fits, new_blocks), members)
 
     async def _load_known_ids(self, snapshot: Snapshot) -> Container[str]:
         """Return the blocks of `snapshot` and the tombstones."""
@@ -247,6 +253,11 @@ class JobService:
             logger.info("job_finished", job_id=status.job_id, status=status.status, code=code)
 
 
+def _get_formula(submission: AnySubmission) -> str | None:
+    owner = submission.fit if isinstance(submission, RefitSubmission) else submission
+    return owner.model.formula[:1000] if isinstance(owner, FitSubmission | SavedFit) else None
+
+
 def _create_status(submission: AnySubmission, snapshot_id: str) -> JobStatus:
     return JobStatus(
         job_id=secrets.token_hex(8),
@@ -255,7 +266,6 @@ def _create_status(submission: AnySubmission, snapshot_id: str) -> JobStatus:
         snapshot=snapshot_id,
         status="queued",
         submitted_at=time.time(),
-        formula=submission.model.formula[:1000] if isinstance(submission, FitSubmission) else None,
         priority=submission.priority,
         idempotency_key=submission.idempotency_key,
         submission_digest=compute_submission_digest(submission),

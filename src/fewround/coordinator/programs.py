@@ -7,33 +7,34 @@ from fewround.errors import ReasonCode, RefusalError, abbreviate_names
 from fewround.programs.fit import fit_model
 from fewround.programs.metrics import evaluate_fit
 from fewround.programs.recomputation import recompute_fit
+from fewround.programs.refit import refit_model
 from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates
-from fewround.protocol.api import AnySubmission, EvaluationSubmission, FitSubmission
-from fewround.protocol.datasets import Snapshot
+from fewround.protocol.api import (
+    AnySubmission,
+    EvaluationSubmission,
+    FitSubmission,
+    RefitSubmission,
+)
+from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.exchange import Exchange, Program
-from fewround.protocol.results import FitResult, Result
+from fewround.protocol.results import Result
+from fewround.protocol.saved_fits import SavedFit
 
 # The code of a refusal with several kinds of error is the first of these that occurs.
 _CODE_ORDER: tuple[ReasonCode, ...] = ("invalid_model", "limit_exceeded", "null_value")
 
 
-def list_referenced_jobs(submission: AnySubmission) -> list[str]:
-    """Return the fits whose results the program reads."""
+def create_program(
+    submission: AnySubmission, fits: Mapping[str, SavedFit], new_blocks: Sequence[Block] | None
+) -> Program:
+    """`fits` has each fit of `list_fit_references`. Only a refit reads `new_blocks`."""
     if isinstance(submission, FitSubmission):
-        return [job_id for job_id in (submission.start, submission.design_from) if job_id]
-    return [submission.job_id] if isinstance(submission, EvaluationSubmission) else []
-
-
-def create_program(submission: AnySubmission, fits: Mapping[str, FitResult]) -> Program:
-    """`fits` has the result of each referenced job."""
-    if isinstance(submission, FitSubmission):
-        start, design_from = (
-            fits.get(submission.start or ""),
-            fits.get(submission.design_from or ""),
-        )
+        start, design_from = fits.get("start"), fits.get("design_from")
         return fit_model(submission.model, submission.options, start, design_from)
+    if isinstance(submission, RefitSubmission):
+        return refit_model(fits["fit"], new_blocks, submission.max_rate_change)
     if isinstance(submission, EvaluationSubmission):
-        return evaluate_fit(fits[submission.job_id], submission.where, submission.by)
+        return evaluate_fit(fits["fit"], submission.where, submission.by)
     return recompute_fit(submission.fit)
 
 

@@ -88,7 +88,7 @@ async def _load_pair(request: web.Request, leader: Leader) -> list[FitResult]:
 
 async def _load_result(leader: Leader, job_id: str, result_type: type[ResultType]) -> ResultType:
     job, kind = catalog.get_job(leader.repository, job_id), result_type.__struct_config__.tag
-    if (job.kind, job.status) != (kind, "complete"):
+    if (job.result_kind, job.status) != (kind, "complete"):
         message = f"Job {job_id} is a {job.status} {job.kind} job, not a complete {kind} job."
         raise ApiError("conflict", message)
     return msgspec.json.decode(await leader.jobs.load_result(job_id), type=result_type)

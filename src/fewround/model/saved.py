@@ -14,22 +14,18 @@ from fewround.model.design import Design, get_coefficient_transform
 from fewround.model.selection import list_role_inputs
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FitResult
+from fewround.protocol.saved_fits import SavedCoefficient, SavedFit
 
 
-class _Coefficient(msgspec.Struct):
-    name: str
-    estimate: float
-
-
-class _SavedFit(msgspec.Struct):
+class _Model(msgspec.Struct):
     design: Design
-    coefficients: list[_Coefficient]
+    coefficients: list[SavedCoefficient]
 
 
-def load_model(fit: FitResult | Mapping[str, Any]) -> tuple[Design, FloatArray]:
+def load_model(fit: FitResult | SavedFit | Mapping[str, Any]) -> tuple[Design, FloatArray]:
     """Return the design and the user's coefficients, or refuse a damaged document."""
     try:
-        saved = msgspec.convert(fit, _SavedFit, from_attributes=True)
+        saved = msgspec.convert(fit, _Model, from_attributes=True)
     except msgspec.ValidationError as error:
         raise _refuse_document(str(error)) from None
     design = saved.design

@@ -43,10 +43,11 @@ class BoundDesign:
 
 
 def bind_design(
-    specification: ModelSpecification, frozen: Design | None = None
+    specification: ModelSpecification, frozen: Design | None = None, follows_data: bool = False
 ) -> Steps[BoundDesign]:
     """Validate the selected rows and fix the state of every term, or take it from `frozen`.
 
+    With `follows_data`, the levels of `frozen` change as `refit_levels.follow_levels` allows.
     The exchange "levels" always runs. "level_totals" follows for a fallback or `most_exposure`,
     "moments" for an orthogonal polynomial, and "ranges" for products and powers of numbers,
     and for an offset beside an exposure.
@@ -78,7 +79,7 @@ def bind_design(
         for name, summary in statistics.factors.items()
     )
     factors, merged_levels = yield from choose_levels(
-        replace(design, factors=observed), components, frozen
+        replace(design, factors=observed), components, frozen, follows_data
     )
     polynomials = yield from _fit_polynomials(design, numeric, statistics, frozen)
     columns = {

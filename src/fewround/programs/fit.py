@@ -10,7 +10,7 @@ from fewround.model.families import get_family
 from fewround.model.saved import load_model
 from fewround.passes.settings import Settings
 from fewround.programs.anchor import compute_anchor
-from fewround.programs.binding import bind_design
+from fewround.programs.binding import BoundDesign, bind_design
 from fewround.programs.context import FitContext, create_fit_context
 from fewround.programs.inference import (
     compute_information_criteria,
@@ -34,27 +34,38 @@ from fewround.protocol.results import (
     FitResult,
     create_manifest,
 )
+from fewround.protocol.saved_fits import SavedFit
 from fewround.protocol.specification import FitOptions, ModelSpecification
 
 
 def fit_model(
     specification: ModelSpecification,
     options: FitOptions,
-    start: FitResult | None = None,
-    design_from: FitResult | None = None,
+    start: SavedFit | None = None,
+    design_from: SavedFit | None = None,
     settings: Settings | None = None,
 ) -> Program:
     """Fit a model. `start` and `design_from` are the results of earlier fits."""
     link = get_family(specification).link
     specification = structs.replace(specification, link=link)
-    settings = settings or Settings()
-    if options.order is not None:
-        # The pairs of a requested order are used unless they are biased.
-        settings = structs.replace(settings, order=options.order, negligible_anchor_bias=0.0)
     if start is not None:
         check_start(link, start)
     frozen = None if design_from is None else load_model(design_from)[0]
     bound = yield from bind_design(specification, frozen)
+    return (yield from fit_design(bound, options, start, settings))
+
+
+def fit_design(
+    bound: BoundDesign,
+    options: FitOptions,
+    start: SavedFit | None = None,
+    settings: Settings | None = None,
+) -> Steps[FitResult]:
+    """Run all that follows the binding. A refit shares it, and so has every model option."""
+    specification, settings = bound.design.specification, settings or Settings()
+    if options.order is not None:
+        # The pairs of a requested order are used unless they are biased.
+        settings = structs.replace(settings, order=options.order, negligible_anchor_bias=0.0)
     sampling = choose_sampling(settings, bound.selected_row_count)
     context = yield from create_fit_context(bound.design, sampling)
     if start is None:

@@ -17,6 +17,7 @@ from fewround.passes.levels import (
     describe_unknown_labels,
 )
 from fewround.programs.column_statistics import LabelSummary, summarize_inputs
+from fewround.programs.refit_levels import follow_levels
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.results import MergedLevel
@@ -49,7 +50,7 @@ def create_observed_factor(component: Component, summary: LabelSummary) -> Facto
 
 
 def choose_levels(
-    observed: Design, components: Mapping[str, Component], frozen: Design | None
+    observed: Design, components: Mapping[str, Component], frozen: Design | None, follows_data: bool
 ) -> Steps[tuple[tuple[Factor, ...], list[MergedLevel]]]:
     """Return the final factors of `observed`, and a record of each level merged into a fallback."""
     counted = tuple(
@@ -68,6 +69,8 @@ def choose_levels(
     for factor in observed.factors:
         approved = _find_frozen_factor(factor, frozen)
         choice = _LevelChoice(factor, components[factor.name], approved, totals.get(factor.name))
+        if approved and follows_data:
+            choice.levels = follow_levels(approved, factor, components[factor.name])
         if components[factor.name].fallback is None:
             yield from check_known_labels(observed, factor, choice.levels)
         merged_levels += choice.merge_levels(merges_claim_free)
@@ -180,7 +183,9 @@ class _LevelChoice:
         if self._component.reference is not None:
             return self._component.reference
         if self._frozen is not None:
-            return self._frozen.levels[self._frozen.reference_index]
+            reference = self._frozen.levels[self._frozen.reference_index]
+            if reference in self.levels or reference in self._merged:
+                return reference
         if not self._component.uses_exposure_reference:
             return self.levels[0]
         exposures = {level: self._totals.get(level, (0, 0.0))[1] for level in self.levels}

@@ -36,11 +36,11 @@ from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Program, Steps, run_exchange
 from fewround.protocol.results import (
     EvaluationResult,
-    FitResult,
     GroupTable,
     Manifest,
     create_manifest,
 )
+from fewround.protocol.saved_fits import SavedFit
 
 MAXIMUM_BY_COUNT = 100
 MAXIMUM_UNBANDED_RANGE = 30  # integers within a narrower range are tabulated by value
@@ -53,7 +53,7 @@ class _Banding:
     is_integer: bool
 
 
-def evaluate_fit(fit: FitResult, where: str | None, by: Sequence[str]) -> Program:
+def evaluate_fit(fit: SavedFit, where: str | None, by: Sequence[str]) -> Program:
     """Evaluate `fit` on the rows that `where` selects, by default those of its own filter."""
     if len(by) > MAXIMUM_BY_COUNT:
         message = f"`by` has {len(by)} entries, and the limit is {MAXIMUM_BY_COUNT}."

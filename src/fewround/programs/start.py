@@ -12,13 +12,13 @@ from fewround.model.design import Design, Factor, Monomial, Power, Variable
 from fewround.model.predictor_bounds import IndexArray
 from fewround.model.saved import convert_to_working, load_model
 from fewround.protocol.aggregate import FloatArray
-from fewround.protocol.results import FitResult
+from fewround.protocol.saved_fits import SavedFit
 
 # Each argument x of `poly` as center + scale * t. Its monomials are powers of t, not of x.
 _Bases = dict[Expression, Polynomial]
 
 
-def check_start(link: str, start: FitResult) -> None:
+def check_start(link: str, start: SavedFit) -> None:
     if start.model.link != link:
         raise RefusalError(
             "invalid_model",
@@ -28,7 +28,7 @@ def check_start(link: str, start: FitResult) -> None:
         )
 
 
-def convert_start(design: Design, start: FitResult) -> FloatArray:
+def convert_start(design: Design, start: SavedFit) -> FloatArray:
     """Return working parameters that predict what `start` predicts.
 
     Both models are evaluated on one probe row per parameter: its cell, with other factors at their

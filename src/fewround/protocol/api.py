@@ -6,10 +6,11 @@ from msgspec import Meta, Struct
 
 from fewround.errors import Reason
 from fewround.protocol.datasets import DatasetName, RowCount
+from fewround.protocol.saved_fits import Identifier, SavedFit
 from fewround.protocol.specification import FitOptions, ModelSpecification
 
 IdempotencyKey = Annotated[str, Meta(min_length=1, max_length=200)]
-Identifier = Annotated[str, Meta(max_length=200)]  # of a job or a snapshot
+FitReference = Identifier | SavedFit  # a job id, or the content of a result file
 ColumnName = Annotated[str, Meta(min_length=1, max_length=1000)]
 WorkerCount = Annotated[int, Meta(ge=1, le=10**6)]
 JobState = Literal["queued", "running", "delayed", "complete", "refused", "cancelled", "failed"]
@@ -29,21 +30,43 @@ class Submission(Struct, frozen=True, kw_only=True, tag_field="kind", forbid_unk
 class FitSubmission(Submission, frozen=True, kw_only=True, tag="fit"):
     model: ModelSpecification
     options: FitOptions = FitOptions()
-    start: Identifier | None = None  # the job whose estimate is the starting point
-    design_from: Identifier | None = None  # the job whose levels and references are kept
+    start: FitReference | None = None  # the fit whose estimate is the starting point
+    design_from: FitReference | None = None  # the fit whose levels and references are kept
+
+
+class RefitSubmission(Submission, frozen=True, kw_only=True, tag="refit"):
+    fit: FitReference
+    max_rate_change: Annotated[float, Meta(ge=0, lt=1)] | None = None
 
 
 class EvaluationSubmission(Submission, frozen=True, kw_only=True, tag="evaluate"):
-    job_id: Identifier
+    job_id: Identifier | None = None
+    fit: SavedFit | None = None  # instead of `job_id`
     where: str | None = None  # replaces the fit's filter
     by: tuple[str, ...] = ()  # columns or factor expressions, besides the model's own
+
+    def __post_init__(self) -> None:
+        if (self.job_id is None) == (self.fit is None):
+            raise ValueError("An evaluation needs either `job_id` or `fit`")
 
 
 class RecomputationSubmission(Submission, frozen=True, kw_only=True, tag="recompute"):
     fit: dict[str, Any]  # a result document without "manifest" and "covariance"
 
 
-AnySubmission = FitSubmission | EvaluationSubmission | RecomputationSubmission
+AnySubmission = FitSubmission | RefitSubmission | EvaluationSubmission | RecomputationSubmission
+
+
+def list_fit_references(submission: AnySubmission) -> dict[str, FitReference]:
+    """Return the earlier fits that the job reads, by the field that can hold a `SavedFit`."""
+    references: dict[str, FitReference | None] = {}
+    if isinstance(submission, FitSubmission):
+        references = {"start": submission.start, "design_from": submission.design_from}
+    elif isinstance(submission, RefitSubmission):
+        references = {"fit": submission.fit}
+    elif isinstance(submission, EvaluationSubmission):
+        references = {"fit": submission.fit or submission.job_id}
+    return {name: reference for name, reference in references.items() if reference is not None}
 
 
 class Progress(Struct, frozen=True):
@@ -70,6 +93,10 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     progress: Progress | None = None
     reason: Reason | None = None  # of a delayed or refused job; the result has it in full
     error: str | None = None  # of a failed job
+
+    @property
+    def result_kind(self) -> str:
+        return "fit" if self.kind == "refit" else self.kind
 
 
 class DatasetCreation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -31,6 +31,7 @@ class Exchange:
     request: Request[Any]
     accepts_quorum: bool = False  # True lets the exchange close without the rows of late workers
     details: Mapping[str, Any] = field(default_factory=dict)  # JSON fields of its manifest entry
+    block_ids: frozenset[str] | None = None  # the snapshot's blocks to cover; None covers all
 
 
 # A part of a program, which `yield from` runs.

@@ -92,11 +92,22 @@ class Manifest(Record, kw_only=True):
     excluded_row_count: Count | None = None
 
 
+class RefitEntry(Record, kw_only=True):
+    """The fit that a refit started from."""
+
+    job_id: str
+    dataset: str
+    snapshot: str
+    # By factor that lacks some levels of the first fit, all of them. A later refit restores them.
+    approved_levels: dict[str, list[Label]] = {}
+
+
 class FitManifest(Manifest, kw_only=True):
     rounds: Annotated[list[RoundEntry], Meta(min_length=1)]
     diagnostics: FitDiagnostics
     excluded_row_count: Count
     pilot: dict[str, Any]  # the estimator's settings and counters, which vary between releases
+    refit: RefitEntry | None = None
 
 
 class Result(Record, kw_only=True, tag_field="kind"):
@@ -137,6 +148,38 @@ class MergedLevel(Record, kw_only=True):
     exposure: float
 
 
+class Shift(Record, kw_only=True):
+    name: str
+    previous: float  # against the references of the refit
+    estimate: float
+    shift: float  # in standard errors of the refit
+
+
+class LevelChange(Record):
+    factor: str
+    level: Label
+    change: Literal["added", "removed", "reference"]
+
+
+class NewBlocks(Record, kw_only=True):
+    """Actual against expected, under the previous fit, in the blocks that its snapshot lacks."""
+
+    block_count: Count
+    row_count: Count
+    actual: float
+    expected: float
+    ratio: float | None
+
+
+class RefitChanges(Record, kw_only=True):
+    shifts: list[Shift]  # the largest
+    levels: list[LevelChange]
+    new_blocks: NewBlocks | None  # None if the store lacks the previous snapshot
+    rate_change: float | None  # of the expected total of the refit's rows; None unless positive
+    max_rate_change: float | None
+    exceeds_max_rate_change: bool
+
+
 class FitResult(Result, kw_only=True, tag="fit"):
     model: ModelSpecification
     row_count: Count
@@ -154,6 +197,7 @@ class FitResult(Result, kw_only=True, tag="fit"):
     merged_levels: list[MergedLevel]
     design: dict[str, Any]  # a `Design`, which `model.saved.load_model` validates
     manifest: FitManifest
+    changes: RefitChanges | None = None  # of a refit
     # None in results of 0.2.0, which estimated the dispersion by other rules (docs/results.md).
     observation_count: Count | None = None
     actual_over_expected: float | None = None

@@ -4,7 +4,8 @@ import msgspec
 import xxhash
 from msgspec import Struct, structs
 
-from fewround.protocol.api import AnySubmission
+from fewround.protocol.api import AnySubmission, EvaluationSubmission
+from fewround.protocol.saved_fits import SavedFit
 
 # Stores of format version 1 have digests that include these fields even at their defaults. Any
 # other field is omitted at its default, so that a new option changes no stored digest.
@@ -18,6 +19,8 @@ _FORMAT_1_FIELDS = frozenset(
 def compute_submission_digest(submission: AnySubmission) -> str:
     # Scheduling settings may differ between retries of one request.
     request = structs.replace(submission, priority=0, delay_timeout=0.0)
+    if isinstance(request, EvaluationSubmission) and request.fit:
+        request = structs.replace(request, job_id=request.fit.job_id, fit=None)
     fields = {"kind": request.__struct_config__.tag, **_select_fields(request)}
     return xxhash.xxh3_64_hexdigest(msgspec.json.encode(fields))
 
@@ -26,6 +29,8 @@ def _select_fields(struct: Struct) -> dict[str, object]:
     selected = {}
     for field in structs.fields(struct):
         value = getattr(struct, field.name)
+        if isinstance(value, SavedFit):  # a result file and its job are the same request
+            value = value.job_id
         default = field.default
         if field.default_factory is not msgspec.NODEFAULT:
             default = field.default_factory()

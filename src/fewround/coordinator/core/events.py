@@ -57,6 +57,7 @@ class ExchangeRequested(Struct, frozen=True, kw_only=True):
     digest: str
     reply_shape: tuple[int, int]  # see `Aggregate.shape`
     accepts_quorum: bool
+    block_ids: frozenset[str] | None = None  # see `Exchange`
 
 
 class JobClosed(Struct, frozen=True):

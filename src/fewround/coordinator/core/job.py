@@ -59,6 +59,7 @@ class JobRun:
         self._described_ranges: object = None
         self._exchange_count = 0
         self._plan: Plan | None = None  # the assignment that closed the previous exchange
+        self._covers_snapshot = True  # of the current exchange
         self._discarded: Counter[Discard] = Counter()
         self._uncommitted_paths: dict[str, list[str]] = {}
 
@@ -68,6 +69,10 @@ class JobRun:
         token = Token(epoch, self.job.job_id, self._exchange_count, request.digest)
         self._exchange_count += 1
         plan = self._plan or planner.create_plan(self.job.snapshot, self._locations)
+        self._plan = plan
+        self._covers_snapshot = request.block_ids is None
+        if request.block_ids is not None:
+            plan = plan.select_blocks(request.block_ids)
         coverage = RowCoverage(token, plan.unassigned_rows, (part for _, part in plan.parts))
         self.exchange = ExchangeRun(self.job, request, coverage, self._registry, self._locations)
         return self.exchange.start_tasks(plan.parts)
@@ -180,11 +185,12 @@ class JobRun:
     def _close_exchange(self, exchange: ExchangeRun) -> list[Instruction]:
         cancellations = self.cancel_tasks()
         accepted = sorted(exchange.accepted.values(), key=lambda entry: entry.ranges[0])
-        self._registry.record_speeds(exchange.rows_per_second)
         discarded = {discard.value: self._discarded.pop(discard, 0) for discard in Discard}
         coverage = exchange.coverage
-        parts = [(entry.worker, entry.ranges) for entry in accepted]
-        self._plan = Plan(parts, coverage.get_uncovered_rows())
+        if self._covers_snapshot:
+            self._registry.record_speeds(exchange.rows_per_second)
+            parts = [(entry.worker, entry.ranges) for entry in accepted]
+            self._plan = Plan(parts, coverage.get_uncovered_rows())
         self.exchange, self.delay_reason, self._delayed_seconds = None, None, 0.0
         return [
             *cancellations,

@@ -19,6 +19,17 @@ class Plan:
     parts: list[tuple[str, Part]]
     unassigned_rows: RowSet
 
+    def select_blocks(self, block_ids: frozenset[str]) -> "Plan":
+        """Return the plan that tiles only `block_ids`, with the same worker for each row."""
+        parts = [
+            (worker, selected)
+            for worker, part in self.parts
+            if (selected := Part(rows for rows in part if rows[0] in block_ids))
+        ]
+        unassigned_rows = RowSet({})
+        unassigned_rows.add(rows for rows in self.unassigned_rows if rows[0] in block_ids)
+        return Plan(parts, unassigned_rows)
+
 
 @dataclass(slots=True)
 class _DatasetSchedule:

@@ -1,0 +1,35 @@
+"""The program of a refit: a fit with a saved design, from the saved estimate."""
+
+from collections.abc import Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from fewround.model.saved import load_model
+from fewround.programs.binding import bind_design
+from fewround.programs.fit import fit_design
+from fewround.programs.refit_changes import describe_changes
+from fewround.programs.refit_levels import add_default_levels, list_approved_levels, restore_levels
+from fewround.protocol.datasets import Block
+from fewround.protocol.exchange import Program
+from fewround.protocol.results import RefitEntry
+from fewround.protocol.saved_fits import SavedFit
+
+
+def refit_model(
+    previous: SavedFit, new_blocks: Sequence[Block] | None, max_rate_change: float | None = None
+) -> Program:
+    """`new_blocks` are those that the snapshot of `previous` lacks; None if that is unknown."""
+    design = load_model(previous)[0]
+    frozen = restore_levels(design, previous.approved_levels)
+    bound = yield from bind_design(previous.model, frozen, follows_data=True)
+    start = replace(previous, design=msgspec.to_builtins(add_default_levels(design)))
+    fit = yield from fit_design(bound, previous.options, start)
+    changes = yield from describe_changes(start, fit, new_blocks, max_rate_change)
+    entry = RefitEntry(
+        job_id=previous.job_id,
+        dataset=previous.dataset,
+        snapshot=previous.snapshot,
+        approved_levels=list_approved_levels(frozen, bound.design),
+    )
+    return replace(fit, changes=changes, manifest=replace(fit.manifest, refit=entry))

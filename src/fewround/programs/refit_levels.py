@@ -1,0 +1,81 @@
+"""The levels of a refit, which follow the data where the saved model implies them."""
+
+import re
+from collections.abc import Mapping, Sequence
+
+from msgspec.structs import replace
+
+from fewround.model.design import Design, Factor
+from fewround.model.formula import Component
+from fewround.protocol.aggregate import Label
+
+# A year, alone or with a quarter, month, week or day: 2031, 203101, '2031-01-15', '2031Q1'.
+_PERIOD = re.compile(r"(19|20|21)\d\d(\d{1,2}|\d{4}|([-_/. ]?[QHMW]|[-_/.])\d.*)?", re.IGNORECASE)
+_PERIOD_WORDS = frozenset({"year", "quarter", "month", "week", "date", "period"})
+_WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
+
+
+def is_period(factor: Factor, label: Label) -> bool:
+    """Return whether `factor` is a time factor of which `label` can be a level."""
+    levels = [level for level in factor.levels if level != factor.missing_label]
+    if levels and all(_PERIOD.fullmatch(str(level)) for level in levels):
+        return bool(_PERIOD.fullmatch(str(label)))
+    return any(word.lower() in _PERIOD_WORDS for word in _WORD.findall(factor.name))
+
+
+def follow_levels(saved: Factor, observed: Factor, component: Component) -> list[Label]:
+    """Drop the levels without rows, and add new periods, bands and the label of null rows.
+
+    A formula that lists the levels or names a fallback has stated another rule.
+    """
+    present = set(observed.levels)
+    kept = {level: level for level in saved.levels if level in present}
+    if component.fallback is not None or component.levels is not None or not kept:
+        return list(saved.levels)
+    is_banded = observed.expression.operator == "cut"
+    levels = [
+        kept.get(label, label)  # 2030 stays an integer if a file stores it as 2030.0
+        for label in observed.levels
+        if label in kept or is_banded or label == observed.missing_label or is_period(saved, label)
+    ]
+    return levels if len(levels) > len(kept) else list(kept)
+
+
+def restore_levels(design: Design, approved_levels: Mapping[str, Sequence[Label]]) -> Design:
+    """Return the `frozen` design of a refit, with the levels that earlier refits lacked."""
+    factors = []
+    for factor in design.factors:
+        levels = tuple(dict.fromkeys([*approved_levels.get(factor.name, ()), *factor.levels]))
+        reference_index = levels.index(factor.levels[factor.reference_index])
+        factors.append(replace(factor, levels=levels, reference_index=reference_index))
+    return replace(design, factors=tuple(factors))
+
+
+def list_approved_levels(frozen: Design, design: Design) -> dict[str, list[Label]]:
+    """Return the levels of each factor of `frozen` that would otherwise be unknown next time."""
+    levels = {factor.name: set(factor.levels) for factor in design.factors}
+    return {
+        factor.name: list(factor.levels)
+        for factor in frozen.factors
+        if any(
+            factor.fallback_index is not None or not is_period(factor, level)
+            for level in set(factor.levels) - levels.get(factor.name, set())
+        )
+    }
+
+
+def add_default_levels(design: Design) -> Design:
+    """Return `design` such that any label is scored: as the latest period, or as the reference."""
+
+    def choose_default(factor: Factor) -> int:
+        if factor.fallback_index is not None:
+            return factor.fallback_index
+        periods = [
+            index
+            for index, level in enumerate(factor.levels)
+            if level != factor.missing_label and is_period(factor, level)
+        ]
+        return periods[-1] if periods else factor.reference_index
+
+    factors = (replace(factor, fallback_index=choose_default(factor)) for factor in design.factors)
+    return replace(design, factors=tuple(factors))

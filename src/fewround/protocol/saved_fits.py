@@ -1,0 +1,43 @@
+"""The part of a fit's result that later jobs read. Its size is independent of the block count."""
+
+from typing import Annotated, Any
+
+from msgspec import Meta, Struct
+
+from fewround.protocol.datasets import DatasetName
+from fewround.protocol.results import FitResult, Label, Record
+from fewround.protocol.specification import FitOptions, ModelSpecification
+
+Identifier = Annotated[str, Meta(max_length=200)]  # of a job or a snapshot
+
+
+class SavedCoefficient(Record):
+    name: str
+    estimate: float
+
+
+class SavedFit(Struct, frozen=True, kw_only=True):
+    """A submission carries it, so that the job depends on no other job."""
+
+    job_id: Identifier
+    dataset: DatasetName
+    snapshot: Identifier
+    options: FitOptions
+    model: ModelSpecification
+    design: dict[str, Any]  # a `Design`, which `model.saved.load_model` validates
+    coefficients: list[SavedCoefficient]
+    approved_levels: dict[str, list[Label]] = {}  # see `RefitEntry`
+
+
+def extract_saved_fit(fit: FitResult) -> SavedFit:
+    manifest = fit.manifest
+    return SavedFit(
+        job_id=fit.job_id,
+        dataset=manifest.dataset,
+        snapshot=manifest.snapshot,
+        options=FitOptions(tolerance=manifest.diagnostics.tolerance),
+        model=fit.model,
+        design=fit.design,
+        coefficients=[SavedCoefficient(entry.name, entry.estimate) for entry in fit.coefficients],
+        approved_levels=manifest.refit.approved_levels if manifest.refit else {},
+    )

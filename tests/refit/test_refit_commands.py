@@ -1,0 +1,205 @@
+"""Refits on a real cluster: CLI, Python, HTTP, deleted jobs, a failover and the nightly script."""
+
+import json
+import pickle
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from fewround import ClientError, Fit, RateChangeError, RefusalError
+from fewround.client.submissions import encode_fit_reference
+from tests.support.cluster import create_environment, run_cluster
+from tests.support.fits import create_policies, fit_statsmodels
+from tests.support.fixtures import FAMILY_FITS, FORMAT_1, get_result_path
+
+TERMS = "C(area) + fuel + age"
+NIGHTLY_SCRIPT = Path(__file__).parents[2] / "deploy" / "nightly.sh"
+OLD, NEW = create_policies(), create_policies(2000, seed=1)
+POOLED = pd.concat([OLD, NEW], ignore_index=True)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    root = tmp_path_factory.mktemp("refits")
+    shutil.copytree(FORMAT_1 / "data", root / "data")
+    (root / "data/first/claims/year=2031/d.parquet").unlink()  # the first snapshot's version
+    with run_cluster(root / "data", root / "state") as running:
+        yield running
+
+
+def write_block(cluster, dataset, name, frame, worker="second"):
+    (cluster.data_root / worker / dataset).mkdir(exist_ok=True)
+    frame.to_parquet(cluster.data_root / worker / dataset / f"{name}.parquet", index=False)
+
+
+def create_dataset(cluster, dataset):
+    write_block(cluster, dataset, "a", OLD[:5000], "first")
+    write_block(cluster, dataset, "b", OLD[5000:])
+    cluster.client.create_dataset(dataset, 2)
+    cluster.client.commit_dataset(dataset)
+
+
+def fit_and_deliver(cluster, dataset, delivery=NEW):
+    """Return a fit of `OLD`, after the commit of `delivery`."""
+    create_dataset(cluster, dataset)
+    fit = cluster.client.fit(dataset, f"claims ~ {TERMS}", exposure="exposure")
+    write_block(cluster, dataset, "c", delivery)
+    cluster.client.commit_dataset(dataset)
+    return fit
+
+
+def assert_is_pooled_fit(fit, frame=POOLED):
+    expected = fit_statsmodels(frame, "poisson", TERMS)
+    assert np.abs((fit.params - expected.params) / expected.bse).max() < 0.01
+    assert fit.verify() == []
+
+
+def test_refit_of_a_job_reads_only_new_blocks_for_their_experience(cluster, tmp_path):
+    first = fit_and_deliver(cluster, "by-job")
+    words = ("refit", first.job_id, "--idempotency-key", "night", "--priority", 5)
+    text = cluster.run_command(*words, "--output", tmp_path / "second.json").stdout
+    second = Fit.load(tmp_path / "second.json")
+    assert_is_pooled_fit(second)
+    manifest, blocks = second.result.manifest, second.result.changes.new_blocks
+    assert (manifest.refit.job_id, manifest.refit.snapshot) == (
+        first.job_id,
+        first.result.manifest.snapshot,
+    )
+    assert (blocks.block_count, blocks.actual) == (1, NEW.claims.sum())
+    assert blocks.expected == pytest.approx(first.predict(NEW).sum())
+    assert {entry.name: entry.row_count for entry in manifest.exchanges}["new_blocks"] == len(NEW)
+    for part in ("Largest shifts", "Change in the mean rate", "1 new block (2,000 rows)"):
+        assert part in text
+    assert cluster.run_command("show", second.job_id).stdout == text
+    assert cluster.client.refit(first, idempotency_key="night").job_id == second.job_id
+    status = cluster.client.get_job(second.job_id)
+    assert (status["kind"], status["priority"]) == ("refit", 5)
+    assert status["formula"] == f"claims ~ {TERMS}"
+    assert second.job_id in cluster.client.render_report(second.job_id)
+    cluster.run_command("verify", second.job_id, "--recompute")
+
+    third = Fit(cluster.client.run({"kind": "refit", "dataset": "by-job", "fit": second.job_id}))
+    assert (third.result.changes.new_blocks.block_count, len(third.result.manifest.rounds)) == (
+        0,
+        1,
+    )
+    earlier = cluster.client.refit(third, snapshot=first.result.manifest.snapshot)
+    assert_is_pooled_fit(earlier, OLD)
+
+
+def test_result_file_outlives_its_job(cluster, tmp_path):
+    first, path = fit_and_deliver(cluster, "deleted"), tmp_path / "first.json"
+    first.save(path)
+    cluster.client.delete_job(first.job_id)
+    assert "no job" in cluster.run_command("refit", first.job_id, exit_code=1).stderr
+    assert_is_pooled_fit(Fit(cluster.run_json("refit", path)))
+    assert_is_pooled_fit(cluster.client.refit(path))
+    evaluation = cluster.run_json("evaluate", path, "--snapshot", "latest")
+    assert evaluation["fit_job_id"] == first.job_id
+    assert evaluation["expected"] == pytest.approx(first.predict(POOLED).sum())
+    model = ("--formula", f"claims ~ {TERMS}", "--exposure", "exposure")
+    for option in ("--design-from", "--start"):
+        assert_is_pooled_fit(Fit(cluster.run_json("fit", "deleted", *model, option, path)))
+    assert not {"manifest", "covariance"} & encode_fit_reference(first).keys()
+    assert "overwrite" in cluster.run_command("refit", path, "--output", path, exit_code=2).stderr
+
+
+def test_month_without_claims_is_saved_and_exits_with_3(cluster, tmp_path):
+    delivery = NEW.assign(claims=0)
+    first, path = fit_and_deliver(cluster, "claim-free", delivery), tmp_path / "held.json"
+    words = ("refit", first.job_id, "--output", path, "--max-rate-change")
+    assert "the limit is 5.00%" in cluster.run_command(*words, "5%", exit_code=3).stderr
+    held, frame = Fit.load(path), pd.concat([OLD, delivery], ignore_index=True)
+    assert_is_pooled_fit(held, frame)
+    assert cluster.client.get_job(held.job_id)["status"] == "complete"
+    changes = held.result.changes
+    assert changes.rate_change == pytest.approx(
+        frame.claims.sum() / first.predict(frame).sum() - 1, abs=1e-5
+    )
+    assert changes.new_blocks.ratio == 0
+    cluster.run_command(*words, 0.2)
+    cluster.run_command(*words, 5, exit_code=2)
+    with pytest.raises(RateChangeError) as raised:
+        cluster.client.refit(first, max_rate_change=0.05)
+    assert pickle.loads(pickle.dumps(raised.value)).fit.result.changes.exceeds_max_rate_change
+
+
+def test_invalid_requests_are_explained(cluster):
+    first = fit_and_deliver(cluster, "invalid")
+    with pytest.raises(ClientError, match="a complete fit is required"):
+        cluster.client.refit(cluster.client.evaluate(first)["job_id"])
+    with pytest.raises(ClientError, match="either `job_id` or `fit`"):
+        cluster.client.submit({"kind": "evaluate", "dataset": "invalid"})
+    saved = encode_fit_reference(first)
+    saved["coefficients"].pop()
+    with pytest.raises(RefusalError, match="damaged"):
+        cluster.client.run({"kind": "refit", "dataset": "invalid", "fit": saved})
+    write_block(cluster, "invalid", "d", create_policies(100, seed=5))
+    assert "uncommitted_changes" in cluster.run_command("refit", first.job_id, exit_code=3).stderr
+
+
+@pytest.mark.parametrize("name", FAMILY_FITS)
+def test_result_of_format_1_is_refitted_in_another_store(cluster, name):
+    saved = Fit.load(get_result_path(name))
+    refit = cluster.client.refit(get_result_path(name))
+    assert np.abs((refit.params - saved.params) / saved.bse).max() < 0.02
+    assert refit.params.index.equals(saved.params.index)
+    assert refit.verify(cluster.client.recompute(refit)) == []
+    assert refit.result.changes.new_blocks is None
+    assert "new blocks are unknown" in refit.summary()
+
+
+def test_refit_survives_a_failover_and_the_deletion_of_its_fit(tmp_path):
+    for worker in ("first", "second"):
+        (tmp_path / "data" / worker).mkdir(parents=True)
+    with run_cluster(tmp_path / "data", tmp_path / "state", coordinator_count=3) as cluster:
+        first = fit_and_deliver(cluster, "failover")
+        cluster.pause("second")
+        job_id = cluster.client.submit_refit(first.job_id, max_rate_change=0.5)["job_id"]
+        cluster.client.delete_job(first.job_id)
+        cluster.kill(cluster.get_leader())
+        cluster.resume("second")
+        refit = cluster.client.get_fit(job_id)
+    shutil.rmtree(tmp_path / "state")  # etcd preallocates large files
+    assert_is_pooled_fit(refit)
+    assert refit.result.manifest.epoch > first.result.manifest.epoch
+    assert refit.result.changes.new_blocks.actual == NEW.claims.sum()
+    assert refit.result.changes.max_rate_change == 0.5
+
+
+def test_nightly_script_refits_and_withholds_a_large_rate_change(cluster, tmp_path):
+    model, directory = tmp_path / "model.toml", tmp_path / "published fits"
+    model.write_text(f'formula = "claims ~ {TERMS}"\nexposure = "exposure"\n')
+    environment = create_environment(cluster.configuration_path)
+    environment["PATH"] = f"{Path(sys.executable).parent}:{environment['PATH']}"
+
+    def run_night(night, row_count, exit_code=0, **variables):
+        words = [NIGHTLY_SCRIPT, "nightly", model, directory, night, f"--expect-rows={row_count}"]
+        assert subprocess.run(words, env=environment | variables).returncode == exit_code
+        path = directory / f"{night}.json"
+        assert path.exists() == (exit_code == 0)
+        return json.loads(path.read_bytes()) if path.exists() else None
+
+    create_dataset(cluster, "nightly")
+    first = run_night("9", 12_000)
+    assert "refit" not in first["manifest"]
+    write_block(cluster, "nightly", "c", NEW.assign(claims=0))
+    run_night("10", 14_000, exit_code=3)
+    write_block(cluster, "nightly", "c", NEW)
+    second = run_night("11", 14_000)
+    assert second["manifest"]["refit"]["job_id"] == first["job_id"]
+    assert_is_pooled_fit(Fit(second))
+    write_block(cluster, "nightly", "d", create_policies(2000, seed=2).assign(claims=0))
+    run_night("12", 16_000, exit_code=3)
+    accepted = run_night("12", 16_000, MAX_RATE_CHANGE="0.2")
+    assert accepted["manifest"]["refit"]["job_id"] == second["job_id"]
+    (directory / "11.json").unlink()  # a retry that follows a later night
+    assert run_night("11", 14_000) == second
+    assert "refit" not in run_night("13", 16_000, NEW_FIT="1")["manifest"]
+    model.write_text('formula = "claims ~ age"\nexposure = "exposure"\n')
+    assert len(run_night("14", 16_000)["coefficients"]) == 2

@@ -1,0 +1,174 @@
+"""The refit's program without a cluster: its answer, its levels and its report of changes."""
+
+import msgspec
+import numpy as np
+import pandas as pd
+import pytest
+
+from fewround import Fit, RefusalError
+from fewround.programs.refit import refit_model
+from fewround.protocol.datasets import Block
+from fewround.protocol.results import FitResult
+from fewround.protocol.saved_fits import extract_saved_fit
+from tests.support.fits import (
+    MODELS,
+    complete_document,
+    create_policies,
+    fit_family,
+    fit_locally,
+    fit_statsmodels,
+    split_frame,
+)
+from tests.support.rows import create_source, run_program
+
+TERMS = "C(area) + fuel + age"
+
+
+def refit_locally(document, frame, new_frame=None, max_rate_change=None, exchanges=None):
+    """Refit to the rows of both frames. Those of `new_frame` are one new block."""
+    sources, new_blocks = split_frame(frame), []
+    if new_frame is not None:
+        sources.append(create_source(new_frame, "new"))
+        new_blocks.append(Block("new", "new.parquet", len(new_frame)))
+    previous = extract_saved_fit(msgspec.convert(document, FitResult))
+    program = refit_model(previous, new_blocks, max_rate_change)
+    return complete_document(run_program(program, sources, exchanges))
+
+
+def fit_claims(frame, terms):
+    return fit_locally(frame, f"claims ~ {terms}", exposure="exposure")
+
+
+def list_level_changes(document):
+    return [(item["level"], item["change"]) for item in document["changes"]["levels"]]
+
+
+def get_levels(document, index=0):
+    factor = document["design"]["factors"][index]
+    return factor["levels"], factor["levels"][factor["reference_index"]]
+
+
+@pytest.mark.parametrize("family", MODELS)
+def test_refit_is_the_pooled_fit_and_its_changes_are_exact(family):
+    old, new = create_policies(), create_policies(3000, seed=1).query("age > 40")
+    new = new.assign(claims=new.claims * 2, cost=new.cost * 2, margin=new.margin + 1)
+    previous, exchanges = fit_family(old, family, TERMS), []
+    document = refit_locally(previous, old, new, exchanges=exchanges)
+    pooled = pd.concat([old, new], ignore_index=True)
+    before, after, expected = Fit(previous), Fit(document), fit_statsmodels(pooled, family, TERMS)
+    assert np.abs((after.params - expected.params) / after.bse).max() < 2e-4
+    assert document["model"] == previous["model"]
+    assert document["manifest"]["diagnostics"]["tolerance"] == 1e-4
+    assert "pilot" not in [exchange.name for exchange in exchanges]
+
+    response, settings = MODELS[family]
+
+    def add_rows(frame, values):
+        return float(np.sum(values * (frame["weight"] if "weights" in settings else 1)))
+
+    changes = document["changes"]
+    totals = [add_rows(pooled, fit.predict(pooled)) for fit in (before, after)]
+    assert changes["rate_change"] == pytest.approx(totals[1] / totals[0] - 1, abs=1e-5)
+    assert changes["new_blocks"]["actual"] == pytest.approx(add_rows(new, new[response]))
+    assert changes["new_blocks"]["expected"] == pytest.approx(add_rows(new, before.predict(new)))
+    shifts = ((after.params - before.params) / after.bse).sort_values(key=abs, ascending=False)
+    assert [item["name"] for item in changes["shifts"]] == list(shifts.index)
+    assert [item["shift"] for item in changes["shifts"]] == pytest.approx(list(shifts))
+
+
+@pytest.mark.parametrize(
+    ("column", "term", "labels"),
+    [
+        ("code", "C(code)", [2029, 2030, 2031]),
+        ("code", "code", ["2030-11", "2030-12", "2031-01"]),
+        ("code", "C(code)", [203011, 203012, 203101]),
+        ("code", "code", ["2030Q3", "2030Q4", "2031Q1"]),
+        ("accidentMonth", "C(accidentMonth)", [8, 9, 10]),
+        ("start", "C(year(start))", list(pd.to_datetime(["2029-05", "2030-05", "2031-05"]))),
+    ],
+)
+def test_rolling_window_adds_and_removes_periods(column, term, labels):
+    first, second, third = (
+        create_policies(4000, seed).assign(**{column: label}) for seed, label in enumerate(labels)
+    )
+    previous = fit_claims(pd.concat([first, second]), f"{term} + age")
+    document = refit_locally(previous, second, third)
+    expected = fit_claims(pd.concat([second, third]), f"{term} + age")
+    (kept, added), (removed, _) = get_levels(expected)[0], get_levels(previous)[0]
+    assert get_levels(document) == get_levels(expected)
+    assert np.abs((Fit(document).params - Fit(expected).params) / Fit(expected).bse).max() < 2e-4
+    changes = [(added, "added"), (removed, "removed"), (kept, "reference")]
+    assert list_level_changes(document) == changes
+    assert f"the level {added!r} is new" in Fit(document).summary()
+    as_latest_period = Fit(previous).predict(third.assign(**{column: labels[1]}))
+    assert document["changes"]["new_blocks"]["expected"] == pytest.approx(as_latest_period.sum())
+    assert "approved_levels" not in document["manifest"]["refit"]
+    # The change of reference is no shift of the intercept.
+    intercept = next(x for x in document["changes"]["shifts"] if x["name"] == "Intercept")
+    assert intercept["previous"] == pytest.approx(Fit(previous).params.iloc[:2].sum())
+
+
+@pytest.mark.parametrize(
+    ("term", "column", "label"),
+    [
+        ("C(area)", "area", "E"),
+        ("C(power)", "power", 8),
+        ("C(year)", "year", 9999),
+        ("C(year, levels=[2029, 2030])", "year", 2031),
+    ],
+)
+def test_other_new_labels_are_refused(term, column, label):
+    old = create_policies().eval("year = 2029 + policy % 2")
+    with pytest.raises(RefusalError, match=repr(label)) as raised:
+        refit_locally(fit_claims(old, term), old, old[:500].assign(**{column: label}))
+    assert raised.value.reason.code == "invalid_value"
+
+
+def test_new_band_and_missing_label_are_added():
+    frame, terms = create_policies(), "C(cut(age, [0, 30, 60, 99])) + C(channel, missing='none')"
+    previous = fit_claims(frame.query("age > 30 and channel.notnull()"), terms)
+    document = refit_locally(previous, frame)
+    assert [change for _, change in list_level_changes(document)] == ["added", "added"]
+    assert get_levels(document)[1] == get_levels(previous)[1]
+    assert document["deviance"] == pytest.approx(fit_claims(frame, terms)["deviance"])
+
+
+def test_fallback_merges_a_new_label():
+    old, new = create_policies(), create_policies(500, seed=1).assign(area="E")
+    document = refit_locally(fit_claims(old, "C(area, fallback='B')"), old, new)
+    assert [(x["level"], x["reason"]) for x in document["merged_levels"]] == [("E", "new")]
+    assert get_levels(document) == (list("ABCD"), "A")
+    assert list_level_changes(document) == []
+
+
+@pytest.mark.parametrize("term", ["C(area)", "C(area, fallback='B')"])
+def test_level_returns_after_several_refits_without_it(term):
+    frame = create_policies()
+    document = first = fit_claims(frame, term)
+    for _ in range(2):
+        document = refit_locally(document, frame.query("area != 'C'"))
+        assert get_levels(document)[0] == list("ABD")
+    document = refit_locally(document, frame)
+    assert list_level_changes(document) == [("C", "added")]
+    assert Fit(document).params.to_dict() == pytest.approx(Fit(first).params.to_dict(), abs=1e-4)
+
+
+def test_references_and_polynomials_stay():
+    terms = "C(area, Treatment(reference=most_exposure)) + poly(age, 2)"
+    old, new = create_policies(), create_policies(seed=1).query("age > 50").assign(area="D")
+    previous = fit_claims(old, terms)
+    document = refit_locally(previous, old, new)
+    assert get_levels(document)[1] == "B"
+    assert document["design"]["polynomials"] == previous["design"]["polynomials"]
+
+
+def test_new_period_with_few_claims_exceeds_the_limit():
+    """The new level absorbs the change, so no earlier coefficient shows it."""
+    old = create_policies().eval("year = 2029 + policy % 2")
+    new = create_policies(2000, seed=1).assign(year=2031)
+    previous = fit_claims(old, "C(year)")
+    assert not refit_locally(previous, old, new, 0.05)["changes"]["exceeds_max_rate_change"]
+    new["claims"] = (new.policy == 0).astype(int)
+    changes = refit_locally(previous, old, new, 0.05)["changes"]
+    assert changes["exceeds_max_rate_change"]
+    assert changes["rate_change"] == pytest.approx(-1 / 7, abs=0.01)
