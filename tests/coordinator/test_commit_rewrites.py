@@ -70,6 +70,11 @@ def test_list_does_not_drop_a_file_that_a_silent_holder_may_have(dataset):
     dataset.commit({"a": [Y]}, files=["y"], remove=("x",))
 
 
+def test_loss_of_a_spare_copy_does_not_block_an_append(dataset):
+    dataset.create_and_commit({"a": [OLD], "b": [OLD], "c": [OLD]}, replica_count=2)
+    dataset.commit({"a": [NEW], "b": [OLD, NEW], "c": [OLD]})
+
+
 def test_compaction_into_a_committed_path_that_missed_a_copy(dataset):
     dataset.create_and_commit({"a": [X, Y], "b": [Y]})
     dataset.expect_refusal("incomplete_rewrite", {"a": [create_file("x", "xy", 11)], "b": [Y]})

@@ -283,8 +283,10 @@ def _check_partial_deletions(difference: Difference) -> Iterator[Obstacle]:
         new_holders = set(blocks[key].holders).difference(previous.holders)
         if lost_holders and difference.matches_remove(key):
             removals.append(key)
-        elif len(new_holders & members) < len(lost_holders) and any(  # it has not moved
-            (worker, dirname(previous.path)) in grown_directories for worker in lost_holders
+        elif (
+            len(new_holders & members) < len(lost_holders)  # it has not moved
+            and len(blocks[key].holders) == 1  # it has not just lost a spare copy
+            and any((name, dirname(previous.path)) in grown_directories for name in lost_holders)
         ):
             rewrites.add(key)
     # The holder that has lost its copy may be one that no commit has recorded.
