@@ -33,6 +33,38 @@ def test_part_of_a_file_is_found_among_chance_repeats(kind):
     assert find_repeated_files(kept, [np.r_[kept[1], kept[7]], new], 0) == [0]
 
 
+@pytest.mark.parametrize("kept_count", [0, 1])
+def test_second_month_is_a_copy_only_if_rows_have_an_identifier(kept_count):
+    months = CORRECT_DELIVERIES["policy_months"](np.random.default_rng(0), 2, 2000)
+    kept, new = months[:kept_count], months[kept_count:]
+    assert find_repeated_files(kept, new, 0) == []
+    assert find_repeated_files(kept, new, 0, kind="integer") != []
+
+
+def test_run_of_renewed_policies_is_accepted_and_can_be_restated():
+    files = CORRECT_DELIVERIES["adjacent_twins"](np.random.default_rng(0), 40, 2000)
+    files[-1] = np.r_[files[-1][:400], files[0][:1600]]
+    assert find_repeated_files([], files, 0) == []
+    assert find_repeated_files(files[:-1], [files[-1][1:]], 0, dropped=files[-1:]) == []
+
+
+@pytest.mark.parametrize("kind", ["distinct", "adjacent_twins", "1e+06_values"])
+def test_unfinished_overwrite_is_found(kind):
+    generator = np.random.default_rng(0)
+    files = CORRECT_DELIVERIES[kind](generator, 20, 2000)
+    new = np.split(generator.permutation(np.concatenate(files)), 20)
+    assert len(find_repeated_files(files[10:], new[:10], 0, dropped=files[:10])) == 10
+    assert find_repeated_files([], new, 0, dropped=files) == []
+
+
+def test_file_that_repeats_its_own_rows_is_found_among_distinct_rows():
+    *kept, new = draw_distinct(np.random.default_rng(0), 4, 2000)
+    assert find_repeated_files(kept, [np.r_[new, new]], 0) == [0]
+    assert find_repeated_files(kept, [np.r_[new, new[:50]]], 0) == []
+    assert find_repeated_files(kept, [np.r_[new, new[:50]]], 0, kind="integer") == [0]
+    assert find_repeated_files([], [np.r_[new, new[:1]]], 0, has_key=True) == [0]
+
+
 def test_reshuffle_of_many_files_is_found_in_a_first_commit():
     generator = np.random.default_rng(0)
     files = draw_distinct(generator, 2000, 100)
@@ -75,4 +107,4 @@ def test_merge_drops_removed_blocks_and_takes_the_lower_rate():
         (4, "c"),
     ]
     assert index.hashes.tolist() == [2, 3, 4, 4] and index.digests.keys() == {"b", "c"}
-    assert (index.statistics.value_counts[2], index.statistics.shared_entry_count) == (1, 2)
+    assert (index.statistics.value_counts[2], index.statistics.shared_counts.sum()) == (1, 2)

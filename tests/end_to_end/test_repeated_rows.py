@@ -90,6 +90,7 @@ def test_rows_in_another_order_type_and_encoding_are_found(site, row_count):
     table = table.set_column(2, "exposure", table["exposure"].cast(pa.float64()))
     table = table.set_column(3, "claims", table["claims"].cast(pa.float32()))
     table = table.append_column("added", pa.nulls(row_count, pa.int8()))
+    table = table.append_column("__index_level_0__", [np.arange(row_count)])
     site.write_file("retry", table, use_dictionary=False, compression="zstd", row_group_size=300)
     paths = ["part-0", "part-1", "part-2", "part-3", "retry"]
     for options in ({}, {"dry_run": True}, {"expect_rows": total + row_count}, {"files": paths}):

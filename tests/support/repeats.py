@@ -10,14 +10,17 @@ from fewround.store.records import HeldBlock
 from fewround.worker.samples import sample_batch
 
 
-def find_repeated_files(kept, new, salt, has_key=False):
-    """Return the indices in `new` of the refused files. A file has one integer for each row."""
+def find_repeated_files(kept, new, salt, has_key=False, *, dropped=(), kind="float"):
+    """Return the indices in `new` of the refused files. A file has one number for each row.
+
+    Distinct numbers count as an identifier if `kind` is "integer".
+    """
     files = {f"kept-{index:05}": values for index, values in enumerate(kept)}
     files |= {str(index): values for index, values in enumerate(new)}
     maximum_hash = compute_maximum_hash(sum(map(len, files.values())))
     indexes = [{}, {}]
-    for name, values in files.items():
-        batch = Batch(name, 0, len(values), {"value": Column("integer", values)}, ["value"])
+    for name, values in (files | {f"old-{n}": values for n, values in enumerate(dropped)}).items():
+        batch = Batch(name, 0, len(values), {"value": Column(kind, values)}, ["value"])
         indexes[name.isdecimal()][name] = sample_batch(batch, HashSettings(salt, ()), maximum_hash)
     blocks = {name: HeldBlock(name, name, len(values), ()) for name, values in files.items()}
     indexes = [SampleIndex.from_samples(samples, maximum_hash) for samples in indexes]

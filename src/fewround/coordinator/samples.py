@@ -115,7 +115,7 @@ class SampleCollector:
 
         def merge_indexes() -> SampleIndex:
             merged = index.merge(added, kept_ids)
-            _ = merged.statistics  # cached for the next commit
+            _ = merged.statistics, merged.occupied_buckets  # cached for the next commit
             return merged
 
         future = asyncio.get_running_loop().run_in_executor(None, merge_indexes)

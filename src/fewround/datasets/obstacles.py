@@ -62,10 +62,10 @@ _MESSAGES: dict[ObstacleCode, str] = {
         f"restore them, or {_STATEMENT}."
     ),
     "repeated_rows": (
-        "These new files repeat rows of other files, by {compared}: {examples}. Finish the "
+        "These new files repeat rows, compared by {compared}: {examples}. Finish the "
         "overwrite or compaction, or have the producer delete the files that it has replaced or "
-        "written twice. Only if these are distinct records with equal values, add "
-        "--allow-repeats GLOB."
+        "written twice. Only if these are distinct records with equal values, correct the "
+        "key or add --allow-repeats GLOB."
     ),
     "comparison_failed": (
         "The rows of these files could not be hashed, so repeated rows cannot be ruled out: "

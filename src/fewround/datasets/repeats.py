@@ -2,20 +2,21 @@
 
 Rows without an identifying column repeat by chance, and the same policy can have equal rows in
 many months. Shared rows therefore count only if they exceed both what independent files could
-share, given the repeats within files, and what the dataset's other files share.
+share and what the dataset's other files share, and if they have the shape of a copy.
 journal/repeated-rows.md derives the tests and has their error rates.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fewround.datasets.difference import Difference, list_committed_names, match_globs
-from fewround.datasets.equal_files import find_compactions, find_equal_files
+from fewround.datasets.equal_files import BlockPairs, find_compactions, find_equal_files
 from fewround.datasets.independence import (
     FALSE_REFUSAL_PROBABILITY,
     REQUIRED_EVIDENCE,
@@ -23,7 +24,7 @@ from fewround.datasets.independence import (
     measure_underdispersion,
 )
 from fewround.datasets.obstacles import create_obstacle
-from fewround.datasets.sample_index import SampleIndex, expand_ranges, number_values
+from fewround.datasets.sample_index import BlockDigest, SampleIndex, expand_ranges, number_values
 from fewround.errors import abbreviate_names
 from fewround.protocol.commit import Obstacle
 from fewround.store.changelog import BlockTable
@@ -31,6 +32,10 @@ from fewround.store.changelog import BlockTable
 _MINIMUM_MATCH_COUNT = 3  # fewer can be collisions of the hash function
 _MAXIMUM_TESTED_COPIES = 4  # rows with more copies are common values, and carry little evidence
 _MAXIMUM_EXPANDED_ENTRIES = 8  # of one hash in the committed index
+_COPIED_SHARE = 0.97  # of a file's rows; a rewrite may have corrected the others
+_RECURRING_SHARE = 0.75  # of all rows, if the dataset is two periods of one portfolio
+_DOUBLED_SHARE = 0.9  # of a file's distinct rows, if it has been written twice into itself
+_MINIMUM_REFERENCE_SIZE = 1000  # committed entries that show that rows are distinct
 
 Counts = NDArray[np.int64]
 Partners = defaultdict[str, set[str]]  # by new block, the blocks that have some of its rows
@@ -48,6 +53,17 @@ class _Matches:
     block_counts: Counts
     kept_values: Counts  # with `kept_blocks`, the entries of `committed` that have a value
     kept_blocks: NDArray[np.int32]
+    is_kept: NDArray[np.bool_]  # by block of `committed`
+
+    @cached_property
+    def sizes(self) -> Counts:
+        return np.bincount(self.new.block_indices, minlength=len(self.new.block_ids))
+
+    @cached_property
+    def shared_counts(self) -> Counts:
+        """For each new block, its values that another block has too."""
+        is_shared = self.block_counts[self.value_indices] > 1
+        return np.bincount(self.new.block_indices[is_shared], minlength=len(self.new.block_ids))
 
     @property
     def sample_ratio(self) -> float:
@@ -64,7 +80,8 @@ def check_repeated_rows(
     examples, named = [], []
     for key, others in partners.items():
         if not match_globs(difference.request.allow_repeats, list_committed_names(blocks[key])):
-            paths = abbreviate_names(sorted(blocks[other].path for other in others), 3)
+            names = ("itself" if other == key else blocks[other].path for other in others)
+            paths = abbreviate_names(sorted(names), 3)
             examples.append(f"{blocks[key].path} (rows of {paths})")
             named += [key, *others]
     if examples:
@@ -81,22 +98,83 @@ def find_repeats(
     blocks: BlockTable, committed: SampleIndex, new: SampleIndex, has_key: bool
 ) -> Partners:
     """Return the blocks of `new` that repeat rows of other `blocks`."""
-    partners: Partners = defaultdict(set)
     digests = {**committed.digests, **new.digests}
     pairs = list(find_equal_files(blocks, digests, new.block_ids, has_key))
     is_unique = False
     if len(new.hashes):
-        matches = _match_samples(blocks, committed, new)
         is_unique = new.counts.max() == 1 and not committed.statistics.value_counts.any()
+        pairs += _find_doubled_files(committed, new, has_key)
+        matches = _match_samples(blocks, committed, new)
         if (matches.block_counts > 1).any():
-            _add_partners(partners, matches, _test_blocks(matches, has_key, is_unique))
+            shared_pairs = list(_list_partners(matches, _test_blocks(matches, has_key, is_unique)))
             if not has_key:
-                pairs += find_overlapping_files(blocks, committed, new)
+                shared_pairs += find_overlapping_files(blocks, committed, new)
+                if shared_pairs and not _has_identifier(digests.values()):
+                    shared_pairs = _select_copies(matches, shared_pairs, is_unique)
+            pairs += shared_pairs
     if new.block_ids and not is_unique:
         pairs += find_compactions(blocks, digests, new.block_ids)
+    partners: Partners = defaultdict(set)
     for key, other in pairs:
         partners[key].add(other)
     return partners
+
+
+def _has_identifier(digests: Collection[BlockDigest]) -> bool:
+    return 2 * sum(digest.has_identifier for digest in digests) > len(digests)
+
+
+def _find_doubled_files(committed: SampleIndex, new: SampleIndex, has_key: bool) -> BlockPairs:
+    """Pair a block with itself if its own rows repeat, although rows are known to be distinct."""
+    counts = np.bincount(new.block_indices[new.counts > 1], minlength=len(new.block_ids))
+    if not counts.any():
+        return
+    if has_key:
+        limits = np.where(_are_collisions_negligible(new, new), 1, _MINIMUM_MATCH_COUNT)
+    elif len(committed.hashes) < _MINIMUM_REFERENCE_SIZE or committed.statistics.value_counts.any():
+        return
+    else:
+        share = 0 if _has_identifier(committed.digests.values()) else _DOUBLED_SHARE
+        limits = np.maximum(share * new.statistics.sizes, _MINIMUM_MATCH_COUNT)
+    yield from ((new.block_ids[index],) * 2 for index in np.flatnonzero(counts >= limits))
+
+
+def _are_collisions_negligible(first: SampleIndex, second: SampleIndex) -> bool:
+    pair_count = len(first.hashes) * (len(first.hashes) + len(second.hashes))
+    return pair_count < FALSE_REFUSAL_PROBABILITY * first.maximum_hash
+
+
+def _select_copies(
+    matches: _Matches, pairs: list[tuple[str, str]], is_unique: bool
+) -> list[tuple[str, str]]:
+    """Without an identifier, runs of equal rows can be the same policies in another period."""
+    new, committed = matches.new, matches.committed
+    sizes, shared_counts = matches.sizes, matches.shared_counts
+    kept_sizes = np.bincount(
+        committed.block_indices[: committed.count_entries(new.maximum_hash)],
+        minlength=len(committed.block_ids),
+    )
+    kept_counts = np.bincount(matches.kept_blocks, minlength=len(committed.block_ids))
+    all_sizes, all_counts = np.r_[sizes, kept_sizes], np.r_[shared_counts, kept_counts]
+    if dropped_size := committed.statistics.sizes[~matches.is_kept].sum():
+        # An unfinished overwrite shares more rows than the files that it has replaced.
+        share = committed.statistics.shared_counts[~matches.is_kept].sum() / dropped_size
+        if _exceeds_share(shared_counts.sum(), sizes.sum(), share):
+            return pairs
+    elif all_counts.sum() >= _RECURRING_SHARE * all_sizes.sum() and (
+        np.mean(all_counts == all_sizes) < 1 - _DOUBLED_SHARE
+    ):
+        return []  # nearly every file has rows of its own, as a second period has
+    if is_unique:
+        return pairs
+    block_ids = new.block_ids + committed.block_ids
+    copied = {block_ids[index] for index in np.flatnonzero(all_counts >= _COPIED_SHARE * all_sizes)}
+    return [pair for pair in pairs if not copied.isdisjoint(pair)]
+
+
+def _exceeds_share(shared_count: Counts, size: Counts, share: float) -> NDArray[np.bool_]:
+    expected = 2 * share * size
+    return np.asarray(shared_count > expected + 5 * np.sqrt(expected))
 
 
 def _match_samples(blocks: BlockTable, committed: SampleIndex, new: SampleIndex) -> _Matches:
@@ -104,12 +182,10 @@ def _match_samples(blocks: BlockTable, committed: SampleIndex, new: SampleIndex)
     values = np.empty(value_indices[-1] + 1, np.uint64)
     values[value_indices] = new.hashes
     new_row_counts = np.bincount(value_indices, new.counts).astype(np.int64)
-    starts = committed.hashes.searchsorted(values)
-    found = np.flatnonzero(starts < len(committed.hashes))
-    found = found[committed.hashes[starts[found]] == values[found]]
-    sizes = committed.hashes.searchsorted(values[found], "right") - starts[found]
+    found, starts = committed.find_hashes(values)
+    sizes = committed.hashes.searchsorted(values[found], "right") - starts
     sizes = np.minimum(sizes, _MAXIMUM_EXPANDED_ENTRIES)
-    entries = expand_ranges(starts[found], sizes)
+    entries = expand_ranges(starts, sizes)
     is_kept_block = np.array([key in blocks for key in committed.block_ids], np.bool_)
     is_kept = is_kept_block[committed.block_indices[entries]]
     kept_values, entries = np.repeat(found, sizes)[is_kept], entries[is_kept]
@@ -123,6 +199,7 @@ def _match_samples(blocks: BlockTable, committed: SampleIndex, new: SampleIndex)
         block_counts=np.bincount(value_indices) + np.bincount(kept_values, minlength=len(values)),
         kept_values=kept_values,
         kept_blocks=committed.block_indices[entries],
+        is_kept=is_kept_block,
     )
 
 
@@ -130,26 +207,19 @@ def _test_blocks(matches: _Matches, has_key: bool, is_unique: bool) -> NDArray[n
     """Return whether each new block shares more rows than the data explains."""
     new, block_count = matches.new, len(matches.new.block_ids)
     entry_block_counts = matches.block_counts[matches.value_indices]
-    sizes = np.bincount(new.block_indices, minlength=block_count)
-    shared_counts = np.bincount(new.block_indices[entry_block_counts > 1], minlength=block_count)
+    sizes, shared_counts = matches.sizes, matches.shared_counts
     match_count = int(np.count_nonzero(matches.block_counts > 1))
     committed_size = len(matches.committed.hashes) * matches.sample_ratio
     total_size = committed_size + len(new.hashes)
     if has_key:
-        collision_probability = len(new.hashes) * total_size / new.maximum_hash
-        is_exact = collision_probability < FALSE_REFUSAL_PROBABILITY
+        is_exact = _are_collisions_negligible(new, matches.committed)
         return (shared_counts > 0) & (is_exact or match_count >= _MINIMUM_MATCH_COUNT)
 
     # The share of rows that recur: in two committed files, or in three files with a new one.
     recurring_share = max(
-        matches.committed.statistics.shared_entry_count / max(len(matches.committed.hashes), 1),
+        matches.committed.statistics.shared_counts.sum() / max(len(matches.committed.hashes), 1),
         np.count_nonzero(entry_block_counts > 2) / total_size,
     )
-
-    def exceeds_recurrence(shared_count: Counts, size: Counts) -> NDArray[np.bool_]:
-        expected = 2 * recurring_share * size
-        return np.asarray(shared_count > expected + 5 * np.sqrt(expected))
-
     block_evidence, delivery_evidence = _measure_excess(matches)
     if is_unique and match_count >= _MINIMUM_MATCH_COUNT:
         # A chance repeat would as well lie within one new file, or among the committed ones.
@@ -157,11 +227,9 @@ def _test_blocks(matches: _Matches, has_key: bool, is_unique: bool) -> NDArray[n
         evidence = -match_count * math.log1p(-min(other_share, 1 - 1e-9))
         delivery_evidence = max(delivery_evidence, 1.5 * evidence)  # a probability of 1e-4
     is_repeated = block_evidence > REQUIRED_EVIDENCE + math.log(block_count)
-    is_repeated &= exceeds_recurrence(shared_counts, sizes)
     if delivery_evidence > REQUIRED_EVIDENCE:
-        is_repeated |= exceeds_recurrence(shared_counts, sizes) & (
-            2 * shared_counts * sizes.sum() >= sizes * shared_counts.sum()
-        )
+        is_repeated |= 2 * shared_counts * sizes.sum() >= sizes * shared_counts.sum()
+    is_repeated &= _exceeds_share(shared_counts, sizes, recurring_share)
     return is_repeated
 
 
@@ -192,8 +260,8 @@ def _measure_excess(matches: _Matches) -> tuple[NDArray[np.float64], float]:
     return block_evidence, delivery_evidence
 
 
-def _add_partners(partners: Partners, matches: _Matches, is_repeated: NDArray[np.bool_]) -> None:
-    """Add the blocks that have a notable part of the rows that each repeated block shares."""
+def _list_partners(matches: _Matches, is_repeated: NDArray[np.bool_]) -> BlockPairs:
+    """Yield the blocks that have a notable part of the rows that each repeated block shares."""
     if not is_repeated.any():
         return
     new, block_ids = matches.new, matches.new.block_ids + matches.committed.block_ids
@@ -213,4 +281,4 @@ def _add_partners(partners: Partners, matches: _Matches, is_repeated: NDArray[np
     np.maximum.at(highest_counts, blocks, counts)
     is_named = np.isin(blocks, np.flatnonzero(is_repeated)) & (8 * counts > highest_counts[blocks])
     for block, other in zip(blocks[is_named].tolist(), others[is_named].tolist(), strict=True):
-        partners[block_ids[block]].add(block_ids[other])
+        yield block_ids[block], block_ids[other]

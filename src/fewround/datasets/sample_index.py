@@ -15,6 +15,7 @@ from fewround.protocol.samples import HASH_LIMIT, Hashes, RowSample
 # m / sqrt(N) standard errors. This rate samples 10 of the rows that move it by 0.1.
 _SAMPLED_ROWS_PER_ROOT = 100
 _MINIMUM_SAMPLED_ROWS = 2**18
+_BUCKETS_PER_ENTRY = 8
 
 
 def compute_maximum_hash(row_count: int) -> int:
@@ -26,13 +27,15 @@ def compute_maximum_hash(row_count: int) -> int:
 class BlockDigest(NamedTuple):
     digest: int
     residue_mask: int
+    has_identifier: bool
 
 
 class RepeatStatistics(NamedTuple):
     """How often the rows of an index repeat."""
 
     value_counts: NDArray[np.int64]  # at index n, the distinct hashes that have n > 1 rows
-    shared_entry_count: int  # the entries whose hash is also in another block
+    sizes: NDArray[np.int64]  # the entries of each block
+    shared_counts: NDArray[np.int64]  # those whose hash is also in another block
 
 
 @dataclass(frozen=True)
@@ -55,8 +58,11 @@ class SampleIndex:
         counts = np.frombuffer(b"".join(part.packed_counts for part in parts), np.uint8)
         sizes = np.array([len(part.packed_counts) for part in parts], np.int64)
         block_indices = np.repeat(np.arange(len(parts), dtype=np.int32), sizes)
-        order = np.argsort(hashes)
-        digests = {key: BlockDigest(s.digest, s.residue_mask) for key, s in samples.items()}
+        order = np.argsort(hashes, kind="stable")  # merges the sorted runs
+        digests = {
+            key: BlockDigest(s.digest, s.residue_mask, s.has_identifier)
+            for key, s in samples.items()
+        }
         return cls(
             maximum_hash, hashes[order], counts[order], block_indices[order], [*samples], digests
         )
@@ -84,6 +90,26 @@ class SampleIndex:
     def count_entries(self, maximum_hash: int) -> int:
         return int(self.hashes.searchsorted(np.uint64(maximum_hash), "right"))
 
+    def find_hashes(self, hashes: Hashes) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+        """Return the indices of the ascending `hashes` that occur, and their first entries."""
+        buckets = (hashes // self._bucket_width).astype(np.int64)
+        is_occupied = self.occupied_buckets[buckets >> 3] >> (buckets & 7) & 1
+        candidates = np.flatnonzero(is_occupied)
+        starts = np.minimum(self.hashes.searchsorted(hashes[candidates]), len(self.hashes) - 1)
+        is_found = self.hashes[starts] == hashes[candidates]
+        return candidates[is_found], starts[is_found]
+
+    @property
+    def _bucket_width(self) -> np.uint64:
+        return np.uint64(self.maximum_hash // (_BUCKETS_PER_ENTRY * len(self.hashes) + 1) + 1)
+
+    @cached_property
+    def occupied_buckets(self) -> NDArray[np.uint8]:
+        """A bit for each interval of hashes. It spares most searches, which miss the CPU cache."""
+        is_occupied = np.zeros(_BUCKETS_PER_ENTRY * len(self.hashes) + 1, np.bool_)
+        is_occupied[(self.hashes // self._bucket_width).view(np.int64)] = True
+        return np.packbits(is_occupied, bitorder="little")
+
     @cached_property
     def statistics(self) -> RepeatStatistics:
         is_equal = self.hashes[1:] == self.hashes[:-1]
@@ -93,7 +119,9 @@ class SampleIndex:
         repeated = np.flatnonzero(is_shared | (self.counts > 1))
         totals = np.bincount(number_values(self.hashes[repeated]), self.counts[repeated])
         value_counts = np.bincount(np.minimum(totals, 255).astype(np.int64), minlength=256)
-        return RepeatStatistics(value_counts, int(np.count_nonzero(is_shared)))
+        sizes = np.bincount(self.block_indices, minlength=len(self.block_ids))
+        shared_counts = np.bincount(self.block_indices[is_shared], minlength=len(self.block_ids))
+        return RepeatStatistics(value_counts, sizes, shared_counts)
 
 
 def number_values(hashes: Hashes) -> NDArray[np.int64]:

@@ -4,6 +4,7 @@ from typing import Annotated
 
 import numpy as np
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 HASH_LIMIT = 2**63  # row hashes are uniform below it
@@ -28,6 +29,7 @@ class RowSample(Struct, frozen=True, array_like=True, gc=False):
     packed_counts: bytes  # the rows of each hash, up to `MAXIMUM_COUNT`
     digest: Hash  # the sum of the hashes of all rows, modulo `HASH_LIMIT`
     residue_mask: Hash  # has bit `hash % 63` of some rows: a lower bound of the distinct rows
+    has_identifier: bool = False  # an integer or text column differs in all of many examined rows
 
     def __post_init__(self) -> None:
         if len(self.packed_hashes) != 8 * len(self.packed_counts):
@@ -46,7 +48,7 @@ class RowSample(Struct, frozen=True, array_like=True, gc=False):
             return self
         size = int(self.hashes.searchsorted(np.uint64(maximum_hash), "right"))
         hashes, counts = self.packed_hashes[: 8 * size], self.packed_counts[:size]
-        return RowSample(maximum_hash, hashes, counts, self.digest, self.residue_mask)
+        return replace(self, maximum_hash=maximum_hash, packed_hashes=hashes, packed_counts=counts)
 
 
 def merge_samples(samples: list[RowSample]) -> RowSample:
@@ -65,6 +67,7 @@ def merge_samples(samples: list[RowSample]) -> RowSample:
         pack_counts(counts),
         sum(sample.digest for sample in samples) % HASH_LIMIT,
         int(np.bitwise_or.reduce([sample.residue_mask for sample in samples])),
+        any(sample.has_identifier for sample in samples),
     )
 
 

@@ -27,11 +27,13 @@ from fewround.storage.reader import BlockReader, BlockUnavailableError
 from fewround.storage.scanner import Scanner
 from fewround.storage.state_files import load_state, save_state
 
-_SAMPLE_FORMAT = 1  # must change with the hash of a row
+_SAMPLE_FORMAT = 2  # must change with the hash of a row
 _RATE_MARGIN = 1.25  # a sample stays dense enough until the dataset has lost a third of its rows
 _READ_TIMEOUT_SECONDS = 120.0  # for one batch; heartbeats continue while a disk hangs
 _MAXIMUM_THREAD_COUNT = 8  # each holds all columns of one segment
-_MASKED_ROW_COUNT = 4096  # of each batch
+_EXAMINED_ROW_COUNT = 4096  # of each batch, for the residue mask and for an identifier
+_MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
+_PANDAS_INDEX_PREFIX = "__index_level_"  # a rewrite adds such a column, or renumbers it
 
 logger = structlog.get_logger()
 
@@ -126,9 +128,20 @@ def sample_batch(batch: Batch, settings: HashSettings, maximum_hash: int) -> Row
             raise _KeyColumnError(
                 f"The key column {name!r} {problem}.{hint} `dataset create --key` changes the key."
             )
+    if not settings.key_columns:
+        columns = {n: c for n, c in columns.items() if not n.startswith(_PANDAS_INDEX_PREFIX)}
     hashes = hash_rows(columns, batch.row_count, settings.salt)
     sampled, counts = np.unique(hashes[hashes <= maximum_hash], return_counts=True)
-    residues = hashes[:: -(-len(hashes) // _MASKED_ROW_COUNT)] % np.uint64(63)
+    examined = slice(None, None, -(-batch.row_count // _EXAMINED_ROW_COUNT))
+    residues = hashes[examined] % np.uint64(63)
+    has_identifier = batch.row_count >= _MINIMUM_IDENTIFIER_ROW_COUNT and any(
+        column.kind in ("integer", "string")
+        and (column.dictionary is None or len(column.dictionary) >= len(residues))
+        and np.diff(np.sort(column.values[examined])).all()
+        for column in columns.values()
+    )
     residue_mask = int(np.bitwise_or.reduce(np.uint64(1) << residues))
     digest = int(hashes.sum()) % HASH_LIMIT
-    return RowSample(maximum_hash, sampled.tobytes(), pack_counts(counts), digest, residue_mask)
+    return RowSample(
+        maximum_hash, sampled.tobytes(), pack_counts(counts), digest, residue_mask, has_identifier
+    )
