@@ -267,7 +267,7 @@ def test_value_next_to_a_constant_is_not_equal_to_it():
         ("y ~ 1", "amount is not null", "write notnull(x)"),
         ("y ~ 1", "region == b", "put it in quotes"),
         ("y ~ factor(year)", None, "Write C(x)"),
-        ("y ~ bs(year, 4)", None, "use poly()"),
+        ("y ~ ns(year, 4)", None, "use bs(), cr(), poly()"),
         ("y ~ C(year, Treatment(reference='2020'))", None, "Write it without quotes"),
     ],
 )

@@ -62,8 +62,12 @@ def read_toml_file(path: str, keys: Collection[str]) -> dict[str, Any]:
 
 def read_model_file(path: str, parsers: Mapping[str, Callable[[str], object]]) -> dict[str, Any]:
     """`parsers` has the argument type of each key's option, which also parses the key's value."""
-    model = read_toml_file(path, parsers)
+    model = read_toml_file(path, [*parsers, "terms"])
     for key, value in model.items():
+        if key == "terms":
+            used_names = re.findall(r"\w+", str(model.get("formula", "")))
+            _check_terms(path, value, parsers.keys() - used_names)
+            continue
         if parsers[key] is str and not isinstance(value, str):
             raise UsageError(f"{path}: {key} must be text in quotes, got {value!r}")
         try:
@@ -71,6 +75,17 @@ def read_model_file(path: str, parsers: Mapping[str, Callable[[str], object]]) -
         except (ArgumentTypeError, ValueError) as error:
             raise UsageError(f"{path}: {key}: {error}") from None
     return model
+
+
+def _check_terms(path: str, terms: object, option_names: Collection[str]) -> None:
+    if not isinstance(terms, dict) or not all(isinstance(text, str) for text in terms.values()):
+        raise UsageError(f'{path}: [terms] must have only lines of name = "expression"')
+    # TOML puts every line after a table's header in that table.
+    if misplaced := [name for name in terms if name in option_names]:
+        raise UsageError(
+            f"{path}: {misplaced[0]} is an option, but it is below [terms]. Move it above that"
+            " line, or give the term another name."
+        )
 
 
 def read_result_file(path: str, result_type: type[ResultType]) -> ResultType:

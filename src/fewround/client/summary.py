@@ -4,6 +4,7 @@ from fewround.client.refit_text import format_changes
 from fewround.client.text import escape_text, format_count, format_table, format_value
 from fewround.protocol.results import Coefficient, FitResult, MergedLevel
 from fewround.protocol.specification import ModelSpecification
+from fewround.protocol.spline_notes import describe_splines
 
 COEFFICIENT_COLUMNS = {
     "estimate": ("Estimate", "#.6g"),
@@ -19,6 +20,7 @@ def format_fit(fit: FitResult) -> str:
         format_model(fit.model),
         format_coefficients(fit.coefficients),
         "\n".join(map(format_merged_level, fit.merged_levels)),
+        "\n".join(map(escape_text, describe_splines(fit.design))),
         format_statistics(fit),
     ]
     if fit.manifest.refit and fit.changes:
@@ -32,9 +34,10 @@ def format_model(model: ModelSpecification) -> str:
     settings = [
         f"{key}: {getattr(model, key)}"
         for key in model.__struct_fields__
-        if getattr(model, key) != getattr(defaults, key)
+        if key != "terms" and getattr(model, key) != getattr(defaults, key)
     ]
-    return f"{escape_text(' '.join(model.formula.split()))}\n{escape_text(', '.join(settings))}"
+    lines = [" ".join(text.split()) for text in model.list_definitions()]
+    return "\n".join(map(escape_text, [*lines, ", ".join(settings)]))
 
 
 def format_coefficients(coefficients: list[Coefficient]) -> str:

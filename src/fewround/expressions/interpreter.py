@@ -8,6 +8,7 @@ from fewround.columns.operations import is_entirely_null, mark_nan_as_null
 from fewround.expressions.nodes import Expression
 from fewround.expressions.operands import store_booleans
 from fewround.expressions.operators import OPERATORS
+from fewround.expressions.splines import has_whole_pieces
 from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import Column, ColumnKind
 
@@ -36,6 +37,8 @@ def is_well_formed(expression: Expression) -> bool:
     match operator:
         case "polynomial":
             has_constants = len(constants) > 2 and all(map(_is_number, constants))
+        case "spline":
+            has_constants = has_whole_pieces(constants) and all(map(_is_number, constants))
         case "cut":
             edges = [edge for edge in constants[2::2] if edge not in ("inf", "-inf")]
             has_constants = len(constants) > 4 and len(constants) % 2 == 1

@@ -31,6 +31,7 @@ from fewround.expressions.operands import (
     index_narrow_integers,
     require_kinds,
 )
+from fewround.expressions.splines import compute_spline
 from fewround.expressions.times import (
     align_times,
     convert_to_local_times,
@@ -257,6 +258,7 @@ OPERATORS: dict[str, Operator] = {
     "greater_equal": Operator(partial(_compare, np.greater_equal), 2, (ast.GtE,)),
     **dict.fromkeys(["date", "year", "month"], Operator(_extract_date_part, 1, is_function=True)),
     "polynomial": Operator(_compute_polynomial, 1),
+    "spline": Operator(compute_spline, 1),
     "not": Operator(_negate, 1, (ast.Not, ast.Invert)),
     "and": Operator(_combine_conditions, 2, (ast.And, ast.BitAnd), handles_nulls=True),
     "or": Operator(_combine_conditions, 2, (ast.Or, ast.BitOr), handles_nulls=True),

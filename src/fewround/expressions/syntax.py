@@ -41,12 +41,13 @@ _OPERATOR_HINTS: dict[type, str] = {
 }
 _FUNCTION_HINTS = {  # functions of R and patsy
     **dict.fromkeys(["factor", "relevel"], " Write C(x) for a factor."),
-    **dict.fromkeys(["bs", "ns", "cr", "s"], " For a curve, use poly(), cut() or clip()."),
+    **dict.fromkeys(["ns", "s", "cc"], " For a curve, use bs(), cr(), poly() or cut()."),
     **dict.fromkeys(["scale", "center", "standardize"], " Numbers need no centring or scaling."),
     **dict.fromkeys(["pmin", "pmax", "min", "max"], " Write minimum(x, y) or maximum(x, y)."),
     "cbind": " Write the proportion, as I(successes / trials), and pass the trials as weights.",
     "ifelse": " Write where(condition, x, y).",
 }
+_TERM_FUNCTION_NAMES = ("C", "poly", "bs", "cr", "offset")
 STRING_OR_QUOTED_NAME = re.compile(r"""'(?:\\.|[^'\\])*'|"(?:\\.|[^"\\])*"|`([^`]*)`""")
 
 
@@ -235,9 +236,9 @@ def _translate_call(call: ast.Call) -> Expression:
         return Expression(name, tuple(translate_node(arguments[key]) for key in sorted(arguments)))
     if name in _TRANSLATORS:
         return _TRANSLATORS[name](call)
-    if name in ("C", "poly", "offset"):
+    if name in _TERM_FUNCTION_NAMES:
         raise UnsupportedSyntaxError(f"{name}() must be a whole term on the right of ~")
-    known = sorted([*_FUNCTION_NAMES, *_TRANSLATORS, "C", "poly", "offset"])
+    known = sorted([*_FUNCTION_NAMES, *_TRANSLATORS, *_TERM_FUNCTION_NAMES])
     hint = _FUNCTION_HINTS.get(name) or suggest_match(name, known)
     raise UnsupportedSyntaxError(
         f"the function {name or ast.unparse(call.func)} is not supported."

@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from fewround.errors import RefusalError, abbreviate_names
@@ -30,16 +30,21 @@ def code_terms(
     terms: Sequence[FormulaTerm],
     factors: Sequence[Factor],
     column_names: Mapping[str, Sequence[str]],
+    complete_bases: Container[str],
 ) -> tuple[list[CodedTerm], list[str]]:
-    """Return the coded terms and parameter names. `column_names` has each numeric operand's."""
+    """Return the coded terms and parameter names. `column_names` has each numeric operand's.
+
+    The columns of `complete_bases` add up to 1, so they are reduced like a factor's levels.
+    """
     factor_indices = {factor.name: index for index, factor in enumerate(factors)}
     coded_terms: list[CodedTerm] = []
     parameter_names: list[str] = []
-    for term, coding in _reduce_rank(terms, factor_indices):
+    reducible = {*factor_indices, *(name for name in column_names if name in complete_bases)}
+    for term, coding in _reduce_rank(terms, reducible):
         choices = [
             _list_indicators(factors[factor_indices[name]], is_reduced)
             if name in factor_indices
-            else list(enumerate(column_names[name]))
+            else list(enumerate(column_names[name]))[is_reduced:]
             for name, is_reduced in coding.items()
         ]
         if len(parameter_names) + math.prod(map(len, choices)) > MAXIMUM_PARAMETER_COUNT:
@@ -84,7 +89,7 @@ def _list_indicators(factor: Factor, is_reduced: bool) -> list[tuple[int, str]]:
 
 
 def _reduce_rank(
-    terms: Sequence[FormulaTerm], factor_indices: Mapping[str, int]
+    terms: Sequence[FormulaTerm], reducible: Container[str]
 ) -> Iterator[tuple[FormulaTerm, _Coding]]:
     """Yield groups of columns that span what each term adds to the earlier terms.
 
@@ -93,9 +98,9 @@ def _reduce_rank(
     spanned: set[frozenset[str]] = set()
     for term in terms:
         names = [component.name for component in term.components]
-        choices = [(name, None) if name in factor_indices else (name,) for name in names]
+        choices = [(name, None) if name in reducible else (name,) for name in names]
         subspaces = [
-            {name: name in factor_indices for name in subset if name is not None}
+            {name: name in reducible for name in subset if name is not None}
             for subset in itertools.product(*choices)
         ]
         added = [subspace for subspace in subspaces if frozenset(subspace) not in spanned]

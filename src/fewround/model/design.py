@@ -8,6 +8,7 @@ import itertools
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import Literal
 
 import numpy as np
 from msgspec import Struct
@@ -82,10 +83,31 @@ class Term(Struct, frozen=True, kw_only=True):
     A row is in exactly one cell of each term. The intercept has no factor and no variable.
     """
 
-    name: str  # the formula's term; the columns of a polynomial are terms with the same name
+    name: str  # the formula's term; the columns of a basis are terms with the same name
     factor_indices: tuple[int, ...]
     variable_index: int | None
     parameter_indices: tuple[int, ...]  # one per cell in row-major order; -1 for no parameter
+
+
+class SplineOptions(Struct, frozen=True, kw_only=True):
+    """A call of `bs` or `cr`, without its first argument."""
+
+    function: Literal["bs", "cr"]
+    degree: int
+    inner_knots: tuple[float, ...]
+    quantile_count: int  # the number of inner knots to take from the rows
+    lower_bound: float | None
+    upper_bound: float | None
+    spans_constant: bool  # the columns add up to 1
+    is_centered: bool
+    extrapolation: Literal["clip", "extend"]
+
+
+class Spline(Struct, frozen=True, kw_only=True):
+    argument: Expression
+    options: SplineOptions
+    knots: tuple[float, ...]  # ascending; the first and the last are the boundary knots
+    columns: tuple[Expression, ...]  # in the order of their knots, unless they are centred
 
 
 class Design(Struct, frozen=True, kw_only=True):
@@ -96,6 +118,7 @@ class Design(Struct, frozen=True, kw_only=True):
     parameter_names: tuple[str, ...]
     roles: Roles = Roles()
     polynomials: dict[str, tuple[Expression, ...]] = {}  # the columns of each orthogonal `poly`
+    splines: dict[str, Spline] = {}  # by operand; each argument is also a variable without a term
 
 
 @dataclass(frozen=True, slots=True)
@@ -115,10 +138,10 @@ class EncodedBatch:
     weights: Column | None
 
 
-def has_orthogonal_polynomial(design: Design, term: Term) -> bool:
-    """The unit of such a term depends on the row count, so a relativity per unit means nothing."""
+def has_basis_column(design: Design, term: Term) -> bool:
+    """A column of `poly` or of a spline has no natural unit, so it has no relativity."""
     powers = () if term.variable_index is None else design.variables[term.variable_index].powers
-    return any(power.expression.operator == "polynomial" for power in powers)
+    return any(power.expression.operator in ("polynomial", "spline") for power in powers)
 
 
 Monomial = frozenset[tuple[Expression, int]]

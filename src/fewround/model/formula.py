@@ -3,7 +3,8 @@
 import ast
 import functools
 from collections import Counter
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, replace
 from typing import Literal
 
 from fewround.errors import RefusalError
@@ -24,14 +25,17 @@ from fewround.expressions.syntax import (
 )
 from fewround.limits import MAXIMUM_FORMULA_LENGTH, MAXIMUM_PARAMETER_COUNT
 from fewround.model.consistency import check_exposure_is_not_offset, check_response_is_not_predictor
-from fewround.model.design import Input, Roles
+from fewround.model.design import Input, Roles, SplineOptions
 from fewround.model.families import get_family
+from fewround.model.spline_syntax import parse_spline
 from fewround.model.term_algebra import Operand, OperandTerm, expand_formula
 from fewround.protocol.aggregate import Label
 from fewround.protocol.specification import ModelSpecification
 
 MAXIMUM_OFFSET_COUNT = 50
 MAXIMUM_POLYNOMIAL_DEGREE = 8
+
+ComponentKind = Literal["inferred", "factor", "raw_polynomial", "polynomial", "spline", "offset"]
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -40,8 +44,9 @@ class Component:
 
     name: str
     expression: Expression
-    kind: Literal["inferred", "factor", "raw_polynomial", "polynomial", "offset"] = "inferred"
+    kind: ComponentKind = "inferred"
     degree: int = 1
+    spline: SplineOptions | None = None
     levels: tuple[Label, ...] | None = None
     reference: Label = None
     uses_exposure_reference: bool = False
@@ -79,10 +84,16 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
     if len(left) != 1 or len(left[0]) != 1:
         problem = "the left of ~ must be one response; write arithmetic inside I()"
         raise refuse_text(specification.formula, problem)
-    response = _parse_operand(left[0][0])
+    definitions = _parse_definitions(specification.terms or {})
+
+    @functools.cache
+    def parse_operand(operand: Operand) -> Component:
+        return definitions.get(operand) or _parse_operand(operand)
+
+    response = parse_operand(left[0][0])
     if response.kind != "inferred":
         raise refuse_text(response.name, "the response must be a number")
-    terms, offsets = _parse_terms(right)
+    terms, offsets = _parse_terms(right, parse_operand)
     if not terms:
         raise refuse_text(specification.formula, "it has no term; `~ 1` fits only an intercept")
     if offset := _parse_role(specification.offset):
@@ -94,7 +105,7 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
         weights=_parse_role(specification.weights),
         where=parse_where(specification.where),
     )
-    removed_columns = list_columns(*(_parse_operand(operand).expression for operand in removed))
+    removed_columns = list_columns(*(parse_operand(operand).expression for operand in removed))
     model = ParsedModel(roles, tuple(terms), tuple(removed_columns))
     check_exposure_is_not_offset(roles.exposure, roles.offset)
     check_response_is_not_predictor(
@@ -140,14 +151,28 @@ def _check_text(name: str, text: str | None) -> None:
         raise RefusalError("invalid_model", message, [name])
 
 
-def _parse_terms(operand_terms: list[OperandTerm]) -> tuple[list[FormulaTerm], list[Input]]:
+def _parse_definitions(terms: Mapping[str, str]) -> dict[Operand, Component]:
+    """Return the component that each name stands for. Names inside a definition are columns."""
+    _check_text("table of terms", "".join([*terms, *terms.values()]) or None)
+    definitions = {}
+    for name, text in terms.items():
+        _check_text(f"terms.{name}", text)
+        if not name.isidentifier() or name == "Intercept":
+            problem = "a name in `terms` has only letters, digits and _, and is not Intercept"
+            raise refuse_text(name, problem)
+        definitions[Operand(name, True)] = replace(_parse_operand(Operand(text, False)), name=name)
+    return definitions
+
+
+def _parse_terms(
+    operand_terms: list[OperandTerm], parse_operand: Callable[[Operand], Component]
+) -> tuple[list[FormulaTerm], list[Input]]:
     if len(operand_terms) > MAXIMUM_PARAMETER_COUNT:
         message = (
             f"The formula has {len(operand_terms)} terms, and a model has at most"
             f" {MAXIMUM_PARAMETER_COUNT} parameters. Remove some interactions."
         )
         raise RefusalError("limit_exceeded", message, ["formula"])
-    parse_operand = functools.cache(_parse_operand)
     terms, offsets = [], []
     for operands in operand_terms:
         name = ":".join(operand.text for operand in operands) or "Intercept"
@@ -203,6 +228,9 @@ def _parse_operand(operand: Operand) -> Component:
                 return _parse_categorical(name, node)
             case "poly":
                 return _parse_polynomial(name, node)
+            case "bs" | "cr":
+                expression, options = parse_spline(node)
+                return Component(name=name, expression=expression, kind="spline", spline=options)
             case "offset":
                 argument = bind_arguments(node, ["x"])["x"]
                 return Component(name=name, expression=translate_node(argument), kind="offset")

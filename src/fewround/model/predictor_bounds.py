@@ -1,12 +1,15 @@
 """Bounds on the linear predictor of every row, from the design alone.
 
 Each row is in exactly one cell of each term, and each variable is within its range, so the
-extremes of x'd over all rows are within the sums of the extremes of the terms.
+extremes of x'd over all rows are within the sums of the extremes of the terms. B-splines are
+not negative and add up to at most 1, so a row is a convex combination of their columns' cells:
+those columns count as one term, and the bound does not grow with the number of knots.
 """
 
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fewround.model.design import Design, Term
@@ -87,13 +90,14 @@ class PredictorBounds:
 
 
 def create_predictor_bounds(design: Design) -> PredictorBounds:
-    cells = [np.unique(np.array(term.parameter_indices, dtype=np.intp)) for term in design.terms]
+    terms, ranges = zip(*_merge_b_splines(design), strict=True)
+    cells = [np.unique(np.array(term.parameter_indices, dtype=np.intp)) for term in terms]
     sizes = [len(parameters) for parameters in cells]
     cell_terms = np.repeat(np.arange(len(cells)), sizes)
-    ranges = np.array([_get_working_range(design, term) for term in design.terms])
-    is_indicator = np.array([term.variable_index is None for term in design.terms])
+    minima, maxima = np.transpose(ranges)
+    is_indicator = np.array([term.variable_index is None for term in terms])
     constant = np.zeros(len(design.parameter_names))
-    for term, parameters in zip(design.terms, cells, strict=True):
+    for term, parameters in zip(terms, cells, strict=True):
         if term.variable_index is None and parameters[0] >= 0:
             constant[parameters] = 1.0
             break
@@ -101,11 +105,32 @@ def create_predictor_bounds(design: Design) -> PredictorBounds:
         cell_parameters=np.concatenate(cells),
         cell_terms=cell_terms,
         term_starts=np.cumsum([0, *sizes[:-1]]),
-        cell_minima=ranges[cell_terms, 0],
-        cell_maxima=ranges[cell_terms, 1],
+        cell_minima=minima[cell_terms],
+        cell_maxima=maxima[cell_terms],
         is_indicator=is_indicator[cell_terms],
         constant=constant,
     )
+
+
+def _merge_b_splines(design: Design) -> list[tuple[Term, tuple[float, float]]]:
+    """Return each term with its working range. A merged term has the cells of all its columns."""
+    bases = {
+        column: name
+        for name, spline in design.splines.items()
+        if spline.options.function == "bs" and spline.options.extrapolation == "clip"
+        for column in spline.columns
+    }
+    merged: dict[object, tuple[Term, tuple[float, float]]] = {}
+    for index, term in enumerate(design.terms):
+        variable = None if term.variable_index is None else design.variables[term.variable_index]
+        if variable and variable.expression in bases and variable.center == 0:
+            key = bases[variable.expression], term.factor_indices, variable.scale
+            earlier = merged[key][0].parameter_indices if key in merged else ()
+            term = replace(term, parameter_indices=earlier + term.parameter_indices)
+            merged[key] = term, (0.0, 1.0 / variable.scale)
+        else:
+            merged[index] = term, _get_working_range(design, term)
+    return list(merged.values())
 
 
 def _get_working_range(design: Design, term: Term) -> tuple[float, float]:

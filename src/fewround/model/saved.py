@@ -76,8 +76,13 @@ def _has_valid_expressions(design: Design) -> bool:
     expressions += [variable.expression for variable in design.variables]
     expressions += [power.expression for power in powers]
     expressions += [column for columns in design.polynomials.values() for column in columns]
+    splines = design.splines.values()
+    expressions += [column for spline in splines for column in spline.columns]
+    arguments = {variable.expression for variable in design.variables}
     return (
         roles.response is not None
+        and all(spline.argument in arguments and spline.knots for spline in splines)
+        and all(item.operator == "spline" for spline in splines for item in spline.columns)
         and all(map(is_well_formed, expressions))
         and all(variable.scale for variable in design.variables)
         and all(power.exponent > 0 for power in powers)

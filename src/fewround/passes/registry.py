@@ -12,6 +12,7 @@ from fewround.passes.levels import LevelsRequest, LevelTotalsRequest, MomentsReq
 from fewround.passes.likelihood import LikelihoodRequest
 from fewround.passes.local_fits import PilotRequest
 from fewround.passes.metrics import ColumnRangeRequest, EvaluationRequest, ScoreRangeRequest
+from fewround.passes.quantiles import DistinctValuesRequest, WindowCountsRequest
 from fewround.passes.round import RoundRequest
 from fewround.passes.score import ScoreRequest
 from fewround.passes.separation import SeparationRequest
@@ -24,6 +25,7 @@ AnyRequest = (
     ColumnRangeRequest
     | DenseSumsRequest
     | DiagnosisRequest
+    | DistinctValuesRequest
     | EvaluationRequest
     | LevelsRequest
     | LevelTotalsRequest
@@ -36,6 +38,7 @@ AnyRequest = (
     | SeparationRequest
     | SlopesRequest
     | SummaryRequest
+    | WindowCountsRequest
 )
 
 

@@ -12,7 +12,8 @@ from fewround.model.column_types import copy_column_types
 from fewround.model.consistency import create_repeated_exposure_refusal
 from fewround.model.design import Design, Factor, Input, Roles, Term
 from fewround.model.formula import Component, parse_factor, parse_model, parse_where
-from fewround.passes.levels import MomentsRequest, Probe
+from fewround.passes.levels import Probe
+from fewround.programs.bases import fit_bases, list_spline_arguments
 from fewround.programs.column_statistics import ColumnStatistics, summarize_inputs
 from fewround.programs.levels import (
     check_known_labels,
@@ -22,12 +23,10 @@ from fewround.programs.levels import (
 )
 from fewround.programs.variables import (
     VariablePlan,
-    create_orthogonal_polynomials,
     factorize_expression,
     plan_variables,
-    raise_to_power,
 )
-from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.exchange import Steps
 from fewround.protocol.results import MergedLevel
 from fewround.protocol.specification import ModelSpecification
 
@@ -43,14 +42,18 @@ class BoundDesign:
 
 
 def bind_design(
-    specification: ModelSpecification, frozen: Design | None = None, follows_data: bool = False
+    specification: ModelSpecification,
+    frozen: Design | None = None,
+    follows_data: bool = False,
+    start: Design | None = None,
 ) -> Steps[BoundDesign]:
     """Validate the selected rows and fix the state of every term, or take it from `frozen`.
 
     With `follows_data`, the levels of `frozen` change as `refit_levels.follow_levels` allows.
     The exchange "levels" always runs. "level_totals" follows for a fallback or `most_exposure`,
     "moments" for an orthogonal polynomial, and "ranges" for products and powers of numbers,
-    and for an offset beside an exposure.
+    and for an offset beside an exposure. "knots" finds the quantiles of splines that neither
+    `frozen` nor `start` has.
     """
     model = parse_model(specification)
     components = {component.name: component for component in model.list_components()}
@@ -81,15 +84,14 @@ def bind_design(
     factors, merged_levels = yield from choose_levels(
         replace(design, factors=observed), components, frozen, follows_data
     )
-    polynomials = yield from _fit_polynomials(design, numeric, statistics, frozen)
-    columns = {
-        component.name: _list_numeric_columns(component, polynomials) for component in numeric
-    }
+    design, bases = yield from fit_bases(design, numeric, statistics, frozen, start)
+    columns = {name: basis.columns for name, basis in bases.items()}
     column_names = {name: [item.name for item in items] for name, items in columns.items()}
-    coded_terms, parameter_names = code_terms(model.terms, factors, column_names)
-    design = replace(
-        design, factors=factors, parameter_names=tuple(parameter_names), polynomials=polynomials
-    )
+    complete_bases = {name for name, basis in bases.items() if basis.spans_constant}
+    coded_terms, parameter_names = code_terms(model.terms, factors, column_names, complete_bases)
+    design = replace(design, factors=factors, parameter_names=tuple(parameter_names))
+    for basis in bases.values():
+        statistics.numbers.update(basis.summaries)
     plans = plan_variables(coded_terms, columns, statistics.numbers)
     design = yield from _add_terms(design, coded_terms, plans, statistics)
     return BoundDesign(
@@ -199,47 +201,6 @@ def _check_frozen_kinds(numeric: Sequence[Component], frozen: Design | None) -> 
         raise RefusalError("invalid_value", message, names)
 
 
-def _fit_polynomials(
-    design: Design,
-    numeric: Sequence[Component],
-    statistics: ColumnStatistics,
-    frozen: Design | None,
-) -> Steps[dict[str, tuple[Expression, ...]]]:
-    known = frozen.polynomials if frozen else {}
-    polynomials = {item.name: known[item.name] for item in numeric if item.name in known}
-    components = [item for item in numeric if item.kind == "polynomial" and item.name not in known]
-    if components:
-        variables = tuple(
-            statistics.numbers[item.expression].create_variable(
-                Input(item.name, item.expression), True
-            )
-            for item in components
-        )
-        maximum_power = 2 * max(item.degree for item in components)
-        sums = yield from run_exchange(
-            "moments", MomentsRequest(replace(design, variables=variables), maximum_power)
-        )
-        for item, variable, moments in zip(components, variables, sums, strict=True):
-            polynomials[item.name] = create_orthogonal_polynomials(variable, item.degree, moments)
-    return polynomials
-
-
-def _list_numeric_columns(
-    component: Component, polynomials: dict[str, tuple[Expression, ...]]
-) -> list[Input]:
-    name = component.name
-    if component.kind == "polynomial":
-        return [
-            Input(f"{name}[{degree}]", item) for degree, item in enumerate(polynomials[name], 1)
-        ]
-    if component.kind == "raw_polynomial":
-        return [
-            Input(f"{name}[{index}]", raise_to_power(component.expression, index + 1))
-            for index in range(component.degree)
-        ]
-    return [Input(name, component.expression)]
-
-
 def _add_terms(
     design: Design,
     coded_terms: Sequence[CodedTerm],
@@ -267,6 +228,6 @@ def _add_terms(
         )
         for term, plan in zip(coded_terms, plans, strict=True)
     )
-    return replace(
-        design, variables=tuple(plan.create_variable(numbers) for plan in indices), terms=terms
-    )
+    variables = [plan.create_variable(numbers) for plan in indices]
+    variables += list_spline_arguments(design, statistics)
+    return replace(design, variables=tuple(variables), terms=terms)

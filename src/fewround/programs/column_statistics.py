@@ -23,6 +23,7 @@ class NumberSummary:
     maximum: float
     mean: float
     deviation: float
+    is_integer: bool = False
 
     def create_variable(self, item: Input, is_centered: bool) -> Variable:
         scale = self.deviation if is_centered else math.hypot(self.mean, self.deviation)
@@ -112,4 +113,5 @@ def _summarize_number(summary: ProbeSummary, row_count: int) -> NumberSummary:
     # The variance is lost to rounding if the values are far from zero or the sample is constant.
     deviation = math.sqrt(variance) if variance > 1e-12 * mean_square else spread / 4
     deviation = min(max(deviation, spread / math.sqrt(2 * row_count)), spread / 2)
-    return NumberSummary(minimum, maximum, min(max(mean, minimum), maximum), deviation)
+    mean = min(max(mean, minimum), maximum)
+    return NumberSummary(minimum, maximum, mean, deviation, "float" not in summary.kinds)

@@ -51,7 +51,8 @@ def fit_model(
     if start is not None:
         check_start(link, start)
     frozen = None if design_from is None else load_model(design_from)[0]
-    bound = yield from bind_design(specification, frozen)
+    start_design = None if start is None else load_model(start)[0]
+    bound = yield from bind_design(specification, frozen, start=start_design)
     return (yield from fit_design(bound, options, start, settings))
 
 

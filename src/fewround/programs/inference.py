@@ -5,7 +5,7 @@ import math
 import numpy as np
 from scipy.special import chdtrc
 
-from fewround.model.design import Design, has_orthogonal_polynomial
+from fewround.model.design import Design, has_basis_column
 from fewround.model.matrices import Decomposition
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import Coefficient, TermTest
@@ -19,10 +19,10 @@ def describe_coefficients(
 ) -> list[Coefficient]:
     has_relativity = design.specification.link != "identity"
     errors = np.sqrt(covariance.diagonal()).tolist()
-    polynomial_indices = {
+    basis_indices = {
         index
         for term in design.terms
-        if has_orthogonal_polynomial(design, term)
+        if has_basis_column(design, term)
         for index in term.parameter_indices
     }
     rows: list[Coefficient] = []
@@ -31,7 +31,7 @@ def describe_coefficients(
     ):
         statistic = estimate / error if error else None
         is_representable = has_relativity and estimate < _MAXIMUM_EXPONENT
-        is_representable &= len(rows) not in polynomial_indices
+        is_representable &= len(rows) not in basis_indices
         rows.append(
             Coefficient(
                 name=name,

@@ -18,6 +18,14 @@ class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_field
     weights: str | None = None
     where: str | None = None
     dispersion: Literal["pearson", "fixed"] | None = None  # "fixed" is 1; None is the family's
+    terms: dict[str, str] | None = None  # the operand that each name in `formula` stands for
+
+    def list_definitions(self) -> list[str]:
+        """Return the formula, and then a line for each named term."""
+        return [self.formula, *(f"{name} = {text}" for name, text in (self.terms or {}).items())]
+
+    def __hash__(self) -> int:
+        return hash((self.formula, self.family, self.where))  # `terms` is not hashable
 
 
 class FitOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -46,6 +46,7 @@ def find_column_range(design: Design, name: str) -> ColumnRange | None:
         inverse
         for variable in design.variables
         if list_columns(variable.expression) == [name]
+        and variable.expression.operator != "spline"  # its argument is a variable too
         and (inverse := _invert_variable(variable, name))
     ]
     if not ranges:

@@ -5,6 +5,7 @@ from dataclasses import replace
 from typing import Any
 
 from fewround.protocol.results import EvaluationResult, FitResult, Group
+from fewround.protocol.spline_notes import describe_splines
 from fewround.results.charts import (
     Series,
     create_level_chart,
@@ -59,7 +60,7 @@ def describe_terms(fit: FitResult) -> Section:
         cards.append(Card("Merged levels", Table(header, merged, 4)))
     else:
         note += " No level was merged into a fallback."
-    return Section("terms", "Terms", note, cards)
+    return Section("terms", "Terms", " ".join([note, *describe_splines(fit.design)]), cards)
 
 
 def describe_coefficients(fit: FitResult) -> Section:

@@ -54,7 +54,7 @@ def render_report(fit: FitResult, *evaluations: EvaluationResult) -> str:
         f"{response} in {manifest.dataset}",
         " · ".join(subtitle),
         describe_verdict(fit, problems),
-        [fit.model.formula],
+        fit.model.list_definitions(),
         figures,
         [
             describe_relativities(fit, model),
@@ -96,7 +96,8 @@ def render_refusal(
 
 def _list_settings(fit: FitResult) -> list[str]:
     model = msgspec.to_builtins(fit.model)
-    return [f"{key}: {value}" for key, value in model.items() if key != "formula" and value]
+    del model["formula"], model["terms"]
+    return [f"{key}: {value}" for key, value in model.items() if value]
 
 
 def _render_page(page: Page) -> str:

@@ -8,7 +8,7 @@ from typing import Any
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
-from fewround.model.design import Design, Factor, Term, Variable, has_orthogonal_polynomial
+from fewround.model.design import Design, Factor, Term, Variable, has_basis_column
 from fewround.model.saved import load_model
 from fewround.protocol.aggregate import Label
 from fewround.protocol.results import EvaluationResult, FitResult
@@ -35,7 +35,7 @@ class RatingTable:
     factor_names: tuple[str, ...]
     variable_name: str | None
     cells: list[Cell]
-    is_polynomial: bool = False  # orthogonal, so the variable has no natural unit
+    is_polynomial: bool = False  # a column of `poly` or of a spline, which has no natural unit
 
 
 def list_rating_tables(fit: FitResult) -> list[RatingTable]:
@@ -45,8 +45,8 @@ def list_rating_tables(fit: FitResult) -> list[RatingTable]:
     for term in design.terms:
         factors = [design.factors[index] for index in term.factor_indices]
         variable = None if term.variable_index is None else design.variables[term.variable_index]
-        definitions = list(_define_polynomials(variable))
-        is_polynomial = has_orthogonal_polynomial(design, term)
+        definitions = [*_define_polynomials(variable), *_define_splines(design, variable)]
+        is_polynomial = has_basis_column(design, term)
         cells = []
         unit = _choose_unit(fit, term) if variable and not is_polynomial else 1.0
         indices = itertools.product(*(range(len(factor.levels)) for factor in factors))
@@ -190,6 +190,13 @@ def _define_polynomials(variable: Variable | None) -> Iterator[str]:
             center, scale, *coefficients = power.expression.constants
             parts = [f"{value!r} * z**{k}" for k, value in enumerate(reversed(coefficients))]
             yield f"poly(x) is {' + '.join(parts)} with z = (x - {center!r}) / {scale!r}"
+
+
+def _define_splines(design: Design, variable: Variable | None) -> Iterator[str]:
+    expressions = {power.expression for power in variable.powers} if variable else set()
+    for name, spline in design.splines.items():
+        if not expressions.isdisjoint(spline.columns):
+            yield f"{name} has the knots {', '.join(map(repr, spline.knots))}"
 
 
 def _list_offset_tables(design: Design) -> list[RatingTable]:

@@ -16,10 +16,12 @@ import scipy.special  # noqa: F401  # the families import it on first use, which
 import structlog
 
 from fewround.columns.row_loops import compile_row_loops
+from fewround.expressions.splines import compile_splines
 from fewround.jit import get_cache_directory, read_cache_entry, write_cache_entry
 from fewround.kernels.compilation import compile_losses, compile_predictor, compile_sums
 from fewround.node import limit_library_threads
 from fewround.passes.histograms import compile_histograms
+from fewround.passes.quantiles import compile_quantiles
 from fewround.storage.compilation import compile_metadata_parsers, compile_page_decoders
 
 # In an order that gives two processes, or one for each step, shares of similar duration.
@@ -31,6 +33,8 @@ _STEPS = (
     compile_histograms,
     compile_predictor,
     compile_losses,
+    compile_splines,
+    compile_quantiles,
 )
 _MAXIMUM_PROCESS_COUNT = 6
 _CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}  # its idle threads spin after the import
