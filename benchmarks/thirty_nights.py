@@ -1,8 +1,9 @@
 """Run deploy/nightly.sh for thirty nights on a table that Spark writes, and check each night.
 
 Five workers hold two replicas of each file. Besides a nightly append there are late claims, a
-rolling window, compactions, and the incidents of `INCIDENTS`. Each published fit is compared with
-a pooled fit by statsmodels. The cluster is that of the `fewround` command on PATH.
+rolling window, compactions, and the incidents of `INCIDENTS`. Every night is a refit, except the
+first and that of a newly approved design, and is compared with a pooled fit by statsmodels. The
+cluster is that of the `fewround` command on PATH.
 """
 
 import argparse
@@ -106,6 +107,17 @@ def delay_delivery(site):
     site.run_script(expected_exit_code=3)
 
 
+def deliver_without_claims(site):
+    """A month arrives without its claims. It is not published, and the producer withdraws it."""
+    site.run_spark("append_rows", "2030-01", site.row_count // WINDOW_MONTH_COUNT, "Ford")
+    site.deliver_files()
+    site.run_script(expected_exit_code=3)
+    withheld = json.loads(site.result_path.with_name(f".{site.result_path.name}").read_text())
+    if not withheld["changes"]["exceeds_max_rate_change"]:
+        raise AssertionError(f"the month without claims gave {withheld['changes']}")
+    site.run_spark("drop_month", "2030-01")
+
+
 def lose_machine(site):
     site.kill_node(LOST_WORKER)
     site.workers.remove(LOST_WORKER)
@@ -153,6 +165,7 @@ INCIDENTS = {
     5: add_claim_free_level,
     8: approve_design,
     11: delay_delivery,
+    13: deliver_without_claims,
     14: lose_machine,
     16: restore_files,
     19: kill_script,
@@ -194,6 +207,11 @@ def run_nights(site, row_count):
         seconds = time.perf_counter() - started_at
         document = json.loads(site.result_path.read_text())
         drift = check_night(document, "table")
+        is_refit = "refit" in document["manifest"]
+        if is_refit == (site.night == 1 or incident is approve_design):
+            raise AssertionError(f"night {site.night} ran {'refit' if is_refit else 'fit'}")
+        if is_refit:
+            events.insert(0, f"mean rate {document['changes']['rate_change']:+.2%}")
         print(
             f"Night {site.night:2}: {site.row_count:,} rows, {len(document['manifest']['blocks'])}"
             f" blocks, {seconds:.2f} s, drift {drift:.1e} ({', '.join(events)})",

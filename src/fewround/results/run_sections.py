@@ -31,7 +31,16 @@ def describe_verdict(fit: FitResult, problems: list[str]) -> Verdict:
         f"Every coefficient is within {format_bound(diagnostics.drift_bound)} standard errors"
         f" of the fit to the pooled rows. The tolerance is {diagnostics.tolerance:g}."
     )
-    return Verdict("Complete and verified", [coverage, drift])
+    statements, changes = [coverage, drift], fit.changes
+    if manifest.refit and changes:
+        change = "is undefined" if changes.rate_change is None else f"is {changes.rate_change:+.2%}"
+        statements.append(
+            f"Refit of job {manifest.refit.job_id}. The change in the mean rate {change}."
+        )
+        if changes.exceeds_max_rate_change:
+            title = f"Verified, but beyond the rate change limit of {changes.max_rate_change:.2%}"
+            return Verdict(title, statements, True)
+    return Verdict("Complete and verified", statements)
 
 
 def format_bound(bound: float) -> str:
