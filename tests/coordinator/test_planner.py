@@ -64,4 +64,7 @@ def test_updated_plan_gives_each_row_to_one_ready_holder(seed):
                 registry.speeds[worker] = generator.uniform(0.1, 3)
         connected = filter(registry.get_liveness, locations.inventories)
         files_by_worker = {name: locations.inventories[name].files for name in connected}
-        check_plan(planner.create_plan(snapshot, locations), snapshot, files_by_worker)
+        plan = planner.create_plan(snapshot, locations)
+        check_plan(plan, snapshot, files_by_worker)
+        subset = Snapshot("claims", f"subset-{step}", snapshot.blocks[::3])
+        check_plan(plan.select_blocks(frozenset(subset.block_indices)), subset, files_by_worker)
