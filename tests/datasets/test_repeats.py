@@ -57,6 +57,22 @@ def test_unfinished_overwrite_is_found(kind):
     assert find_repeated_files([], new, 0, dropped=files) == []
 
 
+@pytest.mark.parametrize("written_count", [1, 399])
+def test_overwrite_of_many_files_is_found_at_its_start_and_its_end(written_count):
+    generator = np.random.default_rng(0)
+    files = CORRECT_DELIVERIES["adjacent_twins"](generator, 400, 300)
+    new = np.split(generator.permutation(np.concatenate(files)), 400)[:written_count]
+    assert find_repeated_files(files[written_count:], new, 0, dropped=files[:written_count])
+
+
+def test_cluster_of_files_with_common_values_is_accepted():
+    generator = np.random.default_rng(0)
+    files = CORRECT_DELIVERIES["adjacent_twins"](generator, 200, 1000)
+    for file in files[:10]:
+        file[:985] = -generator.permutation(1500)[:985]
+    assert find_repeated_files([], files, 0) == []
+
+
 def test_file_that_repeats_its_own_rows_is_found_among_distinct_rows():
     *kept, new = draw_distinct(np.random.default_rng(0), 4, 2000)
     assert find_repeated_files(kept, [np.r_[new, new]], 0) == [0]

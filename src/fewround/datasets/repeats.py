@@ -35,6 +35,7 @@ _MAXIMUM_EXPANDED_ENTRIES = 8  # of one hash in the committed index
 _COPIED_SHARE = 0.97  # of a file's rows; a rewrite may have corrected the others
 _RECURRING_SHARE = 0.75  # of all rows, if the dataset is two periods of one portfolio
 _DOUBLED_SHARE = 0.9  # of a file's distinct rows, if it has been written twice into itself
+_MINIMUM_CONTAINED_SIZE = 100  # entries; fewer can all be in one other file by chance
 _MINIMUM_REFERENCE_SIZE = 1000  # committed entries that show that rows are distinct
 
 Counts = NDArray[np.int64]
@@ -64,6 +65,24 @@ class _Matches:
         """For each new block, its values that another block has too."""
         is_shared = self.block_counts[self.value_indices] > 1
         return np.bincount(self.new.block_indices[is_shared], minlength=len(self.new.block_ids))
+
+    @cached_property
+    def entries(self) -> tuple[Counts, Counts]:
+        """The value and the block of each entry. The committed blocks follow the new ones."""
+        blocks = np.r_[self.new.block_indices, self.kept_blocks + len(self.new.block_ids)]
+        return np.r_[self.value_indices, self.kept_values], blocks.astype(np.int64)
+
+    @cached_property
+    def all_sizes(self) -> Counts:
+        """The sizes of the new and then the committed blocks, at the sampling rate of `new`."""
+        committed = self.committed
+        indices = committed.block_indices[: committed.count_entries(self.new.maximum_hash)]
+        return np.concatenate([self.sizes, np.bincount(indices, minlength=len(self.is_kept))])
+
+    def count_entries(self, is_counted: NDArray[np.bool_]) -> Counts:
+        """Return, in the order of `all_sizes`, each block's entries whose value `is_counted`."""
+        values, blocks = self.entries
+        return np.bincount(blocks[is_counted[values]], minlength=len(self.all_sizes))
 
     @property
     def sample_ratio(self) -> float:
@@ -111,6 +130,7 @@ def find_repeats(
                 shared_pairs += find_overlapping_files(blocks, committed, new)
                 if shared_pairs and not _has_identifier(digests.values()):
                     shared_pairs = _select_copies(matches, shared_pairs, is_unique)
+                pairs += _find_contained_files(matches)
             pairs += shared_pairs
     if new.block_ids and not is_unique:
         pairs += find_compactions(blocks, digests, new.block_ids)
@@ -150,12 +170,7 @@ def _select_copies(
     """Without an identifier, runs of equal rows can be the same policies in another period."""
     new, committed = matches.new, matches.committed
     sizes, shared_counts = matches.sizes, matches.shared_counts
-    kept_sizes = np.bincount(
-        committed.block_indices[: committed.count_entries(new.maximum_hash)],
-        minlength=len(committed.block_ids),
-    )
-    kept_counts = np.bincount(matches.kept_blocks, minlength=len(committed.block_ids))
-    all_sizes, all_counts = np.r_[sizes, kept_sizes], np.r_[shared_counts, kept_counts]
+    all_sizes, all_counts = matches.all_sizes, matches.count_entries(matches.block_counts > 1)
     if dropped_size := committed.statistics.sizes[~matches.is_kept].sum():
         # An unfinished overwrite shares more rows than the files that it has replaced.
         share = committed.statistics.shared_counts[~matches.is_kept].sum() / dropped_size
@@ -168,8 +183,33 @@ def _select_copies(
     if is_unique:
         return pairs
     block_ids = new.block_ids + committed.block_ids
-    copied = {block_ids[index] for index in np.flatnonzero(all_counts >= _COPIED_SHARE * all_sizes)}
+    # Rows that many other files have too are common values, unless the file has no others.
+    is_copied = 2 * matches.count_entries(matches.block_counts == 2) > all_sizes
+    is_copied = (is_copied & (all_counts >= _COPIED_SHARE * all_sizes)) | (all_counts == all_sizes)
+    copied = {block_ids[index] for index in np.flatnonzero(is_copied)}
     return [pair for pair in pairs if not copied.isdisjoint(pair)]
+
+
+def _find_contained_files(matches: _Matches) -> BlockPairs:
+    """Find a file that is spread over so many others that no overlap with one of them stands out.
+
+    An overwrite in another order leaves such a file just after its start, and just before its end.
+    """
+    sizes, counts = matches.all_sizes, matches.count_entries(matches.block_counts > 1)
+    shared_count = max(
+        counts.sum(), matches.committed.statistics.shared_counts.sum() * matches.sample_ratio
+    )
+    if 2 * shared_count > sizes.sum():  # rows recur throughout the dataset
+        return
+    is_pair = (matches.block_counts == 2) & (matches.row_counts == 2)
+    is_contained = (counts >= _COPIED_SHARE * sizes) & (2 * matches.count_entries(is_pair) > sizes)
+    is_contained &= sizes >= _MINIMUM_CONTAINED_SIZE
+    if is_contained.any():
+        values, blocks = (array[is_pair[matches.entries[0]]] for array in matches.entries)
+        pairs = blocks[np.lexsort((blocks, values))].reshape(-1, 2)  # the first block is new
+        block_ids = matches.new.block_ids + matches.committed.block_ids
+        for first, second in np.unique(pairs[is_contained[pairs].any(axis=1)], axis=0).tolist():
+            yield block_ids[first], block_ids[second]
 
 
 def _exceeds_share(shared_count: Counts, size: Counts, share: float) -> NDArray[np.bool_]:
@@ -264,12 +304,11 @@ def _list_partners(matches: _Matches, is_repeated: NDArray[np.bool_]) -> BlockPa
     """Yield the blocks that have a notable part of the rows that each repeated block shares."""
     if not is_repeated.any():
         return
-    new, block_ids = matches.new, matches.new.block_ids + matches.committed.block_ids
-    values = np.concatenate([matches.value_indices, matches.kept_values])
-    holders = np.concatenate([new.block_indices, matches.kept_blocks + len(new.block_ids)])
+    block_ids = matches.new.block_ids + matches.committed.block_ids
+    values, holders = matches.entries
     is_shared = matches.block_counts[values] > 1
     order = np.argsort(values[is_shared], kind="stable")
-    values, holders = values[is_shared][order], holders[is_shared][order].astype(np.int64)
+    values, holders = values[is_shared][order], holders[is_shared][order]
     pairs = []
     for distance in range(1, _MAXIMUM_TESTED_COPIES):
         is_pair = values[distance:] == values[:-distance]
