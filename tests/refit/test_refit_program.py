@@ -172,3 +172,27 @@ def test_new_period_with_few_claims_exceeds_the_limit():
     changes = refit_locally(previous, old, new, 0.05)["changes"]
     assert changes["exceeds_max_rate_change"]
     assert changes["rate_change"] == pytest.approx(-1 / 7, abs=0.01)
+
+
+@pytest.mark.parametrize("term", ["bs(age, df=5)", "cr(age, df=4)", "bs(age, knots=[30, 50])"])
+def test_knots_stay_when_new_rows_lie_beyond_them(term):
+    old, new = create_policies().query("age < 80"), create_policies(seed=1).query("age > 50")
+    previous = fit_claims(old, term)
+    document = refit_locally(previous, old, new)
+    expressions = [
+        [variable["expression"] for variable in side["design"]["variables"]]
+        for side in (previous, document)
+    ]
+    assert expressions[0] == expressions[1]
+    expected = Fit(previous).predict(new).sum()
+    assert document["changes"]["new_blocks"]["expected"] == pytest.approx(expected)
+    shifts = document["changes"]["shifts"]
+    assert {x["name"]: x["previous"] for x in shifts} == pytest.approx(dict(Fit(previous).params))
+
+
+def test_named_term_is_a_time_factor_by_its_column():
+    old = create_policies().eval("accident_month = 1 + policy % 2")
+    settings = {"exposure": "exposure", "terms": {"season": "C(accident_month)"}}
+    previous = fit_locally(old, "claims ~ season", **settings)
+    document = refit_locally(previous, old, old[:2000].assign(accident_month=3))
+    assert list_level_changes(document) == [(3, "added")]

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
+from fewround.expressions.nodes import list_columns
 from fewround.model.design import Design, Factor
 from fewround.model.formula import Component
 from fewround.protocol.aggregate import Label
@@ -20,7 +21,8 @@ def is_period(factor: Factor, label: Label) -> bool:
     levels = [level for level in factor.levels if level != factor.missing_label]
     if levels and all(_PERIOD.fullmatch(str(level)) for level in levels):
         return bool(_PERIOD.fullmatch(str(label)))
-    return any(word.lower() in _PERIOD_WORDS for word in _WORD.findall(factor.name))
+    names = [factor.name, factor.expression.operator, *list_columns(factor.expression)]
+    return any(word.lower() in _PERIOD_WORDS for word in _WORD.findall(" ".join(names)))
 
 
 def follow_levels(saved: Factor, observed: Factor, component: Component) -> list[Label]:
