@@ -1,9 +1,22 @@
-"""Pooled generalized linear model fits over Parquet files that stay on their workers."""
+"""Pooled generalized linear model fits over Parquet files that stay on their workers.
+
+`Client` connects to a cluster. `fit` and `evaluate` work on a data frame, without a cluster.
+Both kinds of fit are a `Fit`, which predicts, compares and writes reports.
+"""
 
 import importlib
 from typing import TYPE_CHECKING
 
-__all__ = ["Client", "ClientError", "CommitRefusedError", "Fit", "RateChangeError", "RefusalError"]
+__all__ = [
+    "Client",
+    "ClientError",
+    "CommitRefusedError",
+    "Fit",
+    "RateChangeError",
+    "RefusalError",
+    "evaluate",
+    "fit",
+]
 __version__ = "0.2.0"
 
 if TYPE_CHECKING:
@@ -11,6 +24,7 @@ if TYPE_CHECKING:
     from fewround.client.errors import ClientError, CommitRefusedError
     from fewround.client.fit import Fit, RateChangeError
     from fewround.errors import RefusalError
+    from fewround.notebook.functions import evaluate, fit
 
 _MODULES = {
     "Client": "fewround.client.client",
@@ -19,6 +33,8 @@ _MODULES = {
     "Fit": "fewround.client.fit",
     "RateChangeError": "fewround.client.fit",
     "RefusalError": "fewround.errors",
+    "evaluate": "fewround.notebook.functions",
+    "fit": "fewround.notebook.functions",
 }
 
 
@@ -27,3 +43,7 @@ def __getattr__(name: str) -> object:
     if name not in _MODULES:
         raise AttributeError(f"module 'fewround' has no attribute {name!r}")
     return getattr(importlib.import_module(_MODULES[name]), name)
+
+
+def __dir__() -> list[str]:
+    return [*__all__, "__version__"]

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 from urllib.parse import quote
 
 from fewround.client.errors import ClientError, CommitRefusedError
+from fewround.client.frames import Evaluation
 from fewround.client.settings import create_transport
 from fewround.client.submissions import (
     check_setting_names,
@@ -111,10 +112,10 @@ class Client:
         by: str | Iterable[str] = (),
         dataset: str | None = None,
         snapshot: str | None = None,
-    ) -> Document:
+    ) -> Evaluation:
         """Return the deviance, lift, Gini and actual against expected of a fit or a job id."""
         result = (self.get_fit(fit) if isinstance(fit, str) else fit).result
-        return self.run(create_evaluation(result, where, by, dataset, snapshot))
+        return Evaluation(self.run(create_evaluation(result, where, by, dataset, snapshot)))
 
     def recompute(self, fit: Fit | str) -> Document:
         """Measure the drift of a fit or a job id by a dense pass, for `Fit.verify`."""

@@ -10,6 +10,7 @@ import msgspec
 
 from fewround.client.documents import decode_result, read_document
 from fewround.client.errors import ClientError
+from fewround.client.frames import Comparison
 from fewround.client.summary import format_fit
 from fewround.files import write_atomically
 from fewround.protocol.results import EvaluationResult, FitResult, RecomputationResult, encode_json
@@ -125,11 +126,11 @@ class Fit:
         decoded = None if evaluation is None else _decode_evaluation(evaluation)
         return pd.DataFrame(list_rating_rows(self.result, decoded, per_value))
 
-    def compare(self, second: Fit) -> Document:
+    def compare(self, second: Fit) -> Comparison:
         """Return what changed from this fit to `second`, as `fewround compare --json` prints."""
         from fewround.results.comparison import compare_fits
 
-        return compare_fits(self.result, second.result)
+        return Comparison(compare_fits(self.result, second.result))
 
     def verify(self, recomputation: Document | None = None) -> list[str]:
         """Return the problems that `fewround verify` finds: none for an intact result.

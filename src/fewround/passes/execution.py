@@ -13,6 +13,13 @@ from fewround.protocol.aggregate import Aggregate, DataError, pack_result
 from fewround.protocol.exchange import Request
 from fewround.protocol.rows import MERGED_ID_PREFIX, RowSource
 
+_OVERFLOW = DataError(
+    "invalid_value",
+    "",
+    "The sums exceed the range of float64. Check the response, the offset and the numeric "
+    "columns for extreme values; an offset is on the scale of the link, such as log(exposure).",
+)
+
 
 def run_request(request: Request[Any], source: RowSource, cache: RowCache) -> Aggregate:
     """Return the result of the rows of `source`. `cache` must belong to the same rows."""
@@ -20,13 +27,17 @@ def run_request(request: Request[Any], source: RowSource, cache: RowCache) -> Ag
         # An overflow is an outcome that each pass or its caller handles, not a fault.
         with np.errstate(all="ignore"):
             if isinstance(request, ColumnRequest):
-                return _read_columns(request, source, cache, request.merges_blocks)
-            assert isinstance(request, DesignRequest)
-            return _read_encoded_rows(request, source, cache)
+                aggregate = _read_columns(request, source, cache, request.merges_blocks)
+            else:
+                assert isinstance(request, DesignRequest)
+                aggregate = _read_encoded_rows(request, source, cache)
     except RefusalError as error:
         reason = error.reason
         terms = reason.terms or [""]
         return Aggregate(errors=[DataError(reason.code, term, reason.message) for term in terms])
+    if aggregate.errors or not aggregate.is_finite():
+        return Aggregate(errors=aggregate.errors or [_OVERFLOW])
+    return aggregate
 
 
 def _read_columns(
@@ -42,7 +53,7 @@ def _read_columns(
     aggregate = pack_result(result)
     if any(error.block_id.startswith(MERGED_ID_PREFIX) for error in aggregate.errors):
         return _read_columns(request, source, cache, False)  # so that each error names its file
-    return Aggregate(errors=aggregate.errors) if aggregate.errors else aggregate
+    return aggregate
 
 
 def _read_encoded_rows(

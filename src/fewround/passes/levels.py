@@ -61,6 +61,7 @@ def resolve_roles(roles: Roles, column_names: Container[str]) -> Roles:
 class ProbeSummary:
     levels: set[Label] = field(default_factory=set)  # of a factor, with None for null
     kinds: set[Label] = field(default_factory=set)
+    category_orders: set[Label] = field(default_factory=set)  # see `Batch.category_orders`
     extremes: Range = field(default_factory=Range)  # of a number
     total: float = 0.0  # this and `square_total` are estimates
     square_total: float = 0.0
@@ -133,6 +134,9 @@ class _Validator:
             selection.evaluate_roles(plan.roles, self._family)
             for index, item in enumerate(inputs):
                 self._add_probe(selection, index, item)
+                if batch.category_orders and item.expression.operator == "column":
+                    order = batch.category_orders.get(str(item.expression.constants[0]))
+                    self._result.probes[index].category_orders.add(order)
         names = self._column_names if selection.row_count else plan.condition_names
         record_column_kinds(self._result.column_kinds, batch, names, plan.roles)
         deferred = selection.mistyped_columns.difference(plan.roles.text_columns)

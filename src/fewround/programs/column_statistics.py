@@ -1,5 +1,6 @@
 """The pooled summary of inputs: one exchange, and the checks that need every block's reply."""
 
+import json
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -42,6 +43,7 @@ class LabelSummary:
     expression: Expression
     labels: set[Label]  # None stands for null rows
     kinds: set[Label]
+    category_order: Sequence[Label] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -83,8 +85,9 @@ def summarize_inputs(
             statistics.numbers[expression] = _summarize_number(summary, selected_row_count)
             _check_spread(probe.input, statistics.numbers[expression])
         else:
+            order = json.loads(str(next(iter(summary.category_orders), None) or "[]"))
             statistics.factors[probe.input.name] = LabelSummary(
-                expression, summary.levels, summary.kinds
+                expression, summary.levels, summary.kinds, order
             )
     return statistics
 

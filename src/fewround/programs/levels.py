@@ -24,7 +24,7 @@ from fewround.protocol.results import MergedLevel
 
 
 def create_observed_factor(component: Component, summary: LabelSummary) -> Factor:
-    """Return a factor with the labels that occur: bands in order, or numbers and then text."""
+    """Return a factor with the labels that occur, in their own order or as numbers, then text."""
     labels = [label for label in summary.labels if label is not None]
     if len(labels) > MAXIMUM_LEVEL_COUNT:
         raise RefusalError("limit_exceeded", describe_level_limit(component.name), [component.name])
@@ -32,7 +32,8 @@ def create_observed_factor(component: Component, summary: LabelSummary) -> Facto
     if summary.expression.operator == "cut":
         levels = [label for label in summary.expression.constants[3::2] if label in summary.labels]
     else:
-        levels = sorted(labels, key=lambda label: (isinstance(label, str), label))
+        ranks = {label: rank for rank, label in enumerate(summary.category_order)}
+        levels = sorted(labels, key=lambda x: (ranks.get(x, len(ranks)), isinstance(x, str), x))
     if summary.kinds == {"boolean"}:
         levels = [bool(level) for level in levels]
     elif "string" not in summary.kinds and (

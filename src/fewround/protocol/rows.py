@@ -55,6 +55,8 @@ class Batch:
     columns: Mapping[str, Column]  # the requested columns that the block has
     column_names: Sequence[str]  # every column that the block has
     masks: ConditionMasks = field(default_factory=dict)  # a cache that later passes may share
+    # By column, the order of its categories as a JSON list, if the source defines one.
+    category_orders: Mapping[str, str] = field(default_factory=dict)
 
 
 class RowSource(Protocol):

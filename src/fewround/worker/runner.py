@@ -16,7 +16,7 @@ import structlog
 from fewround.passes.execution import run_request
 from fewround.passes.registry import decode_request
 from fewround.passes.row_cache import RowCache
-from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates
+from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
 from fewround.protocol.rows import Batch
@@ -31,12 +31,6 @@ _READ_TIMEOUT_SECONDS = 120.0  # for one batch; heartbeats continue while a disk
 # A job's cores stay idle this long for its next task, if only jobs of lower priority wait. A batch
 # of theirs cannot be interrupted, so it would delay every exchange. See journal/priority.md.
 _RESERVATION_SECONDS = 0.2
-_OVERFLOW = DataError(
-    "invalid_value",
-    "",
-    "The sums exceed the range of float64. Check the response, the offset and the numeric "
-    "columns for extreme values; an offset is on the scale of the link, such as log(exposure).",
-)
 
 logger = structlog.get_logger()
 
@@ -120,8 +114,6 @@ class TaskRunner:
                 self._reserved_entries.setdefault(task.token.job_id, []).extend(entries)
                 loop = asyncio.get_running_loop()
                 loop.call_later(_RESERVATION_SECONDS, self._release_entries, entries)
-        if aggregate.errors or not aggregate.is_finite():
-            aggregate = Aggregate(errors=aggregate.errors or [_OVERFLOW])
         waited_seconds = max(entry.waited_seconds for entry in entries)
         seconds = time.perf_counter() - start_time - waited_seconds
         return Contribution(task.token, task.index, row_count, seconds, aggregate)

@@ -1,0 +1,91 @@
+"""A data frame as the row sources of passes. A column is converted when a pass first reads it."""
+
+import json
+import os
+import threading
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import pandas as pd
+import pyarrow as pa
+
+from fewround.columns.construction import convert_column
+from fewround.columns.frames import convert_frame
+from fewround.columns.operations import convert_to_labels, get_values
+from fewround.passes.row_cache import RowCache
+from fewround.protocol.rows import Batch, Column
+
+BLOCK_ID = "frame"
+_BATCH_ROW_COUNT = 2**20
+_MAXIMUM_THREAD_COUNT = 8  # more would contend for the interpreter lock
+
+
+class Frame:
+    """Any frame that `convert_frame` accepts. Thread-safe."""
+
+    def __init__(self, frame: Any) -> None:
+        table = convert_frame(frame, ())
+        # Arrow and Polars columns are converted without a copy; the others only when needed.
+        self._frame = table if "" not in table.column_names else frame
+        self._tables: dict[str, pa.Table] = {}
+        self._lock = threading.Lock()
+        self.row_count: int = table.num_rows
+        self.column_names: list[str] = list(filter(None, table.column_names))
+
+    def read_column(self, name: str, start: int, row_count: int) -> Column:
+        table = self._get_table(name)
+        return convert_column(table[name].slice(start, row_count), table.field(name))
+
+    def list_category_orders(self, column_names: Collection[str]) -> dict[str, str]:
+        """Return the labels of each pandas categorical and each ordered Arrow dictionary."""
+        orders, is_pandas = {}, isinstance(self._frame, pd.DataFrame)
+        for name in column_names:
+            array = self._get_table(name)[name]
+            if pa.types.is_dictionary(array.type) and (is_pandas or array.type.ordered):
+                categories = convert_column(array.chunk(0).dictionary)
+                orders[name] = json.dumps(
+                    convert_to_labels(categories.kind, get_values(categories))
+                )
+        return orders
+
+    def divide_rows(self) -> list["FramePart"]:
+        """Return one part for each thread that is worth starting."""
+        core_count = min(len(os.sched_getaffinity(0)), _MAXIMUM_THREAD_COUNT)
+        count = max(min(self.row_count // _BATCH_ROW_COUNT, core_count), 1)
+        starts = [self.row_count * index // count for index in range(count + 1)]
+        return [FramePart(self, starts[i], starts[i + 1] - starts[i]) for i in range(count)]
+
+    def _get_table(self, name: str) -> pa.Table:
+        with self._lock:
+            if name not in self._tables:
+                self._tables[name] = convert_frame(self._frame, [name])
+            return self._tables[name]
+
+
+@dataclass(slots=True)
+class FramePart:
+    """A `RowSource` over consecutive rows."""
+
+    frame: Frame
+    start: int
+    row_count: int
+    cache: RowCache = field(default_factory=RowCache)
+    _columns: dict[tuple[str, int], Column] = field(default_factory=dict)
+
+    def iterate_batches(self, column_names: Sequence[str], merges_blocks: bool) -> Iterator[Batch]:
+        names = [name for name in column_names if name in self.frame.column_names]
+        orders = self.frame.list_category_orders(names)
+        stop = self.start + self.row_count
+        for start in range(self.start, stop, _BATCH_ROW_COUNT):
+            row_count = min(_BATCH_ROW_COUNT, stop - start)
+            for name in names:
+                if (name, start) not in self._columns:
+                    self._columns[name, start] = self.frame.read_column(name, start, row_count)
+            columns = {name: self._columns[name, start] for name in names}
+            yield Batch(
+                BLOCK_ID, start, row_count, columns, self.frame.column_names, category_orders=orders
+            )
+
+    def check_interrupt(self) -> None:
+        pass

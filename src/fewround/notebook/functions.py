@@ -1,0 +1,58 @@
+"""The functions that `fewround` exports for data frames."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+
+from fewround.client.client import encode_request
+from fewround.client.fit import Fit
+from fewround.client.frames import Evaluation
+from fewround.client.submissions import check_setting_names, create_fit_submission
+from fewround.errors import RefusalError
+from fewround.notebook.execution import run_on_frame
+from fewround.notebook.frame_rows import Frame
+from fewround.programs.fit import fit_model
+from fewround.programs.metrics import evaluate_fit
+from fewround.protocol.api import FitSubmission
+from fewround.protocol.results import convert_to_document, encode_json
+from fewround.protocol.saved_fits import extract_saved_fit
+
+_CLUSTER_OPTIONS = frozenset({"snapshot", "priority", "idempotency_key", "delay_timeout"})
+
+
+def fit(frame: Any, formula: str, **options: Any) -> Fit:
+    """Fit a model to a pandas, Polars or Arrow table in this process, without a cluster.
+
+    `options` are those of `Client.fit`, such as `family`, `exposure`, `weights` and `where`.
+    A categorical column keeps the order of its categories. A model without a finite estimate
+    raises `RefusalError`.
+
+    >>> model = fewround.fit(policies, "claims ~ C(region) + log(age)", exposure="years")
+    >>> model.summary()
+    """
+    check_setting_names(options)
+    if names := sorted(_CLUSTER_OPTIONS.intersection(options)):
+        raise TypeError(f"fit() of a frame has no setting {names[0]!r}, which needs a cluster")
+    try:
+        request = encode_request(create_fit_submission("frame", formula, **options))
+        submission = msgspec.json.decode(request, type=FitSubmission)
+    except msgspec.ValidationError as error:
+        raise RefusalError("invalid_model", str(error)) from None
+    start, design_from = submission.start, submission.design_from
+    if isinstance(start, str) or isinstance(design_from, str):
+        raise TypeError("without a cluster, start and design_from must be Fit objects, not job ids")
+    program = fit_model(submission.model, submission.options, start, design_from)
+    return Fit(encode_json(run_on_frame(program, Frame(frame))))
+
+
+def evaluate(
+    fit: Fit, frame: Any, *, where: str | None = None, by: str | Iterable[str] = ()
+) -> Evaluation:
+    """Return the deviance, lift, Gini and actual against expected of `fit` on the rows of `frame`.
+
+    The arguments and the result are those of `Client.evaluate`.
+    """
+    names = [by] if isinstance(by, str) else list(by)
+    program = evaluate_fit(extract_saved_fit(fit.result), where, names)
+    return Evaluation(convert_to_document(run_on_frame(program, Frame(frame))))
