@@ -34,7 +34,12 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 _OPTIONS: dict[str, Any] = {"error_model": "numpy", "_nrt": False}
 _COMPILER_IMPORT = re.compile(rb"^(from|import) (fewround\.jit|numba|llvmlite)\b", re.MULTILINE)
 # These import no compiler, but compiled code contains their constants or traces their functions.
-_INLINED_SOURCES = ("kernels/layout.py", "model/families.py")
+_INLINED_SOURCES = (
+    "kernels/layout.py",
+    "model/binomial_links.py",
+    "model/families.py",
+    "model/row_math.py",
+)
 _CHECKSUM_BYTES = 16
 
 

@@ -34,6 +34,10 @@ def parse_job_reference(text: str) -> "Fit | str":
         raise UsageError(f"cannot read {text}: {error.strerror}") from error
 
 
+def parse_shape(text: str) -> float | str:
+    return text if text == "auto" else parse_finite_number(text)
+
+
 # Each key has its type, its placeholder and its help. These are the fields of `ModelSpecification`.
 MODEL_OPTIONS: Options = {
     "formula": (str, "FORMULA", "such as 'claims ~ C(region) + log(age)'"),
@@ -42,14 +46,16 @@ MODEL_OPTIONS: Options = {
         "NAME",
         "poisson (default), binomial, gamma, tweedie, gaussian, negative_binomial",
     ),
-    "link": (str, "NAME", "the family's link: log, logit (binomial) or identity (gaussian)"),
+    "link": (str, "NAME", "for binomial: logit (default), probit or cloglog"),
     "power": (parse_finite_number, "NUMBER", "the Tweedie variance power, between 1 and 2"),
-    "shape": (parse_finite_number, "NUMBER", "the negative binomial shape"),
+    "shape": (parse_shape, "NUMBER|auto", "the negative binomial shape; auto estimates it"),
     "exposure": (str, "COLUMN", "enters as the offset log(COLUMN)"),
     "offset": (str, "COLUMN", "added to the linear predictor"),
     "weights": (str, "COLUMN", "variance weights"),
     "where": (str, "CONDITION", "selects rows, such as 'year >= 2020'"),
     "dispersion": (str, "pearson|fixed", "estimate the dispersion, or fix it at 1"),
+    "covariance": (str, "model|robust", "robust gives sandwich standard errors (HC0)"),
+    "cluster": (str, "COLUMN", "robust errors for rows that are dependent within COLUMN"),
 }
 MODEL_PARSERS = {key: option[0] for key, option in MODEL_OPTIONS.items()}
 JOB_OPTIONS: Options = {
@@ -62,7 +68,11 @@ JOB_OPTIONS: Options = {
     "idempotency_key": (str, "KEY", "a repeated key returns the same job"),
     "delay_timeout": (parse_finite_number, "SECONDS", "the wait for lost rows (default: 1800)"),
 }
-CHOICES: dict[str, tuple[object, ...]] = {"dispersion": ("pearson", "fixed"), "order": (0, 1, 2)}
+CHOICES: dict[str, tuple[object, ...]] = {
+    "dispersion": ("pearson", "fixed"),
+    "covariance": ("model", "robust"),
+    "order": (0, 1, 2),
+}
 
 
 def add_options(parser: ArgumentParser, options: Options) -> None:

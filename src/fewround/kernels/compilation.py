@@ -3,7 +3,7 @@
 import numpy as np
 
 from fewround.kernels.losses import compile_loss
-from fewround.kernels.predictor import compute_predictor
+from fewround.kernels.scores import add_group_scores, compute_scores
 from fewround.kernels.sums import compute_sums
 from fewround.model.design import Design, EncodedBatch, Term
 from fewround.model.families import FAMILIES
@@ -21,7 +21,8 @@ _BATCH = EncodedBatch(1, (), (), Column("float", np.ones(1)), None, None, None)
 
 
 def compile_predictor() -> None:
-    compute_predictor(_DESIGN, np.zeros(1), _BATCH)
+    scores = compute_scores(_DESIGN, np.zeros(1), _BATCH)
+    add_group_scores(_DESIGN, _BATCH, scores, np.zeros(1, np.uint32), np.zeros((2, 1)))
 
 
 def compile_sums() -> None:
@@ -30,4 +31,4 @@ def compile_sums() -> None:
 
 def compile_losses() -> None:
     for family in FAMILIES:
-        compile_loss(family.name)
+        compile_loss(family.name, family.link)

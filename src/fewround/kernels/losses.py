@@ -40,21 +40,21 @@ _SIGNATURE = types.void(types.intp, _POINTER, types.intp, types.float64, _POINTE
 
 
 @functools.cache
-def compile_loss(family_name: str) -> Any:
+def compile_loss(family_name: str, link: str) -> Any:
     """Return the callback `(mode, tile, row_count, parameter, totals)` of a family.
 
     It writes the weighted score and information of each row, and adds their sums to `totals`. The
     weights must be zero from `row_count` up to the next multiple of `TRACED_LANE_COUNT`.
     `SCORE_ONLY` only writes the score, and `CONSTANT_PREDICTOR` only adds the first three sums.
     """
-    family_index = [family.name for family in FAMILIES].index(family_name)
+    family_index = [(family.name, family.link) for family in FAMILIES].index((family_name, link))
 
     def evaluate_tile(
         mode: int, tile: Pointer, count: int, parameter: float, totals: Pointer
     ) -> None:
         _evaluate_tile(family_index, mode, tile, count, parameter, totals)
 
-    return compile_callback(evaluate_tile, family_name, _SIGNATURE)
+    return compile_callback(evaluate_tile, f"{family_name}_{link}", _SIGNATURE)
 
 
 @define_intrinsic(prefer_literal=True)

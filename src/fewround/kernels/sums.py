@@ -195,7 +195,7 @@ def _start_pass(
     step_count = count_steps(layout.plan, copy_count)
     return _Pass(
         compile_reader().address,
-        compile_loss(family.name).address,
+        compile_loss(family.name, family.link).address,
         float(family.parameter),
         np.array([] if null_intercept is None else [null_intercept], np.float64),
         compute_effects(layout, estimate),

@@ -5,7 +5,7 @@ Each value spans several registers, whose independent instructions hide each oth
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -13,7 +13,7 @@ from llvmlite import ir
 from numba.core import cgutils
 from numpy.lib.mixins import NDArrayOperatorsMixin
 
-from fewround.model.families import multiply_lazily
+from fewround.model.row_math import evaluate_polynomial, multiply_lazily
 
 TRACED_LANE_COUNT = 16
 FLOATS = ir.VectorType(ir.DoubleType(), TRACED_LANE_COUNT)
@@ -82,15 +82,6 @@ def _trace_lazy_product(factor: Traced, compute: Callable[[], Any]) -> Traced:
     return Traced(builder, builder.load(product))
 
 
-def _evaluate_polynomial(coefficients: Sequence[float], x: Traced) -> Any:
-    """Estrin's scheme: its chain of dependent instructions is logarithmic in the degree."""
-    terms: list[Any] = list(coefficients)
-    while len(terms) > 1:
-        pairs = [low + high * x for low, high in zip(terms[::2], terms[1::2], strict=False)]
-        terms, x = pairs + terms[2 * len(pairs) :], x * x
-    return terms[0]
-
-
 def _trace_exp(argument: Traced) -> Any:
     """The relative error is below 1e-15. The result is infinite above 709.4, and never zero."""
     builder = argument.builder
@@ -101,7 +92,7 @@ def _trace_exp(argument: Traced) -> Any:
     remainder = (value - exponent * _LOG2_HIGH) - exponent * _LOG2_LOW  # at most log(2) / 2
     bits = builder.shl(builder.bitcast(rounded.value, _INTEGERS), _INTEGERS(_MANTISSA_BITS))
     power = Traced(builder, builder.bitcast(bits, FLOATS))
-    return _evaluate_polynomial(_EXP_SERIES, remainder) * power
+    return evaluate_polynomial(_EXP_SERIES, remainder) * power
 
 
 def _trace_log(argument: Traced) -> Any:
@@ -115,4 +106,4 @@ def _trace_log(argument: Traced) -> Any:
     reduced = builder.sub(bits, builder.shl(builder.sub(biased, _INTEGERS(_BIAS)), shift))
     mantissa = Traced(builder, builder.bitcast(reduced, FLOATS))  # in [sqrt(1/2), sqrt(2))
     x = (mantissa - 1.0) / (mantissa + 1.0)  # log(mantissa) is 2 atanh(x)
-    return exponent * math.log(2.0) + x * _evaluate_polynomial(_LOG_SERIES, x * x)
+    return exponent * math.log(2.0) + x * evaluate_polynomial(_LOG_SERIES, x * x)

@@ -1,4 +1,4 @@
-"""The response distributions. A new family is two functions and one entry in `FAMILIES`.
+"""The response distributions. Each pair of a family and a link is one entry in `FAMILIES`.
 
 A row function takes `(response, predictor, exposure, parameter)`, where `predictor` includes the
 offset but not `log(exposure)`. It returns, for a unit weight and unit dispersion:
@@ -14,7 +14,6 @@ NumPy expressions of arithmetic, `exp`, `log`, `minimum` and `maximum`: they acc
 kernels compile the same code to vector instructions.
 """
 
-import functools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
@@ -24,13 +23,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.errors import RefusalError, suggest_match
+from fewround.model import binomial_links
+from fewround.model.links import LINKS
+from fewround.model.row_math import TINY, RowTerms, log, multiply_lazily
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.specification import ModelSpecification
 
-RowTerms = tuple[Any, Any, Any, Any, Any]
-
-# The lower limit on means and on arguments of `log`, so that 0 * log(0) is 0.
-TINY = 1e-300
 _LOGIT_LIMIT = 300.0  # beyond it the binomial loss is linear to rounding
 # An outlier's predictor can be beyond this at the estimate, on a side where the loss is linear.
 # The score and the deviance stay exact there, and the Pearson term is capped.
@@ -38,19 +36,9 @@ _LOG_MEAN_LIMIT = 600.0
 _WRIGHT_LIMIT = 600.0  # on |log| of the argument of the Tweedie series; it overflows at 709
 
 
-def log(value: Any) -> Any:
-    return np.log(np.maximum(value, TINY))
-
-
 def _log_ratio(ratio: Any, excess: Any) -> Any:
     """Return log(`ratio`), with the digits near 1 that only `excess` = `ratio` - 1 retains."""
     return log(ratio) + (np.minimum(excess, 1.0) - (np.minimum(ratio, 2.0) - 1.0))
-
-
-@functools.singledispatch
-def multiply_lazily(factor: Any, compute: Callable[[], Any]) -> Any:
-    """Return `factor * compute()`. Kernels skip `compute` for runs of rows whose factor is zero."""
-    return factor * compute()
 
 
 def evaluate_poisson(response: Any, predictor: Any, exposure: Any, _: float) -> RowTerms:
@@ -195,10 +183,13 @@ def saturate_negative_binomial(
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class Family:
-    """A distribution with its link. Every loss satisfies |f'''| <= `curvature_rate` * f''."""
+    """A distribution with its link. Its loss satisfies |f'''| <= `curvature_rate` * f''.
+
+    With a `rate_function`, that rate is only typical: a proof needs `bound_curvature_rate`.
+    """
 
     name: str
-    link: Literal["log", "logit", "identity"]
+    link: str  # a key of `LINKS`
     row_function: Callable[[Any, Any, Any, float], RowTerms]
     saturated_function: Callable[[FloatArray, Any, float, float], Any]
     domain: str  # completes "The response must be ..."
@@ -212,6 +203,8 @@ class Family:
     has_dispersion_parameter: bool = False  # the likelihood depends on the dispersion
     is_canonical: bool = False  # the observed information is the expected information
     curvature_rate: float = 1.0
+    rate_function: Callable[[float, float], float] | None = None  # of a range of predictors
+    offset_range: tuple[float, float] = (-math.inf, math.inf)  # covers offset + log(exposure)
     parameter_name: Literal["power", "shape"] | None = None
     parameter_range: tuple[float, float] = (0.0, math.inf)  # an open interval
     parameter: float = 0.0
@@ -230,16 +223,24 @@ class Family:
 
     def compute_mean(self, predictor: Any) -> Any:
         """Apply the inverse link to a predictor that includes the offset and log(exposure)."""
-        if self.link == "logit":
-            return np.exp(-np.logaddexp(0.0, -predictor))
-        return np.exp(predictor) if self.link == "log" else predictor
+        return LINKS[self.link].invert(predictor)
 
     def apply_link(self, mean: Any) -> Any:
-        if self.link == "logit":
-            return np.log(mean) - np.log1p(-mean)
-        return np.log(mean) if self.link == "log" else mean
+        return LINKS[self.link].apply(mean)
 
 
+_BINOMIAL = Family(
+    name="binomial",
+    link="logit",
+    row_function=evaluate_binomial,
+    saturated_function=saturate_binomial,
+    domain="between 0 and 1",
+    maximum=1.0,
+    lower_boundary=0.0,
+    upper_boundary=1.0,
+    has_fixed_dispersion=True,
+    is_canonical=True,
+)
 FAMILIES = (
     Family(
         name="poisson",
@@ -251,17 +252,20 @@ FAMILIES = (
         has_fixed_dispersion=True,
         is_canonical=True,
     ),
-    Family(
-        name="binomial",
-        link="logit",
-        row_function=evaluate_binomial,
-        saturated_function=saturate_binomial,
-        domain="between 0 and 1",
-        maximum=1.0,
-        lower_boundary=0.0,
-        upper_boundary=1.0,
-        has_fixed_dispersion=True,
-        is_canonical=True,
+    _BINOMIAL,
+    replace(
+        _BINOMIAL,
+        link="probit",
+        row_function=binomial_links.evaluate_probit,
+        rate_function=binomial_links.bound_probit_rate,
+        is_canonical=False,
+    ),
+    replace(
+        _BINOMIAL,
+        link="cloglog",
+        row_function=binomial_links.evaluate_cloglog,
+        rate_function=binomial_links.bound_cloglog_rate,
+        is_canonical=False,
     ),
     Family(
         name="gamma",
@@ -304,7 +308,12 @@ FAMILIES = (
         parameter_name="shape",
     ),
 )
-FAMILIES_BY_NAME = {family.name: family for family in FAMILIES}
+# A family's first entry has its default link.
+FAMILIES_BY_NAME = {
+    family.name: next(first for first in FAMILIES if first.name == family.name)
+    for family in FAMILIES
+}
+_INITIAL_SHAPE = 1.0  # stands for "auto" until a fit has replaced it
 
 
 def get_family(specification: ModelSpecification) -> Family:
@@ -321,12 +330,15 @@ def get_family(specification: ModelSpecification) -> Family:
             ["family"],
         )
     if specification.link not in (None, family.link):
-        raise RefusalError(
-            "invalid_model",
-            f"The {name} family has the {family.link} link, not {specification.link!r}."
-            " Omit the link, or choose another family.",
-            ["link"],
-        )
+        by_link = {item.link: item for item in FAMILIES if item.name == name}
+        if specification.link not in by_link:
+            raise RefusalError(
+                "invalid_model",
+                f"The {name} family has the {' or '.join(by_link)} link, not"
+                f" {specification.link!r}. Omit the link, or choose another family.",
+                ["link"],
+            )
+        family = by_link[specification.link]
     if specification.exposure is not None and family.link == "identity":
         raise RefusalError(
             "invalid_model",
@@ -340,7 +352,8 @@ def get_family(specification: ModelSpecification) -> Family:
 
 
 def _bind_parameter(family: Family, specification: ModelSpecification) -> Family:
-    for name, value in (("power", specification.power), ("shape", specification.shape)):
+    shape = _INITIAL_SHAPE if isinstance(specification.shape, str) else specification.shape
+    for name, value in (("power", specification.power), ("shape", shape)):
         if name != family.parameter_name:
             if value is not None:
                 message = f"The {family.name} family has no {name}. Omit it, or change the family."
@@ -349,11 +362,12 @@ def _bind_parameter(family: Family, specification: ModelSpecification) -> Family
         lower, upper = family.parameter_range
         if value is None or not lower < value < upper:
             limit = "finite" if math.isinf(upper) else f"less than {upper:g}"
+            alternative = ", or 'auto'" if name == "shape" else ""
             given = "none was given" if value is None else f"it is {value:g}"
             raise RefusalError(
                 "invalid_model",
                 f"The {family.name} family needs a {name} that is greater than {lower:g}"
-                f" and {limit}, but {given}.",
+                f" and {limit}{alternative}, but {given}.",
                 [name],
             )
         family = replace(family, parameter=float(value))

@@ -22,12 +22,13 @@ CHUNK_ROW_COUNT = 2**14  # with shorter NumPy calls, threads mostly wait for the
 
 TILE_ROW_COUNT = 2**11  # of one dense matrix
 
-CANONICAL_FAMILIES = ("poisson", "binomial", "gaussian")  # observed = expected information
+# With these families and links, the observed information is the expected information.
+_CANONICAL_LINKS = {"poisson": "log", "binomial": "logit", "gaussian": "identity"}
 
 # The families whose derivatives this module has, with their links.
 _LINKS = {
     **dict.fromkeys(["poisson", "gamma", "tweedie", "negative_binomial"], ("log",)),
-    "binomial": ("logit",),
+    "binomial": ("logit", "probit", "cloglog"),
     "gaussian": ("identity",),
 }
 
@@ -76,6 +77,7 @@ class DenseSums:
     score: FloatArray
     observed: FloatArray
     expected: FloatArray | None  # None if it equals `observed`
+    score_products: FloatArray | None  # Σ score² x x', for robust errors without clusters
     row_count: int = 0
     observation_count: int = 0
     deviance: float = 0.0
@@ -89,9 +91,12 @@ class DenseSumsRequest(DesignRequest[DenseSums], frozen=True):
 
     def create_result(self) -> DenseSums:
         size = len(self.estimate)
-        is_canonical = self.design.specification.family in CANONICAL_FAMILIES
+        specification = self.design.specification
+        is_canonical = specification.link == _CANONICAL_LINKS.get(specification.family)
         expected = None if is_canonical else np.zeros((size, size))
-        return DenseSums(np.zeros(size), np.zeros((size, size)), expected)
+        is_robust = specification.covariance == "robust" and specification.cluster is None
+        products = np.zeros((size, size)) if is_robust else None
+        return DenseSums(np.zeros(size), np.zeros((size, size)), expected, products)
 
     @contextmanager
     def accumulate(
@@ -110,18 +115,8 @@ class DenseSumsRequest(DesignRequest[DenseSums], frozen=True):
         self, sums: DenseSums, matrix: _DenseMatrix, batch: EncodedBatch, rows: slice
     ) -> None:
         size = len(self.estimate)
-        entries = list(self._iterate_terms(batch, rows))
-        exposure = _read_values(batch.exposure, rows, 1.0)
-        weights = _read_values(batch.weights, rows, 1.0) * (exposure > 0)
-        predictor = np.log(np.where(exposure > 0, exposure, 1.0))
-        predictor += _read_values(batch.offset, rows, 0.0)
-        estimate = np.append(self.estimate, 0.0)
-        for columns, value in entries:
-            predictor += estimate.take(columns) * value
-        response = _read_values(batch.response, rows, 0.0)
-        score, observed, expected, deviance, pearson = _evaluate_rows(
-            self.design.specification, response, predictor
-        )
+        entries, weights, terms = _evaluate_chunk(self.design, self.estimate, batch, rows)
+        score, observed, expected, deviance, pearson = terms
         sums.row_count += len(weights)
         sums.observation_count += int(np.count_nonzero(weights))
         sums.deviance += weights @ deviance
@@ -129,6 +124,8 @@ class DenseSumsRequest(DesignRequest[DenseSums], frozen=True):
         if sums.expected is not None:
             product = matrix.multiply(entries, np.sqrt(weights * expected))
             sums.expected += product[:size, :size]
+        if sums.score_products is not None:
+            sums.score_products += matrix.multiply(entries, weights * score)[:size, :size]
         # With the working residual as one more column, the same product also gives the score.
         roots = np.sqrt(weights * observed)
         residuals = np.where(roots > 0, score / observed, 0.0)
@@ -136,20 +133,50 @@ class DenseSumsRequest(DesignRequest[DenseSums], frozen=True):
         sums.observed += product[:size, :size]
         sums.score += product[:size, size + 1]
 
-    def _iterate_terms(self, batch: EncodedBatch, rows: slice) -> Iterator[Entry]:
-        for term in self.design.terms:
-            cells: Any = 0
-            for position, index in enumerate(term.factor_indices):
-                levels = _read_column(batch.factors[index], rows).astype(np.intp)
-                level_count = len(self.design.factors[index].levels)
-                cells = cells * level_count + levels if position else levels
-            columns = (np.array(term.parameter_indices) % (len(self.estimate) + 1)).take(cells)
-            if term.variable_index is None:
-                yield columns, 1.0
-            else:
-                variable = self.design.variables[term.variable_index]
-                values = _read_values(batch.variables[term.variable_index], rows, 0.0)
-                yield columns, (values - variable.center) / variable.scale
+
+def compute_dense_scores(design: Design, estimate: FloatArray, batch: EncodedBatch) -> FloatArray:
+    _, weights, terms = _evaluate_chunk(design, estimate, batch, slice(0, batch.row_count))
+    return np.asarray(weights * terms[0])
+
+
+def add_dense_group_scores(
+    design: Design, batch: EncodedBatch, scores: FloatArray, groups: Any, sums: FloatArray
+) -> None:
+    """Add each row's score times its design row to its group's column of `sums`."""
+    for columns, value in _iterate_terms(design, batch, slice(0, batch.row_count)):
+        np.add.at(sums.reshape(-1), columns * sums.shape[1] + groups, scores * value)
+
+
+def _evaluate_chunk(
+    design: Design, estimate: FloatArray, batch: EncodedBatch, rows: slice
+) -> tuple[list[Entry], FloatArray, tuple[Any, Any, Any, Any, Any]]:
+    """Return the entries of the design matrix, the weights, and the unweighted row terms."""
+    entries = list(_iterate_terms(design, batch, rows))
+    exposure = _read_values(batch.exposure, rows, 1.0)
+    weights = _read_values(batch.weights, rows, 1.0) * (exposure > 0)
+    predictor = np.log(np.where(exposure > 0, exposure, 1.0))
+    predictor += _read_values(batch.offset, rows, 0.0)
+    estimate = np.append(estimate, 0.0)
+    for columns, value in entries:
+        predictor += estimate.take(columns) * value
+    response = _read_values(batch.response, rows, 0.0)
+    return entries, weights, _evaluate_rows(design.specification, response, predictor)
+
+
+def _iterate_terms(design: Design, batch: EncodedBatch, rows: slice) -> Iterator[Entry]:
+    for term in design.terms:
+        cells: Any = 0
+        for position, index in enumerate(term.factor_indices):
+            levels = _read_column(batch.factors[index], rows).astype(np.intp)
+            level_count = len(design.factors[index].levels)
+            cells = cells * level_count + levels if position else levels
+        columns = (np.array(term.parameter_indices) % (len(design.parameter_names) + 1)).take(cells)
+        if term.variable_index is None:
+            yield columns, 1.0
+        else:
+            variable = design.variables[term.variable_index]
+            values = _read_values(batch.variables[term.variable_index], rows, 0.0)
+            yield columns, (values - variable.center) / variable.scale
 
 
 def _read_column(column: Column, rows: slice) -> Any:
@@ -169,6 +196,8 @@ def _evaluate_rows(
     """Return each row's score, observed and expected information, deviance and Pearson term."""
     if specification.family == "gaussian":
         return y - predictor, 1.0, 1.0, (y - predictor) ** 2, (y - predictor) ** 2
+    if specification.link in ("probit", "cloglog"):
+        return _evaluate_binomial_link(specification.link, y, predictor)
     if specification.family == "binomial":
         mean, complement = 1 / (1 + np.exp(-predictor)), 1 / (1 + np.exp(predictor))
         variance = mean * complement
@@ -182,6 +211,33 @@ def _evaluate_rows(
     return score, observed, expected, deviance, (y - mean) ** 2 / variance
 
 
+def _evaluate_binomial_link(
+    link: str, y: FloatArray, predictor: FloatArray
+) -> tuple[Any, Any, Any, Any, Any]:
+    """Work with the logarithms of the mean, its complement and its derivative, the density."""
+    from scipy.special import log_ndtr, xlogy
+
+    if link == "probit":
+        log_mean, log_complement = log_ndtr(predictor), log_ndtr(-predictor)
+        log_density, density_slope = -(predictor**2 + np.log(2 * np.pi)) / 2, -predictor
+    else:
+        hazard = np.exp(np.clip(predictor, -600.0, 600.0))
+        log_mean, log_complement = np.log(-np.expm1(-hazard)), -hazard
+        log_density, density_slope = np.log(hazard) - hazard, 1 - hazard
+    rise = np.exp(log_density - log_mean)
+    fall = np.exp(log_density - log_complement) if link == "probit" else -log_complement
+    score, expected = y * rise - (1 - y) * fall, np.maximum(rise * fall, 1e-300)
+    observed = y * rise * (rise - density_slope) + (1 - y) * fall * (fall + density_slope)
+    deviance = xlogy(y, y) + xlogy(1 - y, 1 - y) - y * log_mean - (1 - y) * log_complement
+    return (
+        score,
+        np.maximum(observed, 1e-15 * expected),
+        expected,
+        2 * deviance,
+        score**2 / expected,
+    )
+
+
 def _evaluate_log_link(
     specification: ModelSpecification, y: FloatArray, mean: FloatArray
 ) -> tuple[Any, Any, Any]:
@@ -193,7 +249,7 @@ def _evaluate_log_link(
         saturated = y ** (2 - power) / ((1 - power) * (2 - power))
         fitted = mean / variance * (y / (1 - power) - mean / (2 - power))
         return variance, power, 2 * (saturated - fitted)
-    if (shape := specification.shape) is not None:
+    if isinstance(shape := specification.shape, int | float):
         excess = (y - mean) / (mean + shape)  # the ratio of the shifted values, minus 1
         log_ratio = np.where(excess > -0.5, np.log1p(excess), np.log((y + shape) / (mean + shape)))
         deviance = 2 * (_weigh_log_ratio(y, mean) - (y + shape) * log_ratio)

@@ -6,6 +6,7 @@ import msgspec
 import xxhash
 
 import fewround
+from fewround.passes.cluster_sketch import SketchProductRequest, SketchRequest
 from fewround.passes.dense_sums import DenseSumsRequest
 from fewround.passes.diagnosis import DiagnosisRequest
 from fewround.passes.levels import LevelsRequest, LevelTotalsRequest, MomentsRequest
@@ -15,7 +16,9 @@ from fewround.passes.metrics import ColumnRangeRequest, EvaluationRequest, Score
 from fewround.passes.quantiles import DistinctValuesRequest, WindowCountsRequest
 from fewround.passes.round import RoundRequest
 from fewround.passes.score import ScoreRequest
+from fewround.passes.score_products import ScoreProductsRequest
 from fewround.passes.separation import SeparationRequest
+from fewround.passes.shape import ShapeRequest
 from fewround.passes.slopes import SlopesRequest
 from fewround.passes.summary import SummaryRequest
 from fewround.protocol.codec import create_decoder
@@ -33,8 +36,12 @@ AnyRequest = (
     | MomentsRequest
     | PilotRequest
     | RoundRequest
+    | ScoreProductsRequest
     | ScoreRangeRequest
     | ScoreRequest
+    | ShapeRequest
+    | SketchProductRequest
+    | SketchRequest
     | SeparationRequest
     | SlopesRequest
     | SummaryRequest

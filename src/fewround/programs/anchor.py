@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.model.links import LINKS
 from fewround.model.matrices import Decomposition
 from fewround.programs.context import FitContext
 from fewround.protocol.aggregate import FloatArray
@@ -26,7 +27,7 @@ def compute_anchor(context: FitContext) -> FloatArray:
     if not bounds.has_constant:
         return np.zeros(len(bounds.constant))
     mean, column_weights = _compute_mean(context), summary.gram @ bounds.constant
-    slope = mean * (1 - mean) if context.family.link == "logit" else mean
+    slope = LINKS[context.family.link].compute_slope(mean)
     targets = (summary.response_sums - mean * column_weights) / slope
     cell_weights = np.maximum(bounds.sum_cells(column_weights), 0.0)
     effects = bounds.center_cells(_compute_cell_effects(context, cell_weights), cell_weights)

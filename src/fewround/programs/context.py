@@ -11,6 +11,7 @@ from fewround.model.families import Family, get_family
 from fewround.model.matrices import Decomposition
 from fewround.model.predictor_bounds import PredictorBounds, create_predictor_bounds
 from fewround.passes.sampling import Sampling
+from fewround.programs.curvature import bind_offset_range
 from fewround.programs.diagnosis import diagnose_design
 from fewround.programs.summary import Summary, summarize_rows
 from fewround.protocol.aggregate import Aggregate, FloatArray
@@ -73,7 +74,7 @@ def create_fit_context(
         sampling = structs.replace(sampling, interval=1)
         summary = yield from summarize_rows(design, sampling)
     decompositions = [Decomposition(gram) for gram in summary.side_grams]
-    family = get_family(design.specification)
+    family = yield from bind_offset_range(design, get_family(design.specification))
     has_singular_gram = not all(
         decomposition.is_well_conditioned for decomposition in decompositions
     )

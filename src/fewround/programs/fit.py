@@ -25,6 +25,13 @@ from fewround.programs.sampling_interval import (
     revise_interval,
     should_sample_hessian,
 )
+from fewround.programs.sandwich import (
+    adjust_term_tests,
+    check_cluster_column,
+    compute_covariance,
+    resolve_covariance,
+)
+from fewround.programs.shape import estimate_shape
 from fewround.programs.start import check_start, convert_start
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Program, Steps
@@ -47,7 +54,7 @@ def fit_model(
 ) -> Program:
     """Fit a model. `start` and `design_from` are the results of earlier fits."""
     link = get_family(specification).link
-    specification = structs.replace(specification, link=link)
+    specification = resolve_covariance(structs.replace(specification, link=link))
     if start is not None:
         check_start(link, start)
     frozen = None if design_from is None else load_model(design_from)[0]
@@ -68,7 +75,8 @@ def fit_design(
         # The pairs of a requested order are used unless they are biased.
         settings = structs.replace(settings, order=options.order, negligible_anchor_bias=0.0)
     sampling = choose_sampling(settings, bound.selected_row_count)
-    context = yield from create_fit_context(bound.design, sampling)
+    design = yield from check_cluster_column(bound.design)
+    context = yield from create_fit_context(design, sampling)
     if start is None:
         estimate, pilot = yield from find_pilot(context, settings, options.tolerance)
     else:
@@ -78,15 +86,25 @@ def fit_design(
     hessian_sampling = None
     if pilot.get("is_first_hessian_sampled"):
         hessian_sampling = structs.replace(context.sampling, interval=pilot["sampling_interval"])
-    convergence = yield from run_rounds(context, estimate, options.tolerance, hessian_sampling)
-    figures = yield from assess_fit(context, convergence.solution)
+    shape_estimate = None
+    if specification.shape == "auto":
+        convergence, shape_estimate = yield from estimate_shape(
+            context, estimate, options.tolerance
+        )
+    else:
+        convergence = yield from run_rounds(context, estimate, options.tolerance, hessian_sampling)
     context, solution = convergence.context, convergence.solution
+    figures = yield from assess_fit(context, solution)
+    covariance = yield from compute_covariance(context, solution)
     coefficients = context.transform @ solution.estimate
     aic, bic = compute_information_criteria(
-        figures.log_likelihood, len(coefficients), context.summary.informative_row_count
+        figures.log_likelihood,
+        len(coefficients) + bool(shape_estimate),
+        context.summary.informative_row_count,
     )
+    tests = compute_term_tests(context.design, coefficients, covariance.matrix)
     return FitResult(
-        model=specification,
+        model=context.design.specification,
         row_count=bound.selected_row_count,
         deviance=solution.deviance,
         null_deviance=convergence.null_deviance,
@@ -100,9 +118,11 @@ def fit_design(
         aic=aic,
         bic=bic,
         residual_degrees_of_freedom=context.residual_degrees_of_freedom,
-        coefficients=describe_coefficients(context.design, coefficients, solution.covariance),
-        term_tests=compute_term_tests(context.design, coefficients, solution.covariance),
-        covariance=solution.covariance.tolist(),
+        coefficients=describe_coefficients(context.design, coefficients, covariance.matrix),
+        term_tests=adjust_term_tests(context.design, covariance, tests),
+        covariance=covariance.matrix.tolist(),
+        sketch_error=covariance.sketch_error,
+        shape_estimate=shape_estimate,
         merged_levels=bound.merged_levels,
         design=msgspec.to_builtins(context.design),
         manifest=create_manifest(

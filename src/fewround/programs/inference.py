@@ -17,7 +17,7 @@ _MAXIMUM_EXPONENT = 709.0
 def describe_coefficients(
     design: Design, coefficients: FloatArray, covariance: FloatArray
 ) -> list[Coefficient]:
-    has_relativity = design.specification.link != "identity"
+    has_relativity = design.specification.link not in ("identity", "probit")
     errors = np.sqrt(covariance.diagonal()).tolist()
     basis_indices = {
         index

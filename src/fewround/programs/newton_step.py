@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 from fewround.model.matrices import Decomposition
 from fewround.programs.accuracy import Solution, assess_step
-from fewround.programs.certificate import certify_step
 from fewround.programs.context import FitContext
+from fewround.programs.curvature import certify_within_range
 from fewround.programs.round_sums import RoundSums
 from fewround.protocol.aggregate import FloatArray
 
@@ -35,8 +35,8 @@ def compute_newton_step(context: FitContext, sums: RoundSums) -> NewtonStep:
     """Minimize the quadratic model of the deviance, and bound the errors of the result."""
     family, decomposition = context.family, Decomposition(sums.hessian)
     step = decomposition.solve(sums.gradient)
-    certificate = certify_step(
-        context.bounds, family.curvature_rate, sums.hessian, decomposition.inverse_root, step
+    certificate = certify_within_range(
+        family, context.bounds, sums.estimate, sums.hessian, decomposition.inverse_root, step
     )
     if certificate is None or not decomposition.is_well_conditioned:
         return NewtonStep(context, sums, decomposition, step, None)

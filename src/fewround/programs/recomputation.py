@@ -8,9 +8,10 @@ from fewround.errors import RefusalError
 from fewround.model.design import get_coefficient_transform
 from fewround.model.families import get_family
 from fewround.model.saved import convert_to_working, load_model
-from fewround.passes.dense_sums import DenseSumsRequest, check_family_is_supported
+from fewround.passes.dense_sums import DenseSums, DenseSumsRequest, check_family_is_supported
+from fewround.programs.cluster_sketch import Covariance, sketch_covariance
 from fewround.protocol.aggregate import FloatArray
-from fewround.protocol.exchange import Program, run_exchange
+from fewround.protocol.exchange import Program, Steps, run_exchange
 from fewround.protocol.results import (
     Manifest,
     RecomputationResult,
@@ -45,19 +46,33 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
         if not REFINED_STEP_RANGE[0] < np.max(np.abs(step) / errors) < REFINED_STEP_RANGE[1]:
             break
     drifts = np.abs(reported - estimate) / errors
-    columns = (design.parameter_names, estimate.tolist(), errors.tolist(), drifts.tolist())
+    sandwich = yield from _recompute_sandwich(request, sums, transform @ covariance)
+    chosen = errors if sandwich is None else np.sqrt(np.maximum(sandwich.matrix.diagonal(), 1e-300))
+    columns = (design.parameter_names, estimate.tolist(), chosen.tolist(), drifts.tolist())
     return RecomputationResult(
         row_count=sums.row_count,
         drift=float(drifts.max()),
         deviance=sums.deviance - float(working_step @ sums.score),
         dispersion=dispersion,
         pearson_chi2=sums.pearson,
+        model_standard_errors=None if sandwich is None else errors.tolist(),
+        sketch_error=sandwich.sketch_error if sandwich else None,
         coefficients=[
             RecomputedCoefficient(name=name, estimate=value, standard_error=error, drift=drift)
             for name, value, error, drift in zip(*columns, strict=True)
         ],
         manifest=create_manifest(Manifest),
     )
+
+
+def _recompute_sandwich(
+    request: DenseSumsRequest, sums: DenseSums, inverse: FloatArray
+) -> Steps[Covariance | None]:
+    if request.design.specification.cluster is not None:
+        arguments = (request.design, request.estimate, inverse, sums.observation_count)
+        return (yield from sketch_covariance(*arguments, is_dense=True))
+    products = sums.score_products
+    return None if products is None else Covariance(inverse @ products @ inverse.T)
 
 
 def _invert_information(information: FloatArray) -> FloatArray:

@@ -70,7 +70,9 @@ def _get_shift_model(family: Family, mean: float) -> tuple[float, float]:
     power = get_variance_power(family)
     if power is not None:
         return power - 1, math.inf
-    return mean if family.link == "logit" else mean / (mean + family.parameter), 0.5
+    if family.link == "probit":  # its loss is nearly quadratic
+        return 0.5, 0.0
+    return mean if family.name == "binomial" else mean / (mean + family.parameter), 0.5
 
 
 def _compute_cell_means(

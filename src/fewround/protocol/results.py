@@ -180,6 +180,13 @@ class RefitChanges(Record, kw_only=True):
     exceeds_max_rate_change: bool
 
 
+class ShapeEstimate(Record, kw_only=True):
+    """Of a `model.shape` that is the maximum likelihood estimate. Both hold the means fixed."""
+
+    standard_error: float
+    estimated_drift: float  # the next Newton step, in standard errors; an estimate, not a bound
+
+
 class FitResult(Result, kw_only=True, tag="fit"):
     model: ModelSpecification
     row_count: Count
@@ -203,6 +210,9 @@ class FitResult(Result, kw_only=True, tag="fit"):
     actual_over_expected: float | None = None
     likelihood_dispersion: float | None = None
     log_likelihood_error: float | None = None
+    # With clusters: the largest relative standard deviation of a standard error.
+    sketch_error: float | None = None
+    shape_estimate: ShapeEstimate | None = None
 
     @property
     def pearson_dispersion(self) -> float | None:
@@ -279,6 +289,8 @@ class RecomputationResult(Result, kw_only=True, tag="recompute"):
     deviance: float
     dispersion: float
     coefficients: list[RecomputedCoefficient]
+    model_standard_errors: list[float] | None = None  # the unit of drift, if errors are robust
+    sketch_error: float | None = None
     pearson_chi2: float | None = None
 
 

@@ -2,7 +2,7 @@
 
 from typing import Annotated, Any
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 from fewround.protocol.datasets import DatasetName
 from fewround.protocol.results import FitResult, Label, Record
@@ -36,7 +36,7 @@ def extract_saved_fit(fit: FitResult) -> SavedFit:
         dataset=manifest.dataset,
         snapshot=manifest.snapshot,
         options=FitOptions(tolerance=manifest.diagnostics.tolerance),
-        model=fit.model,
+        model=structs.replace(fit.model, shape="auto") if fit.shape_estimate else fit.model,
         design=fit.design,
         coefficients=[SavedCoefficient(entry.name, entry.estimate) for entry in fit.coefficients],
         approved_levels=manifest.refit.approved_levels if manifest.refit else {},

@@ -12,7 +12,8 @@ class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_field
     family: str = "poisson"
     link: str | None = None  # None selects the family's link
     power: float | None = None  # Tweedie
-    shape: float | None = None  # negative binomial: variance = mean + mean**2 / shape
+    # Negative binomial: variance = mean + mean**2 / shape. A result has the estimate for "auto".
+    shape: float | Literal["auto"] | None = None
     exposure: str | None = None
     offset: str | None = None
     weights: str | None = None
@@ -26,6 +27,9 @@ class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     def __hash__(self) -> int:
         return hash((self.formula, self.family, self.where))  # `terms` is not hashable
+
+    covariance: Literal["model", "robust"] | None = None  # None is "robust" only with a cluster
+    cluster: str | None = None  # the column whose values group dependent rows
 
 
 class FitOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

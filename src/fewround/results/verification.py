@@ -14,6 +14,9 @@ from fewround.results.rating_tables import exponentiate
 DRIFT_MEASUREMENT_ERROR = 0.02  # relative: the second-order term of the dense pass's last step
 EXACT_FIT_TOLERANCE = 1e-9  # relative to the largest coefficient
 STANDARD_ERROR_TOLERANCE = 0.01  # relative
+_SKETCH_DEVIATION_COUNT = 5.0  # by which the standard errors of two sketches may differ
+# The robust error of a level with one row is 0 at the pooled fit, so it has no relative error.
+_NEGLIGIBLE_ERROR = 0.1  # in model-based standard errors
 DEVIANCE_RELATIVE_TOLERANCE = 1e-5
 DEVIANCE_ABSOLUTE_TOLERANCE = 0.02
 
@@ -37,10 +40,14 @@ def measure_differences(fit: FitResult, recomputation: RecomputationResult) -> d
     """Return the drift, the standard errors' largest relative error and the deviance's error."""
     pairs = list(zip(fit.coefficients, recomputation.coefficients, strict=True))
     scale = _get_error_scale(fit, recomputation)
+    units = recomputation.model_standard_errors or [b.standard_error for _, b in pairs]
+    rows = [(a, b, unit) for (a, b), unit in zip(pairs, units, strict=True)]
     return {
-        "drift": max(abs(a.estimate - b.estimate) / b.standard_error for a, b in pairs) / scale,
+        "drift": max(abs(a.estimate - b.estimate) / unit for a, b, unit in rows) / scale,
         "standard_error": max(
-            abs(a.standard_error / (scale * b.standard_error) - 1) for a, b in pairs
+            abs(a.standard_error / scale - b.standard_error)
+            / max(b.standard_error, _NEGLIGIBLE_ERROR * unit)
+            for a, b, unit in rows
         ),
         "deviance": abs(fit.deviance - recomputation.deviance),
     }
@@ -186,7 +193,9 @@ def _check_recomputation(fit: FitResult, recomputation: RecomputationResult) -> 
             f"{name} is {differences['drift']:.3g} standard errors from the pooled fit, beyond the"
             f" certified bound {bound:.3g}."
         )
-    if not differences["standard_error"] <= STANDARD_ERROR_TOLERANCE:
+    sketch_error = math.hypot(fit.sketch_error or 0.0, recomputation.sketch_error or 0.0)
+    error_limit = STANDARD_ERROR_TOLERANCE + _SKETCH_DEVIATION_COUNT * sketch_error
+    if not differences["standard_error"] <= error_limit:
         yield f"A standard error is {differences['standard_error']:.1%} from the pooled one."
     deviance = recomputation.deviance
     limit = DEVIANCE_RELATIVE_TOLERANCE * abs(deviance) + DEVIANCE_ABSOLUTE_TOLERANCE

@@ -1,0 +1,87 @@
+"""The maximum likelihood shape of a negative binomial, alternating with rounds at a fixed shape.
+
+The likelihood is not concave in the shape, so its distance from the maximum is a Newton estimate.
+The coefficients are certified at the reported shape.
+"""
+
+import math
+from dataclasses import replace
+
+from msgspec import structs
+
+from fewround.errors import RefusalError
+from fewround.model.families import get_family
+from fewround.passes.shape import ShapeRequest
+from fewround.programs.context import FitContext
+from fewround.programs.rounds import Convergence, RoundOutcome, run_rounds
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.results import ShapeEstimate
+
+_ALTERNATION_LIMIT = 20
+_STEP_COUNT_LIMIT = 60
+_STEP_LIMIT = 2.0  # of the logarithm of the shape
+# Relative to a mean response of at least 1. Beyond it, the variance is Poisson's within 0.01%.
+_MAXIMUM_SHAPE = 1e4
+
+
+def estimate_shape(
+    context: FitContext, estimate: FloatArray, tolerance: float
+) -> Steps[tuple[Convergence, ShapeEstimate]]:
+    """Iterate from `estimate` and the shape of `context`. The result's design has the shape."""
+    rounds: list[RoundOutcome] = []
+    convergence = None
+    for _ in range(_ALTERNATION_LIMIT):
+        shape = context.family.parameter
+        # The estimate of a pilot is too far from the solution for a precise shape to be of use.
+        step_tolerance = tolerance if convergence else max(tolerance, 0.5)
+        context, result = yield from _maximize_likelihood(context, estimate, step_tolerance)
+        if convergence is not None and context.family.parameter == shape:
+            if result is None:
+                message = (
+                    "The responses vary no more than Poisson counts, so the likelihood has no"
+                    " maximum at a finite shape. Use the poisson family."
+                )
+                raise RefusalError("not_converged", message, ["shape"])
+            return replace(convergence, context=context, rounds=rounds), result
+        convergence = yield from run_rounds(context, estimate, tolerance)
+        context, estimate = convergence.context, convergence.solution.estimate
+        rounds += convergence.rounds
+    raise _create_refusal(context.family.parameter)
+
+
+def _maximize_likelihood(
+    context: FitContext, estimate: FloatArray, tolerance: float
+) -> Steps[tuple[FitContext, ShapeEstimate | None]]:
+    """Take Newton steps in log(shape) at fixed means. None means that the shape is at its limit."""
+    shape, limit = context.family.parameter, _MAXIMUM_SHAPE * max(context.mean_response, 1.0)
+    lower, upper = 0.0, math.inf  # the slope is positive at `lower` and negative at `upper`
+    for _ in range(_STEP_COUNT_LIMIT):
+        specification = structs.replace(context.design.specification, shape=shape)
+        design = structs.replace(context.design, specification=specification)
+        sums = yield from run_exchange("shape", ShapeRequest(design, estimate))
+        summary = replace(context.summary, saturated_log_likelihood=sums.saturated_log_likelihood)
+        context = replace(context, design=design, family=get_family(specification), summary=summary)
+        slope = shape * sums.slope
+        information = -(shape * shape * sums.curvature + slope)
+        if shape >= limit and slope > 0:
+            return context, None
+        step = math.copysign(_STEP_LIMIT, slope)
+        # The likelihood is nearly quadratic in 1 / shape, in which this is the information.
+        reciprocal_information = information - slope
+        if reciprocal_information > 0 and slope < reciprocal_information:
+            step = max(-math.log1p(-slope / reciprocal_information), -_STEP_LIMIT)
+            step = min(step, _STEP_LIMIT)
+            drift = abs(step) * math.sqrt(reciprocal_information)
+            if drift <= tolerance and abs(step) <= tolerance and sums.curvature < 0:
+                error = 1 / math.sqrt(-sums.curvature)
+                return context, ShapeEstimate(standard_error=error, estimated_drift=drift)
+        lower, upper = (shape, upper) if slope > 0 else (lower, shape)
+        shape *= math.exp(step)
+        shape = min(shape if lower < shape < upper else math.sqrt(lower * upper), limit)
+    raise _create_refusal(shape)
+
+
+def _create_refusal(shape: float) -> RefusalError:
+    message = f"The shape did not converge, and was last {shape:.6g}. Give the shape as a number."
+    return RefusalError("not_converged", message, ["shape"])

@@ -1,0 +1,166 @@
+"""Robust and clustered errors agree with R's sandwich 3.0.2, however the rows are split.
+
+The figures are the roots of the diagonals of `sandwich(m)` and of
+`vcovCL(m, cluster = policy, type = "HC0", cadjust = FALSE)`, for `glm` on `create_panel`.
+"""
+
+import msgspec
+import numpy as np
+import pytest
+
+from fewround.errors import RefusalError
+from fewround.model import sketch
+from fewround.passes.cluster_sketch import SketchRequest
+from fewround.protocol.aggregate import unpack_result
+from fewround.protocol.results import FitResult, RecomputationResult
+from fewround.results.verification import measure_differences
+from tests.support.panels import create_panel, fit_panel, get_column, recompute_panel, split_panel
+from tests.support.rows import compute_reply, create_source
+
+BINOMIAL = {"response": "has_claim", "family": "binomial", "exposure": "exposure"}
+CASES = {
+    "poisson": (
+        {"exposure": "exposure"},
+        [0.0312816588, 0.024117918, 0.0255784484, 0.000492040762],
+        [0.0566336594, 0.0432097746, 0.0446111606, 0.000887784176],
+    ),
+    "gamma": (
+        {"response": "cost", "family": "gamma", "weights": "weight"},
+        [0.0279460727, 0.021695512, 0.0219730773, 0.000430748392],
+        [0.0497399982, 0.0388333044, 0.0387196273, 0.000760634049],
+    ),
+    "gaussian": (
+        {"response": "cost", "family": "gaussian", "weights": "weight"},
+        [0.0779870212, 0.0614148384, 0.0490944013, 0.00118201817],
+        [0.139440512, 0.110681367, 0.086381733, 0.00210961647],
+    ),
+    "probit": (
+        BINOMIAL | {"link": "probit", "weights": "weight"},
+        [0.026734517, 0.0211321813, 0.0213717276, 0.000418895672],
+        [0.0407749357, 0.0322108574, 0.0320446212, 0.000637218281],
+    ),
+}
+LARGE_ERRORS = [0.0160037663, 0.0125963395, 0.0127741332, 0.000253042623]  # of 60,000 policies
+PANEL = create_panel()
+CLUSTERED = {"exposure": "exposure", "cluster": "policy", "tolerance": 1e-5}
+
+
+@pytest.mark.parametrize("by", ["month", "claims", "area"])
+@pytest.mark.parametrize("name", CASES)
+def test_robust_errors_agree_with_r(name, by):
+    settings, expected, _ = CASES[name]
+    fit = fit_panel(split_panel(PANEL, by), covariance="robust", **settings)
+    np.testing.assert_allclose(get_column(fit), expected, rtol=2e-3)
+    age = fit["coefficients"][-1]
+    assert fit["term_tests"][-1]["statistic"] == pytest.approx(age["statistic"] ** 2)
+    assert "sketch_error" not in fit
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_clustered_errors_of_one_small_worker_are_exact(name):
+    settings, _, expected = CASES[name]
+    fit = fit_panel(split_panel(PANEL, fractions=()), cluster="policy", **settings)
+    np.testing.assert_allclose(get_column(fit), expected, rtol=2e-3)
+    assert fit["sketch_error"] < 1e-6
+    assert fit["model"]["covariance"] == "robust"
+
+
+@pytest.mark.parametrize("fractions", [(0.3, 0.6), (0.0001, 0.001, 0.01, 0.5)])
+@pytest.mark.parametrize("by", ["month", "claims", "policy"])
+def test_small_workers_give_errors_within_the_stated_deviation(by, fractions):
+    fit = fit_panel(split_panel(PANEL, by, fractions), **CLUSTERED)
+    assert 0 < fit["sketch_error"] < 0.06
+    np.testing.assert_allclose(get_column(fit), CASES["poisson"][2], rtol=3 * fit["sketch_error"])
+
+
+def test_stated_deviation_is_that_of_repeated_sketches():
+    errors, deviations = [], []
+    for index in range(40):  # new names give the same clusters new buckets
+        frame = PANEL.assign(policy=PANEL.policy + 10_000 * index)
+        fit = fit_panel(split_panel(frame), **CLUSTERED)
+        errors.append(get_column(fit) / CASES["poisson"][2] - 1)
+        deviations.append(fit["sketch_error"])
+    assert 0.6 < np.std(errors) / np.mean(deviations) < 1.25
+    assert abs(np.mean(errors)) < np.mean(deviations) / 3
+
+
+def test_large_data_has_one_answer_for_any_split_with_at_most_one_small_worker():
+    frame = create_panel(200_000)  # half of its rows fill every fine bucket
+    splits = [("policy", ()), ("month", (0.5,)), ("claims", (0.0001, 0.5)), ("age", (0.01,))]
+    first, *others = (fit_panel(split_panel(frame, *split), **CLUSTERED) for split in splits)
+    assert first["sketch_error"] == pytest.approx(0.011, abs=0.001)
+    for other in others:
+        np.testing.assert_allclose(get_column(other), get_column(first), rtol=5e-5)
+
+
+@pytest.mark.parametrize("large_row_count", [1, 2**30])
+def test_sketches_of_large_data_agree_with_r(monkeypatch, large_row_count):
+    monkeypatch.setattr(sketch, "_LARGE_ROW_COUNT", large_row_count)
+    fit = fit_panel(split_panel(create_panel(60_000), "month", (0.001, 0.005, 0.5)), **CLUSTERED)
+    assert fit["sketch_error"] < 0.02
+    np.testing.assert_allclose(get_column(fit), LARGE_ERRORS, rtol=3 * fit["sketch_error"])
+
+
+@pytest.mark.parametrize("row_count", [12, 100, 3000])
+def test_every_bucket_that_a_worker_sends_has_many_rows(row_count):
+    exchanges = []
+    fit_panel(split_panel(PANEL), exchanges=exchanges, **CLUSTERED)
+    request = next(e.request for e in exchanges if isinstance(e.request, SketchRequest))
+    frame = PANEL[::6][:row_count]
+
+    def get_buckets(rows):
+        result = unpack_result(compute_reply(request, create_source(rows)), request.create_result())
+        return np.concatenate([result.coarse, result.fine])[:, 0]
+
+    assert 0 < np.count_nonzero(get_buckets(frame)) <= row_count // sketch.MINIMUM_BUCKET_ROW_COUNT
+
+
+@pytest.mark.parametrize("coarse_depth", [3, 7])
+def test_no_leaf_has_few_rows_under_skewed_counts(coarse_depth):
+    generator, shape = np.random.default_rng(0), sketch.SketchShape(8, coarse_depth, False, False)
+    for scale in (0.2, 3, 30, 300):
+        counts = generator.poisson(scale * generator.gamma(0.5, size=256))
+        totals = np.bincount(sketch.find_leaves(shape, counts), counts)
+        assert totals[totals > 0].min() >= sketch.MINIMUM_BUCKET_ROW_COUNT
+
+
+def test_cluster_labels_match_across_types_and_a_filter_applies():
+    sources = [create_source(PANEL[::2]), create_source(PANEL[1::2].astype({"policy": float}))]
+    fit = fit_panel(sources, **CLUSTERED)
+    np.testing.assert_allclose(get_column(fit), CASES["poisson"][2], rtol=3 * fit["sketch_error"])
+    frame = PANEL.assign(policy=PANEL.policy.astype(str), keep=1)
+    frame = frame.merge(frame[:50].assign(policy=None, keep=0), how="outer")
+    fit = fit_panel([create_source(frame)], where="keep == 1", **CLUSTERED)
+    np.testing.assert_allclose(get_column(fit), CASES["poisson"][2], rtol=2e-3)
+
+
+def test_a_term_with_more_parameters_than_clusters_has_no_test():
+    fit = fit_panel(split_panel(PANEL), terms="C(month) + age", cluster="area")
+    assert [test["p_value"] is None for test in fit["term_tests"]][-2:] == [True, False]
+
+
+@pytest.mark.parametrize(
+    ("frame", "settings", "message"),
+    [
+        (PANEL, {"cluster": "polcy"}, "Did you mean 'policy'"),
+        (PANEL.assign(policy=PANEL.policy.where(PANEL.index > 0)), {}, "has nulls"),
+        (PANEL.assign(policy=1), {}, "has one value"),
+        (PANEL, {"covariance": "model"}, "Omit the covariance"),
+        (PANEL[::700], {"terms": "age"}, "fewer workers"),
+    ],
+)
+def test_invalid_clusters_are_refused(frame, settings, message):
+    with pytest.raises(RefusalError, match=message):
+        fit_panel(split_panel(frame), **CLUSTERED | settings)
+
+
+@pytest.mark.parametrize(
+    ("settings", "limit"), [({"covariance": "robust"}, 0.002), ({"cluster": "policy"}, 0.12)]
+)
+def test_recomputation_has_the_chosen_covariance(settings, limit):
+    sources = split_panel(PANEL)
+    fit = fit_panel(sources, exposure="exposure", **settings)
+    recomputation = msgspec.convert(recompute_panel(sources, fit), RecomputationResult)
+    differences = measure_differences(msgspec.convert(fit, FitResult), recomputation)
+    assert differences["standard_error"] < limit
+    assert differences["drift"] <= fit["manifest"]["diagnostics"]["drift_bound"]
