@@ -59,7 +59,8 @@ that the check works; the real fence is tested in `store/` and `coordinator/test
 ## What the new deliveries found
 
 Both cases doubled rows in a commit without options. Both are within `docs/datasets.md`, and are now
-among the assumptions in `docs/guarantees.md`. I narrowed each delivery to the documented rule.
+among the assumptions in `docs/guarantees.md`. I narrowed each delivery to the documented rule. That was the
+wrong response, and [the last sections](#the-restored-workload) reverse it.
 
 - One file, encoded again under a new name. A subset of the files must outnumber the new ones. The
   delivery now merges the two smallest files.
@@ -95,3 +96,74 @@ third run on separate machines.
 When the leader's faults were added to every run, a run that was short of its minimum of fits also
 began to pause 3 s between episodes. That eased the test on slow machines, so it was removed. The
 history tests pass without it on two cores.
+
+## The restored workload
+
+**Problem.** The two narrowings above hid real defects, and no check failed if a correct delivery was
+refused: the producer just tried again. The new workload was written from the design of the four commit
+rules, before their code.
+
+- Both deliveries are back: one file encoded again under a new name, and a rewrite that misses the only
+  holder that a stated commit recorded.
+- New deliveries: two files beside a writer's temporary file; and, if rows have an identifier, rows moved
+  between two files, and a rewrite that deletes no copy. `--identity` selects no identifier, an identifier
+  or a key, because the rules treat them differently.
+- A second committer sends the current delivery's commit too early, and earlier ones again: with their key,
+  with a new key and the old parent, or with only their list of hashes.
+- `check_snapshot_sequence` requires one snapshot for each delivery and no other.
+  `check_finished_deliveries` requires that a commit succeeds whenever the disks held exactly the delivery
+  during the call and no node failed.
+
+**One exclusion.** Faults that remove every copy of one file do not draw the files of an uncommitted
+two-file append. The other file would be indistinguishable from a finished append.
+
+**Two changed expectations.** A predictor computed from the response is now refused as `invalid_model`,
+so a `where` filter produces the separation instead; both formulas stay in the workload. A fit may be
+refused for a tombstone that was written again after the last commit scanned its worker.
+
+| Rules | Snapshots | Result |
+|---|---|---|
+| First version | 402 | 8 doubled snapshots, all rewrites without an identifier whose rows did not overlap. Each commit had forgotten the holder that lost its copy |
+| No directory grows unstated while one of its files lacks a replica | 1,175 | No wrong snapshot. One false refusal: a file had lost a third, spare copy |
+| A lost holder counts only if one copy or too few replicas remain | 1,210 | No violation in 8,233 commits, 1,405 of them for a finished delivery, under 877 faults |
+
+For the first defect I also considered remembering lost holders, as 0.2.0 did. That misses a file that
+moved since the last commit, and it needs state. Counting replicas needs none. Its cost: after a disk is
+emptied, an append to the same directory needs a stated result, which `nightly.sh` always has.
+
+Reading the rules gave two more fixes that no run had hit. A list dropped a file when one holder was
+silent and the other empty. An earlier night's list recreated its snapshot when the later file was lost.
+
+## Real writers
+
+`benchmarks/real_writers.py` makes 69 commits of what Spark 4.3, pyarrow 27, rsync 3.5, deltalake 1.8 and
+pyiceberg 0.12 write. Release 0.2.0 committed 16 wrong or unfinished deliveries in it (without the
+scenario that needs `--key`). The first version of the four rules had 68 expected outcomes: it refused the
+second month of policy-months that have neither an identifier nor a month column. Now all 69 are as
+expected. The thirty Spark nights pass with no new option.
+
+Still accepted: a repeated file whose key is text in one file and an integer in the other; a complete file
+under a visible temporary name, such as `._COPYING_`; and `--expect-rows 0` when every file is gone.
+
+## Real data
+
+freMTPL2freq was committed and fitted in five layouts of 4 to 800 files, with and without `IDpol`. All ten
+fits are within 0.00014 standard errors of statsmodels, and a copy of a file, or of half of one, is refused
+in each.
+
+It did not start that way. Without `IDpol`, 4% of the rows repeat, and in clusters: in files of 20,000
+rows, two neighbours share 3,434 rows and have only 76 and 240 repeats within themselves. Every test of
+independence takes that for a copy. The table splits the data without `IDpol`, in its own order, into n
+files. *Start* and *end* are an overwrite in another order with one file written, and with one left.
+
+| Rule without an identifier | First commit is refused at | Start is missed at | End is missed at |
+|---|---|---|---|
+| Any overlap beyond chance | n ≥ 34 | n = 800 | n ≥ 68 |
+| And half of a file is shared (tried, not kept) | n ≥ 140 | n = 800 | n ≥ 68 |
+| And 97% of a file is shared | n ≥ 300 | n = 800 | n ≥ 68 |
+| And most of it with exactly one other file; such a file alone suffices | None up to 800 | None | None |
+
+The files of a cluster are up to 99% shared, but at most 13% of those files' rows are in exactly two files. The
+highest share of a file that does pair up is 82%. I first required 100% for a file that is spread over many
+others. That missed the end for n = 68 to 300, because 1/n of the last old file belongs in the file that is
+not yet written. At n = 3,000, four files of 226 rows are wholly shared, and may need `--allow-repeats`.

@@ -69,3 +69,13 @@ back to back on a loaded machine, and a renewal needs several turns of the loop.
 A thread now renews the lease, and stops if the loop has not run for 60 s. A test blocks the loop for
 4 s. Three runs each, median and worst: coordinator killed 2.29, 2.38; paused 2.21, 2.37; etcd leader
 killed 1.28, 2.13; paused 3.13, 3.13; both paused 4.54, 4.55.
+
+## An unconfirmed store
+
+With no worker connected, a coordinator served finished jobs, on the argument that they never change. A
+job can be deleted, though, and an old store served it again. Such a coordinator now answers only its
+status. Two exceptions remain. A store without a snapshot may create datasets, because a new installation
+does that before its workers run. And an operator can confirm the store.
+
+That confirmation lasts for one term. Saved in the store, it would be in every later copy, and an old copy
+would confirm itself.
