@@ -56,7 +56,8 @@ def time_cases(client, repeat_count):
             times.append(time.perf_counter() - started_at)
     for case, (_, *times) in seconds.items():
         print(f"{case}: {statistics.median(times):.3f} ({max(times):.3f})")
-        print(f"    {describe_exchanges(fits[case].document)}", flush=True)
+        print(f"    {describe_exchanges(fits[case].document)}")
+        print(f"    drift bounds {fits[case].result.manifest.diagnostics.round_drift_bounds}")
     return fits
 
 

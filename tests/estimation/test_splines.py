@@ -1,4 +1,4 @@
-"""Spline models against formulaic and statsmodels, on rows that are sorted by the spline's input."""
+"""Spline models against formulaic and statsmodels, on rows that are sorted by age."""
 
 import numpy as np
 import pytest

@@ -44,8 +44,14 @@ def get_pieces(expression: Expression) -> FloatArray:
 
 
 def evaluate_spline(expression: Expression, values: Array) -> FloatArray:
-    points = np.require(values, np.float64, ["C", "W"]).reshape(-1)
-    return _evaluate_pieces(get_pieces(expression), points).reshape(values.shape)
+    results = np.array(values, np.float64)
+    apply_spline(expression, results.reshape(-1))
+    return results
+
+
+def apply_spline(expression: Expression, values: FloatArray) -> None:
+    """Replace each of `values` by the spline's value at it."""
+    _apply_pieces(get_pieces(expression), values)
 
 
 def compute_spline(expression: Expression, operands: list[Column]) -> Column:
@@ -55,23 +61,24 @@ def compute_spline(expression: Expression, operands: list[Column]) -> Column:
 
 
 @define_allocating_kernel
-def _evaluate_pieces(pieces: FloatArray, points: FloatArray) -> FloatArray:
+def _apply_pieces(pieces: FloatArray, values: FloatArray) -> None:
     """Each piece overwrites the rows from its start on, in a loop that LLVM vectorizes."""
-    results, padded = np.empty(len(points)), np.zeros(MAXIMUM_SPLINE_DEGREE + 2)
-    for first in range(0, len(points), _CHUNK_ROW_COUNT):
-        chunk = points[first : first + _CHUNK_ROW_COUNT]
-        output = results[first : first + _CHUNK_ROW_COUNT]
+    points, padded = np.empty(_CHUNK_ROW_COUNT), np.zeros(MAXIMUM_SPLINE_DEGREE + 2)
+    for first in range(0, len(values), _CHUNK_ROW_COUNT):
+        output = values[first : first + _CHUNK_ROW_COUNT]
+        for row in range(len(output)):
+            points[row] = output[row]
         for index in range(len(pieces)):
             for position in range(pieces.shape[1]):
                 padded[position] = pieces[index, position]
             start, c0, c1, c2 = padded[0], padded[1], padded[2], padded[3]
             c3, c4, c5 = padded[4], padded[5], padded[6]
             lower = start if index else -np.inf
-            for row in range(len(chunk)):
-                x = chunk[row] - start
+            for row in range(len(output)):
+                point, earlier = points[row], output[row]
+                x = point - start
                 value = c0 + x * (c1 + x * (c2 + x * (c3 + x * (c4 + x * c5))))
-                output[row] = output[row] if chunk[row] < lower else value
-    return results
+                output[row] = earlier if point < lower else value
 
 
 def compile_splines() -> None:

@@ -3,6 +3,7 @@
 import numpy as np
 
 from fewround.kernels.losses import compile_loss
+from fewround.kernels.lowering import compile_lowering
 from fewround.kernels.scores import add_group_scores, compute_scores
 from fewround.kernels.sums import compute_sums
 from fewround.model.design import Design, EncodedBatch, Term
@@ -23,6 +24,7 @@ _BATCH = EncodedBatch(1, (), (), Column("float", np.ones(1)), None, None, None)
 def compile_predictor() -> None:
     scores = compute_scores(_DESIGN, np.zeros(1), _BATCH)
     add_group_scores(_DESIGN, _BATCH, scores, np.zeros(1, np.uint32), np.zeros((2, 1)))
+    compile_lowering()
 
 
 def compile_sums() -> None:

@@ -27,6 +27,7 @@ from fewround.kernels.layout import (
     Plan,
     get_layout,
 )
+from fewround.kernels.lowering import BatchLowerer
 from fewround.kernels.prefetching import Queue, advance_queue, allocate_queue, fill_queue
 from fewround.kernels.runs import Run, locate_cells, sum_effects
 from fewround.kernels.tile import (
@@ -56,6 +57,16 @@ INVALID_LEVEL_MESSAGE = "A factor column has a level index that is outside its d
 
 def compute_predictor(design: Design, estimate: FloatArray, batch: EncodedBatch) -> FloatArray:
     """Return x'estimate + offset + log(exposure) for each row: -inf where exposure is zero."""
+    parts = [
+        _compute_part(lowering.convert_design(design), lowering.transform @ estimate, part)
+        if lowering
+        else _compute_part(design, estimate, part)
+        for lowering, part in BatchLowerer(design).iterate_parts(batch)
+    ]
+    return parts[0] if len(parts) == 1 else np.concatenate(parts)
+
+
+def _compute_part(design: Design, estimate: FloatArray, batch: EncodedBatch) -> FloatArray:
     layout = get_layout(design, batch.row_count)
     predictor = np.zeros(batch.row_count)
     if batch.exposure is not None:

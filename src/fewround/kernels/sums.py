@@ -1,6 +1,6 @@
 """One pass over rows: the sums that a Newton step needs."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -31,6 +31,7 @@ from fewround.kernels.losses import (
     TOTAL_COUNT,
     compile_loss,
 )
+from fewround.kernels.lowering import BatchLowerer, Lowering
 from fewround.kernels.predictor import (
     INVALID_LEVEL_MESSAGE,
     compute_effects,
@@ -122,19 +123,44 @@ class SumsAccumulator:
             copy_count = 2 if with_expected and not family.is_canonical else 1
             tables = allocate_aligned(copy_count * layout.table_size).reshape(copy_count, -1)
         self._state = _start_pass(layout, family, estimate, copy_count, tables, null_intercept)
+        self._lowerer = BatchLowerer(design)
+        self._lowered: dict[Lowering, SumsAccumulator] = {}
+        self._create_lowered: Callable[[Lowering], SumsAccumulator] = lambda item: SumsAccumulator(
+            item.convert_design(design),
+            family,
+            item.transform @ estimate,
+            row_count,
+            with_hessian=with_hessian,
+            with_expected=with_expected,
+            null_intercept=null_intercept,
+        )
 
     def add_batch(self, batch: EncodedBatch) -> None:
+        self._row_count += batch.row_count
+        for lowering, part in self._lowerer.iterate_parts(batch):
+            if lowering and lowering not in self._lowered:
+                self._lowered[lowering] = self._create_lowered(lowering)
+            (self._lowered[lowering] if lowering else self)._add_part(part)
+
+    def _add_part(self, batch: EncodedBatch) -> None:
         roles = (batch.response, batch.exposure, batch.offset, batch.weights)
         descriptors, _arrays = describe_batch(self._layout, batch, roles)
         if not _accumulate_batch(self._layout.plan, self._state, descriptors, int(batch.row_count)):
             raise ValueError(INVALID_LEVEL_MESSAGE)
-        self._row_count += batch.row_count
 
     def compute_sums(self) -> Sums:
         expansions = [expand_tables(self._layout, copy) for copy in self._state.tables]
+        totals = self._state.totals
+        for lowering, part in self._lowered.items():
+            totals, transform = totals + part._state.totals, lowering.transform
+            for (gradient, hessian), copy in zip(expansions, part._state.tables, strict=True):
+                lowered_gradient, lowered_hessian = expand_tables(part._layout, copy)
+                gradient += lowered_gradient @ transform
+                half = transform.T @ lowered_hessian @ transform / 2
+                hessian += half + half.T
         gradient, hessian = expansions[0]
         expected = expansions[-1][1] if self._with_expected else None
-        (_, _, deviance, pearson), null_totals = self._state.totals.tolist()
+        (_, _, deviance, pearson), null_totals = totals.tolist()
         null = NullSums(*null_totals[:3]) if len(self._state.null_estimate) else None
         return Sums(self._row_count, gradient, hessian, expected, deviance, pearson, null)
 
@@ -142,7 +168,8 @@ class SumsAccumulator:
         layout = self._layout
         scores = self._state.tables[0].take(layout.effect_indices)
         gradient = np.bincount(layout.effect_parameters, scores, layout.parameter_count)
-        return np.asarray(gradient, np.float64)
+        parts = (part.compute_gradient() @ key.transform for key, part in self._lowered.items())
+        return np.asarray(sum(parts, gradient), np.float64)
 
 
 def compute_sums(

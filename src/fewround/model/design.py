@@ -6,7 +6,7 @@ Kernels and solvers use working parameters, in which each variable is `(value - 
 
 import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
@@ -131,7 +131,7 @@ class EncodedBatch:
 
     row_count: int
     factors: tuple[Column, ...]
-    variables: tuple[Column, ...]
+    variables: Sequence[Column]
     response: Column
     exposure: Column | None  # zero only on rows that add nothing
     offset: Column | None

@@ -16,6 +16,7 @@ from fewround.columns.operations import (
     is_entirely_null,
 )
 from fewround.errors import abbreviate_names
+from fewround.model.deferred_columns import DeferredColumns
 from fewround.model.design import Design, EncodedBatch, Factor, Input
 from fewround.model.families import get_family
 from fewround.model.selection import ColumnPlan, Selection
@@ -23,6 +24,7 @@ from fewround.protocol.aggregate import DataError
 from fewround.protocol.rows import Batch, Column
 
 _NO_ROWS = Column("integer", np.zeros(0, np.uint8))
+_MINIMUM_DEFERRED_ROW_COUNT = 2**14  # for fewer, lowering a spline costs more than its columns
 
 
 class Encoder:
@@ -42,6 +44,11 @@ class Encoder:
         self._family = get_family(design.specification)
         self._factors = [_FactorEncoder(factor, fallback_row_counts) for factor in design.factors]
         self._variables = [Input(item.name, item.expression) for item in design.variables]
+        self._splines = {
+            index: item.expression
+            for index, item in enumerate(design.variables)
+            if item.expression.operator == "spline" and not checks_values
+        }
         expressions = [factor.expression for factor in design.factors]
         expressions += [variable.expression for variable in design.variables]
         self._plan = ColumnPlan(design.roles, expressions)
@@ -52,7 +59,7 @@ class Encoder:
         selection = Selection(batch, self._plan, self._checks_values)
         if selection.row_count:
             factors = [factor.encode(selection) for factor in self._factors]
-            variables = [selection.evaluate_number(item) for item in self._variables]
+            variables = self._evaluate_variables(selection)
             response, exposure, offset, weights = selection.evaluate_roles(
                 self._design.roles, self._family
             )
@@ -60,7 +67,7 @@ class Encoder:
                 return EncodedBatch(
                     selection.row_count,
                     tuple(filter(None, factors)),
-                    tuple(filter(None, variables)),
+                    variables,
                     response or Column("integer", np.zeros(selection.row_count, np.uint8)),
                     exposure,
                     offset,
@@ -71,6 +78,16 @@ class Encoder:
         return EncodedBatch(
             0, factor_columns, variable_columns, _NO_ROWS, None, None, None
         ), selection.errors
+
+    def _evaluate_variables(self, selection: Selection) -> Sequence[Column]:
+        if not self._splines or selection.row_count < _MINIMUM_DEFERRED_ROW_COUNT:
+            return tuple(filter(None, map(selection.evaluate_number, self._variables)))
+        expressions = [item.expression for item in self._variables]
+        for index, spline in self._splines.items():
+            expressions[index] = spline.arguments[0]
+        names = dict(zip(expressions, (item.name for item in self._variables), strict=True))
+        columns = {key: selection.evaluate_number(Input(name, key)) for key, name in names.items()}
+        return DeferredColumns(tuple(filter(None, map(columns.get, expressions))), self._splines)
 
 
 class _FactorEncoder:

@@ -9,6 +9,7 @@ from typing import ClassVar
 import xxhash
 
 from fewround.errors import RefusalError
+from fewround.model.deferred_columns import list_stored_columns
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.encoding import Encoder
 from fewround.passes.sampling import Sample
@@ -93,5 +94,5 @@ def _count_bytes(batch: EncodedBatch) -> int:
         column.values.nbytes
         + (0 if column.dictionary is None else column.dictionary.nbytes)
         + _COLUMN_OVERHEAD_BYTES
-        for column in (*batch.factors, *batch.variables, *roles)
+        for column in (*batch.factors, *list_stored_columns(batch.variables), *roles)
     )
