@@ -164,3 +164,11 @@ def test_recomputation_has_the_chosen_covariance(settings, limit):
     differences = measure_differences(msgspec.convert(fit, FitResult), recomputation)
     assert differences["standard_error"] < limit
     assert differences["drift"] <= fit["manifest"]["diagnostics"]["drift_bound"]
+
+
+@pytest.mark.parametrize("settings", [{"covariance": "robust"}, {"cluster": "policy"}])
+def test_splines_and_interactions_agree_with_the_dense_formulas(settings):
+    sources = split_panel(PANEL, fractions=())
+    terms = "C(area) * C(weight) + bs(age, df=5) + bs(exposure, df=3):C(area) + month:C(area)"
+    fit = fit_panel(sources, terms=terms, tolerance=1e-5, **settings)
+    np.testing.assert_allclose(get_column(fit), get_column(recompute_panel(sources, fit)), 3e-3)

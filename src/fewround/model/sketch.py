@@ -15,8 +15,8 @@ MINIMUM_BUCKET_ROW_COUNT = 10
 _MAXIMUM_DEPTH = 12  # 4,096 buckets: standard errors have a relative deviation of 1.1%
 _MINIMUM_LARGE_DEPTH = 10
 _EXACT_VALUE_LIMIT = 2**24  # of the cluster scores that one thread holds
-# From this row count on, a dataset has hundreds of workers, and replies must be short.
-_LARGE_ROW_COUNT = 2**30
+# From these row counts on, a dataset has tens and hundreds of workers, so replies are shorter.
+_MEDIUM_ROW_COUNT, _LARGE_ROW_COUNT = 2**22, 2**30
 _VALUE_LIMIT, _LARGE_VALUE_LIMIT = 2**21, 2**18  # of the fine buckets in a reply
 
 IndexArray = NDArray[np.intp]
@@ -43,7 +43,8 @@ def choose_shape(row_count: int, parameter_count: int) -> SketchShape:
     depth = min((_VALUE_LIMIT // parameter_count).bit_length() - 1, _MAXIMUM_DEPTH)
     depth = max(min(depth, row_count.bit_length() - 2), 1)
     is_small = row_count * parameter_count <= _EXACT_VALUE_LIMIT and row_count <= 2**18
-    return SketchShape(depth, depth - 1, is_locally_exact=is_small, is_refined=not is_small)
+    coarse_depth = depth - (1 if row_count < _MEDIUM_ROW_COUNT else 3)
+    return SketchShape(depth, coarse_depth, is_locally_exact=is_small, is_refined=not is_small)
 
 
 def find_leaves(shape: SketchShape, row_counts: FloatArray) -> IndexArray:

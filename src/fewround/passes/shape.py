@@ -14,7 +14,7 @@ from fewround.passes.contract import DesignRequest
 from fewround.protocol.aggregate import FloatArray
 
 _CHUNK_ROW_COUNT = 2**15  # keeps the temporary arrays in the CPU cache
-_MAXIMUM_PREDICTOR = 100.0
+_MAXIMUM_PREDICTOR, _MINIMUM_MEAN = 100.0, 1e-100
 
 
 @dataclass(slots=True)
@@ -22,12 +22,16 @@ class ShapeSums:
     slope: float = 0.0  # in the shape
     curvature: float = 0.0
     saturated_log_likelihood: float = 0.0
+    # The ratio of these is a moment estimate of the shape.
+    mean_total: float = 0.0
+    excess_total: float = 0.0  # Σ weight * ((response - mean)**2 - response) / mean
 
 
 class ShapeRequest(DesignRequest[ShapeSums], frozen=True):
     """The sums at the shape of `design`."""
 
     estimate: FloatArray
+    with_moments: bool
 
     def create_result(self) -> ShapeSums:
         return ShapeSums()
@@ -49,6 +53,11 @@ class ShapeRequest(DesignRequest[ShapeSums], frozen=True):
             slopes -= np.log1p(means / shape)
             if weights is not None:
                 slopes, curvatures = slopes * weights[rows], curvatures * weights[rows]
+            if self.with_moments:
+                factors = np.ones(len(means)) if weights is None else weights[rows]
+                excess = (response[rows] - means) ** 2 - response[rows]
+                result.mean_total += float(factors @ means)
+                result.excess_total += float(factors @ (excess / (means + _MINIMUM_MEAN)))
             result.slope += slopes.sum()
             result.curvature += curvatures.sum()
         # The gamma functions cancel at a response of zero, and counts have few other values.

@@ -33,9 +33,9 @@ def estimate_shape(
     convergence = None
     for _ in range(_ALTERNATION_LIMIT):
         shape = context.family.parameter
-        # The estimate of a pilot is too far from the solution for a precise shape to be of use.
-        step_tolerance = tolerance if convergence else max(tolerance, 0.5)
-        context, result = yield from _maximize_likelihood(context, estimate, step_tolerance)
+        context, result = yield from _maximize_likelihood(
+            context, estimate, tolerance, is_first=convergence is None
+        )
         if convergence is not None and context.family.parameter == shape:
             if result is None:
                 message = (
@@ -51,15 +51,16 @@ def estimate_shape(
 
 
 def _maximize_likelihood(
-    context: FitContext, estimate: FloatArray, tolerance: float
+    context: FitContext, estimate: FloatArray, tolerance: float, *, is_first: bool
 ) -> Steps[tuple[FitContext, ShapeEstimate | None]]:
     """Take Newton steps in log(shape) at fixed means. None means that the shape is at its limit."""
     shape, limit = context.family.parameter, _MAXIMUM_SHAPE * max(context.mean_response, 1.0)
     lower, upper = 0.0, math.inf  # the slope is positive at `lower` and negative at `upper`
-    for _ in range(_STEP_COUNT_LIMIT):
+    for index in range(_STEP_COUNT_LIMIT):
         specification = structs.replace(context.design.specification, shape=shape)
         design = structs.replace(context.design, specification=specification)
-        sums = yield from run_exchange("shape", ShapeRequest(design, estimate))
+        request = ShapeRequest(design, estimate, with_moments=is_first and index == 0)
+        sums = yield from run_exchange("shape", request)
         summary = replace(context.summary, saturated_log_likelihood=sums.saturated_log_likelihood)
         context = replace(context, design=design, family=get_family(specification), summary=summary)
         slope = shape * sums.slope
@@ -67,15 +68,17 @@ def _maximize_likelihood(
         if shape >= limit and slope > 0:
             return context, None
         step = math.copysign(_STEP_LIMIT, slope)
-        # The likelihood is nearly quadratic in 1 / shape, in which this is the information.
-        reciprocal_information = information - slope
-        if reciprocal_information > 0 and slope < reciprocal_information:
-            step = max(-math.log1p(-slope / reciprocal_information), -_STEP_LIMIT)
-            step = min(step, _STEP_LIMIT)
-            drift = abs(step) * math.sqrt(reciprocal_information)
+        # Where the likelihood is not concave in log(shape), it is nearly quadratic in 1 / shape.
+        if information <= 0 < information - slope:
+            step = max(-math.log1p(-slope / (information - slope)), -_STEP_LIMIT)
+        elif information > 0:
+            step = min(max(slope / information, -_STEP_LIMIT), _STEP_LIMIT)
+            drift = abs(slope) / math.sqrt(information)
             if drift <= tolerance and abs(step) <= tolerance and sums.curvature < 0:
                 error = 1 / math.sqrt(-sums.curvature)
                 return context, ShapeEstimate(standard_error=error, estimated_drift=drift)
+        if sums.excess_total > 0 and (sums.mean_total > shape * sums.excess_total) == (slope > 0):
+            step = min(max(math.log(sums.mean_total / sums.excess_total / shape), -20.0), 20.0)
         lower, upper = (shape, upper) if slope > 0 else (lower, shape)
         shape *= math.exp(step)
         shape = min(shape if lower < shape < upper else math.sqrt(lower * upper), limit)
