@@ -1,6 +1,7 @@
 """glum's GeneralizedLinearRegressor. In float32 it cannot compute standard errors."""
 
 import glum
+import numpy as np
 import pandas as pd
 import tabmat
 from harness import read_job, time_runs
@@ -26,10 +27,16 @@ def load_data(job):
 def fit_model(job, data):
     columns, matrix = data
     settings = job.settings
+    # The penalty is per row and on the columns as stored, not per exposure and standardized.
+    units = np.concatenate([np.ones(matrix.shape[1] - len(columns.scales)), 1 / columns.scales])
+    units = units.astype(matrix.dtype)
     model = glum.GeneralizedLinearRegressor(
         family="poisson",
-        alpha=0,
-        solver=settings["solver"],
+        alpha=settings["alpha"] and settings["alpha"] / columns.exposure.mean(dtype=float),
+        l1_ratio=settings["l1_ratio"],
+        P1=units,
+        P2=units**2,
+        solver="irls-cd" if settings["l1_ratio"] else settings["solver"],
         gradient_tol=settings["tol"],
         hessian_approx=settings["hessian_approx"],
         max_iter=settings["iterations"],
@@ -56,5 +63,7 @@ if __name__ == "__main__":
         iterations=4,  # in float32, the stopping rule needs 13 at 20 million rows
         threads=0,
         errors=0,
+        alpha=0.0,
+        l1_ratio=0.0,
     )
     time_runs(job, glum.__version__, load_data, fit_model)

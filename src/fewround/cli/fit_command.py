@@ -54,6 +54,8 @@ MODEL_OPTIONS: Options = {
     "weights": (str, "COLUMN", "variance weights"),
     "where": (str, "CONDITION", "selects rows, such as 'year >= 2020'"),
     "dispersion": (str, "pearson|fixed", "estimate the dispersion, or fix it at 1"),
+    "alpha": (parse_finite_number, "NUMBER", "the strength of the elastic-net penalty"),
+    "l1_ratio": (parse_finite_number, "NUMBER", "its lasso share, from 0 (ridge, default) to 1"),
     "covariance": (str, "model|robust", "robust gives sandwich standard errors (HC0)"),
     "cluster": (str, "COLUMN", "robust errors for rows that are dependent within COLUMN"),
 }

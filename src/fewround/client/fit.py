@@ -40,6 +40,8 @@ class Fit:
         self.job_id = result.job_id
         self.nobs = result.row_count
         self.df_resid = result.residual_degrees_of_freedom
+        penalty = result.penalty
+        self.edf = penalty.effective_degrees_of_freedom if penalty else len(result.coefficients)
         self.deviance = result.deviance
         self.null_deviance = result.null_deviance
         self.pearson_chi2 = result.pearson_chi2
@@ -95,7 +97,7 @@ class Fit:
         import pandas as pd
 
         names = self.params.index
-        return pd.DataFrame(self.result.covariance, index=names, columns=names)
+        return pd.DataFrame(self.result.covariance, index=names, columns=names, dtype=float)
 
     def summary(self) -> Summary:
         """Return the text that `fewround fit` prints."""

@@ -24,7 +24,9 @@ def format_changes(entry: RefitEntry, changes: RefitChanges) -> str:
     ]
     lines = [
         escape_text(f"Refit of job {entry.job_id} (snapshot {entry.snapshot})"),
-        format_table(["Largest shifts", "Previous", "Estimate", "Std. errors"], rows),
+        format_table(["Largest shifts", "Previous", "Estimate", "Std. errors"], rows)
+        if rows
+        else "No coefficient has a shift in standard errors",
         f"Change in the mean rate: {_format_rate_change(changes)}",
         _format_new_blocks(changes.new_blocks),
         *(

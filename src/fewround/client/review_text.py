@@ -35,9 +35,13 @@ def format_verification(fit: FitResult, problems: list[str], differences: Docume
     if differences is not None:
         text += (
             f"\nThe dense pass measured a drift of {differences['drift']:.2g} standard errors"
-            f" (certified bound {manifest.diagnostics.drift_bound:.2g}). Standard errors are"
-            f" within {differences['standard_error']:.3%}, and the deviance within"
-            f" {differences['deviance']:.2g}."
+            f" (certified bound {manifest.diagnostics.drift_bound:.2g})."
+        )
+        if fit.covariance is None:
+            return f"{text} The deviance is within {differences['deviance']:.2g}."
+        text += (
+            f" Standard errors are within {differences['standard_error']:.3%}, and the deviance"
+            f" within {differences['deviance']:.2g}."
         )
     return text
 

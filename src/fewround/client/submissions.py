@@ -56,7 +56,7 @@ def create_evaluation(
 def create_recomputation(fit: FitResult) -> Document:
     import msgspec
 
-    keys = ("job_id", "model", "design", "coefficients")
+    keys = ("job_id", "model", "design", "coefficients", "penalty")
     return {
         "kind": "recompute",
         "dataset": fit.manifest.dataset,

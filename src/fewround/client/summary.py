@@ -1,5 +1,6 @@
 """The text form of a complete fit."""
 
+from fewround.client.penalty_text import format_penalty
 from fewround.client.refit_text import format_changes
 from fewround.client.text import escape_text, format_count, format_table, format_value
 from fewround.protocol.results import Coefficient, FitResult, MergedLevel
@@ -21,6 +22,7 @@ def format_fit(fit: FitResult) -> str:
         format_coefficients(fit.coefficients),
         "\n".join(map(format_merged_level, fit.merged_levels)),
         "\n".join(map(escape_text, describe_splines(fit.design))),
+        format_penalty(fit, fit.penalty) if fit.penalty else "",
         format_statistics(fit),
     ]
     if fit.manifest.refit and fit.changes:

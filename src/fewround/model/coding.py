@@ -24,6 +24,7 @@ class CodedTerm:
     is_reduced: tuple[bool, ...]
     numeric_columns: tuple[tuple[str, int], ...]
     parameter_indices: list[int]
+    source: FormulaTerm
 
 
 def code_terms(
@@ -63,7 +64,7 @@ def code_terms(
                 is_reduced = tuple(coding[name] for name in indices)
                 cells = [-1] * math.prod(sizes.values())
                 by_columns[columns] = CodedTerm(
-                    term.name, tuple(indices.values()), is_reduced, columns, cells
+                    term.name, tuple(indices.values()), is_reduced, columns, cells, term
                 )
             cell = 0
             for name, size in sizes.items():
@@ -93,11 +94,15 @@ def _reduce_rank(
 ) -> Iterator[tuple[FormulaTerm, _Coding]]:
     """Yield groups of columns that span what each term adds to the earlier terms.
 
-    A term spans one subspace for each subset of its factors, in reduced coding.
+    A term spans one subspace for each subset of its factors, in reduced coding. A term with
+    credibility has all its cells, and takes nothing from the others.
     """
     spanned: set[frozenset[str]] = set()
     for term in terms:
         names = [component.name for component in term.components]
+        if term.credibility is not None:
+            yield term, dict.fromkeys(names, False)
+            continue
         choices = [(name, None) if name in reducible else (name,) for name in names]
         subspaces = [
             {name: name in reducible for name in subset if name is not None}

@@ -87,6 +87,9 @@ class Term(Struct, frozen=True, kw_only=True):
     factor_indices: tuple[int, ...]
     variable_index: int | None
     parameter_indices: tuple[int, ...]  # one per cell in row-major order; -1 for no parameter
+    # The strength that shrinks every cell. Such a term may overlap others, so it is not centred.
+    credibility: float | Literal["auto"] | None = None
+    direction: Literal[-1, 0, 1] = 0  # 1 if the effects must increase, -1 if they must decrease
 
 
 class SplineOptions(Struct, frozen=True, kw_only=True):
@@ -183,7 +186,10 @@ def get_coefficient_transform(design: Design) -> FloatArray:
             if parameter_index < 0:
                 continue
             multipliers[parameter_index] = variable.multiplier if variable else 1.0
-            for indicators, sign in _expand_cell(design, term, cell):
+            expansion = _expand_cell(design, term, cell)
+            if term.credibility is not None:  # an indicator that no other term has
+                expansion = iter([(frozenset([(-1, parameter_index)]), 1)])
+            for indicators, sign in expansion:
                 rows = [basis.setdefault((indicators, key), len(basis)) for key, _ in monomials]
                 user[rows[0], parameter_index] = sign
                 for row, (_, coefficient) in zip(rows, monomials, strict=True):

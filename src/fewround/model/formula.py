@@ -27,6 +27,14 @@ from fewround.limits import MAXIMUM_FORMULA_LENGTH, MAXIMUM_PARAMETER_COUNT
 from fewround.model.consistency import check_exposure_is_not_offset, check_response_is_not_predictor
 from fewround.model.design import Input, Roles, SplineOptions
 from fewround.model.families import get_family
+from fewround.model.penalty_syntax import (
+    DIRECTIONS,
+    Credibility,
+    check_covariance_is_valid,
+    check_elastic_net,
+    combine_credibilities,
+    read_credibility,
+)
 from fewround.model.spline_syntax import parse_spline
 from fewround.model.term_algebra import Operand, OperandTerm, expand_formula
 from fewround.protocol.aggregate import Label
@@ -52,12 +60,18 @@ class Component:
     uses_exposure_reference: bool = False
     missing_label: Label = None
     fallback: Label = None
+    credibility: Credibility = None
+    direction: Literal[-1, 0, 1] = 0
 
 
 @dataclass(frozen=True, slots=True)
 class FormulaTerm:
     name: str
     components: tuple[Component, ...]  # none for the intercept
+
+    @property
+    def credibility(self) -> Credibility:
+        return combine_credibilities([component.credibility for component in self.components])
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,6 +92,7 @@ def check_specification(specification: ModelSpecification) -> None:
 @functools.lru_cache(maxsize=16)
 def parse_model(specification: ModelSpecification) -> ParsedModel:
     get_family(specification)
+    check_elastic_net(specification)
     for name in ("formula", "exposure", "offset", "weights"):
         _check_text(name, getattr(specification, name))
     left, right, removed = expand_formula(specification.formula)
@@ -91,7 +106,7 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
         return definitions.get(operand) or _parse_operand(operand)
 
     response = parse_operand(left[0][0])
-    if response.kind != "inferred":
+    if response.kind != "inferred" or response.direction:
         raise refuse_text(response.name, "the response must be a number")
     terms, offsets = _parse_terms(right, parse_operand)
     if not terms:
@@ -107,6 +122,8 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
     )
     removed_columns = list_columns(*(parse_operand(operand).expression for operand in removed))
     model = ParsedModel(roles, tuple(terms), tuple(removed_columns))
+    is_shrunk = any(item.credibility or item.direction for item in model.list_components())
+    check_covariance_is_valid(specification, is_shrunk)
     check_exposure_is_not_offset(roles.exposure, roles.offset)
     check_response_is_not_predictor(
         Input(response.name, response.expression),
@@ -177,6 +194,8 @@ def _parse_terms(
     for operands in operand_terms:
         name = ":".join(operand.text for operand in operands) or "Intercept"
         components = tuple(map(parse_operand, operands))
+        if len(components) > 1 and any(component.direction for component in components):
+            raise refuse_text(name, "a monotonic term cannot be part of an interaction")
         if all(component.kind != "offset" for component in components):
             terms.append(FormulaTerm(name, components))
         elif len(components) == 1:
@@ -220,27 +239,49 @@ def _parse_operand(operand: Operand) -> Component:
     if operand.is_column:
         return Component(name=name, expression=create_column(name))
     try:
-        node = parse_syntax(name)
-        if not isinstance(node, ast.Call):
-            return Component(name=name, expression=translate_node(node))
-        match get_function_name(node):
-            case "C":
-                return _parse_categorical(name, node)
-            case "poly":
-                return _parse_polynomial(name, node)
-            case "bs" | "cr":
-                expression, options = parse_spline(node)
-                return Component(name=name, expression=expression, kind="spline", spline=options)
-            case "offset":
-                argument = bind_arguments(node, ["x"])["x"]
-                return Component(name=name, expression=translate_node(argument), kind="offset")
-        return Component(name=name, expression=translate_node(node))
+        return _parse_node(name, parse_syntax(name))
     except UnsupportedSyntaxError as error:
         raise refuse_text(name, error) from None
 
 
+def _parse_node(name: str, node: ast.expr) -> Component:
+    if not isinstance(node, ast.Call):
+        return Component(name=name, expression=translate_node(node))
+    match get_function_name(node):
+        case "C":
+            return _parse_categorical(name, node)
+        case "poly":
+            return _parse_polynomial(name, node)
+        case "bs" | "cr":
+            expression, options = parse_spline(node)
+            return Component(name=name, expression=expression, kind="spline", spline=options)
+        case function if function in DIRECTIONS:
+            return _parse_monotonic(name, node, DIRECTIONS[function])
+        case "offset":
+            argument = bind_arguments(node, ["x"])["x"]
+            return Component(name=name, expression=translate_node(argument), kind="offset")
+    return Component(name=name, expression=translate_node(node))
+
+
+def _parse_monotonic(name: str, call: ast.Call, direction: Literal[-1, 1]) -> Component:
+    argument = bind_arguments(call, ["term"])["term"]
+    component = _parse_node(name, argument)
+    spline = component.spline
+    if (
+        component.direction
+        or component.kind not in ("inferred", "factor", "spline")
+        or (spline and spline.function != "bs")
+    ):
+        raise UnsupportedSyntaxError("a monotonic term is one factor, number, cut() or bs()")
+    if spline and spline.is_centered:
+        raise UnsupportedSyntaxError("a monotonic spline cannot be centred")
+    return replace(component, name=name, direction=direction)
+
+
 def _parse_categorical(name: str, call: ast.Call) -> Component:
-    arguments = bind_arguments(call, ["data"], ["contrasts", "levels", "missing", "fallback"])
+    arguments = bind_arguments(
+        call, ["data"], ["contrasts", "levels", "missing", "fallback", "credibility"]
+    )
     reference = _find_reference(arguments["contrasts"]) if "contrasts" in arguments else None
     uses_exposure = reference is not None and get_function_name(reference) == "most_exposure"
     levels = arguments.get("levels")
@@ -253,6 +294,7 @@ def _parse_categorical(name: str, call: ast.Call) -> Component:
         uses_exposure_reference=uses_exposure,
         missing_label=read_literal(arguments["missing"]) if "missing" in arguments else None,
         fallback=read_literal(arguments["fallback"]) if "fallback" in arguments else None,
+        credibility=read_credibility(arguments.get("credibility")),
     )
 
 

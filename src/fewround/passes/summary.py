@@ -18,6 +18,7 @@ from fewround.passes.encoded_rows import (
     compute_cross_products,
     count_informative_rows,
     count_sides,
+    find_informative_rows,
     find_sides,
 )
 from fewround.passes.sampling import (
@@ -43,6 +44,7 @@ class SummaryResult:
     side_grams: FloatArray
     side_counts: FloatArray
     informative_row_count: int = 0
+    exact_weight_total: float = 0.0
     saturated_log_likelihood: float = 0.0
     weight_total: float = 0.0
     response_total: float = 0.0
@@ -72,7 +74,13 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
         result.minimum_intervals.extend(interval, interval)
 
         def add_batch(batch: EncodedBatch) -> None:
-            result.informative_row_count += count_informative_rows(batch)
+            informative_count = count_informative_rows(batch)
+            result.informative_row_count += informative_count
+            if batch.weights is None or self.design.specification.alpha is None:
+                result.exact_weight_total += informative_count
+            else:
+                weights = get_float_values(batch.weights)
+                result.exact_weight_total += float(weights @ find_informative_rows(batch))
             if not family.has_dispersion_parameter:
                 saturated = compute_saturated_log_likelihood(family, 1.0, [batch])
                 result.saturated_log_likelihood += saturated

@@ -8,6 +8,7 @@ import numpy as np
 from fewround.model.families import Family
 from fewround.model.matrices import Decomposition
 from fewround.programs.certificate import Certificate
+from fewround.programs.penalized_step import PenalizedStep
 from fewround.programs.round_sums import RoundSums
 from fewround.protocol.aggregate import FloatArray
 
@@ -37,6 +38,7 @@ class Solution:
     log_standard_error_bound: float
     deviance_error_bound: float
     is_exact_fit: bool  # the residuals are rounding errors, so the standard errors are too
+    penalized: PenalizedStep | None = None
 
     def is_accurate(self, tolerance: float) -> bool:
         return self.is_exact_fit or (
@@ -59,23 +61,29 @@ def assess_step(
     step: FloatArray,
     certificate: Certificate,
     dispersion_degrees_of_freedom: float | None,
+    expected_decomposition: Decomposition | None = None,
 ) -> Solution:
     """Return the result of the certified `step` from `sums.estimate`.
 
     `transform` maps working parameters to coefficients, and `decomposition` is that of
     `sums.hessian`. `dispersion_degrees_of_freedom` is None if the dispersion is fixed at 1.
+    With a penalty, `decomposition` and `expected_decomposition` include its curvature.
     """
     root = decomposition.inverse_root
     is_quadratic = family.curvature_rate == 0
-    decrease = max(float(sums.gradient @ step), 0.0)
+    score_change = sums.hessian @ step
+    decrement = math.sqrt(max(float(step @ score_change), 0.0))
+    # Without a penalty the step leaves no score, and the decrease is the squared decrement.
+    decrease = float((2 * sums.gradient - score_change) @ step)
+    remaining_score = float(np.linalg.norm((sums.gradient - score_change) @ root))
     change = certificate.log_weight_change
     resolution = _compute_resolution(family.curvature_rate, sums)
-    rounding = resolution + _EPSILON * decomposition.condition_bound * math.sqrt(decrease)
+    rounding = resolution + _EPSILON * decomposition.condition_bound * decrement
     deviance = max(sums.deviance - decrease, 0.0)
     deviance_error = (
-        decrease * change * math.exp(change) / 3
-        + 2 * certificate.score_norm * certificate.distance
-        + 2 * math.sqrt(decrease) * rounding
+        decrement**2 * change * math.exp(change) / 3
+        + 2 * (certificate.score_norm + remaining_score) * certificate.distance
+        + 2 * (decrement + remaining_score) * rounding
         + _SUM_ROUNDING * sums.magnitude
     )
     pearson = deviance if is_quadratic else max(sums.pearson, 0.0)
@@ -91,10 +99,13 @@ def assess_step(
 
     observed_root = expected_root = transform @ root
     if not family.is_canonical:
-        expected_root = Decomposition(sums.expected_hessian).inverse_root
+        expected_root = (
+            expected_decomposition or Decomposition(sums.expected_hessian)
+        ).inverse_root
         expected_root = transform @ expected_root
     # The certificate is in units of the observed information at unit dispersion.
-    ratio = (np.linalg.norm(observed_root, axis=1) / np.linalg.norm(expected_root, axis=1)).max()
+    observed, expected = (np.linalg.norm(x, axis=1) for x in (observed_root, expected_root))
+    ratio = (observed / np.where(expected > 0, expected, 1.0)).max()
     drift_bound = math.inf
     if dispersion > 0 and log_error < 50:
         scale = math.exp(log_error) * float(ratio) / math.sqrt(dispersion)

@@ -225,6 +225,8 @@ def _add_terms(
             factor_indices=term.factor_indices,
             variable_index=None if plan is None else indices[plan],
             parameter_indices=tuple(term.parameter_indices),
+            credibility=term.source.credibility,
+            direction=next((component.direction for component in term.source.components), 0),
         )
         for term, plan in zip(coded_terms, plans, strict=True)
     )

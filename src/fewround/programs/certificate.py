@@ -34,13 +34,15 @@ def certify_step(
     step: FloatArray,
     *,
     is_level_wise: bool = True,
+    solver_error: float = 0.0,
 ) -> Certificate | None:
     """Return the certificate for a loss with |f'''| <= `curvature_rate` * f'', or None.
 
-    A certificate proves that the pooled estimate exists.
+    A certificate proves that the pooled estimate exists. With a penalty, `inverse_root` includes
+    its curvature, and `solver_error` is the norm of the score that `step` leaves in the model.
     """
     if curvature_rate == 0:  # the loss is quadratic, so the step is exact
-        return Certificate(0.0, 0.0, 0.0)
+        return Certificate(solver_error, solver_error, 0.0)
     change = curvature_rate * bounds.bound_magnitude(step)
     if not change < _MAXIMUM_PREDICTOR_CHANGE:
         return None
@@ -49,12 +51,14 @@ def certify_step(
     if is_level_wise and bounds.has_constant:
         level_wise_norm = _bound_score_by_level(bounds, curvature_rate, hessian, step, decrement)
         score_norm = min(score_norm, level_wise_norm)
+    score_norm += solver_error
     row_norm = curvature_rate * bounds.bound_norm(np.linalg.norm(inverse_root, axis=1))
     contraction = math.exp(change) * row_norm * score_norm
     if not contraction < 1:
         return None
     residual_change = -math.log1p(-contraction)
-    return Certificate(score_norm, residual_change / row_norm, change + residual_change)
+    distance = residual_change / row_norm if row_norm else 0.0  # or no coordinate is free
+    return Certificate(score_norm, distance, change + residual_change)
 
 
 def _compute_remainder_ratio(change: FloatArray) -> FloatArray:

@@ -1,14 +1,16 @@
 """What the coordinator knows about a fit once the summary is in."""
 
 from collections.abc import Generator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
+import numpy as np
 from msgspec import structs
 
 from fewround.errors import RefusalError
 from fewround.model.design import Design, get_coefficient_transform
 from fewround.model.families import Family, get_family
 from fewround.model.matrices import Decomposition
+from fewround.model.penalty import Penalty, create_penalty, is_penalized, select_free_terms
 from fewround.model.predictor_bounds import PredictorBounds, create_predictor_bounds
 from fewround.passes.sampling import Sampling
 from fewround.programs.curvature import bind_offset_range
@@ -16,6 +18,9 @@ from fewround.programs.diagnosis import diagnose_design
 from fewround.programs.summary import Summary, summarize_rows
 from fewround.protocol.aggregate import Aggregate, FloatArray
 from fewround.protocol.exchange import Exchange
+
+# In claims: the start of the search for an estimated credibility.
+_INITIAL_CREDIBILITY = 30.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,10 +34,17 @@ class FitContext:
     # Of X'X over the rows of the rarer side: the information, roughly, in standard error units.
     claim_decomposition: Decomposition
     is_diagnosis_deferred: bool
+    penalty: Penalty | None = None
 
     @property
     def residual_degrees_of_freedom(self) -> int:
         return self.summary.informative_row_count - len(self.design.parameter_names)
+
+    @property
+    def has_free_constant(self) -> bool:
+        """Whether a shift of all predictors is in the model, at no penalty."""
+        constant, penalty = self.bounds.constant, self.penalty
+        return self.bounds.has_constant and (penalty is None or penalty.is_constant_along(constant))
 
     @property
     def has_estimated_dispersion(self) -> bool:
@@ -75,14 +87,19 @@ def create_fit_context(
         summary = yield from summarize_rows(design, sampling)
     decompositions = [Decomposition(gram) for gram in summary.side_grams]
     family = yield from bind_offset_range(design, get_family(design.specification))
-    has_singular_gram = not all(
-        decomposition.is_well_conditioned for decomposition in decompositions
-    )
+    free_design, free_indices = select_free_terms(design)
+    free_decompositions = decompositions
+    if free_design is not design:
+        selection = np.ix_(free_indices, free_indices)
+        free_decompositions = [
+            Decomposition(x[selection]) for x in summary.side_grams if free_indices
+        ]
+    has_singular_gram = not all(item.is_well_conditioned for item in free_decompositions)
     # A uniform sample often lacks a rare level. Without a boundary there is no separation, and
     # the rounds reveal aliasing, so the diagnosis can wait until they fail.
     is_deferred = has_singular_gram and family.lower_boundary is None and sampling.interval > 1
     if has_singular_gram and not is_deferred:
-        yield from diagnose_design(design)
+        yield from diagnose_design(free_design)
     if min(summary.side_counts) == 0:
         raise RefusalError(
             "limit_exceeded",
@@ -99,7 +116,11 @@ def create_fit_context(
         decompositions[summary.side_counts.index(min(summary.side_counts))],
         is_deferred,
     )
-    has_residuals = summary.informative_row_count > len(design.parameter_names)
+    if is_penalized(design):
+        strength = _INITIAL_CREDIBILITY * context.claim_information
+        penalty = create_penalty(design, context.transform, summary.exact_weight_total, strength)
+        context = replace(context, penalty=penalty)
+    has_residuals = summary.informative_row_count > len(free_indices)
     if context.has_estimated_dispersion and not has_residuals:
         raise RefusalError(
             "invalid_model",

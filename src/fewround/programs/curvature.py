@@ -53,10 +53,11 @@ def certify_within_range(
     hessian: FloatArray,
     inverse_root: FloatArray,
     step: FloatArray,
+    solver_error: float = 0.0,
 ) -> Certificate | None:
     """Return the certificate of `step` from `estimate`, if the rate covers its whole region."""
     rate = bound_curvature_rate(family, bounds, estimate)
-    certificate = certify_step(bounds, rate, hessian, inverse_root, step)
+    certificate = certify_step(bounds, rate, hessian, inverse_root, step, solver_error=solver_error)
     if certificate is None or family.rate_function is None:
         return certificate
     return certificate if certificate.log_weight_change < rate * _PREDICTOR_MARGIN else None

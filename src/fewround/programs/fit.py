@@ -18,6 +18,8 @@ from fewround.programs.inference import (
     describe_coefficients,
 )
 from fewround.programs.likelihood import assess_fit
+from fewround.programs.penalized_pilot import find_penalized_pilot
+from fewround.programs.penalty_inference import apply_penalty_to_result
 from fewround.programs.pilot import run_pilot
 from fewround.programs.rounds import Convergence, run_rounds
 from fewround.programs.sampling_interval import (
@@ -77,7 +79,11 @@ def fit_design(
     sampling = choose_sampling(settings, bound.selected_row_count)
     design = yield from check_cluster_column(bound.design)
     context = yield from create_fit_context(design, sampling)
-    if start is None:
+    if start is None and context.penalty is not None:
+        context, estimate, pilot = yield from find_penalized_pilot(
+            context, context.penalty, settings
+        )
+    elif start is None:
         estimate, pilot = yield from find_pilot(context, settings, options.tolerance)
     else:
         estimate = convert_start(context.design, start)
@@ -96,14 +102,14 @@ def fit_design(
     context, solution = convergence.context, convergence.solution
     figures = yield from assess_fit(context, solution)
     covariance = yield from compute_covariance(context, solution)
-    coefficients = context.transform @ solution.estimate
+    coefficients = solution.coefficients
+    step, row_count = solution.penalized, context.summary.informative_row_count
+    parameter_count = len(coefficients) if step is None else float(step.degrees_of_freedom.sum())
     aic, bic = compute_information_criteria(
-        figures.log_likelihood,
-        len(coefficients) + bool(shape_estimate),
-        context.summary.informative_row_count,
+        figures.log_likelihood, parameter_count + bool(shape_estimate), row_count
     )
     tests = compute_term_tests(context.design, coefficients, covariance.matrix)
-    return FitResult(
+    result = FitResult(
         model=context.design.specification,
         row_count=bound.selected_row_count,
         deviance=solution.deviance,
@@ -117,7 +123,7 @@ def fit_design(
         likelihood_dispersion=figures.likelihood_dispersion,
         aic=aic,
         bic=bic,
-        residual_degrees_of_freedom=context.residual_degrees_of_freedom,
+        residual_degrees_of_freedom=row_count - parameter_count,
         coefficients=describe_coefficients(context.design, coefficients, covariance.matrix),
         term_tests=adjust_term_tests(context.design, covariance, tests),
         covariance=covariance.matrix.tolist(),
@@ -132,6 +138,7 @@ def fit_design(
             diagnostics=_describe_diagnostics(convergence, options.tolerance),
         ),
     )
+    return result if step is None else apply_penalty_to_result(result, step)
 
 
 def find_pilot(

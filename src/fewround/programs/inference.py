@@ -73,7 +73,7 @@ def compute_term_tests(
 
 
 def compute_information_criteria(
-    log_likelihood: float | None, parameter_count: int, row_count: int
+    log_likelihood: float | None, parameter_count: float, row_count: int
 ) -> tuple[float | None, float | None]:
     """Return the AIC and the BIC."""
     if log_likelihood is None:

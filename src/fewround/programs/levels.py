@@ -74,7 +74,7 @@ def choose_levels(
             choice.levels = follow_levels(approved, factor, components[factor.name])
         if components[factor.name].fallback is None:
             yield from check_known_labels(observed, factor, choice.levels)
-        merged_levels += choice.merge_levels(merges_claim_free)
+        merged_levels += choice.merge_levels(merges_claim_free, bool(observed.specification.alpha))
         factors.append(choice.create_factor())
     return tuple(factors), merged_levels
 
@@ -139,10 +139,13 @@ class _LevelChoice:
         )
         raise RefusalError("invalid_model", message, [name])
 
-    def merge_levels(self, merges_claim_free: bool) -> list[MergedLevel]:
+    def merge_levels(self, merges_claim_free: bool, has_alpha: bool) -> list[MergedLevel]:
+        """A shrunk level has an estimate without claims or rows, so only a new one is merged."""
+        is_shrunk = has_alpha or self._component.credibility is not None
         name, fallback = self._observed.name, self._component.fallback
         if fallback is None:
-            self._check_presence()
+            if not is_shrunk:
+                self._check_presence()
             return []
         fallback = self.levels[self._find_level("fallback", fallback)]
         known = set(self.levels)
@@ -151,7 +154,9 @@ class _LevelChoice:
             row_count, exposure, claim_count = self._totals.get(label, (0, 0.0, 0))
             if label not in known:
                 reason = "new"
-            elif label != fallback and not (claim_count if merges_claim_free else exposure):
+            elif not (
+                is_shrunk or label == fallback or (claim_count if merges_claim_free else exposure)
+            ):
                 reason = "claim_free" if row_count else "absent"
             else:
                 continue

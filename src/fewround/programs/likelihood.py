@@ -30,7 +30,7 @@ def assess_fit(context: FitContext, solution: Solution) -> Steps[GoodnessOfFit]:
     """A family with a canonical link and no dispersion parameter needs no exchange."""
     family = context.family
     # The score equation of the intercept makes the totals equal under a canonical link.
-    is_balanced = family.is_canonical and context.bounds.has_constant
+    is_balanced = family.is_canonical and context.has_free_constant
     estimate = None
     if not is_balanced:  # the rounds may have moved the centres of `solution.estimate`
         estimate = np.asarray(np.linalg.solve(context.transform, solution.coefficients), np.float64)

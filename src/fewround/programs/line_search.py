@@ -9,6 +9,7 @@ import math
 import numpy as np
 
 from fewround.model.design import Design
+from fewround.model.penalty import Penalty
 from fewround.passes.slopes import SlopesRequest
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
@@ -24,22 +25,30 @@ _REMAINING_SLOPE = 0.25
 
 
 def search_line(
-    design: Design, origin: FloatArray, step: FloatArray, initial_slope: float, change: float
+    design: Design,
+    origin: FloatArray,
+    step: FloatArray,
+    initial_slope: float,
+    change: float,
+    penalty: Penalty | None,
 ) -> Steps[float]:
     """Return a multiple of the Newton `step` from `origin` that lowers the deviance.
 
     A slope is the score times `step`, and `initial_slope` is that at `origin`. `change` bounds the
-    change of any row's log information under the whole step.
+    change of any row's log information under the whole step. With a penalty, slopes include it, and
+    the step is not extended, since it may end at a kink or a constraint.
     """
     if change <= SAFE_CHANGE:
         return 1.0
     # The minimum is between `lower` and `upper`.
     lower, lower_slope = SAFE_CHANGE / change / 2, initial_slope
     upper, upper_slope = math.inf, -math.inf
-    lengths = np.array(_INITIAL_LENGTHS)
+    lengths = np.array([length for length in _INITIAL_LENGTHS if penalty is None or length <= 1])
     for _ in range(_EXCHANGE_LIMIT):
         request = SlopesRequest(design, origin, step, lengths)
         slopes = (yield from run_exchange("line_search", request)).slopes
+        if penalty is not None:
+            slopes = slopes - [penalty.compute_slope(origin, step, length) for length in lengths]
         for length, slope in zip(lengths.tolist(), slopes.tolist(), strict=True):
             if slope < 0:
                 upper, upper_slope = length, slope

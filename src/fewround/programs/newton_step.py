@@ -1,12 +1,22 @@
 """The step that a round's sums give, and its certification."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+
+import numpy as np
 
 from fewround.model.matrices import Decomposition
+from fewround.model.penalty import Penalty
 from fewround.programs.accuracy import Solution, assess_step
 from fewround.programs.context import FitContext
+from fewround.programs.credibility import solve_with_credibility
 from fewround.programs.curvature import certify_within_range
+from fewround.programs.penalized_step import (
+    PenalizedStep,
+    SubspaceDecomposition,
+    certify_penalized_step,
+    create_quadratic_model,
+)
 from fewround.programs.round_sums import RoundSums
 from fewround.protocol.aggregate import FloatArray
 
@@ -18,6 +28,7 @@ class NewtonStep:
     decomposition: Decomposition  # of `sums.hessian`
     step: FloatArray  # from `sums.estimate`
     solution: Solution | None  # None if the step has no certificate
+    penalized: PenalizedStep | None = None
 
     @property
     def drift_bound(self) -> float | None:
@@ -27,12 +38,19 @@ class NewtonStep:
 
     @property
     def decrease(self) -> float:
-        """The decrease of the deviance that the quadratic model predicts for the step."""
+        """The decrease of the deviance that the quadratic model predicts for the step.
+
+        With a penalty, it is a lower bound on that of the penalized deviance.
+        """
+        if self.penalized is not None:
+            return self.penalized.initial_slope
         return float(self.sums.gradient @ self.step)
 
 
 def compute_newton_step(context: FitContext, sums: RoundSums) -> NewtonStep:
     """Minimize the quadratic model of the deviance, and bound the errors of the result."""
+    if context.penalty is not None:
+        return _compute_penalized_step(context, context.penalty, sums)
     family, decomposition = context.family, Decomposition(sums.hessian)
     step = decomposition.solve(sums.gradient)
     certificate = certify_within_range(
@@ -47,3 +65,44 @@ def compute_newton_step(context: FitContext, sums: RoundSums) -> NewtonStep:
         family, context.transform, sums, decomposition, step, certificate, degrees_of_freedom
     )
     return NewtonStep(context, sums, decomposition, step, solution)
+
+
+def _compute_penalized_step(context: FitContext, penalty: Penalty, sums: RoundSums) -> NewtonStep:
+    """The step's context has the credibility that `sums` estimate."""
+    family, row_count = context.family, context.summary.informative_row_count
+
+    def get_dispersion(step: PenalizedStep) -> float:
+        if not context.has_estimated_dispersion:
+            return 1.0
+        pearson = sums.pearson if family.curvature_rate else sums.deviance - step.deviance_decrease
+        return float(pearson / max(row_count - step.degrees_of_freedom.sum(), 1.0))
+
+    model = create_quadratic_model(penalty, sums.estimate, sums.gradient, sums.hessian)
+    step = solve_with_credibility(penalty, model, get_dispersion)
+    if step is None:
+        return NewtonStep(
+            context, sums, Decomposition(sums.hessian), np.zeros(len(model.score)), None
+        )
+    context = replace(context, penalty=step.penalty)
+    certificate, decomposition = certify_penalized_step(family, context.bounds, sums.hessian, step)
+    if certificate is None:
+        return NewtonStep(context, sums, decomposition, step.step, None, step)
+    degrees_of_freedom = expected = None
+    if context.has_estimated_dispersion:
+        degrees_of_freedom = max(row_count - float(step.degrees_of_freedom.sum()), 1e-9)
+    if not family.is_canonical:
+        information = penalty.to_parameters.T @ sums.expected_hessian @ penalty.to_parameters
+        expected = SubspaceDecomposition(step.penalty, information, decomposition.is_included)
+    solution = assess_step(
+        family,
+        context.transform,
+        sums,
+        decomposition,
+        step.step,
+        certificate,
+        degrees_of_freedom,
+        expected,
+    )
+    coefficients = step.penalty.compute_coefficients(context.transform, step.point)
+    solution = replace(solution, coefficients=coefficients, penalized=step)
+    return NewtonStep(context, sums, decomposition, step.step, solution, step)

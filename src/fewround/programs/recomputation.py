@@ -10,6 +10,7 @@ from fewround.model.families import get_family
 from fewround.model.saved import convert_to_working, load_model
 from fewround.passes.dense_sums import DenseSums, DenseSumsRequest, check_family_is_supported
 from fewround.programs.cluster_sketch import Covariance, sketch_covariance
+from fewround.programs.penalized_recomputation import load_penalty, recompute_penalized_step
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Program, Steps, run_exchange
 from fewround.protocol.results import (
@@ -30,17 +31,29 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
     design, reported = load_model(fit)
     check_family_is_supported(design.specification)
     transform = get_coefficient_transform(design)
-    estimate = reported
+    estimate, penalty = reported, load_penalty(fit, design, transform)
     for _ in range(MAXIMUM_PASS_COUNT):
         request = DenseSumsRequest(design, convert_to_working(design, estimate))
         sums = yield from run_exchange("recompute", request)
+        expected = sums.observed if sums.expected is None else sums.expected
+        if penalty is None:
+            working_step = _invert_information(sums.observed) @ sums.score
+            covariance, parameter_count = _invert_information(expected), float(len(reported))
+        else:
+            working_step, covariance, parameter_count = recompute_penalized_step(
+                penalty,
+                convert_to_working(design, reported),
+                request.estimate,
+                sums.score,
+                sums.observed,
+                expected,
+            )
         dispersion = 1.0
         if not get_family(design.specification).has_fixed_dispersion:
-            dispersion = sums.pearson / max(sums.observation_count - len(reported), 1)
-        working_step = _invert_information(sums.observed) @ sums.score
-        covariance = _invert_information(sums.observed if sums.expected is None else sums.expected)
+            dispersion = sums.pearson / max(sums.observation_count - parameter_count, 1)
         errors = np.sqrt(dispersion * np.sum((transform @ covariance) * transform, axis=1))
-        errors = np.maximum(errors, 1e-150)  # an exact fit has no dispersion
+        # An exact fit has no dispersion, and a coefficient that a penalty fixes has no error.
+        errors = np.where(covariance.any(axis=0), np.maximum(errors, 1e-150), 1.0)
         step = transform @ working_step
         estimate = estimate + step
         if not REFINED_STEP_RANGE[0] < np.max(np.abs(step) / errors) < REFINED_STEP_RANGE[1]:
@@ -52,7 +65,8 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
     return RecomputationResult(
         row_count=sums.row_count,
         drift=float(drifts.max()),
-        deviance=sums.deviance - float(working_step @ sums.score),
+        deviance=sums.deviance
+        - float(working_step @ (2 * sums.score - sums.observed @ working_step)),
         dispersion=dispersion,
         pearson_chi2=sums.pearson,
         model_standard_errors=None if sandwich is None else errors.tolist(),

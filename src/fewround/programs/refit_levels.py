@@ -28,17 +28,18 @@ def is_period(factor: Factor, label: Label) -> bool:
 def follow_levels(saved: Factor, observed: Factor, component: Component) -> list[Label]:
     """Drop the levels without rows, and add new periods, bands and the label of null rows.
 
-    A formula that lists the levels or names a fallback has stated another rule.
+    With credibility, any new level is added. A formula that lists the levels or names a fallback
+    has stated another rule.
     """
     present = set(observed.levels)
     kept = {level: level for level in saved.levels if level in present}
     if component.fallback is not None or component.levels is not None or not kept:
         return list(saved.levels)
-    is_banded = observed.expression.operator == "cut"
+    is_open = observed.expression.operator == "cut" or component.credibility is not None
     levels = [
         kept.get(label, label)  # 2030 stays an integer if a file stores it as 2030.0
         for label in observed.levels
-        if label in kept or is_banded or label == observed.missing_label or is_period(saved, label)
+        if label in kept or is_open or label == observed.missing_label or is_period(saved, label)
     ]
     return levels if len(levels) > len(kept) else list(kept)
 

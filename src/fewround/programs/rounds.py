@@ -13,6 +13,7 @@ from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_ROUND_COUNT
 from fewround.model.design import get_coefficient_transform
 from fewround.model.matrices import Decomposition
+from fewround.model.penalty import select_free_terms
 from fewround.model.predictor_bounds import create_predictor_bounds
 from fewround.passes.sampling import Sampling
 from fewround.programs.accuracy import Solution
@@ -26,7 +27,7 @@ from fewround.programs.null_model import NullFit, complete_null_fit, update_null
 from fewround.programs.round_sums import RoundSums, correct_intercept, evaluate_estimate
 from fewround.programs.score_round import run_score_round
 from fewround.programs.separation import check_separation
-from fewround.programs.steps import adjust_step
+from fewround.programs.steps import adjust_penalized_step, adjust_step
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
 
@@ -73,6 +74,8 @@ def run_rounds(
     newton: NewtonStep | None = None  # of the last round that did not raise the deviance
     rounds: list[RoundOutcome] = []
     stalled_count, is_trial = 0, True  # a trial estimate may have raised the deviance
+    if context.penalty is not None:
+        estimate = context.penalty.project_estimate(estimate)
     if sampling is not None:
         estimate = yield from run_score_round(context, sampling, estimate)
         rounds.append(RoundOutcome(context.transform @ estimate, None))
@@ -81,7 +84,8 @@ def run_rounds(
         sums, null_sums = yield from evaluate_estimate(context, estimate, null_intercept)
         if null_sums is not None:
             null_fit = update_null_fit(context, null_fit, null_sums)
-        sums = sums and correct_intercept(context, sums)
+        if sums is not None and context.has_free_constant:
+            sums = correct_intercept(context, sums)
         if sums is None or (is_trial and _is_overshoot(context, sums, newton, null_fit)):
             if newton is None:
                 estimate = context.bounds.constant * null_fit.intercept
@@ -95,6 +99,7 @@ def run_rounds(
 
         slow_decrease = math.inf if newton is None else _SLOW_DECREASE_RATIO * newton.decrease
         newton = compute_newton_step(context, sums)
+        context = newton.context
         if newton.solution is not None and newton.solution.is_accurate(tolerance):
             rounds.append(RoundOutcome(newton.solution.coefficients, newton.drift_bound))
             null_fit = yield from complete_null_fit(context, null_fit)
@@ -109,7 +114,7 @@ def run_rounds(
         rounds.append(RoundOutcome(context.transform @ estimate, newton.drift_bound))
         context, estimate = _recenter(context, sums.hessian, estimate)
     if context.is_diagnosis_deferred:
-        yield from diagnose_design(context.design)
+        yield from diagnose_design(select_free_terms(context.design)[0])
     if newton is not None:
         yield from _check_separation(newton)
     raise _explain_failure(newton, len(rounds), tolerance)
@@ -128,6 +133,8 @@ def _is_overshoot(
             limit = limit if decrease > 0.1 * sums.deviance else math.inf
     else:
         origin, limit = _convert_origin(newton, context), newton.sums.deviance * (1 + 1e-10)
+        if (penalty := context.penalty) is not None:
+            limit += 2 * (penalty.compute_value(origin) - penalty.compute_value(sums.estimate))
     change = context.family.curvature_rate * bounds.bound_magnitude(sums.estimate - origin)
     return sums.deviance > limit and change > SAFE_CHANGE
 
@@ -142,6 +149,16 @@ def _is_stalled(newton: NewtonStep) -> bool:
 
 def _take_trial_step(newton: NewtonStep) -> FloatArray:
     context, sums = newton.context, newton.sums
+    if context.penalty is not None:
+        return adjust_penalized_step(
+            context.family,
+            context.mean_response,
+            context.bounds,
+            context.penalty,
+            sums.hessian,
+            sums.estimate,
+            newton.step,
+        )
     return sums.estimate + adjust_step(
         context.family, context.mean_response, context.bounds, sums.hessian, newton.step
     )
@@ -151,8 +168,11 @@ def _search_step(newton: NewtonStep) -> Steps[FloatArray]:
     """Return the best estimate along the Newton step, unless the rows prove to be separated."""
     context, origin = newton.context, newton.sums.estimate
     change = context.family.curvature_rate * context.bounds.bound_magnitude(newton.step)
-    length = yield from search_line(context.design, origin, newton.step, newton.decrease, change)
-    if length >= _SEPARATION_LENGTH or not newton.decomposition.is_well_conditioned:
+    length = yield from search_line(
+        context.design, origin, newton.step, newton.decrease, change, context.penalty
+    )
+    is_extended = length >= (_SEPARATION_LENGTH if context.penalty is None else 1.0)
+    if is_extended or not newton.decomposition.is_well_conditioned:
         yield from _check_separation(newton)
     return origin + length * newton.step
 
@@ -161,12 +181,14 @@ def _check_separation(newton: NewtonStep) -> Steps[None]:
     """Under separation the step moves the separated rows, or the estimate has saturated them."""
     context = newton.context
     if context.can_be_separated and newton.solution is None:
-        yield from check_separation(context.design, context.bounds, newton.step, _STEP_MARGIN)
+        yield from check_separation(
+            context.design, context.bounds, newton.step, _STEP_MARGIN, context.penalty
+        )
         if not newton.decomposition.is_well_conditioned:
             null_estimate = context.bounds.constant * compute_null_intercept(context)
             displacement = newton.sums.estimate - null_estimate
             yield from check_separation(
-                context.design, context.bounds, displacement, _SATURATION_MARGIN
+                context.design, context.bounds, displacement, _SATURATION_MARGIN, context.penalty
             )
 
 
@@ -181,7 +203,10 @@ def _recenter(
     if design.variables == context.design.variables:
         return context, estimate
     bounds, transform = create_predictor_bounds(design), get_coefficient_transform(design)
-    recentered = replace(context, design=design, bounds=bounds, transform=transform)
+    penalty = context.penalty and context.penalty.replace_transform(transform)
+    recentered = replace(
+        context, design=design, bounds=bounds, transform=transform, penalty=penalty
+    )
     return recentered, np.asarray(np.linalg.solve(transform, context.transform @ estimate))
 
 

@@ -8,6 +8,7 @@ import numpy as np
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.model.design import Design
 from fewround.model.matrices import ALIASING_CONDITION, unpack_triangle
+from fewround.model.penalty import Penalty
 from fewround.model.predictor_bounds import PredictorBounds
 from fewround.passes.separation import SeparationRequest
 from fewround.protocol.aggregate import FloatArray
@@ -19,15 +20,22 @@ _NEGLIGIBLE_COMPONENT = 1e-6
 
 
 def check_separation(
-    design: Design, bounds: PredictorBounds, direction: FloatArray, margin: float
+    design: Design,
+    bounds: PredictorBounds,
+    direction: FloatArray,
+    margin: float,
+    penalty: Penalty | None,
 ) -> Steps[None]:
     """Refuse the fit if `direction`, or a projection of it, separates the rows.
 
     Rows that `direction` does not move toward their response by `margin` are presumed not to be
     separated, so the next candidate is the projection that leaves their predictors unchanged.
+    A direction that raises `penalty` or violates its constraints does not separate.
     """
     gram = np.zeros((len(direction),) * 2)
     for _ in range(_EXCHANGE_LIMIT):
+        if penalty is not None and not (direction := penalty.project_direction(direction)).any():
+            return
         sums = yield from run_exchange("separation", SeparationRequest(design, direction, margin))
         if not sums.separated_count:
             return

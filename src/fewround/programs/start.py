@@ -53,8 +53,17 @@ def convert_start(design: Design, start: SavedFit) -> FloatArray:
     earlier_columns = [_convert_levels(design, columns, factor) for factor in earlier.factors]
     predictors = _build_rows(earlier, earlier_columns, monomials, bases) @ earlier_coefficients
     rows = _build_rows(design, columns, monomials, bases)
+    # Terms with credibility overlap the others, so the predictors do not determine them.
+    coefficients, is_free = np.zeros(size), np.ones(size, np.bool_)
+    by_name = dict(zip(earlier.parameter_names, earlier_coefficients.tolist(), strict=True))
+    for term in design.terms:
+        for parameter in term.parameter_indices if term.credibility is not None else ():
+            coefficients[parameter] = by_name.get(design.parameter_names[parameter], 0.0)
+            is_free[parameter] = False
+    predictors, rows = predictors - rows @ coefficients, rows[:, is_free]
     norms = np.linalg.norm(rows, axis=0)
-    return convert_to_working(design, np.linalg.lstsq(rows / norms, predictors)[0] / norms)
+    coefficients[is_free] = np.linalg.lstsq(rows / norms, predictors)[0] / norms
+    return convert_to_working(design, coefficients)
 
 
 def _get_polynomial_bases(design: Design) -> _Bases:

@@ -8,6 +8,7 @@ import math
 import numpy as np
 
 from fewround.model.families import Family
+from fewround.model.penalty import Penalty
 from fewround.model.predictor_bounds import PredictorBounds
 from fewround.protocol.aggregate import FloatArray
 
@@ -15,6 +16,8 @@ from fewround.protocol.aggregate import FloatArray
 _CELL_STEP_LIMIT = 5.0
 _MEAN_STEP_LIMIT = 2.0
 _MINIMUM_RATIO = 1e-11
+# A penalized step is taken as it is up to this change of a predictor.
+_PLAIN_CHANGE = 3.0
 
 
 def get_variance_power(family: Family) -> float | None:
@@ -63,6 +66,21 @@ def adjust_step(
         math.sqrt(max(float(step @ scores), 0.0) / total) / _MEAN_STEP_LIMIT,
     )
     return np.asarray(step / max(size, 1.0) + shift * bounds.constant)
+
+
+def adjust_penalized_step(
+    family: Family,
+    mean_response: float,
+    bounds: PredictorBounds,
+    penalty: Penalty,
+    hessian: FloatArray,
+    estimate: FloatArray,
+    step: FloatArray,
+) -> FloatArray:
+    """Return the next estimate. Only a long step is adjusted, since that ignores the penalty."""
+    if family.curvature_rate * bounds.bound_magnitude(step) > _PLAIN_CHANGE:
+        step = adjust_step(family, mean_response, bounds, hessian, step)
+    return penalty.project_estimate(estimate + step)
 
 
 def _get_shift_model(family: Family, mean: float) -> tuple[float, float]:

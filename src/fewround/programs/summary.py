@@ -14,13 +14,14 @@ from fewround.protocol.exchange import Steps, run_exchange
 
 @dataclass(frozen=True, slots=True)
 class Summary:
-    """Pooled statistics. The first two are exact; the others are estimates from the sample.
+    """Pooled statistics. The first three are exact; the others are estimates from the sample.
 
     With a log link, a row's base is exposure * exp(offset - offset_center), its response is
     divided by the base and its weight is multiplied by it. With another link the base is 1.
     """
 
     informative_row_count: int
+    exact_weight_total: float  # of those rows' prior weights; their count in a model without alpha
     saturated_log_likelihood: float  # at unit dispersion
     offset_center: float
     gram: FloatArray  # X'WX
@@ -50,6 +51,7 @@ def summarize_rows(design: Design, sampling: Sampling) -> Steps[Summary]:
         sums = yield from run_exchange("summary", SummaryRequest(design, sampling, offset_center))
     return Summary(
         informative_row_count=sums.informative_row_count,
+        exact_weight_total=sums.exact_weight_total,
         saturated_log_likelihood=sums.saturated_log_likelihood,
         offset_center=offset_center,
         gram=unpack_triangle(sums.gram),

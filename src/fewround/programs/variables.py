@@ -81,6 +81,8 @@ def plan_variables(
     ]
     owners: dict[tuple[frozenset[int], Monomial], str] = {}
     for term, plan in zip(terms, plans, strict=True):
+        if term.source.credibility is not None:
+            continue
         monomial, _ = next(expand_powers(plan.powers if plan else ()))
         for factors in _list_subspaces(term):
             if (factors, monomial) in owners:
@@ -91,7 +93,9 @@ def plan_variables(
                 raise RefusalError("aliasing", message, names)
             owners[factors, monomial] = term.name
     return [
-        plan and _shift_powers(plan, _list_subspaces(term), owners, numbers)
+        _shift_powers(plan, _list_subspaces(term), owners, numbers)
+        if plan and term.source.credibility is None
+        else plan
         for term, plan in zip(terms, plans, strict=True)
     ]
 

@@ -122,11 +122,11 @@ class Result(Record, kw_only=True, tag_field="kind"):
 class Coefficient(Record, kw_only=True):
     name: str
     estimate: float
-    standard_error: float
+    standard_error: float | None  # with `lower` and `upper`, None if a penalty invalidates it
     statistic: float | None
     p_value: float | None
-    lower: float
-    upper: float
+    lower: float | None
+    upper: float | None
     relativity: float | None
 
 
@@ -187,6 +187,21 @@ class ShapeEstimate(Record, kw_only=True):
     estimated_drift: float  # the next Newton step, in standard errors; an estimate, not a bound
 
 
+class CredibilityEntry(Record, kw_only=True):
+    term: str
+    strength: Annotated[float, Meta(gt=0)]
+    is_estimated: bool
+    standard_deviation: float  # of the term's true effects
+    coefficient_count: Count
+    effective_degrees_of_freedom: float
+
+
+class PenaltySummary(Record, kw_only=True):
+    effective_degrees_of_freedom: float
+    weight_total: Annotated[float, Meta(gt=0)]  # the penalty of `alpha` is per unit of it
+    credibility: list[CredibilityEntry]
+
+
 class FitResult(Result, kw_only=True, tag="fit"):
     model: ModelSpecification
     row_count: Count
@@ -197,10 +212,10 @@ class FitResult(Result, kw_only=True, tag="fit"):
     log_likelihood: float | None
     aic: float | None
     bic: float | None
-    residual_degrees_of_freedom: int
+    residual_degrees_of_freedom: int | float
     coefficients: list[Coefficient]
     term_tests: list[TermTest]
-    covariance: list[list[float]]
+    covariance: list[list[float]] | None
     merged_levels: list[MergedLevel]
     design: dict[str, Any]  # a `Design`, which `model.saved.load_model` validates
     manifest: FitManifest
@@ -210,6 +225,7 @@ class FitResult(Result, kw_only=True, tag="fit"):
     actual_over_expected: float | None = None
     likelihood_dispersion: float | None = None
     log_likelihood_error: float | None = None
+    penalty: PenaltySummary | None = None
     # With clusters: the largest relative standard deviation of a standard error.
     sketch_error: float | None = None
     shape_estimate: ShapeEstimate | None = None
@@ -221,10 +237,16 @@ class FitResult(Result, kw_only=True, tag="fit"):
 
     def __post_init__(self) -> None:
         names = [entry.name for entry in self.coefficients]
-        sizes = {len(self.covariance), *map(len, self.covariance)}
-        sizes |= {len(entry.estimate) for entry in self.manifest.rounds}
-        if self.design.get("parameter_names") not in (names, tuple(names)) or sizes != {len(names)}:
+        sizes = {len(entry.estimate) for entry in self.manifest.rounds}
+        if self.covariance is not None:
+            sizes |= {len(self.covariance), *map(len, self.covariance)}
+        if self.design.get("parameter_names") not in (names, tuple(names)) or sizes - {len(names)}:
             raise ValueError("the coefficients, covariance and rounds do not all match the design")
+        fields = (x for c in self.coefficients for x in (c.standard_error, c.lower, c.upper))
+        if {value is None for value in fields} != {self.covariance is None} or (
+            self.covariance is None and self.penalty is None
+        ):
+            raise ValueError("a standard error, an interval or the covariance is missing")
         if self.model.link is None:
             raise ValueError("the model has no link")
 

@@ -19,6 +19,8 @@ class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_field
     weights: str | None = None
     where: str | None = None
     dispersion: Literal["pearson", "fixed"] | None = None  # "fixed" is 1; None is the family's
+    alpha: float | None = None  # the strength of the elastic net, per unit of weight
+    l1_ratio: float | None = None  # its lasso share; None is 0, a ridge
     terms: dict[str, str] | None = None  # the operand that each name in `formula` stands for
 
     def list_definitions(self) -> list[str]:

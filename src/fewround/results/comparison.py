@@ -49,7 +49,7 @@ class _Side:
 
     def __init__(self, fit: FitResult, basis: Design | None = None) -> None:
         self.design, self.coefficients = load_model(fit)
-        self.covariance = np.array(fit.covariance)
+        self.covariance = None if fit.covariance is None else np.array(fit.covariance)
         self.substitutions = _relate_polynomials(self.design, basis) if basis else {}
         self.level_indices = {
             factor.expression: {level: index for index, level in enumerate(factor.levels)}
@@ -122,10 +122,12 @@ class _Side:
         if not any(weights.values()):
             return None
         indices, vector = list(weights), np.array(list(weights.values()))
-        variance = vector @ self.covariance[np.ix_(indices, indices)] @ vector
+        error = None
+        if self.covariance is not None:
+            error = math.sqrt(max(vector @ self.covariance[np.ix_(indices, indices)] @ vector, 0.0))
         return {
             "estimate": float(vector @ self.coefficients[indices]),
-            "standard_error": math.sqrt(max(variance, 0.0)),
+            "standard_error": error,
         }
 
 
@@ -143,7 +145,7 @@ def compare_fits(first: FitResult, second: FitResult) -> Document:
     for contrast, name in names.items():
         old, new = (side.evaluate_contrast(contrast, factors) for side in (before, after))
         shift = None
-        if old and new and is_same_link and old["standard_error"] > 0:
+        if old and new and is_same_link and old["standard_error"]:
             shift = (new["estimate"] - old["estimate"]) / old["standard_error"]
         if old or new:
             coefficients.append({"name": name, "first": old, "second": new, "shift": shift})

@@ -49,7 +49,7 @@ def compute_deviance_test(
 
 def _is_maximum_likelihood(fit: FitResult) -> bool:
     settings = {name for name, value in structs.asdict(fit.model).items() if value}
-    return settings <= _LIKELIHOOD_SETTINGS | _ROW_SETTINGS
+    return fit.penalty is None and settings <= _LIKELIHOOD_SETTINGS | _ROW_SETTINGS
 
 
 def _describe_likelihood(fit: FitResult, design: Design) -> list[object]:

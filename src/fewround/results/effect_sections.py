@@ -38,8 +38,10 @@ def describe_relativities(fit: FitResult, model: FittedModel) -> Section:
     cards += _describe_unit_tables(fit, model)
     note = (
         "Each level against its factor's reference, and each value of a numeric column against a"
-        " typical one, over the fitted range. Lines and bands are 95% confidence intervals."
+        " typical one, over the fitted range."
     )
+    if fit.covariance is not None:
+        note += " Lines and bands are 95% confidence intervals."
     if any(axis.exposures for axis in model.axes.values()):
         note += f" Grey bars show the {exposure_name.lower()} that the model was fitted to."
     name = get_effect_name(model)

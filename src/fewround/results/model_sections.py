@@ -55,6 +55,8 @@ def describe_terms(fit: FitResult) -> Section:
         for entry in fit.merged_levels
     ]
     note = "Each test is of the hypothesis that all coefficients of a term are zero."
+    if not rows:
+        cards, note = [], "The penalty leaves no valid test of a term."
     if merged:
         header = ["Factor", "Level", "Merged into", "Reason", "Rows", "Exposure"]
         cards.append(Card("Merged levels", Table(header, merged, 4)))
@@ -75,6 +77,9 @@ def describe_coefficients(fit: FitResult) -> Section:
     ]
     header = ["Coefficient", "Estimate", "Standard error", "Lower", "Upper", "Statistic", "p-value"]
     note = f"On the scale of the {fit.model.link} link, with 95% confidence intervals."
+    if fit.covariance is None:
+        header, rows = header[:2], [row[:2] for row in rows]
+        note = f"On the scale of the {fit.model.link} link."
     card = Card(f"{len(rows):,} coefficients", Table(header, rows), is_wide=True)
     return Section("coefficients", "Coefficients", note, [card])
 

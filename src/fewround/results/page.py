@@ -15,6 +15,7 @@ from fewround.results.model_sections import (
     describe_evaluations,
     describe_terms,
 )
+from fewround.results.penalty_section import describe_penalty
 from fewround.results.run_sections import (
     describe_convergence,
     describe_manifest,
@@ -59,6 +60,7 @@ def render_report(fit: FitResult, *evaluations: EvaluationResult) -> str:
         [
             describe_relativities(fit, model),
             *describe_evaluations(fit, evaluations),
+            *([describe_penalty(fit, fit.penalty)] if fit.penalty else []),
             describe_terms(fit),
             describe_coefficients(fit),
             describe_convergence(fit),

@@ -54,7 +54,11 @@ def describe_convergence(fit: FitResult) -> Section:
     labels = [f"Round {number}" for number in range(1, len(rounds) + 1)] + ["Result"]
     distances = [_measure_distance(fit, entry.estimate) for entry in rounds]
     distances.append(diagnostics.drift_bound)
-    series = [Series("Distance", [max(x, SMALLEST_DRAWN_DISTANCE) for x in distances])]
+    series = [
+        Series(
+            "Distance", [None if x is None else max(x, SMALLEST_DRAWN_DISTANCE) for x in distances]
+        )
+    ]
     scale = create_value_scale("Standard errors", series, diagnostics.tolerance, True)
     chart = create_level_chart(scale, series, diagnostics.tolerance)
     rows = [[label, format_number(x, 3)] for label, x in zip(labels, distances, strict=True)]
@@ -128,7 +132,9 @@ def format_time(unix_seconds: float) -> str:
     return datetime.fromtimestamp(unix_seconds, UTC).strftime("%Y-%m-%d %H:%M:%S UTC")
 
 
-def _measure_distance(fit: FitResult, estimate: list[float]) -> float:
+def _measure_distance(fit: FitResult, estimate: list[float]) -> float | None:
+    if fit.covariance is None:
+        return None
     pairs = zip(fit.coefficients, estimate, strict=False)  # verification reports a mismatch
     distances = (abs(x - c.estimate) / c.standard_error for c, x in pairs if c.standard_error)
     return float(max(distances, default=0.0))

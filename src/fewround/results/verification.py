@@ -45,7 +45,9 @@ def measure_differences(fit: FitResult, recomputation: RecomputationResult) -> d
     return {
         "drift": max(abs(a.estimate - b.estimate) / unit for a, b, unit in rows) / scale,
         "standard_error": max(
-            abs(a.standard_error / scale - b.standard_error)
+            0.0
+            if a.standard_error is None
+            else abs(a.standard_error / scale - b.standard_error)
             / max(b.standard_error, _NEGLIGIBLE_ERROR * unit)
             for a, b, unit in rows
         ),
@@ -91,13 +93,15 @@ def _check_totals(result: FitResult) -> Iterator[str]:
 
 def _check_coefficients(result: FitResult) -> Iterator[str]:
     covariance = result.covariance
-    errors = [entry.standard_error for entry in result.coefficients]
+    errors = [entry.standard_error or 0.0 for entry in result.coefficients]
     if inconsistent := [
         entry.name
         for index, entry in enumerate(result.coefficients)
-        if not _is_consistent(entry, covariance[index][index])
+        if not _is_consistent(entry, covariance[index][index] if covariance else 0.0)
         or any(
-            abs(covariance[index][other] - covariance[other][index]) > 1e-9 * errors[index] * error
+            covariance
+            and abs(covariance[index][other] - covariance[other][index])
+            > 1e-9 * errors[index] * error
             for other, error in enumerate(errors[:index])
         )
     ]:
@@ -108,9 +112,10 @@ def _check_coefficients(result: FitResult) -> Iterator[str]:
 
 
 def _is_consistent(entry: Coefficient, variance: float) -> bool:
-    estimate, error = entry.estimate, entry.standard_error
+    estimate, error = entry.estimate, entry.standard_error or 0.0
     margin = NORMAL_QUANTILE * error
-    estimates = [entry.lower + margin, entry.upper - margin]
+    ends = ((entry.lower, margin), (entry.upper, -margin))
+    estimates = [end + shift for end, shift in ends if end is not None]
     pairs = [(error * error, variance)]
     if entry.statistic is not None:
         estimates.append(entry.statistic * error)

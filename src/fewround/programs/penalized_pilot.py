@@ -1,0 +1,88 @@
+"""The pilot of a penalized fit: penalized Newton steps on the pooled sample.
+
+Local fits would move toward the unpenalized estimate, which may be distant or infinite.
+"""
+
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+from msgspec import structs
+
+from fewround.model.matrices import unpack_triangle
+from fewround.model.penalty import Penalty
+from fewround.passes.local_fits import PilotRequest
+from fewround.passes.settings import Settings
+from fewround.programs.anchor import compute_anchor
+from fewround.programs.context import FitContext
+from fewround.programs.credibility import solve_with_credibility
+from fewround.programs.penalized_step import create_quadratic_model, solve_penalized_step
+from fewround.programs.steps import adjust_penalized_step
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps, run_exchange
+
+_STEP_COUNT_LIMIT = 6
+# The pilot ends with a step that changes no predictor by more than this. Its error is about half
+# the square, which one round reduces to the certificate's limit.
+_FINAL_CHANGE = 0.5
+# In claims: the ridge that keeps the anchor's penalized coefficients finite under a lasso.
+_ANCHOR_RIDGE = 1.0
+
+
+def find_penalized_pilot(
+    context: FitContext, penalty: Penalty, settings: Settings
+) -> Steps[tuple[FitContext, FloatArray, dict[str, Any]]]:
+    """Return the context with the pilot's credibility, the estimate and its manifest entry."""
+    estimate = _compute_shrunk_anchor(context, penalty)
+    settings = structs.replace(settings, pass_limit=1)
+    # The dispersion is unknown before a round, but is about the information of one claim.
+    dispersion = context.claim_information if context.has_estimated_dispersion else 1.0
+    step_count = row_count = 0
+    while context.family.curvature_rate and step_count < _STEP_COUNT_LIMIT:
+        request = PilotRequest(
+            context.design, context.sampling, settings, estimate, context.claim_information
+        )
+        name = "refinement" if step_count else "pilot"
+        sums = yield from run_exchange(name, request, accepts_quorum=True)
+        step_count, row_count = step_count + 1, sums.sample_row_count
+        gradient, hessian = sums.pairs[0].gradient, unpack_triangle(sums.pairs[0].hessian)
+        if not row_count:  # every worker's sums overflow
+            break
+        model = create_quadratic_model(penalty, estimate, gradient, hessian)
+        if (step := solve_with_credibility(penalty, model, lambda _: dispersion)) is None:
+            break
+        penalty = step.penalty
+        estimate = adjust_penalized_step(
+            context.family,
+            context.mean_response,
+            context.bounds,
+            penalty,
+            hessian,
+            estimate,
+            step.step,
+        )
+        if (
+            context.family.curvature_rate * context.bounds.bound_magnitude(step.step)
+            < _FINAL_CHANGE
+        ):
+            break
+    entry = {
+        "method": "penalized_sample",
+        "order": None,
+        "sampling_interval": context.sampling.interval,
+        "sample_row_count": row_count,
+        "refinement_count": max(step_count - 1, 0),
+    }
+    return replace(context, penalty=penalty), estimate, entry
+
+
+def _compute_shrunk_anchor(context: FitContext, penalty: Penalty) -> FloatArray:
+    """Return the penalized minimum of a quadratic that is centred on a finite anchor."""
+    summary = context.summary
+    # The information at the null model is about `scale` times the cross products.
+    scale = context.claim_information * min(summary.side_counts) / summary.weight_total
+    ridge = np.diag(penalty.is_restricted * (_ANCHOR_RIDGE * context.claim_information / scale))
+    anchor = compute_anchor(replace(context, summary=replace(summary, gram=summary.gram + ridge)))
+    model = create_quadratic_model(penalty, anchor, np.zeros(len(anchor)), scale * summary.gram)
+    step = solve_penalized_step(penalty, model)
+    return penalty.project_estimate(anchor) if step is None else anchor + step.step

@@ -1,0 +1,32 @@
+"""The section of the report that describes a fit's penalties."""
+
+from fewround.protocol.results import FitResult, PenaltySummary
+from fewround.results.charts import format_number
+from fewround.results.layout import Card, Section, Table
+
+
+def describe_penalty(fit: FitResult, penalty: PenaltySummary) -> Section:
+    figures = {
+        "Effective degrees of freedom": format_number(penalty.effective_degrees_of_freedom),
+        "Non-zero coefficients": format_number(sum(x.estimate != 0 for x in fit.coefficients)),
+    }
+    note = "Standard errors are posterior standard deviations, given the credibility."
+    if fit.covariance is None:
+        note = (
+            "With alpha or a monotonic term, no standard error or test is valid. The bound on the"
+            " distance from the pooled fit is in units of the inverse penalized information."
+        )
+    rows = [
+        [
+            entry.term,
+            "estimated" if entry.is_estimated else "given",
+            format_number(entry.strength),
+            format_number(entry.standard_deviation),
+            format_number(entry.coefficient_count),
+            format_number(entry.effective_degrees_of_freedom),
+        ]
+        for entry in penalty.credibility
+    ]
+    header = ["Term", "Source", "Credibility", "Standard deviation", "Levels", "Degrees of freedom"]
+    cards = [Card("Terms with credibility", Table(header, rows, 2), is_wide=True)] if rows else []
+    return Section("penalty", "Penalty", note, cards, figures)

@@ -1,0 +1,103 @@
+"""Penalized fits on a real cluster, through every command that reads a fit."""
+
+import csv
+import io
+import json
+
+import numpy as np
+import pytest
+
+import fewround
+from tests.support.cluster import run_cluster
+from tests.support.fits import create_policies
+
+MODELS = {
+    "lasso": {"formula": "claims ~ area * fuel + log(density)", "alpha": 0.002, "l1_ratio": 1},
+    "credibility": {"formula": "claims ~ C(area, credibility=auto) * fuel + log(density)"},
+    "monotonic": {"formula": "claims ~ decreasing(bs(age, df=8)) + increasing(C(power)) + area"},
+}
+
+
+def write_block(root, worker, name, frame):
+    (root / worker / "policies").mkdir(parents=True, exist_ok=True)
+    frame.to_parquet(root / worker / "policies" / name, index=False)
+
+
+@pytest.fixture(scope="module")
+def deployment(tmp_path_factory):
+    """Return a cluster and each model's result file. A later snapshot has more rows."""
+    root, output_directory = tmp_path_factory.mktemp("data"), tmp_path_factory.mktemp("results")
+    policies = create_policies().sort_values("area")
+    write_block(root, "north", "a.parquet", policies[:2000])
+    write_block(root, "south", "b.parquet", policies[2000:])
+    with run_cluster(root, tmp_path_factory.mktemp("state")) as cluster:
+        paths = {name: output_directory / f"{name}.json" for name in MODELS}
+        for name, model in MODELS.items():
+            model_path = output_directory / f"{name}.toml"
+            model_path.write_text("\n".join(f"{k} = {json.dumps(v)}" for k, v in model.items()))
+            options = ["--model", model_path, "--exposure", "exposure", "--output", paths[name]]
+            text = cluster.run_command("fit", "policies", *options).stdout
+            assert "effective degrees of freedom" in text
+            assert ("Std. error" in text) == (name == "credibility")
+        write_block(root, "south", "c.parquet", create_policies(3000, seed=3).assign(policy=-1))
+        cluster.client.commit_dataset("policies")
+        yield cluster, paths
+
+
+def test_flags_set_the_elastic_net(deployment):
+    cluster, _ = deployment
+    options = ["--formula", "claims ~ area", "--alpha", 1, "--l1-ratio", 1]
+    document = cluster.run_json("fit", "policies", *options)
+    assert [entry["estimate"] for entry in document["coefficients"]][1:] == [0, 0, 0]
+    assert document["penalty"]["effective_degrees_of_freedom"] == 1
+
+
+@pytest.mark.parametrize("name", MODELS)
+def test_commands_read_a_penalized_fit(deployment, name, tmp_path):
+    cluster, paths = deployment
+    has_errors = name == "credibility"
+    text = cluster.run_command("verify", paths[name], "--recompute").stdout
+    assert "measured a drift" in text and ("Standard errors are" in text) == has_errors
+    rows = list(csv.DictReader(io.StringIO(cluster.run_command("tables", paths[name]).stdout)))
+    assert any(row["standard_error"] for row in rows) == has_errors
+    cluster.run_command("report", paths[name], "--output", tmp_path / "report.html")
+    page = (tmp_path / "report.html").read_text()
+    assert "Complete and verified" in page and "Effective degrees of freedom" in page
+    assert ("confidence intervals" in page) == has_errors
+    comparison = cluster.run_json("compare", paths[name], paths["lasso"])
+    assert comparison["deviance_test"] is None
+    assert any(entry["shift"] is not None for entry in comparison["coefficients"]) == has_errors
+    assert "Intercept" in cluster.run_command("compare", paths[name], paths["credibility"]).stdout
+
+
+@pytest.mark.parametrize("name", MODELS)
+def test_python_attributes_and_predictions(deployment, name):
+    fit, policies = fewround.Fit.load(deployment[1][name]), create_policies()
+    assert 1 < fit.edf < len(fit.params) and fit.df_resid == pytest.approx(len(policies) - fit.edf)
+    assert fit.aic == pytest.approx(2 * fit.edf - 2 * fit.llf)
+    for values in (fit.bse, fit.conf_int(), fit.cov_params()):
+        assert set(np.isnan(values.to_numpy()).ravel()) == {name != "credibility"}
+    assert fit.predict(policies).sum() == pytest.approx(policies.claims.sum(), rel=1e-4)
+    local = fewround.fit(policies, **MODELS[name], exposure="exposure")
+    assert local.params.to_numpy() == pytest.approx(fit.params.to_numpy(), abs=2e-3)
+    assert "Both fits are complete and verified" in fit.render_comparison(fit)
+
+
+def test_monotonic_spline_never_rises(deployment):
+    fit = fewround.Fit.load(deployment[1]["monotonic"])
+    rows = create_policies(500).assign(area="A", power=4, exposure=1, age=np.linspace(0, 120, 500))
+    assert np.diff(fit.predict(rows)).max() < 1e-12
+
+
+@pytest.mark.parametrize("name", MODELS)
+def test_refit_keeps_the_penalty(deployment, name, tmp_path):
+    cluster, paths = deployment
+    cluster.run_command("refit", paths[name], "--output", tmp_path / "refit.json")
+    refit = fewround.Fit.load(tmp_path / "refit.json")
+    earlier = fewround.Fit.load(paths[name])
+    expected = cluster.client.fit(
+        "policies", **MODELS[name], exposure="exposure", design_from=earlier
+    )
+    assert refit.nobs == 15_000 and refit.edf == pytest.approx(expected.edf, abs=0.02)
+    assert refit.params.to_numpy() == pytest.approx(expected.params.to_numpy(), abs=2e-3)
+    assert refit.verify(cluster.client.recompute(refit)) == []
