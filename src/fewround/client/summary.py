@@ -6,6 +6,7 @@ from fewround.client.text import escape_text, format_count, format_table, format
 from fewround.protocol.results import Coefficient, FitResult, MergedLevel
 from fewround.protocol.specification import ModelSpecification
 from fewround.protocol.spline_notes import describe_splines
+from fewround.results.inference_text import describe_inference, get_drift_unit
 
 COEFFICIENT_COLUMNS = {
     "estimate": ("Estimate", "#.6g"),
@@ -89,8 +90,9 @@ def format_statistics(fit: FitResult) -> str:
             f"Deviance {fit.deviance:,.2f} (null {fit.null_deviance:,.2f}), "
             f"dispersion {fit.dispersion:.6g}{criterion}",
             format_checks(fit),
+            *map(escape_text, describe_inference(fit)),
             f"Job {fit.job_id} took {format_count(len(manifest.rounds), 'round')} and "
             f"{manifest.finished_at - manifest.submitted_at:.2f} s; each coefficient is "
-            f"within {drift_bound:.2g} standard errors of the pooled fit",
+            f"within {drift_bound:.2g} {get_drift_unit(fit)} of the pooled fit",
         ]
     )

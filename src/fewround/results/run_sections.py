@@ -7,6 +7,7 @@ from decimal import ROUND_CEILING, Context
 from fewround.errors import abbreviate_names
 from fewround.protocol.results import FitResult
 from fewround.results.charts import Series, create_level_chart, create_value_scale, format_number
+from fewround.results.inference_text import describe_inference, get_drift_unit
 from fewround.results.layout import Card, Section, Table, Verdict
 
 LISTED_BLOCK_COUNT = 20
@@ -28,10 +29,10 @@ def describe_verdict(fit: FitResult, problems: list[str]) -> Verdict:
     if excluded_row_count := manifest.excluded_row_count:
         coverage += f" The filter keeps {fit.row_count:,} and excludes {excluded_row_count:,}."
     drift = (
-        f"Every coefficient is within {format_bound(diagnostics.drift_bound)} standard errors"
+        f"Every coefficient is within {format_bound(diagnostics.drift_bound)} {get_drift_unit(fit)}"
         f" of the fit to the pooled rows. The tolerance is {diagnostics.tolerance:g}."
     )
-    statements, changes = [coverage, drift], fit.changes
+    statements, changes = [coverage, drift, *describe_inference(fit)], fit.changes
     if manifest.refit and changes:
         change = "is undefined" if changes.rate_change is None else f"is {changes.rate_change:+.2%}"
         statements.append(
@@ -106,8 +107,8 @@ def describe_manifest(fit: FitResult, is_verified: bool) -> Section:
     run = {
         "Submitted": format_time(manifest.submitted_at),
         "Duration": f"{manifest.finished_at - manifest.submitted_at:.2f} s",
-        "Drift bound": f"{format_bound(diagnostics.drift_bound)} standard errors",
-        "Tolerance": f"{diagnostics.tolerance:g} standard errors",
+        "Drift bound": f"{format_bound(diagnostics.drift_bound)} {get_drift_unit(fit)}",
+        "Tolerance": f"{diagnostics.tolerance:g} {get_drift_unit(fit)}",
         "Condition number": format_number(diagnostics.condition_number),
         "Network bytes": format_number(diagnostics.network_bytes),
         "Version": f"fewround {manifest.version}",
