@@ -46,6 +46,12 @@ def test_model_file():
     )
 
 
+def test_model_file_with_named_terms():
+    model = tomllib.loads(re.findall(r"```toml\n(.*?)```", MANUAL, re.DOTALL)[1])
+    names = bind_tables(model.pop("formula"), create_policies(), **model).design.parameter_names
+    assert {"driver[1]", "fuel[T.petrol]:driver[1]"} < set(names)
+
+
 @pytest.mark.parametrize("term", list_examples("Term"))
 def test_term(term):
     design = bind_tables(f"claims ~ {term}", create_policies()).design

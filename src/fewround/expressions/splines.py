@@ -74,6 +74,11 @@ def _apply_pieces(pieces: FloatArray, values: FloatArray) -> None:
             start, c0, c1, c2 = padded[0], padded[1], padded[2], padded[3]
             c3, c4, c5 = padded[4], padded[5], padded[6]
             lower = start if index else -np.inf
+            if c1 == c2 == c3 == c4 == c5 == 0:  # the outer pieces of most columns
+                for row in range(len(output)):
+                    earlier = output[row]
+                    output[row] = earlier if points[row] < lower else c0
+                continue
             for row in range(len(output)):
                 point, earlier = points[row], output[row]
                 x = point - start

@@ -12,6 +12,7 @@ from fewround.passes.contract import DesignRequest
 from fewround.protocol.aggregate import FloatArray, Label, Range
 
 MAXIMUM_DISTINCT_COUNT = 10_000
+_CHUNK_ROW_COUNT = 256
 
 
 class Window(Struct, frozen=True):
@@ -83,17 +84,19 @@ def _count_bins(
     lower, upper, last = edges[0], edges[-1], len(edges) - 1
     minimum, maximum = np.inf, -np.inf
     width = upper - lower if upper > lower else 1.0
-    for row in range(len(values)):
-        value = values[row]
-        if min(value - lower, upper - value) >= 0:  # one branch, which is rarely mispredicted
-            weight = weights[row] if len(weights) else 1.0
-            index = min(int((value - lower) / width * last), last)
-            while edges[index] > value:  # the edges decide, so that rounding cannot move a row
-                index -= 1
-            while index < last and edges[index + 1] <= value:
-                index += 1
-            counts[index] += weight
-            if weight:
+    for first in range(0, len(values), _CHUNK_ROW_COUNT):
+        chunk, match_count = values[first : first + _CHUNK_ROW_COUNT], 0
+        for row in range(len(chunk)):  # vectorized; most chunks have no row in a narrow window
+            match_count += (lower <= chunk[row]) & (chunk[row] <= upper)
+        for row in range(len(chunk) if match_count else 0):
+            value, weight = chunk[row], weights[first + row] if len(weights) else 1.0
+            if min(value - lower, upper - value) >= 0 and weight:
+                index = min(int((value - lower) / width * last), last)
+                while edges[index] > value:  # the edges decide, so rounding cannot move a row
+                    index -= 1
+                while index < last and edges[index + 1] <= value:
+                    index += 1
+                counts[index] += weight
                 minimum, maximum = min(minimum, value), max(maximum, value)
     return minimum, maximum
 

@@ -8,7 +8,10 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
+import numpy as np
+
 from fewround.expressions.nodes import Expression
+from fewround.expressions.splines import MAXIMUM_SPLINE_DEGREE, evaluate_spline, get_pieces
 from fewround.model.design import Design, Factor, Power
 from fewround.protocol.results import Label, MergedLevel
 
@@ -68,6 +71,7 @@ class ModelSpace:
             )
             for factor in design.factors
         ]
+        self._ranges = {item.expression: (item.minimum, item.maximum) for item in design.variables}
         self._subspaces = []
         for term in design.terms:
             powers: tuple[Power, ...] = ()
@@ -83,7 +87,34 @@ class ModelSpace:
             self._subspaces = list(map(_convert_to_powers, self._subspaces))
 
     def contains(self, other: "ModelSpace") -> bool:
-        return all(map(self._spans, other._subspaces))
+        return all(self._spans(item) or self._spans_by_splines(item) for item in other._subspaces)
+
+    def _spans_by_splines(self, subspace: _Subspace) -> bool:
+        """Return whether a power, or a spline column, is a combination of this model's splines."""
+        if len(subspace.exponents) != 1:
+            return False
+        ((base, exponent),) = subspace.exponents.items()
+        argument = base.arguments[0] if base.operator == "spline" else base
+        columns = [
+            column
+            for column in dict.fromkeys(x for own in self._subspaces for x in own.exponents)
+            if column.operator == "spline"
+            and column.arguments[0] == argument
+            and self._spans(replace(subspace, exponents=Counter([column])))
+        ]
+        if not columns:
+            return False
+        minimum, maximum = self._ranges[argument]
+        starts = [get_pieces(x)[:, 0] for x in (*columns, base) if x.operator == "spline"]
+        edges = np.unique(np.concatenate([*starts, [minimum, maximum]]).clip(minimum, maximum))
+        points = np.linspace(edges[:-1], edges[1:], 2 * MAXIMUM_SPLINE_DEGREE).ravel()
+        target = (points if base == argument else evaluate_spline(base, points)) ** exponent
+        basis = [evaluate_spline(column, points) for column in columns]
+        if self._spans(replace(subspace, exponents=Counter())):
+            basis.append(np.ones(len(points)))
+        matrix = np.transpose(basis)
+        residuals = target - matrix @ np.linalg.lstsq(matrix, target)[0]
+        return bool(np.abs(residuals).max() <= 1e-11 * np.ptp(target))
 
     def _spans(self, subspace: _Subspace) -> bool:
         return any(own.contains(subspace) for own in self._subspaces)
