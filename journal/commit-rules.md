@@ -1,5 +1,22 @@
 # The rules of a commit
 
+Four rules replaced the table of rewrites and the search for compactions by row count, which missed
+about twenty ordinary deliveries. [Repeated rows](repeated-rows.md) has the comparison of rows. The
+sections after the next one describe the earlier rules, and why they were tried.
+
+## Decisions within the four rules
+
+| Case | Options | Choice |
+|---|---|---|
+| A key is repeated after its files were corrected | A replay fits the old rows in silence; a new commit may take half of the next night | Refuse as `reused_key`, unless the request is a retransmission or a later snapshot exists |
+| A silent member | Always refusing blocks every night after a lost machine | A stated result lifts it |
+| Temporary files | A row count cannot show that a restatement has finished | Only a list with every hash lifts it |
+| An older version that was never committed | A restore renews the status change time, and keeps the modification time | Compare modification times. An equal row count is no statement |
+| A tombstoned file is delivered again | Refusing every tombstone blocks a machine that returns. Storing the known copies is unbounded | Store each worker's latest status change time at each commit; only later files count. They refuse fits too, or a refused commit would be followed by a fit without them |
+| A worker has reported a file and is down | A second list of workers | It becomes a member, even in a dry run |
+| A rewrite that changes every row and misses a copy | No hash matches | Keep one test of the earlier table: copies are lost in a directory that grows |
+| Distinct records that look like copies | Letting `--expect-rows` lift the rule fails, since producers count by reading their output back | A separate `--allow-repeats` |
+
 ## Cases that the table of rules leaves open
 
 | Case | Options | Choice |

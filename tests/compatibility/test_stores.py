@@ -3,9 +3,11 @@
 import json
 import shutil
 
+import pyarrow.parquet as pq
 import pytest
 
 from fewround import Fit
+from fewround.client.errors import CommitRefusedError
 from fewround.store.revision_file import RevisionFile
 from tests.support.cluster import run_cluster, run_command
 from tests.support.fixtures import FAMILY_FITS, FORMAT_1, get_result_path, read_result
@@ -59,6 +61,17 @@ def test_snapshots_tombstones_and_pieces_are_unchanged(cluster):
     dataset = cluster.client.get_dataset("claims")
     assert {key: dataset[key] for key in EXPECTED_DATASET} == EXPECTED_DATASET
     assert cluster.client.commit_dataset("claims")["snapshot"] == EXPECTED_DATASET["snapshot"]
+
+
+def test_first_commit_compares_rows_with_the_stored_snapshot(cluster):
+    directory = cluster.data_root / "first/claims/year=2031"
+    table = pq.ParquetFile(directory / "b.parquet").read()
+    pq.write_table(table[:50], directory / "retry.parquet")
+    try:
+        with pytest.raises(CommitRefusedError, match=r"retry\.parquet \(rows of year=2031/b"):
+            cluster.client.commit_dataset("claims", dry_run=True)
+    finally:
+        (directory / "retry.parquet").unlink()
 
 
 def test_unfinished_job_resumes(cluster):

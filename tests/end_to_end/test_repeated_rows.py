@@ -153,6 +153,18 @@ def test_key_ignores_the_load_timestamp_and_can_be_set_later(site):
     assert site.commit() == total
 
 
+@pytest.mark.parametrize("use_dictionary", [False, True])
+def test_key_as_text_equals_the_same_integers(site, use_dictionary):
+    site.commit_tables(POLICIES, key="policy_id")
+    identifiers = POLICIES[1]["policy_id"].to_pylist()
+    for prefix in ("", "0"):
+        table = pa.table({"policy_id": [f"{prefix}{number}" for number in identifiers]})
+        site.write_file("text", table, use_dictionary=use_dictionary)
+        if not prefix:
+            assert site.expect_refusal()["paths"] == ["part-1", "text"]
+    assert site.commit() == 5 * ROW_COUNT
+
+
 def test_compaction_of_common_values_is_refused_until_its_input_is_deleted(site):
     tables = [create_cells(seed, 1000 + seed) for seed in range(6)]
     total = site.commit_tables(tables)

@@ -4,10 +4,11 @@ from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
 import xxhash
 from numpy.typing import NDArray
 
-from fewround.columns.row_loops import gather_entries, mix_words
+from fewround.columns.row_loops import digest_texts, gather_entries, mix_words
 from fewround.protocol.rows import Column
 from fewround.protocol.samples import Hashes
 
@@ -32,10 +33,21 @@ def hash_rows(columns: Mapping[str, Column], row_count: int, salt: int) -> Hashe
     return mix_words(hashes, salt) >> np.uint64(1)
 
 
+def create_digest_column(texts: pa.Array) -> Column:
+    """Return integers that `hash_rows` treats like `texts`, without creating Python strings."""
+    texts = texts.cast(pa.large_string())
+    _, offsets, content = texts.buffers()
+    digests = digest_texts(
+        np.frombuffer(offsets, np.int64, len(texts) + 1, 8 * texts.offset),
+        np.frombuffer(content or b"", np.uint8),
+    )
+    nulls = texts.is_null().to_numpy(zero_copy_only=False) if texts.null_count else None
+    return Column("integer", digests, nulls=nulls)
+
+
 def _hash_values(values: NDArray[Any], seed: int) -> Hashes:
     if values.dtype == object:
-        digests = map(xxhash.xxh3_64_intdigest, map(str.encode, values.tolist()))
-        return mix_words(np.fromiter(digests, np.uint64, len(values)), seed)
+        return mix_words(create_digest_column(pa.array(values, pa.large_string())).values, seed)
     if values.dtype.kind != "f":
         return mix_words(values.astype(np.int64, copy=False).view(np.uint64), seed)
     # A writer may store the same integers as floats, as pandas does if one of them is null.

@@ -63,6 +63,13 @@ def mix_words(words: NDArray[np.uint64], increment: int) -> NDArray[np.uint64]:
     return hashes
 
 
+def digest_texts(offsets: NDArray[np.int64], content: NDArray[np.uint8]) -> NDArray[np.uint64]:
+    """Return a digest of each text. That of a whole number, as `str` writes it, is its value."""
+    digests = np.empty(len(offsets) - 1, np.uint64)
+    _digest_texts(_view_bits(offsets), _view_bits(content), digests)
+    return digests
+
+
 def find_band_indices(
     values: NDArray[Any], thresholds: NDArray[np.float64], exceptions: NDArray[np.float64]
 ) -> NDArray[np.uint8]:
@@ -89,6 +96,7 @@ def compile_row_loops() -> None:
     find_true_indices(np.zeros(1, np.bool_))
     compute_hashes(np.zeros(1, np.uint64), 0)
     mix_words(np.zeros(1, np.uint64), 0)
+    digest_texts(np.zeros(1, np.int64), np.zeros(1, np.uint8))
 
 
 @define_kernel
@@ -159,6 +167,21 @@ def _mix_bits(bits: NDArray[np.uint64], increment: np.uint64, hashes: NDArray[An
         state = (state ^ (state >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
         state = (state ^ (state >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
         hashes[row] = (state ^ (state >> np.uint64(31))) >> shift
+
+
+@define_kernel
+def _digest_texts(offsets: NDArray[Any], content: NDArray[Any], digests: NDArray[Any]) -> None:
+    for row in range(len(digests)):
+        text = content[offsets[row] : offsets[row + 1]]
+        state, number = np.uint64(0x9E3779B97F4A7C15), np.uint64(0)
+        is_number = 0 < len(text) <= 18 and (len(text) == 1 or text[0] != ord("0"))
+        for byte in text:
+            state = (state ^ np.uint64(byte)) * np.uint64(0xBF58476D1CE4E5B9)
+            state ^= state >> np.uint64(29)
+            digit = np.uint64(byte) - np.uint64(ord("0"))
+            is_number &= digit < np.uint64(10)
+            number = np.uint64(10) * number + digit
+        digests[row] = number if is_number else state
 
 
 @define_kernel

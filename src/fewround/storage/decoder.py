@@ -1,7 +1,7 @@
 """Decoding of row ranges of one Parquet file, and of several small files at once."""
 
 from bisect import bisect_right
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from contextlib import suppress
 
 import numpy as np
@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from fewround.columns.construction import convert_column, create_unsupported_column
+from fewround.columns.hashing import create_digest_column
 from fewround.columns.logical_types import get_unknown_extension
 from fewround.parquet.footer import ChunkLocation, list_row_groups, locate_chunks
 from fewround.parquet.page_formats import UnsupportedChunkError, ValueFormat, find_value_format
@@ -51,8 +52,10 @@ class FileSchema:
 class FileDecoder:
     """Decodes columns of one file for one thread. A column's ranges must be read in order."""
 
-    def __init__(self, file: VerifiedFile) -> None:
+    def __init__(self, file: VerifiedFile, digested_names: Container[str] = ()) -> None:
+        """Text in `digested_names` that has no dictionary is returned as digests, for hashing."""
         self._file = file
+        self._digested_names = digested_names
         self._schema = FileSchema(file)
         metadata = self._schema.metadata
         self._boundaries = list_row_group_boundaries(metadata)
@@ -109,6 +112,11 @@ class FileDecoder:
         return ChunkLocation(*fields), row_count
 
     def _decode_with_arrow(self, name: str, group_index: int, start: int, stop: int) -> Column:
+        text_types = (pa.string(), pa.large_string())
+        if name in self._digested_names and self._schema.get_field(name).type in text_types:
+            self._dense_names.add(name)
+            table = self._get_cursor(name, group_index).read_rows(start, stop)
+            return create_digest_column(table.column(0).cast(pa.large_string()).combine_chunks())
         try:
             table = self._get_cursor(name, group_index).read_rows(start, stop)
         except OSError:  # Arrow has no dictionary reader for the delta encodings of text

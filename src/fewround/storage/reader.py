@@ -44,7 +44,11 @@ class BlockUnavailableError(Exception):
 class BlockReader:
     """Thread-safe. `cache_bytes` of None selects a share of the machine's memory."""
 
-    def __init__(self, scanner: Scanner, cache_bytes: int | None) -> None:
+    def __init__(
+        self, scanner: Scanner, cache_bytes: int | None, digests_text: bool = False
+    ) -> None:
+        """With `digests_text`, the columns are fit only for `hash_rows`."""
+        self._digests_text = digests_text
         self.cache = ColumnCache(compute_default_capacity() if cache_bytes is None else cache_bytes)
         self._scanner = scanner
         self._scanner_generation = scanner.generation
@@ -106,7 +110,9 @@ class BlockReader:
             self._evict_removed_blocks()
             path = self._scanner.data_directory / dataset / file.path
             try:
-                with _FilePass(self.cache, path, file, column_names) as file_pass:
+                with _FilePass(
+                    self.cache, path, file, column_names, self._digests_text
+                ) as file_pass:
                     while start < min(stop, file.stop):
                         batch = file_pass.read_batch(start, stop)
                         start += batch.row_count
@@ -185,7 +191,12 @@ class _FilePass(ExitStack):
     """One thread's forward pass over a file, which is opened only if a column is not cached."""
 
     def __init__(
-        self, cache: ColumnCache, path: Path, file: BlockFile, column_names: Sequence[str]
+        self,
+        cache: ColumnCache,
+        path: Path,
+        file: BlockFile,
+        column_names: Sequence[str],
+        digests_text: bool,
     ) -> None:
         super().__init__()
         self._cache = cache
@@ -196,6 +207,7 @@ class _FilePass(ExitStack):
         self._all_names = tuple(dict.fromkeys(file.all_names))
         requested_names = set(column_names)
         self._names = [name for name in self._all_names if name in requested_names]
+        self._digested_names = self._stored_names - self._partitions.keys() if digests_text else ()
         self._decoder: FileDecoder | None = None
 
     def read_batch(self, start: int, stop: int) -> Batch:
@@ -232,7 +244,7 @@ class _FilePass(ExitStack):
         if self._decoder is None:
             descriptor = self.enter_context(open_regular_file(self._path))
             verified_file = VerifiedFile(descriptor, file.size, file.checksums)
-            self._decoder = FileDecoder(verified_file)
+            self._decoder = FileDecoder(verified_file, self._digested_names)
         column = self._decoder.decode_column(name, start - file.start, stop - file.start)
         if name in self._partitions:
             check_stored_partition(name, self._partitions[name], column)

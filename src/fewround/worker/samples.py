@@ -27,7 +27,7 @@ from fewround.storage.reader import BlockReader, BlockUnavailableError
 from fewround.storage.scanner import Scanner
 from fewround.storage.state_files import load_state, save_state
 
-_SAMPLE_FORMAT = 2  # must change with the hash of a row
+_SAMPLE_FORMAT = 3  # must change with the hash of a row
 _RATE_MARGIN = 1.25  # a sample stays dense enough until the dataset has lost a third of its rows
 _READ_TIMEOUT_SECONDS = 120.0  # for one batch; heartbeats continue while a disk hangs
 _MAXIMUM_THREAD_COUNT = 8  # each holds all columns of one segment
@@ -50,7 +50,8 @@ class _SavedSamples(Struct, array_like=True):
 class SampleService:
     def __init__(self, scanner: Scanner, state_directory: Path, core_count: int) -> None:
         self._scanner = scanner
-        self._reader = BlockReader(scanner, 0)  # columns that no model uses must evict none
+        # It has no cache, so that columns that no model uses evict none.
+        self._reader = BlockReader(scanner, 0, digests_text=True)
         self._directory = state_directory / "samples"
         self._executor = ThreadPoolExecutor(min(core_count, _MAXIMUM_THREAD_COUNT))
         self._saved: dict[str, _SavedSamples] = {}  # by dataset
