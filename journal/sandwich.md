@@ -43,7 +43,7 @@ stated error.
 - A sandwich has the inverse information twice, so the last round's 1% could become 2%. Beyond 0.2%, H
   is summed again: 0.04 s of 0.32 s at 20 million rows.
 - glum 3.4.1 on the same 20 million rows, dense float64, 8 cores, one run: 16.3 s to fit and 22.0 s for
-  robust errors, against 0.32 s in all. Its clustered errors had not finished after 100 s. With
+  robust errors, against 0.32 s in all. Its clustered errors ended in an `IndexError`. With
   categorical matrices it took 44.8 s and 34.8 s.
 
 The drift bound stays in model-based errors. The robust error of a level with one row is 0, so a bound
