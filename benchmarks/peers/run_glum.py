@@ -32,7 +32,7 @@ def fit_model(job, data):
     units = units.astype(matrix.dtype)
     model = glum.GeneralizedLinearRegressor(
         family="poisson",
-        alpha=settings["alpha"] and settings["alpha"] / columns.exposure.mean(dtype=float),
+        alpha=settings["alpha"] and settings["alpha"] / float(columns.exposure.mean(dtype=float)),
         l1_ratio=settings["l1_ratio"],
         P1=units,
         P2=units**2,

@@ -111,7 +111,15 @@ def test_lasso_refuses_a_solution_that_is_not_unique():
     with pytest.raises(RefusalError) as error:
         fit_blocks(split_rows(frame), "y ~ x + twin", alpha=0.001, l1_ratio=1)
     assert error.value.reason.code == "ill_conditioned"
-    assert list(error.value.reason.terms) == ["x", "twin"]
+    assert list(error.value.reason.terms) == ["x", "twin"] and "l1_ratio" in str(error.value)
+
+
+def test_recomputation_has_exact_zeros_of_shifted_columns():
+    blocks = split_rows(create_frame("poisson").eval("year = 2020 + 3 * b"))
+    result = fit_blocks(blocks, "y ~ year + I(year**2) + x * z", alpha=0.05, l1_ratio=1)
+    recomputed = run_program(recompute_fit(result), [create_source(block) for block in blocks])
+    assert get_values(result, "estimate")[1] == 0
+    assert recomputed["drift"] <= result["manifest"]["diagnostics"]["drift_bound"]
 
 
 @pytest.mark.parametrize("formula", ["y ~ C(a) + x", "y ~ 0 + C(a) + x"])

@@ -37,6 +37,20 @@ def unpack_triangle(triangle: FloatArray) -> FloatArray:
     return matrix
 
 
+def multiply_nearly_diagonal(left: FloatArray, right: FloatArray) -> FloatArray:
+    """Return `left @ right`, with a dense product only for rows of `left` that need one."""
+    diagonal = left.diagonal()
+    rows = np.flatnonzero(np.count_nonzero(left, axis=1) > (diagonal != 0))
+    product = diagonal[:, None] * right
+    product[rows] = left[rows] @ right
+    return np.asarray(product)
+
+
+def transform_symmetric(matrix: FloatArray, basis: FloatArray) -> FloatArray:
+    """Return `basis.T @ matrix @ basis` for a `basis` that is nearly diagonal."""
+    return multiply_nearly_diagonal(basis.T, multiply_nearly_diagonal(basis.T, matrix).T)
+
+
 class Decomposition:
     """A symmetric matrix scaled to a unit diagonal.
 

@@ -8,8 +8,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
-from scipy.linalg.lapack import dpotrf, dtrtri
+from scipy.linalg.lapack import dpotrf, dpotri
 
+from fewround.model.matrices import multiply_nearly_diagonal, transform_symmetric
 from fewround.model.penalty import Penalty
 from fewround.programs.penalized_step import PenalizedStep, QuadraticModel, solve_penalized_step
 from fewround.protocol.aggregate import FloatArray
@@ -58,10 +59,16 @@ class _MarginalLikelihood:
         self._penalty, self._dispersion = penalty, dispersion
         self._point = step.point[active]
         self._matrix = (step.model.information + penalty.matrix)[np.ix_(active, active)]
-        # Each group's coefficients are its matrix here times the active coordinates.
-        self._maps = [penalty.accumulation[np.ix_(g.indices, active)] for g in self._groups]
-        self._grams = [matrix.T @ matrix for matrix in self._maps]
-        self._ranks = np.array([matrix.any(axis=0).sum() for matrix in self._maps])
+        # A group's sum of squares is a quadratic form in its active coordinates.
+        self._positions = [np.flatnonzero(np.isin(active, g.indices)) for g in self._groups]
+        self._forms = []
+        for group in self._groups:
+            accumulation = penalty.accumulation[np.ix_(group.indices, group.indices)]
+            form = transform_symmetric(np.eye(len(accumulation)), accumulation)
+            order = np.argsort(group.indices)
+            order = order[step.is_active[group.indices[order]]]
+            self._forms.append(form[np.ix_(order, order)])
+        self._ranks = np.array([len(positions) for positions in self._positions])
         self._initial = np.array([group.strength for group in self._groups])
         information = step.model.information.diagonal()
         means = np.array([max(information[g.indices].mean(), 1e-300) for g in self._groups])
@@ -102,25 +109,28 @@ class _MarginalLikelihood:
         return change
 
     def _evaluate(self, logs: FloatArray) -> _Criterion | None:
-        strengths = np.exp(logs)
-        added = sum(
-            x * gram for x, gram in zip(strengths - self._initial, self._grams, strict=True)
-        )
-        factor, error_code = dpotrf(self._matrix + added, lower=True)
-        if error_code:
+        strengths, matrix = np.exp(logs), self._matrix.copy()
+        blocks, pull = list(zip(self._positions, self._forms, strict=True)), np.zeros(len(matrix))
+        for (positions, form), change in zip(blocks, strengths - self._initial, strict=True):
+            matrix[np.ix_(positions, positions)] += change * form
+            pull[positions] = change * (form @ self._point[positions])
+        factor, error_code = dpotrf(matrix.T, lower=True, overwrite_a=True)
+        if error_code or not len(matrix):
             return None
-        root = dtrtri(factor, lower=True)[0].T
-        pull = added @ self._point
-        point = self._point - root @ (pull @ root)
-        roots = [np.sqrt(x) * (m @ root) for x, m in zip(strengths, self._maps, strict=True)]
-        effects = [np.sqrt(x) * (m @ point) for x, m in zip(strengths, self._maps, strict=True)]
-        pulls = np.array([effect @ part for effect, part in zip(effects, roots, strict=True)])
-        sizes = np.array([effect @ effect for effect in effects]) / self._dispersion
-        sizes += [np.vdot(part, part) for part in roots]
-        overlaps = np.array([[np.sum((a @ b.T) ** 2) for a in roots] for b in roots])
-        value = pull @ point / self._dispersion + 2 * np.log(factor.diagonal()).sum()
+        log_determinant = 2 * np.log(factor.diagonal()).sum()
+        inverse = dpotri(factor, lower=True, overwrite_c=True)[0]
+        inverse = inverse + np.tril(inverse, -1).T
+        point = self._point - inverse @ pull
+        # With S the penalty of one group: S @ point, and the group's rows of S @ inverse.
+        pulls, products = np.zeros((len(blocks), len(point))), []
+        for index, (positions, form) in enumerate(blocks):
+            pulls[index, positions] = strengths[index] * (form @ point[positions])
+            products.append(strengths[index] * multiply_nearly_diagonal(form, inverse[positions]))
+        pairs = list(zip(products, self._positions, strict=True))
+        sizes = pulls @ point / self._dispersion + [np.trace(a[:, i]) for a, i in pairs]
+        overlaps = np.array([[np.sum(a[:, j] * b[:, i].T) for a, i in pairs] for b, j in pairs])
         return _Criterion(
-            float(value - self._ranks @ logs),
+            float(pull @ point / self._dispersion + log_determinant - self._ranks @ logs),
             sizes - self._ranks,
-            np.diag(sizes) - 2 * pulls @ pulls.T / self._dispersion - overlaps,
+            np.diag(sizes) - 2 * pulls @ inverse @ pulls.T / self._dispersion - overlaps,
         )

@@ -97,11 +97,14 @@ def _is_ordered(factor: Factor) -> bool:
 def create_conditioning_refusal(design: Design, decomposition: Decomposition) -> RefusalError:
     names = _name_parameters(design, decomposition.find_dependent_columns(MAXIMUM_CONDITION))
     condition = min(decomposition.condition_bound, 1e16)
+    hint = "Remove one of the terms, cap outlying values with clip(), or use poly() for powers."
+    if design.specification.alpha and design.specification.l1_ratio == 1:
+        hint = "A lasso has no unique minimum on such columns: set l1_ratio below 1, such as 0.99."
     return RefusalError(
         "ill_conditioned",
         f"These columns are nearly linear combinations of each other: {abbreviate_names(names)}."
         f" The scaled condition number is {condition:.1e} and the limit is {MAXIMUM_CONDITION:.0e}."
-        " Remove one of the terms, cap outlying values with clip(), or use poly() for powers.",
+        f" {hint}",
         names,
     )
 

@@ -3,6 +3,7 @@
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from fewround.errors import RefusalError
 from fewround.model.design import Design
@@ -31,15 +32,16 @@ def load_penalty(fit: dict[str, Any], design: Design, transform: FloatArray) -> 
 
 def recompute_penalized_step(
     penalty: Penalty,
+    transform: FloatArray,
     reported: FloatArray,
     estimate: FloatArray,
     score: FloatArray,
     observed: FloatArray,
     expected: FloatArray,
 ) -> tuple[FloatArray, FloatArray, float]:
-    """Return the step from `estimate`, the inverse information, and the degrees of freedom.
+    """Return the step from `estimate`, the squared units of drift, and the degrees of freedom.
 
-    The inverse is over the coordinates that are not zero after the step or in `reported`.
+    A coefficient has the unit 0 if its coordinates are zero both after the step and in `reported`.
     """
     model = create_quadratic_model(penalty, estimate, score, observed)
     step = solve_penalized_step(penalty, model)
@@ -48,5 +50,11 @@ def recompute_penalized_step(
         raise RefusalError("ill_conditioned", message)
     saved = create_quadratic_model(penalty, reported, score, expected)
     is_included = step.is_active | saved.find_nonzero_coordinates()
-    root = SubspaceDecomposition(penalty, saved.information, is_included).inverse_root
-    return step.step, root @ root.T, float(step.degrees_of_freedom.sum())
+    decomposition = SubspaceDecomposition(penalty, saved.information, is_included)
+    root = np.where(
+        penalty.is_restricted[:, None],
+        penalty.accumulation @ decomposition.coordinate_root,
+        transform @ decomposition.inverse_root,
+    )
+    variances = np.sum(root**2, axis=1)
+    return step.step, variances, float(step.degrees_of_freedom.sum())

@@ -11,7 +11,7 @@ from functools import cached_property
 import numpy as np
 
 from fewround.model.families import Family
-from fewround.model.matrices import Decomposition
+from fewround.model.matrices import Decomposition, multiply_nearly_diagonal, transform_symmetric
 from fewround.model.penalty import Mask, Penalty
 from fewround.model.predictor_bounds import PredictorBounds
 from fewround.programs.active_set import minimize_kinked_quadratic
@@ -32,8 +32,9 @@ class SubspaceDecomposition(Decomposition):
         self.is_included, self.indices = is_included, np.flatnonzero(is_included)
         matrix = (information + penalty.matrix)[np.ix_(self.indices, self.indices)]
         super().__init__(matrix if len(matrix) else np.ones((1, 1)))
-        self.coordinate_root = self.inverse_root[: len(self.indices)]
-        self.inverse_root = penalty.to_parameters[:, self.indices] @ self.coordinate_root
+        self.coordinate_root = np.zeros((len(is_included), len(self.indices)))
+        self.coordinate_root[self.indices] = self.inverse_root[: len(self.indices)]
+        self.inverse_root = multiply_nearly_diagonal(penalty.to_parameters, self.coordinate_root)
 
     def find_dependent_columns(self, condition_limit: float) -> list[int]:
         return [int(self.indices[i]) for i in super().find_dependent_columns(condition_limit)]
@@ -96,11 +97,9 @@ class PenalizedStep:
     @cached_property
     def degrees_of_freedom(self) -> FloatArray:
         """Of each coordinate: the diagonal of (H + S)⁻¹H over the active ones, otherwise zero."""
-        indices, root = self.decomposition.indices, self.decomposition.coordinate_root
-        shrinkage = np.sum(root * (self.penalty.matrix[np.ix_(indices, indices)] @ root), axis=1)
-        values = np.zeros(len(self.point))
-        values[indices] = 1 - shrinkage
-        return values
+        root = self.decomposition.coordinate_root
+        shrinkage = np.sum(root * multiply_nearly_diagonal(self.penalty.matrix, root), axis=1)
+        return np.asarray(self.is_active - shrinkage)
 
 
 def create_quadratic_model(
@@ -109,7 +108,7 @@ def create_quadratic_model(
     """The model serves every `alpha` and credibility strength of `penalty`."""
     basis = penalty.to_parameters
     return QuadraticModel(
-        penalty.to_coordinates @ estimate, gradient @ basis, basis.T @ hessian @ basis
+        penalty.to_coordinates @ estimate, gradient @ basis, transform_symmetric(hessian, basis)
     )
 
 
@@ -155,7 +154,7 @@ def certify_penalized_step(
         if not decomposition.is_well_conditioned:
             break
         root = decomposition.inverse_root
-        error = float(np.linalg.norm(residual[is_free] @ decomposition.coordinate_root))
+        error = float(np.linalg.norm(residual @ decomposition.coordinate_root))
         certificate = certify_within_range(
             family, bounds, estimate, hessian, root, step.step, error
         )

@@ -39,9 +39,12 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
         if penalty is None:
             working_step = _invert_information(sums.observed) @ sums.score
             covariance, parameter_count = _invert_information(expected), float(len(reported))
+            inverse = transform @ covariance
+            variances = np.sum(inverse * transform, axis=1)
         else:
-            working_step, covariance, parameter_count = recompute_penalized_step(
+            working_step, variances, parameter_count = recompute_penalized_step(
                 penalty,
+                transform,
                 convert_to_working(design, reported),
                 request.estimate,
                 sums.score,
@@ -51,15 +54,14 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
         dispersion = 1.0
         if not get_family(design.specification).has_fixed_dispersion:
             dispersion = sums.pearson / max(sums.observation_count - parameter_count, 1)
-        errors = np.sqrt(dispersion * np.sum((transform @ covariance) * transform, axis=1))
         # An exact fit has no dispersion, and a coefficient that a penalty fixes has no error.
-        errors = np.where(covariance.any(axis=0), np.maximum(errors, 1e-150), 1.0)
+        errors = np.where(variances > 0, np.maximum(np.sqrt(dispersion * variances), 1e-150), 1.0)
         step = transform @ working_step
         estimate = estimate + step
         if not REFINED_STEP_RANGE[0] < np.max(np.abs(step) / errors) < REFINED_STEP_RANGE[1]:
             break
     drifts = np.abs(reported - estimate) / errors
-    sandwich = yield from _recompute_sandwich(request, sums, transform @ covariance)
+    sandwich = None if penalty else (yield from _recompute_sandwich(request, sums, inverse))
     chosen = errors if sandwich is None else np.sqrt(np.maximum(sandwich.matrix.diagonal(), 1e-300))
     columns = (design.parameter_names, estimate.tolist(), chosen.tolist(), drifts.tolist())
     return RecomputationResult(
