@@ -4,38 +4,23 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
-from hypothesis import strategies as st
 
 from fewround.passes.contract import ColumnRequest
 from fewround.programs.binding import bind_design
 from fewround.protocol.codec import encode_value
-from fewround.protocol.messages import Task, Token, count_rows
+from fewround.protocol.messages import Task, Token
 from fewround.protocol.rows import Batch
 from fewround.protocol.specification import ModelSpecification
 from fewround.storage.cache import ColumnCache
 from fewround.worker import runner
-from fewround.worker.priority import MAXIMUM_STREAMING_THREAD_COUNT, CoreQueue, TaskCancelledError
-from fewround.worker.runner import TaskRunner, divide_ranges
+from fewround.worker.priority import CoreQueue, TaskCancelledError
+from fewround.worker.runner import TaskRunner
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.stores import run_in_event_loop
 
 
-def list_rows(ranges):
-    return [(block_id, row) for block_id, start, stop in ranges for row in range(start, stop)]
-
-
-@settings(derandomize=True, deadline=None)
-@given(st.lists(st.integers(1, 500), min_size=1, max_size=20), st.integers(1, 32))
-def test_parts_have_every_row_once_and_are_balanced(row_counts, part_count):
-    ranges = [(str(index), 7, 7 + count) for index, count in enumerate(row_counts)]
-    parts = divide_ranges(ranges, part_count)
-    assert [row for part in parts for row in list_rows(part)] == list_rows(ranges)
-    assert max(map(count_rows, parts)) <= 1.13 * sum(row_counts) / part_count + 2
-
-
 def test_higher_priority_pauses_a_running_task_until_it_ends():
-    queue = CoreQueue(1)
+    queue = CoreQueue()
     ordinary = queue.add_entry((0, 1.0))
     queue.wait_for_core(ordinary)
     urgent = queue.add_entry((-1, 2.0))
@@ -51,33 +36,12 @@ def test_higher_priority_pauses_a_running_task_until_it_ends():
         queue.wait_for_core(ordinary)
 
 
-def test_streaming_threads_are_limited_and_paused_only_by_a_higher_priority():
-    queue, limit = CoreQueue(64), MAXIMUM_STREAMING_THREAD_COUNT
-
-    def add_entries(rank, is_streaming=True):
-        return [queue.add_entry(rank, is_streaming) for _ in range(limit)]
-
-    def count_running(*groups):
-        return [sum(entry.may_proceed.is_set() for entry in group) for group in groups]
-
-    started, older, cached = add_entries((0, 2)), add_entries((0, 1)), add_entries((0, 3), False)
-    assert count_running(started, older, cached) == [limit, 0, limit]
-    urgent = add_entries((-1, 4))
-    assert count_running(started, older, urgent) == [0, 0, limit]
-    for entry in (*urgent, started.pop()):
-        queue.release_entry(entry)
-    assert count_running(started, older) == [limit - 1, 1]
-
-
 class BlockingReader:
     """A read of the block "blocked" returns only after `is_released` is set."""
 
     def __init__(self):
         self.is_released = threading.Event()
         self.cache = ColumnCache(0)
-
-    def exceeds_cache(self, row_count):
-        return False
 
     def iterate_batches(self, dataset, block_id, start, stop, column_names):
         if block_id == "blocked":
@@ -110,7 +74,7 @@ def create_task(block_id, priority=0, job_id="job"):
 
 @run_in_event_loop
 async def test_task_of_high_priority_runs_however_many_tasks_are_paused(reader):
-    task_runner = TaskRunner(reader, core_count=1)
+    task_runner = TaskRunner(reader)
     paused = [
         asyncio.create_task(task_runner.run_task(create_task("blocked"))) for _ in range(1030)
     ]
@@ -124,7 +88,7 @@ async def test_task_of_high_priority_runs_however_many_tasks_are_paused(reader):
 
 @run_in_event_loop
 async def test_read_that_hangs_fails_its_task_and_frees_the_core(reader, monkeypatch):
-    task_runner = TaskRunner(reader, core_count=1)
+    task_runner = TaskRunner(reader)
     with monkeypatch.context() as patch:
         patch.setattr(runner, "_READ_TIMEOUT_SECONDS", 0.1)
         failure = await task_runner.run_task(create_task("blocked"))
@@ -141,7 +105,7 @@ async def test_error_in_merged_small_files_names_its_block(tmp_path):
     ranges = tuple((entry.block_id, 0, entry.row_count) for entry in entries.values())
     request = encode_value(next(bind_design(ModelSpecification(formula="y ~ 1"), None)).request)
     task = Task(Token(1, "job", 0, ""), 0, (0, 0.0), DATASET, ranges, request)
-    contribution = await TaskRunner(data.reader, core_count=1).run_task(task)
+    contribution = await TaskRunner(data.reader).run_task(task)
     errors = [(e.code, e.block_id, e.row_count) for e in contribution.aggregate.errors]
     assert errors == [("null_value", entries["b"].block_id, 2)]
 
@@ -152,7 +116,7 @@ async def test_core_stays_reserved_between_the_tasks_of_a_job_of_higher_priority
     reader, monkeypatch, ending
 ):
     monkeypatch.setattr(runner, "_RESERVATION_SECONDS", 60 if ending == "job ends" else 0.01)
-    task_runner = TaskRunner(reader, core_count=1)
+    task_runner = TaskRunner(reader)
     await task_runner.run_task(create_task("a", priority=1, job_id="urgent"))
     ordinary = asyncio.create_task(task_runner.run_task(create_task("a")))
     if ending == "job ends":
@@ -171,7 +135,7 @@ async def test_full_cache_at_once_replaces_only_blocks_that_no_active_job_reads(
         data.write_file(str(index), {"y": np.random.default_rng(index).random(10_000)})
     block_ids = [entry.block_id for entry in data.scan_files().values()]
     request = encode_value(next(bind_design(ModelSpecification(formula="y ~ 1"), None)).request)
-    task_runner = TaskRunner(data.reader, core_count=1)
+    task_runner = TaskRunner(data.reader)
 
     async def read_blocks(job_id, *indices):
         for index in indices:

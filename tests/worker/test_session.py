@@ -2,7 +2,7 @@ import asyncio
 import importlib
 import pkgutil
 import random
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import msgspec
 import numpy as np
@@ -36,9 +36,9 @@ from tests.support.stores import run_in_event_loop
 
 @run_in_event_loop
 async def test_requests_that_wait_for_a_scan_share_the_next_one():
-    scanner = Mock()
+    scanner = MagicMock()
     scanner.scan.side_effect = lambda _: Inventory()
-    service = InventoryService(scanner, Mock())
+    service = InventoryService(scanner, AsyncMock())
     scans = [Scan(scan_id, "claims", None, None) for scan_id in range(50)]
     first, *others = await asyncio.gather(*map(service.answer_scan, scans))
     assert scanner.scan.call_count == 2
@@ -49,7 +49,7 @@ async def test_requests_that_wait_for_a_scan_share_the_next_one():
 
 @run_in_event_loop
 async def test_scan_that_raises_is_reported_as_a_problem():
-    service = InventoryService(Mock(**{"scan.side_effect": MemoryError}), Mock())
+    service = InventoryService(MagicMock(**{"scan.side_effect": MemoryError}), AsyncMock())
     reply = await service.answer_scan(Scan(1, "claims", None, None))
     assert "MemoryError" in reply.inventory.problems[0].message
 
@@ -66,7 +66,9 @@ def test_packed_ranges_take_one_bit_per_file_and_name_each_row_once():
 
 @run_in_event_loop
 async def test_task_packed_for_an_earlier_inventory_is_requested_again():
-    service = InventoryService(Mock(**{"scan.side_effect": lambda _: Inventory()}), Mock())
+    service = InventoryService(
+        MagicMock(**{"scan.side_effect": lambda _: Inventory()}), AsyncMock()
+    )
     first = await service.answer_scan(Scan(1, "claims", None, None))
     await service.answer_scan(Scan(2, "claims", None, None))
     token, socket = Token(1, "job", 0, ""), AsyncMock()

@@ -2,7 +2,7 @@
 
 import asyncio
 import threading
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 from fewround.protocol.messages import Scan
 from fewround.storage import checksums, directories
@@ -21,7 +21,7 @@ async def test_stalled_scan_is_reported_until_it_returns(tmp_path, monkeypatch):
     blocking_list = Mock(side_effect=lambda path: is_mounted.wait() and list_directory(path))
     monkeypatch.setattr(directories, "_list_directory", blocking_list)
     monkeypatch.setattr(inventories, "PROGRESS_CHECK_SECONDS", 0.01)
-    service = inventories.InventoryService(data.scanner, Mock())
+    service = inventories.InventoryService(data.scanner, AsyncMock())
     scan = Mock(wraps=data.scanner.scan)
     monkeypatch.setattr(data.scanner, "scan", scan)
     try:
@@ -54,17 +54,18 @@ async def test_hashing_of_one_file_may_outlast_the_timeout(tmp_path, monkeypatch
     monkeypatch.setattr(inventories, "PROGRESS_CHECK_SECONDS", 0.02)
     check = Mock(side_effect=lambda dataset: checks.release() or get_step_count(dataset))
     monkeypatch.setattr(data.scanner, "get_step_count", check)
-    reply = await inventories.InventoryService(data.scanner, Mock()).answer_scan(SCAN)
+    reply = await inventories.InventoryService(data.scanner, AsyncMock()).answer_scan(SCAN)
     assert [file.row_count for file in reply.inventory.files] == [2**19]
     assert check.call_count > 2 * inventories.STALL_CHECK_COUNT
 
 
 @run_in_event_loop
 async def test_only_scans_without_a_job_wait_for_the_memory_reservation(tmp_path, monkeypatch):
-    data, is_reserved = DataDirectory(tmp_path), threading.Event()
+    data, is_reserved = DataDirectory(tmp_path), asyncio.Event()
     data.write_file("a", {"x": [1]})
     monkeypatch.setattr(inventories, "RESERVATION_TIMEOUT_SECONDS", 60)
-    service = inventories.InventoryService(data.scanner, Mock(reserve_memory=is_reserved.wait))
+    engine = Mock(reserve_memory=lambda _: is_reserved.wait())
+    service = inventories.InventoryService(data.scanner, engine)
     try:
         async with asyncio.timeout(30):
             assert (await service.answer_scan(Scan(2, DATASET, None, "job"))).inventory.files

@@ -12,8 +12,9 @@ import structlog
 
 from fewround.protocol.datasets import FileProblem, Inventory
 from fewround.protocol.messages import Scan, ScanReply
-from fewround.storage.reader import BlockReader
+from fewround.storage.reservation import estimate_decoded_bytes
 from fewround.storage.scanner import Scanner
+from fewround.worker.engine import Engine
 
 # Checks are counted instead of seconds, so that a paused process does not report a stall.
 PROGRESS_CHECK_SECONDS = 1.0
@@ -37,13 +38,14 @@ class _ScanState:
 class InventoryService:
     """One scan answers every request that arrived before it began, so no backlog builds up."""
 
-    def __init__(self, scanner: Scanner, reader: BlockReader) -> None:
+    def __init__(self, scanner: Scanner, engine: Engine) -> None:
         self._scanner = scanner
-        self._reader = reader
+        self._engine = engine
         self._states: defaultdict[str, _ScanState] = defaultdict(_ScanState)
         self._first_inventories: dict[str, Inventory] = {}  # by job id
         self._sequence = itertools.count()
         self._reservation: asyncio.Task[object] | None = None
+        self._reservations: set[asyncio.Task[None]] = set()  # each may outlast its timeout
 
     async def answer_scan(self, scan: Scan) -> ScanReply:
         received_at, request_sequence = time.time(), next(self._sequence)
@@ -72,6 +74,14 @@ class InventoryService:
         return ScanReply(
             scan.scan_id, scan.dataset, scan.job_id, received_at, state.version, changed, earlier
         )
+
+    def reserve_memory(self, timeout: float) -> asyncio.Task[object]:
+        """Prepare the cache for the scanned files. That continues if the task ends by `timeout`."""
+        byte_count = estimate_decoded_bytes(self._scanner.list_files())
+        reservation = asyncio.create_task(self._engine.reserve_memory(byte_count))
+        self._reservations.add(reservation)
+        reservation.add_done_callback(self._reservations.discard)
+        return asyncio.create_task(asyncio.wait([reservation], timeout=timeout))
 
     def get_inventory(self, dataset: str, version: str) -> Inventory | None:
         """Return None unless `version` is the latest."""
@@ -107,7 +117,4 @@ class InventoryService:
         state.sequence = sequence
         if inventory is not state.inventory:
             state.inventory, state.version = inventory, secrets.token_hex(8)
-            thread = asyncio.get_running_loop().run_in_executor(None, self._reader.reserve_memory)
-            self._reservation = asyncio.create_task(
-                asyncio.wait([thread], timeout=RESERVATION_TIMEOUT_SECONDS)
-            )
+            self._reservation = self.reserve_memory(RESERVATION_TIMEOUT_SECONDS)

@@ -1,4 +1,4 @@
-"""Runs tasks in threads, so that the event loop keeps answering."""
+"""The `Engine` of one core. Tasks take turns in threads, so that the event loop keeps answering."""
 
 import asyncio
 import math
@@ -16,19 +16,17 @@ import structlog
 from fewround.passes.execution import run_request
 from fewround.passes.registry import decode_request
 from fewround.passes.row_cache import RowCache
-from fewround.protocol.aggregate import Aggregate, merge_aggregates
+from fewround.protocol.aggregate import Aggregate, Result
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
 from fewround.protocol.rows import Batch
 from fewround.storage.merging import iterate_block_batches, iterate_merged_batches
 from fewround.storage.reader import BlockReader, BlockUnavailableError
-from fewround.worker.priority import MAXIMUM_STREAMING_THREAD_COUNT, CoreQueue, QueueEntry
+from fewround.storage.reservation import extend_reservation
+from fewround.worker.priority import CoreQueue, QueueEntry
 
-# A thread's fixed cost, which holds the GIL, equals that of this many rows. So the fastest number
-# of threads is the square root of a task's rows in this unit. See journal/priority.md.
-_THREAD_COST_ROWS = 500_000
 _READ_TIMEOUT_SECONDS = 120.0  # for one batch; heartbeats continue while a disk hangs
-# A job's cores stay idle this long for its next task, if only jobs of lower priority wait. A batch
+# A job's core stays idle this long for its next task, if only jobs of lower priority wait. A batch
 # of theirs cannot be interrupted, so it would delay every exchange. See journal/priority.md.
 _RESERVATION_SECONDS = 0.2
 
@@ -37,7 +35,7 @@ logger = structlog.get_logger()
 
 @dataclass(frozen=True, slots=True)
 class _TaskRows:
-    """The `RowSource` of one thread."""
+    """The `RowSource` of one task."""
 
     reader: BlockReader
     dataset: str
@@ -58,10 +56,9 @@ class _TaskRows:
 
 
 class TaskRunner:
-    def __init__(self, reader: BlockReader, core_count: int) -> None:
+    def __init__(self, reader: BlockReader) -> None:
         self._reader = reader
-        self._core_count = core_count
-        self._queue = CoreQueue(core_count)
+        self._queue = CoreQueue()
         # Paused tasks keep their threads, so with a limit the first entry could have none.
         self._executor = ThreadPoolExecutor(sys.maxsize)
         # By job id and row ranges.
@@ -70,7 +67,6 @@ class TaskRunner:
         self._block_ids: defaultdict[str, set[str]] = defaultdict(set)  # by job id
 
     def retain_jobs(self, job_ids: Set[str]) -> None:
-        """Free the state of every other job."""
         for job_id in self._row_caches.keys() - job_ids:
             del self._row_caches[job_id]
         for job_id in self._block_ids.keys() - job_ids:
@@ -78,27 +74,25 @@ class TaskRunner:
         for job_id in self._reserved_entries.keys() - job_ids:
             self._release_entries(self._reserved_entries.pop(job_id))
 
+    async def list_cached_blocks(self) -> set[str]:
+        return self._reader.list_cached_blocks()
+
+    async def reserve_memory(self, byte_count: int) -> None:
+        byte_count = min(byte_count, self._reader.cache.capacity_bytes)
+        while await asyncio.to_thread(extend_reservation, byte_count):
+            pass
+
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
-        row_count = count_rows(task.ranges)
-        part_count = max(min(self._core_count, math.isqrt(row_count // _THREAD_COST_ROWS)), 1)
-        if is_streaming := self._reader.exceeds_cache(row_count):
-            part_count = min(part_count, MAXIMUM_STREAMING_THREAD_COUNT)
-        parts = divide_ranges(task.ranges, part_count)
         self._activate_blocks(task)
-        # With one core, at most one batch for each job is in memory.
-        is_limited = is_streaming and self._core_count > 1
-        entries = [self._queue.add_entry(task.rank, is_limited) for _ in parts]
+        entry = self._queue.add_entry(task.rank)
         self._release_entries(self._reserved_entries.pop(task.token.job_id, []))
-        start_time, aggregates = time.perf_counter(), None
+        start_time, aggregate = time.perf_counter(), None
         try:
-            request = decode_request(task.request)
-            futures = map(partial(self._run_part, task, request), parts, entries)
-            aggregates = await _wait_for_parts(asyncio.gather(*futures), entries)
-            if aggregates is None:
+            aggregate = await _wait_for_thread(self._start_thread(task, entry), entry)
+            if aggregate is None:
                 logger.error("read_timed_out", job_id=task.token.job_id)
                 message = f"a read took more than {_READ_TIMEOUT_SECONDS:.0f} s; check its disk"
                 return TaskFailure(task.token, task.index, None, message)
-            aggregate = aggregates[0] if len(aggregates) == 1 else merge_aggregates(aggregates)
         except BlockUnavailableError as error:
             logger.warning("block_unavailable", block_id=error.block_id, error=error.message)
             return TaskFailure(task.token, task.index, error.block_id, error.message)
@@ -108,15 +102,14 @@ class TaskRunner:
             message = f"{type(error).__name__}; the worker's log has the details"
             return TaskFailure(task.token, task.index, None, message)
         finally:
-            if aggregates is None:
-                self._release_entries(entries)
+            if aggregate is None:
+                self._queue.release_entry(entry)
             else:
-                self._reserved_entries.setdefault(task.token.job_id, []).extend(entries)
+                self._reserved_entries.setdefault(task.token.job_id, []).append(entry)
                 loop = asyncio.get_running_loop()
-                loop.call_later(_RESERVATION_SECONDS, self._release_entries, entries)
-        waited_seconds = max(entry.waited_seconds for entry in entries)
-        seconds = time.perf_counter() - start_time - waited_seconds
-        return Contribution(task.token, task.index, row_count, seconds, aggregate)
+                loop.call_later(_RESERVATION_SECONDS, self._queue.release_entry, entry)
+        seconds = time.perf_counter() - start_time - entry.waited_seconds
+        return Contribution(task.token, task.index, count_rows(task.ranges), seconds, aggregate)
 
     def _activate_blocks(self, task: Task) -> None:
         self._block_ids[task.token.job_id].update(block_id for block_id, _, _ in task.ranges)
@@ -126,9 +119,8 @@ class TaskRunner:
         for entry in entries:
             self._queue.release_entry(entry)
 
-    def _run_part(
-        self, task: Task, request: Request[Any], ranges: tuple[RowRange, ...], entry: QueueEntry
-    ) -> asyncio.Future[Aggregate]:
+    def _start_thread(self, task: Task, entry: QueueEntry) -> asyncio.Future[Aggregate]:
+        request, ranges = decode_request(task.request), task.ranges
         rows = _TaskRows(
             self._reader,
             task.dataset,
@@ -148,35 +140,12 @@ class TaskRunner:
             self._queue.reserve_core(rows.entry)
 
 
-async def _wait_for_parts(
-    parts: asyncio.Future[list[Aggregate]], entries: Sequence[QueueEntry]
-) -> list[Aggregate] | None:
-    """Return None if the thread of one of `entries` exceeds the timeout of a read."""
+async def _wait_for_thread(result: asyncio.Future[Result], entry: QueueEntry) -> Result | None:
+    """Return None if the thread of `entry` exceeds the timeout of a read."""
     try:
-        while not (await asyncio.wait([parts], timeout=_READ_TIMEOUT_SECONDS / 10))[0]:
-            oldest_read = min(entry.reading_since for entry in entries)
-            if time.monotonic() - oldest_read > _READ_TIMEOUT_SECONDS:
+        while not (await asyncio.wait([result], timeout=_READ_TIMEOUT_SECONDS / 10))[0]:
+            if time.monotonic() - entry.reading_since > _READ_TIMEOUT_SECONDS:
                 return None
-        return parts.result()
+        return result.result()
     finally:
-        parts.cancel()
-        parts.add_done_callback(asyncio.Future.exception)  # retrieves the cancellation
-
-
-def divide_ranges(ranges: Sequence[RowRange], part_count: int) -> list[tuple[RowRange, ...]]:
-    """Cut `ranges` into at most `part_count` consecutive parts of nearly equal row counts.
-
-    A cut moves to the end of a range that is close, since both sides of a cut open the file.
-    """
-    row_count = count_rows(ranges)
-    slack = row_count // part_count // 16
-    parts: list[list[RowRange]] = [[] for _ in range(part_count)]
-    position = 0  # the number of rows assigned so far
-    for block_id, start, stop in ranges:
-        while start < stop:
-            index = min((position + slack) * part_count // row_count, part_count - 1)
-            capacity = -(-row_count * (index + 1) // part_count) - position
-            count = stop - start if stop - start <= capacity + slack else capacity
-            parts[index].append((block_id, start, start + count))
-            start, position = start + count, position + count
-    return [tuple(part) for part in parts if part]
+        result.cancel()

@@ -1,10 +1,10 @@
 """The worker process: one connection to every coordinator, restored with backoff."""
 
 import asyncio
+import gc
 import os
 import random
 import secrets
-import threading
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -16,11 +16,15 @@ from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.node import configure_allocator, run_node, sleep_before_retry
 from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.messages import CONNECT_PATH, MAXIMUM_RECONNECT_SECONDS, PING_SECONDS
+from fewround.storage.cache import compute_default_capacity
 from fewround.storage.reader import BlockReader
 from fewround.storage.scanner import Scanner
 from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 from fewround.tls import create_client_context
+from fewround.worker.child import ChildProcess, fork_child
+from fewround.worker.engine import Engine, EngineSettings
 from fewround.worker.inventories import InventoryService
+from fewround.worker.pool import EnginePool
 from fewround.worker.precompilation import compile_kernels
 from fewround.worker.runner import TaskRunner
 from fewround.worker.samples import SampleService
@@ -40,22 +44,42 @@ def run_worker(configuration: WorkerConfiguration) -> None:
     compile_kernels()
     state_directory = Path(configuration.state_directory)
     state_directory.mkdir(parents=True, exist_ok=True)
+    core_count, settings = _divide_resources(configuration)
+    gc.freeze()  # a collection in a child would copy the pages that it shares
+    children = [fork_child(settings) for _ in range(core_count if core_count > 1 else 0)]
     scanner = Scanner(configuration.data_directory, state_directory)
     for dataset in scanner.list_datasets():
         scanner.scan(dataset)
-    reader = BlockReader(scanner, configuration.cache_bytes)
-    reservation = threading.Thread(target=reader.reserve_memory, daemon=True)
-    reservation.start()
-    reservation.join(_RESERVATION_TIMEOUT_SECONDS)
-    run_node(configuration.name, _serve(configuration, scanner, reader))
+    run_node(configuration.name, _serve(configuration, scanner, settings, children))
 
 
-async def _serve(configuration: WorkerConfiguration, scanner: Scanner, reader: BlockReader) -> None:
-    core_count = configuration.thread_count or len(os.sched_getaffinity(0))
-    runner = TaskRunner(reader, core_count)
-    samples = SampleService(scanner, Path(configuration.state_directory), core_count)
+def _divide_resources(configuration: WorkerConfiguration) -> tuple[int, EngineSettings]:
+    """Return the number of cores to use, and the settings for each."""
+    available_count = len(os.sched_getaffinity(0))
+    core_count = min(configuration.thread_count or available_count, available_count)
+    cache_bytes = configuration.cache_bytes
+    if cache_bytes is None:
+        cache_bytes = compute_default_capacity()
+    directories = configuration.data_directory, configuration.state_directory
+    return core_count, EngineSettings(configuration.name, *directories, cache_bytes // core_count)
+
+
+async def _serve(
+    configuration: WorkerConfiguration,
+    scanner: Scanner,
+    settings: EngineSettings,
+    children: list[ChildProcess],
+) -> None:
+    engine: Engine = (
+        EnginePool(scanner, settings, children)
+        if children
+        else TaskRunner(BlockReader(scanner, settings.cache_bytes))
+    )
+    inventories = InventoryService(scanner, engine)
+    await inventories.reserve_memory(_RESERVATION_TIMEOUT_SECONDS)
+    samples = SampleService(scanner, Path(configuration.state_directory), len(children) or 1)
     revision_file = RevisionFile(Path(configuration.state_directory, REVISION_FILE_NAME))
-    worker = Worker(InventoryService(scanner, reader), reader, runner, revision_file, samples)
+    worker = Worker(inventories, engine, revision_file, samples)
     uses_tls = any(url.startswith("https:") for url in configuration.coordinators)
     context = create_client_context(configuration.ca_file) if uses_tls else True
     query = {

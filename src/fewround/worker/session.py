@@ -35,10 +35,9 @@ from fewround.protocol.messages import (
     decode_coordinator_message,
 )
 from fewround.protocol.packing import unpack_ranges
-from fewround.storage.reader import BlockReader
 from fewround.store.revision_file import RevisionFile
+from fewround.worker.engine import Engine
 from fewround.worker.inventories import InventoryService
-from fewround.worker.runner import TaskRunner
 from fewround.worker.samples import SampleService
 
 
@@ -47,8 +46,7 @@ class Worker:
     """The state that outlives connections."""
 
     inventories: InventoryService
-    reader: BlockReader
-    runner: TaskRunner
+    engine: Engine
     revision_file: RevisionFile
     samples: SampleService
     leader_session: "Session | None" = None
@@ -95,7 +93,7 @@ class Session:
             case Probe():
                 await self._send_message(Heartbeat())
             case RegistrationRequest():
-                cached_block_ids = tuple(worker.reader.list_cached_blocks())
+                cached_block_ids = tuple(await worker.engine.list_cached_blocks())
                 await self._send_message(
                     Registration(worker.revision_file.latest, cached_block_ids)
                 )
@@ -108,7 +106,7 @@ class Session:
         if worker.leader_session and worker.leader_session is not self:
             worker.leader_session.cancel_requests()
         worker.leader_session = self
-        worker.runner.retain_jobs(announcement.active_job_ids)
+        worker.engine.retain_jobs(announcement.active_job_ids)
         worker.inventories.retain_jobs(announcement.active_job_ids)
 
     async def _start_task(self, task: Task) -> None:
@@ -129,7 +127,7 @@ class Session:
         self._has_work.set()
 
     async def _run_task(self, task: Task) -> None:
-        await self._send_message(await self._worker.runner.run_task(task))
+        await self._send_message(await self._worker.engine.run_task(task))
 
     async def _run_scan(self, scan: Scan) -> None:
         reply = await self._worker.inventories.answer_scan(scan)

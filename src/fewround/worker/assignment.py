@@ -1,0 +1,140 @@
+"""Which child process reads which rows. Rows stay with the child that has them in its cache."""
+
+from bisect import bisect_left
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+
+from fewround.protocol.messages import RowRange, count_rows
+
+Ranges = tuple[RowRange, ...]
+_Interval = tuple[int, int, int | None]  # start, stop and the index of the child, if there is one
+
+_MINIMUM_PART_ROW_COUNT = 250_000  # a child's fixed cost for a task equals that of fewer rows
+_DECODING_COST = 8  # of a row, in passes over it
+_TOLERANCE = 32  # a part may differ from an equal share by one in this many rows
+_SAVED_DIVISION_COUNT = 8
+
+
+class RowAssignment:
+    """Divides the tasks of one dataset.
+
+    New rows go to the children that have the fewest of their task. Assigned rows move only once
+    unequal parts have cost as much time as decoding those rows again will.
+    """
+
+    def __init__(self, child_count: int, list_boundaries: Callable[[str], Sequence[int]]) -> None:
+        """`list_boundaries` returns the rows of a block at which a cut repeats no decoding."""
+        self._child_count = child_count
+        self._list_boundaries = list_boundaries
+        self._intervals: dict[str, list[_Interval]] = {}  # by block id, sorted and disjoint
+        self._row_counts = [0] * child_count  # of `_intervals`
+        self._excess_row_count = 0  # of each task's largest part, summed since rows last moved
+        self._divisions: dict[Ranges, list[Ranges]] = {}
+
+    def divide_ranges(self, ranges: Ranges) -> list[Ranges]:
+        """Return the part of each child, which may be empty."""
+        parts = self._divisions.get(ranges) or self._create_division(ranges)
+        row_counts = list(map(count_rows, parts))
+        share = self._compute_share(sum(row_counts))
+        if (excess := max(row_counts) - share) > 2 * (share // _TOLERANCE) + 1:
+            self._excess_row_count += excess
+            moved_row_count = sum(max(count - share, 0) for count in row_counts)
+            if self._excess_row_count >= _DECODING_COST * min(
+                moved_row_count, share - min(row_counts)
+            ):
+                self._excess_row_count = 0
+                for part in parts:
+                    self._release_rows(part, share)
+                parts = self._create_division(ranges)
+        return parts
+
+    def retain_blocks(self, block_ids: Set[str]) -> None:
+        for block_id in self._intervals.keys() - block_ids:
+            self._set_child((block_id, 0, self._intervals[block_id][-1][1]), None)
+
+    def _compute_share(self, row_count: int) -> int:
+        part_count = max(min(self._child_count, row_count // _MINIMUM_PART_ROW_COUNT), 1)
+        return -(-row_count // part_count)
+
+    def _create_division(self, ranges: Ranges) -> list[Ranges]:
+        parts = self._group_ranges(ranges)
+        if new_ranges := parts.pop(None):
+            row_counts = [count_rows(part) for part in parts.values()]
+            self._assign_rows(new_ranges, row_counts, self._compute_share(count_rows(ranges)))
+            parts = self._group_ranges(ranges)
+        if len(self._divisions) == _SAVED_DIVISION_COUNT:
+            del self._divisions[next(iter(self._divisions))]
+        self._divisions[ranges] = [tuple(parts[child]) for child in range(self._child_count)]
+        return self._divisions[ranges]
+
+    def _group_ranges(self, ranges: Ranges) -> dict[int | None, list[RowRange]]:
+        parts: dict[int | None, list[RowRange]] = {c: [] for c in (*range(self._child_count), None)}
+        for block_id, start, stop in ranges:
+            for low, high, child in _clip_intervals(self._intervals.get(block_id, ()), start, stop):
+                parts[child].append((block_id, low, high))
+        return parts
+
+    def _assign_rows(self, ranges: list[RowRange], row_counts: list[int], share: int) -> None:
+        """Fill the children, which have `row_counts` rows of the task, up to one level."""
+        remaining = count_rows(ranges)
+        children = sorted(
+            range(self._child_count), key=lambda child: (row_counts[child], self._row_counts[child])
+        )
+        # A small task uses only as many children as it has shares.
+        del children[-(-(remaining + sum(row_counts)) // share) :]
+        total = remaining + sum(row_counts[child] for child in children)
+        while row_counts[children[-1]] * len(children) >= total:
+            total -= row_counts[children.pop()]
+        pending, slack, capacity = ranges[::-1], share // _TOLERANCE, 0
+        for child in children:
+            capacity += -(-total // len(children)) - row_counts[child]
+            while pending and (capacity > slack or child == children[-1]):
+                block_id, start, stop = pending.pop()
+                if stop - start > capacity + slack and child != children[-1]:
+                    cut = self._find_cut(block_id, start + capacity, slack)
+                    pending.append((block_id, cut, stop))
+                    stop = cut
+                self._set_child((block_id, start, stop), child)
+                capacity -= stop - start
+
+    def _find_cut(self, block_id: str, row: int, slack: int) -> int:
+        boundaries = self._list_boundaries(block_id)
+        index = bisect_left(boundaries, row)
+        nearby = [
+            cut for cut in boundaries[max(index - 1, 0) : index + 1] if abs(cut - row) <= slack
+        ]
+        return min(nearby, key=lambda cut: abs(cut - row), default=row)
+
+    def _release_rows(self, part: Ranges, kept_row_count: int) -> None:
+        for block_id, start, stop in part:
+            if stop - start > kept_row_count:
+                self._set_child((block_id, start + max(kept_row_count, 0), stop), None)
+            kept_row_count -= stop - start
+
+    def _set_child(self, rows: RowRange, child: int | None) -> None:
+        block_id, start, stop = rows
+        old = self._intervals.pop(block_id, [])
+        before = [(low, min(high, start), owner) for low, high, owner in old if low < start]
+        after = [(max(low, stop), high, owner) for low, high, owner in old if high > stop]
+        new: list[_Interval] = []
+        for low, high, owner in (*before, (start, stop, child), *after):
+            if new and new[-1][1:] == (low, owner):
+                new[-1] = (new[-1][0], high, owner)
+            elif owner is not None:
+                new.append((low, high, owner))
+        for sign, intervals in ((-1, old), (1, new)):
+            for low, high, owner in intervals:
+                self._row_counts[owner or 0] += sign * (high - low)
+        if new:
+            self._intervals[block_id] = new
+        self._divisions.clear()
+
+
+def _clip_intervals(intervals: Iterable[_Interval], start: int, stop: int) -> Iterator[_Interval]:
+    """Yield intervals that tile `start` to `stop`. The gaps of `intervals` have no child."""
+    for low, high, child in intervals:
+        if high > start and low < stop:
+            if low > start:
+                yield start, low, None
+            yield max(low, start), (start := min(high, stop)), child
+    if start < stop:
+        yield start, stop, None

@@ -1,0 +1,32 @@
+"""What a session needs from the code that reads rows.
+
+`TaskRunner` implements it for one core, in the worker's process. `EnginePool` implements it for
+several, by calling the same methods of a `TaskRunner` in each child process.
+"""
+
+from collections.abc import Set
+from dataclasses import dataclass
+from typing import Protocol
+
+from fewround.protocol.messages import Contribution, Task, TaskFailure
+
+
+@dataclass(frozen=True, slots=True)
+class EngineSettings:
+    worker_name: str
+    data_directory: str
+    state_directory: str
+    cache_bytes: int
+
+
+class Engine(Protocol):
+    async def run_task(self, task: Task) -> Contribution | TaskFailure:
+        """Cancelling the call stops the computation at its next batch."""
+
+    def retain_jobs(self, job_ids: Set[str]) -> None:
+        """Free the state of every other job."""
+
+    async def list_cached_blocks(self) -> set[str]: ...
+
+    async def reserve_memory(self, byte_count: int) -> None:
+        """Fault in the first `byte_count` bytes of the column cache, so that no job has to."""

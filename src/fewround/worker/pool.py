@@ -1,0 +1,193 @@
+"""The `Engine` of a worker with several cores: one child process for each. See journal/cores.md."""
+
+import asyncio
+import os
+import signal
+import socket
+import threading
+from collections.abc import Iterable, Sequence, Set
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+import structlog
+from msgspec.structs import replace
+
+from fewround.protocol.aggregate import merge_aggregates
+from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure
+from fewround.storage.scanner import Scanner
+from fewround.worker.assignment import RowAssignment
+from fewround.worker.channel import Channel, ChannelClosedError
+from fewround.worker.child import ChildProcess, FilesByBlock, spawn_child
+from fewround.worker.engine import EngineSettings
+
+# Checks are counted instead of seconds, so that a paused worker does not kill its children.
+_PING_SECONDS = 1.0
+_MISSED_PING_COUNT = 10
+_MISSED_FIRST_PING_COUNT = 120  # a new interpreter may have to compile the kernels
+_ATTEMPT_COUNT = 3  # a task that kills every child must fail in the end
+_LISTING_TIMEOUT_SECONDS = 0.5
+
+logger = structlog.get_logger()
+
+
+class _Child:
+    """One child process, from its start to its end."""
+
+    def __init__(self, process_id: int, connection: socket.socket, scanner: Scanner) -> None:
+        self.process_id = process_id
+        self.channel = Channel(connection, self)
+        self._scanner = scanner
+        self._files: FilesByBlock = {}  # what the process has been sent
+        self._monitor = asyncio.create_task(self._monitor_process())
+
+    def send_files(self, keys: Iterable[tuple[str, str]]) -> None:
+        changes = {
+            key: files
+            for key in keys
+            if (files := self._scanner.find_files(*key)) != self._files.get(key)
+        }
+        if changes:
+            self._files |= changes
+            self.channel.send_notification("update_files", changes)
+
+    def refresh_files(self) -> None:
+        self.send_files(self._files)
+        self._files = {key: files for key, files in self._files.items() if files}
+
+    async def call_scanner(self, name: str, *arguments: Any) -> None:
+        await asyncio.to_thread(getattr(self._scanner, name), *arguments)
+        self.send_files(self._files)
+
+    async def _monitor_process(self) -> None:
+        """Kill the process once it has closed the channel or stopped answering."""
+        service, missed_ping_count = self.channel.service, _MISSED_FIRST_PING_COUNT
+        try:
+            with suppress(ChannelClosedError):
+                while await self._ping_process(missed_ping_count):
+                    missed_ping_count = _MISSED_PING_COUNT
+                    await asyncio.wait([service], timeout=_PING_SECONDS)
+            error = service.exception() if service.done() and not service.cancelled() else None
+            event = "child_ended" if service.done() else "child_unresponsive"
+            logger.error(event, process_id=self.process_id, exc_info=error)
+        finally:
+            service.cancel()
+            os.kill(self.process_id, signal.SIGKILL)
+            # A process that waits for a hung disk does not end at once.
+            threading.Thread(target=os.waitpid, args=(self.process_id, 0), daemon=True).start()
+
+    async def _ping_process(self, check_count: int) -> bool:
+        reply = self.channel.call_method("answer_ping")
+        try:
+            for _ in range(check_count):
+                if (await asyncio.wait([reply], timeout=_PING_SECONDS))[0]:
+                    return reply.result() is None
+            return False
+        finally:
+            reply.cancel()
+
+
+class EnginePool:
+    def __init__(
+        self,
+        scanner: Scanner,
+        settings: EngineSettings,
+        processes: Sequence[ChildProcess],
+    ) -> None:
+        """`settings` are those of each child."""
+        self._scanner = scanner
+        self._settings = settings
+        self._children = [_Child(*process, scanner) for process in processes]
+        self._assignments: dict[str, RowAssignment] = {}  # by dataset
+        self._generation = scanner.generation
+
+    async def run_task(self, task: Task) -> Contribution | TaskFailure:
+        parts = self._divide_ranges(task.dataset, task.ranges)
+        task = replace(task, packed_ranges=None)
+        calls = [
+            asyncio.create_task(self._run_part(index, replace(task, ranges=part)))
+            for index, part in enumerate(parts)
+            if part or not (index or task.ranges)
+        ]
+        try:
+            for call in asyncio.as_completed(calls):
+                if isinstance(reply := await call, TaskFailure):
+                    return reply
+        finally:
+            for running in calls:
+                running.cancel()
+        replies = [reply for call in calls if isinstance(reply := call.result(), Contribution)]
+        return replace(
+            replies[0],
+            row_count=sum(reply.row_count for reply in replies),
+            seconds=max(reply.seconds for reply in replies),
+            aggregate=merge_aggregates([reply.aggregate for reply in replies]),
+        )
+
+    def retain_jobs(self, job_ids: Set[str]) -> None:
+        for child in self._children:
+            child.channel.send_notification("retain_jobs", job_ids)
+
+    async def list_cached_blocks(self) -> set[str]:
+        """It is a hint for the coordinator, so a child that is slow to answer is left out."""
+        self._forget_removed_blocks()
+        block_ids: set[str] = set()
+
+        async def add_blocks(child: _Child) -> None:
+            with suppress(ChannelClosedError, TimeoutError):
+                async with asyncio.timeout(_LISTING_TIMEOUT_SECONDS):
+                    block_ids.update(await child.channel.call_method("list_cached_blocks"))
+
+        await asyncio.gather(*map(add_blocks, self._children))
+        return block_ids
+
+    async def reserve_memory(self, byte_count: int) -> None:
+        share = byte_count // len(self._children)
+        calls = (child.channel.call_method("reserve_memory", share) for child in self._children)
+        await asyncio.gather(*calls, return_exceptions=True)
+
+    async def _run_part(self, index: int, task: Task) -> Contribution | TaskFailure:
+        try:
+            reply: Contribution | TaskFailure = await self._call_child(
+                index, task.dataset, task.ranges, "run_task", task
+            )
+        except ChannelClosedError as error:
+            return TaskFailure(task.token, task.index, None, str(error))
+        return reply
+
+    async def _call_child(
+        self, index: int, dataset: str, ranges: Sequence[RowRange], name: str, *arguments: Any
+    ) -> Any:
+        """Call a method of `TaskRunner` that reads `ranges`, in a new process if the child ends."""
+        for _ in range(_ATTEMPT_COUNT):
+            with suppress(ChannelClosedError, OSError):
+                if self._children[index].channel.service.done():
+                    self._children[index] = _Child(*spawn_child(self._settings), self._scanner)
+                child = self._children[index]
+                child.send_files((dataset, block_id) for block_id, _, _ in ranges)
+                return await child.channel.call_method(name, *arguments)
+        raise ChannelClosedError(
+            f"a child process ended {_ATTEMPT_COUNT} times; check the worker's memory and its log"
+        )
+
+    def _divide_ranges(
+        self, dataset: str, ranges: tuple[RowRange, ...]
+    ) -> list[tuple[RowRange, ...]]:
+        self._forget_removed_blocks()
+        if dataset not in self._assignments:
+            list_boundaries = partial(self._list_boundaries, dataset)
+            self._assignments[dataset] = RowAssignment(len(self._children), list_boundaries)
+        return self._assignments[dataset].divide_ranges(ranges)
+
+    def _list_boundaries(self, dataset: str, block_id: str) -> Sequence[int]:
+        files = self._scanner.find_files(dataset, block_id)
+        return files[0].segment_boundaries if files else ()
+
+    def _forget_removed_blocks(self) -> None:
+        if self._generation != (generation := self._scanner.generation):
+            self._generation = generation
+            block_ids = {file.block_id for file in self._scanner.list_files()}
+            for assignment in self._assignments.values():
+                assignment.retain_blocks(block_ids)
+            for child in self._children:
+                child.refresh_files()

@@ -1,0 +1,88 @@
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fewround.protocol.messages import count_rows
+from fewround.worker.assignment import RowAssignment
+
+MILLION = 10**6
+
+
+def create_assignment(child_count, boundaries=()):
+    return RowAssignment(child_count, lambda _: boundaries)
+
+
+def create_ranges(names, row_count=MILLION):
+    return tuple((str(name), 0, row_count) for name in names)
+
+
+def join_ranges(ranges):
+    joined = []
+    for block_id, start, stop in sorted(ranges):
+        assert start < stop
+        if joined and (joined[-1][0], joined[-1][2]) == (block_id, start):
+            start = joined.pop()[1]
+        joined.append((block_id, start, stop))
+    return joined
+
+
+def count_moved_rows(before, after):
+    """Return the number of rows that are in both divisions, but with different children."""
+    return sum(
+        max(min(old[2], new[2]) - max(old[1], new[1]), 0)
+        for old_child, old_part in enumerate(before)
+        for new_child, new_part in enumerate(after)
+        if old_child != new_child
+        for old in old_part
+        for new in new_part
+        if old[0] == new[0]
+    )
+
+
+INTERVALS = st.tuples(st.integers(0, 3 * MILLION), st.integers(1, 9 * MILLION))
+TASKS = st.dictionaries(st.sampled_from("abcdefgh"), INTERVALS, min_size=1).map(
+    lambda items: tuple((name, start, start + count) for name, (start, count) in items.items())
+)
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.lists(TASKS, min_size=1, max_size=6), st.integers(2, 32))
+def test_parts_have_every_row_once_and_become_balanced(tasks, child_count):
+    assignment = create_assignment(child_count, range(0, 12 * MILLION, 122_880))
+    for ranges in tasks:
+        for _ in range(40):
+            parts = assignment.divide_ranges(ranges)
+            assert join_ranges(rows for part in parts for rows in part) == sorted(ranges)
+        share = max(count_rows(ranges) / child_count, 500_000)
+        assert max(map(count_rows, parts)) <= 1.15 * share
+        assignment.retain_blocks(set("abcdef"))
+
+
+def test_rows_stay_with_their_child_through_a_night_and_a_takeover():
+    assignment = create_assignment(8)
+    first = assignment.divide_ranges(create_ranges(range(80)))
+    assert set(map(count_rows, first)) == {10 * MILLION}
+    for names in (range(80, 82), range(82), range(100, 120), range(82)):
+        parts = assignment.divide_ranges(create_ranges(names))
+        assert count_moved_rows(first, parts) == 0
+        assert set(map(count_rows, parts)) == {len(names) * MILLION // 8}
+
+
+def test_small_imbalance_moves_rows_only_after_it_has_cost_as_much_as_decoding():
+    assignment = create_assignment(4)
+    first = assignment.divide_ranges(create_ranges(range(40)))
+    divisions = [assignment.divide_ranges(create_ranges(range(4, 40))) for _ in range(30)]
+    assert count_moved_rows(first, divisions[10]) == 0
+    assert count_moved_rows(first, divisions[-1]) == 3 * MILLION
+    assert set(map(count_rows, divisions[-1])) == {9 * MILLION}
+
+
+def test_large_file_is_cut_at_row_groups():
+    boundaries = range(0, 50 * MILLION, 122_880)
+    parts = create_assignment(8, boundaries).divide_ranges(create_ranges("a", 50 * MILLION))
+    assert all(start in boundaries for ((_, start, _),) in parts)
+
+
+def test_small_tasks_use_one_child_each_and_fill_the_caches_evenly():
+    assignment = create_assignment(4)
+    divisions = [assignment.divide_ranges(create_ranges(name, 1000)) for name in "abcd"]
+    assert [list(map(len, parts)).index(1) for parts in divisions] == [0, 1, 2, 3]

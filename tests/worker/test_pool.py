@@ -1,0 +1,131 @@
+"""A worker's child processes: they give the answers of one process, whatever happens to them."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+
+import numpy as np
+import psutil
+import pytest
+
+from fewround.cluster.processes import wait_until
+from fewround.programs.binding import bind_design
+from fewround.protocol.codec import encode_value
+from fewround.protocol.messages import Task, Token
+from fewround.protocol.specification import ModelSpecification
+from fewround.worker import assignment, pool
+from fewround.worker.child import spawn_child
+from fewround.worker.engine import EngineSettings
+from fewround.worker.runner import TaskRunner
+from tests.support.blocks import DATASET, DataDirectory
+from tests.support.stores import run_in_event_loop
+
+REQUEST = next(bind_design(ModelSpecification(formula="y ~ x + C(label)"), None)).request
+
+
+@pytest.fixture
+def data(tmp_path, monkeypatch):
+    monkeypatch.setattr(assignment, "_MINIMUM_PART_ROW_COUNT", 10)
+    data = DataDirectory(tmp_path)
+    for index, name in enumerate("abc"):
+        columns = {"y": np.arange(1000) % 3, "x": [10**index] * 1000, "label": [name] * 1000}
+        data.write_file(name, columns)
+    return data
+
+
+def create_task(data):
+    ranges = tuple((entry.block_id, 0, entry.row_count) for entry in data.scan_files().values())
+    return Task(Token(1, "job", 0, ""), 0, (0, 0.0), DATASET, ranges, encode_value(REQUEST))
+
+
+def create_pool(data):
+    settings = EngineSettings("w0", str(data.root / "data"), str(data.root / "state"), 2**26)
+    processes = [spawn_child(settings) for _ in range(2)]
+    return pool.EnginePool(data.scanner, settings, processes), [pid for pid, _ in processes]
+
+
+async def check_answer(reply, data, task):
+    expected = await TaskRunner(data.reader).run_task(task)
+    assert reply.row_count == expected.row_count == 3000
+    np.testing.assert_allclose(reply.aggregate.sums, expected.aggregate.sums, rtol=1e-12)
+    assert reply.aggregate.labels == expected.aggregate.labels
+    assert reply.aggregate.maxima == expected.aggregate.maxima
+
+
+@run_in_event_loop
+async def test_children_follow_files_that_move_change_and_disappear(data):
+    (engine, _), task = create_pool(data), create_task(data)
+    block_ids = [block_id for block_id, _, _ in task.ranges]
+    await check_answer(await engine.run_task(task), data, task)
+    (data.directory / "b").rename(data.directory / "moved")
+    await check_answer(await engine.run_task(task), data, task)
+    assert await engine.list_cached_blocks() == set(block_ids)
+    data.write_file("c", {"y": [1]})
+    assert (await engine.run_task(task)).block_id == block_ids[2]
+    assert await engine.list_cached_blocks() == set(block_ids[:2])
+
+
+@run_in_event_loop
+@pytest.mark.parametrize("fault", ["killed while idle", "killed during a task", "paused"])
+async def test_failed_child_is_replaced_and_its_rows_count_once(data, monkeypatch, fault):
+    (engine, process_ids), task = create_pool(data), create_task(data)
+    monkeypatch.setattr(pool, "_MISSED_PING_COUNT", 2 if fault == "paused" else 100)
+    await engine.run_task(task)
+    os.kill(process_ids[0], signal.SIGKILL if fault == "killed while idle" else signal.SIGSTOP)
+    reply = asyncio.create_task(engine.run_task(task))
+    if fault == "killed during a task":
+        assert not (await asyncio.wait([reply], timeout=0.1))[0]
+        os.kill(process_ids[0], signal.SIGKILL)
+    await check_answer(await asyncio.wait_for(reply, 100), data, task)
+    assert not psutil.pid_exists(process_ids[0])
+
+
+@run_in_event_loop
+async def test_task_fails_with_a_reason_if_no_child_can_start(data, monkeypatch):
+    monkeypatch.setattr(sys, "executable", "/bin/false")
+    engine, _ = create_pool(data)
+    assert "child process ended 3 times" in (await engine.run_task(create_task(data))).message
+
+
+@run_in_event_loop
+async def test_cancelled_task_leaves_the_children_serving(data):
+    (engine, process_ids), task = create_pool(data), create_task(data)
+    for seconds in (0, 0.001, 0.002, 0.005):
+        cancelled = asyncio.create_task(engine.run_task(task))
+        await asyncio.sleep(seconds)
+        cancelled.cancel()
+        await check_answer(await engine.run_task(task), data, task)
+    assert all(map(psutil.pid_exists, process_ids))
+
+
+PARENT_SCRIPT = """
+import asyncio, os, signal
+from fewround.worker import channel, child, engine
+
+settings = engine.EngineSettings("w0", ".", ".", 0)
+processes = [child.fork_child(settings), child.spawn_child(settings)]
+
+async def main():
+    for process_id, connection in processes:
+        await channel.Channel(connection, None).call_method("answer_ping")
+        os.kill(process_id, signal.SIGSTOP)  # so that it cannot notice the end of its channel
+    print(*dict(processes), flush=True)
+    os.kill(os.getpid(), signal.SIGKILL)
+
+asyncio.run(main())
+"""
+
+
+def test_no_child_outlives_a_killed_worker():
+    def has_ended(process_id):
+        try:
+            return psutil.Process(process_id).status() == psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return True
+
+    with subprocess.Popen([sys.executable, "-c", PARENT_SCRIPT], stdout=subprocess.PIPE) as parent:
+        process_ids = list(map(int, parent.stdout.readline().split()))
+    assert len(process_ids) == 2
+    assert wait_until(lambda: all(map(has_ended, process_ids)), 30)
