@@ -78,10 +78,10 @@ class Scenario:
             )
         )
 
-    def complete_task(self, worker, task=None, total=1.0):
+    def complete_task(self, worker, task=None, total=1.0, seconds=0.0):
         task = task or self.tasks[worker][-1]
         aggregate = Aggregate(sums=np.array([total], float).ravel())
-        message = Contribution(task.token, task.index, count_rows(task.ranges), 0.0, aggregate)
+        message = Contribution(task.token, task.index, count_rows(task.ranges), seconds, aggregate)
         self.handle_event(events.MessageReceived(worker, message))
 
     def advance_time(self, seconds):
@@ -290,7 +290,7 @@ def test_slow_worker_with_fewer_rows_is_not_hedged_while_it_is_on_time():
     scenario.core.registry.speeds["first"] = 1 / 3
     scenario.start_exchange()
     scenario.advance_time(6)
-    scenario.complete_task("second")
+    scenario.complete_task("second", seconds=6.0)
     scenario.advance_time(1)
     assert [count_rows(task.ranges) for task in scenario.tasks["second"]] == [3 * ROW_COUNT]
 

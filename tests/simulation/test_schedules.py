@@ -13,7 +13,7 @@ SEEDS = range(1, 400)
 
 def test_promises_hold_under_every_kind_of_fault():
     statistics = sum(map(run_schedule, SEEDS), Counter())
-    expected = ["complete", "refused", "stale", "duplicate", "overlap"]
+    expected = ["complete", "refused", "stale", "duplicate", "overlap", "release"]
     assert all(statistics[name] for name in expected + [fault.__name__ for fault in faults.FAULTS])
 
 

@@ -1,11 +1,54 @@
 """A model of a worker: its disk, its delays and its replies."""
 
+import itertools
+
 import numpy as np
 
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.datasets import FileEntry, Inventory, Piece
-from fewround.protocol.messages import Contribution, ScanReply, TaskFailure, count_rows
+from fewround.protocol.messages import (
+    Contribution,
+    Release,
+    ScanReply,
+    TaskFailure,
+    TaskProgress,
+    count_rows,
+)
 from tests.simulation.promises import compute_checksum
+
+
+class RunningTask:
+    """Computes its ranges in the order of the worker's files, at an even rate."""
+
+    def __init__(self, task, files, seconds):
+        positions = {file.block_id: index for index, file in enumerate(files)}
+        self.task = task
+        self.ranges = sorted(task.ranges, key=lambda rows: positions.get(rows[0], len(files)))
+        self.released_ranges = ()
+        self.seconds_per_row = seconds / count_rows(task.ranges)
+        self.seconds = 0.0
+
+    @property
+    def remaining_seconds(self):
+        return count_rows(self.ranges) * self.seconds_per_row - self.seconds
+
+    def count_finished_ranges(self):
+        stops = itertools.accumulate(stop - start for _, start, stop in self.ranges)
+        return sum(stop * self.seconds_per_row <= self.seconds for stop in stops)
+
+    def describe_progress(self):
+        token, finished = self.task.token, self.ranges[: self.count_finished_ranges()]
+        return TaskProgress(
+            token.job_id, token.exchange_index, self.task.index, self.seconds, count_rows(finished)
+        )
+
+    def release_ranges(self, ranges):
+        released = [
+            rows for rows in self.ranges[self.count_finished_ranges() + 1 :] if rows in ranges
+        ]
+        self.ranges = [rows for rows in self.ranges if rows not in released]
+        self.released_ranges += tuple(released)
+        return Release(self.task.token, self.task.index, self.released_ranges)
 
 
 class SimulatedWorker:
@@ -17,7 +60,7 @@ class SimulatedWorker:
         self.paused_until = 0.0
         self.is_running = True
         self.incarnation = 0  # a restart ends the tasks of the previous one
-        self.running_tasks = set()
+        self.running_tasks = {}  # by token and index
 
     def add_block(self, block):
         self.set_files([*self.files, FileEntry(block.path, block.id, block.row_count)])
@@ -36,14 +79,20 @@ class SimulatedWorker:
         inventory = None if version == scan.known_version else Inventory(tuple(self.files))
         return ScanReply(scan.scan_id, scan.dataset, scan.job_id, now, version, inventory)
 
-    def answer_task(self, task):
-        for block_id, start, stop in task.ranges:
+    def answer_task(self, running):
+        task, ranges = running.task, running.ranges
+        for block_id, start, stop in ranges:
             if not self.has_rows(block_id, start, stop):
                 return TaskFailure(task.token, task.index, block_id, "no such file")
-        checksum = compute_checksum(bytes(task.request), task.ranges)
+        checksum = compute_checksum(bytes(task.request), ranges)
         aggregate = Aggregate(sums=np.array([float(checksum)]))
         return Contribution(
-            task.token, task.index, count_rows(task.ranges), self.seconds_per_task, aggregate
+            task.token,
+            task.index,
+            count_rows(ranges),
+            running.seconds,
+            aggregate,
+            running.released_ranges,
         )
 
     def has_rows(self, block_id, start, stop):

@@ -19,11 +19,12 @@ from fewround.protocol.messages import (
     Cancellation,
     Contribution,
     Heartbeat,
+    ReleaseRequest,
     Scan,
 )
 from tests.simulation import faults
 from tests.simulation.promises import ExchangeAudit, require
-from tests.simulation.workers import SimulatedWorker
+from tests.simulation.workers import RunningTask, SimulatedWorker
 
 TICK_SECONDS = 0.1
 RECOVERY_SECONDS = 120.0
@@ -66,6 +67,7 @@ class World:
         self.loss_rate = self.random.choice([0, 0, 0.05, 0.3]) / worker_count
         self.duplication_rate = self.random.choice([0, 0.05, 0.3])
         self.delay_rate = self.random.choice([0, 0.02, 0.2])
+        self._contributions = {}  # the latest of each worker, job, exchange and task
         self._queue = []
         self._sequence = itertools.count()
         self.snapshot = self._create_snapshot()
@@ -207,29 +209,49 @@ class World:
         elif isinstance(message, Scan):
             self._send_to_leader(leader, worker, worker.answer_scan(message, self.now))
         elif isinstance(message, Cancellation):
-            worker.running_tasks.discard((message.token, message.index))
+            worker.running_tasks.pop((message.token, message.index), None)
+        elif isinstance(message, ReleaseRequest):
+            if running := worker.running_tasks.get((message.token, message.index)):
+                release = running.release_ranges(message.ranges)
+                self.statistics["release"] += bool(release.ranges)
+                self._send_to_leader(leader, worker, release)
         elif (message.token, message.index) not in worker.running_tasks:
-            worker.running_tasks.add((message.token, message.index))
             seconds = worker.seconds_per_task * self.random.uniform(0.5, 2)
-            self._continue_task(leader, worker, message, seconds)
+            running = RunningTask(message, worker.files, seconds)
+            worker.running_tasks[message.token, message.index] = running
+            self._replay_contribution(leader, worker, message)
+            self._continue_task(leader, worker, running, 0.0)
 
-    def _continue_task(self, leader, worker, task, remaining_seconds):
-        if (task.token, task.index) not in worker.running_tasks:
+    def _replay_contribution(self, leader, worker, task):
+        """Deliver a reply to another leader's task just when it is most like the expected one."""
+        key = (worker.name, task.token.job_id, task.token.exchange_index, task.index)
+        if key in self._contributions and self._contributions[key].token != task.token:
+            self.schedule(0, self._deliver_to_leader, leader, worker, self._contributions[key])
+
+    def _continue_task(self, leader, worker, running, elapsed_seconds):
+        key = (running.task.token, running.task.index)
+        if worker.running_tasks.get(key) is not running:
             return
+        running.seconds += elapsed_seconds
         if self.now < worker.paused_until:
             delay = worker.paused_until - self.now + 1e-6
-            self.schedule(delay, self._continue_task, leader, worker, task, remaining_seconds)
-        elif remaining_seconds > 0:
-            step = min(remaining_seconds, BUSY_HEARTBEAT_SECONDS)
-            if step < remaining_seconds:
-                self._send_to_leader(leader, worker, Heartbeat())
-            self.schedule(step, self._continue_task, leader, worker, task, remaining_seconds - step)
+            self.schedule(delay, self._continue_task, leader, worker, running, 0.0)
+        elif running.remaining_seconds > 1e-9:
+            step = min(running.remaining_seconds, BUSY_HEARTBEAT_SECONDS)
+            if step < running.remaining_seconds:
+                self._send_to_leader(leader, worker, Heartbeat((running.describe_progress(),)))
+            self.schedule(step, self._continue_task, leader, worker, running, step)
         else:
-            worker.running_tasks.remove((task.token, task.index))
-            self._send_to_leader(leader, worker, worker.answer_task(task))
+            del worker.running_tasks[key]
+            self._send_to_leader(leader, worker, worker.answer_task(running))
 
     def _send_to_leader(self, leader, worker, message):
         self._transmit(self._deliver_to_leader, leader, worker, message)
+        if isinstance(message, Contribution):
+            token = message.token
+            self._contributions[worker.name, token.job_id, token.exchange_index, message.index] = (
+                message
+            )
         if isinstance(message, Contribution) and leader is not self.leaders[-1]:
             delay = self.random.uniform(0, 0.2)
             self.schedule(delay, self._deliver_to_leader, self.leaders[-1], worker, message)

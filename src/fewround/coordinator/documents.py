@@ -51,6 +51,7 @@ def describe_exchanges(
     exchanges, rounds = [], []
     for record in records:
         is_round = record.exchange.name == ROUND_NAME
+        worker_seconds = [entry.seconds for entry in record.result.contributions]
         fields = {
             "name": record.exchange.name,
             "seconds": record.seconds,
@@ -58,6 +59,8 @@ def describe_exchanges(
             "row_count": record.result.row_count,
             "discarded": record.result.discarded,
             "token": str(record.result.token),
+            "worker_seconds": round(sum(worker_seconds), 4),
+            "longest_worker_seconds": round(max(worker_seconds, default=0.0), 4),
             **record.exchange.details,
         }
         if is_round or (not has_rounds and record is records[-1]):
@@ -119,5 +122,8 @@ def insert_blocks(stored: bytes, snapshot: Snapshot) -> bytes:
 
 def _describe_coverage(accepted: AcceptedContribution, snapshot: Snapshot) -> Coverage:
     return Coverage(
-        accepted.worker, str(accepted.token), *accepted.ranges.compute_coverage(snapshot)
+        accepted.worker,
+        str(accepted.token),
+        *accepted.ranges.compute_coverage(snapshot),
+        round(accepted.seconds, 4),
     )

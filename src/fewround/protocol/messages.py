@@ -2,8 +2,9 @@
 
 import math
 from collections.abc import Iterable
+from typing import Annotated
 
-from msgspec import Raw, Struct
+from msgspec import Meta, Raw, Struct
 
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import create_decoder
@@ -70,6 +71,16 @@ class Task(_Message, frozen=True):
     ranges: tuple[RowRange, ...]
     request: Raw
     packed_ranges: PackedRanges | None = None  # replaces `ranges` on the wire
+    # Blocks that usually belong to another worker. They must not displace this worker's own.
+    borrowed_block_ids: tuple[str, ...] = ()
+
+
+class ReleaseRequest(_Message, frozen=True):
+    """Asks a task to leave out those of `ranges` that it has not started. `Release` answers."""
+
+    token: Token
+    index: int
+    ranges: tuple[RowRange, ...]
 
 
 class Cancellation(_Message, frozen=True):
@@ -93,8 +104,25 @@ class Registration(_Message, frozen=True):
     cached_block_ids: tuple[str, ...]
 
 
+class TaskProgress(Struct, frozen=True, array_like=True, gc=False):
+    job_id: str
+    exchange_index: int
+    index: int
+    seconds: Annotated[float, Meta(ge=0, le=1e9)]  # without time spent waiting for other tasks
+    # The finished rows. It stays 0 for a task that cannot release ranges.
+    row_count: Annotated[int, Meta(ge=0)]
+
+
 class Heartbeat(_Message, frozen=True):
-    pass
+    tasks: tuple[TaskProgress, ...] = ()
+
+
+class Release(_Message, frozen=True):
+    """All the ranges that a task has left out so far."""
+
+    token: Token
+    index: int
+    ranges: tuple[RowRange, ...]
 
 
 class ScanReply(_Message, frozen=True):
@@ -121,6 +149,7 @@ class Contribution(_Message, frozen=True):
     row_count: int
     seconds: float  # of computation, without time spent waiting for other tasks
     aggregate: Aggregate
+    released_ranges: tuple[RowRange, ...] = ()  # the task's ranges that `aggregate` lacks
 
     def __post_init__(self) -> None:
         numbers = (self.seconds, *self.aggregate.maxima)
@@ -143,10 +172,24 @@ class TaskRequest(_Message, frozen=True):
 
 
 CoordinatorMessage = (
-    RegistrationRequest | Probe | LeaderState | Scan | Task | Cancellation | SampleRequest
+    RegistrationRequest
+    | Probe
+    | LeaderState
+    | Scan
+    | Task
+    | Cancellation
+    | ReleaseRequest
+    | SampleRequest
 )
 WorkerMessage = (
-    Registration | Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest | SampleReply
+    Registration
+    | Heartbeat
+    | ScanReply
+    | Contribution
+    | TaskFailure
+    | TaskRequest
+    | Release
+    | SampleReply
 )
 
 decode_coordinator_message = create_decoder(CoordinatorMessage).decode

@@ -37,6 +37,7 @@ class Coverage(Record):
     token: str
     blocks: list[Count]
     ranges: list[tuple[Count, Count, Count]]  # block index, start, stop
+    seconds: float | None = None  # of the worker's computation
 
 
 class ExchangeEntry(Record, kw_only=True):
@@ -49,6 +50,8 @@ class ExchangeEntry(Record, kw_only=True):
     discarded: dict[str, Count] = {}
     token: str | None = None
     contributions: list[Coverage] | None = None
+    worker_seconds: float | None = None  # the sum over its contributions
+    longest_worker_seconds: float | None = None
 
 
 class RoundEntry(ExchangeEntry, kw_only=True):

@@ -12,6 +12,8 @@ from fewround.protocol.messages import (
     Cancellation,
     Contribution,
     Heartbeat,
+    Release,
+    ReleaseRequest,
     SampleReply,
     Scan,
     ScanReply,
@@ -34,7 +36,9 @@ class WorkerDisconnected(Struct, frozen=True):
 
 class MessageReceived(Struct, frozen=True):
     worker: str
-    message: Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest | SampleReply
+    message: (
+        Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest | Release | SampleReply
+    )
 
 
 class TimeElapsed(Struct, frozen=True):
@@ -85,7 +89,7 @@ Event = (
 
 class Send(Struct, frozen=True):
     worker: str
-    message: Scan | Task | Cancellation
+    message: Scan | Task | Cancellation | ReleaseRequest
     packed_ranges: PackedRanges | None = None  # a shorter form of a task's ranges
 
 
@@ -94,6 +98,7 @@ class AcceptedContribution(Struct, frozen=True):
     token: Token  # as the worker sent it
     ranges: Part
     aggregate: Aggregate
+    seconds: float = 0.0  # of the worker's computation
 
 
 class StartProgram(Struct, frozen=True):

@@ -3,8 +3,7 @@
 import math
 import statistics
 from collections import Counter
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Sequence, Set
 
 from msgspec import Raw
 
@@ -16,41 +15,40 @@ from fewround.coordinator.core.events import (
     Send,
 )
 from fewround.coordinator.core.inventory_scan import RETRANSMISSION_SECONDS
-from fewround.coordinator.core.parts import Part
+from fewround.coordinator.core.parts import Part, borrow_ranges, create_part
 from fewround.coordinator.core.row_coverage import Discard, RowCoverage
 from fewround.coordinator.core.scheduler import Candidate, Schedule
+from fewround.coordinator.core.stragglers import (
+    MINIMUM_REMAINING_SECONDS,
+    Assignment,
+    choose_offers,
+    is_hedge_faster,
+    is_overdue,
+)
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.aggregate import NO_SUMS, Aggregate, FloatArray
 from fewround.protocol.messages import (
     Cancellation,
     Contribution,
+    Release,
+    ReleaseRequest,
     RowRange,
     Task,
     TaskFailure,
+    TaskProgress,
     TaskRequest,
+    count_rows,
 )
 
 _QUORUM_SHARE = 0.75
-# A responsive worker's task is hedged after _SLOW_FACTOR times the median time for its row count,
-# plus _SLOW_SLACK_SECONDS. The slack keeps a few uncached files from triggering a hedge.
-_SLOW_FACTOR = 2.0
-_SLOW_SLACK_SECONDS = 0.5
+# Responsive workers lose at most this share of the snapshot's rows in an exchange, plus one task.
+_TRANSFER_BUDGET = 0.25
+_MAXIMUM_RELEASE_COUNT = 24  # in one tick; each costs the coordinator several messages
 _RETRY_SECONDS = 1.0
 _MAXIMUM_FAILURE_COUNT = 3  # of one worker in one exchange, without unreadable blocks
 # Beyond this size, sums are added as they arrive, so their last bits depend on that order.
 _MAXIMUM_HELD_BYTES = 2**28
 _MINIMUM_TIMED_SECONDS = 0.05  # shorter tasks measure overhead, not speed
-
-
-@dataclass(slots=True)
-class _Assignment:
-    worker: str
-    task: Task
-    part: Part
-    assigned_at: float
-    sent_at: float
-    is_slow: bool = False
-    is_hedged: bool = False  # its rows are also assigned to other holders
 
 
 class ExchangeRun:
@@ -67,16 +65,18 @@ class ExchangeRun:
         self.coverage = coverage
         self.covered_row_count = 0
         self.accepted: dict[int, AcceptedContribution] = {}
-        self.outstanding: dict[int, _Assignment] = {}
+        self.outstanding: dict[int, Assignment] = {}
         self.unreachable: list[RowRange] = []
         self.error: str | None = None  # set once a failing worker has rows that no other can take
         self.failure_messages: dict[str, str] = {}  # by worker
         self.rows_per_second: dict[str, float] = {}
+        self.has_releases = False
+        self._transfer_budget = _TRANSFER_BUDGET * job.snapshot.row_count
         self._job = job
         self._request = request
         self._registry = registry
         self._locations = locations
-        self._assignments: list[_Assignment] = []
+        self._assignments: list[Assignment] = []
         self._seconds_per_row: list[float] = []
         # By worker and block id (None for every block), when it may be tried again.
         self._exclusions: dict[tuple[str, str | None], float] = {}
@@ -109,6 +109,8 @@ class ExchangeRun:
         if message.index in self.accepted:
             return Discard.DUPLICATE
         assignment = self._assignments[message.index]
+        if message.released_ranges:  # its `Release` may have been lost
+            self._apply_release(assignment, message.released_ranges, {})
         if not message.aggregate.errors and (
             message.row_count != assignment.part.row_count
             or message.aggregate.shape != self._request.reply_shape
@@ -121,17 +123,40 @@ class ExchangeRun:
             self._scheduled_version = None
             return Discard.OVERLAP
         self.accepted[message.index] = AcceptedContribution(
-            worker, message.token, assignment.part, message.aggregate
+            worker, message.token, assignment.part, message.aggregate, message.seconds
         )
         self._limit_held_sums(message.aggregate)
         self.covered_row_count += assignment.part.row_count
-        elapsed = self._registry.now - assignment.assigned_at
-        self._seconds_per_row.append(elapsed / assignment.part.row_count)
+        if assignment.part.borrowed_block_ids:
+            self._registry.record_borrowed_blocks(worker, assignment.part.borrowed_block_ids)
+        if len(assignment.part.borrowed_block_ids) < len(assignment.part):
+            self._seconds_per_row.append(message.seconds / assignment.part.row_count)
         if message.index < self._repeated_task_count and message.seconds > _MINIMUM_TIMED_SECONDS:
             self.rows_per_second.setdefault(worker, assignment.part.row_count / message.seconds)
         if self.unreachable or self._has_hedges:
             self._scheduled_version = None
         return None
+
+    def record_progress(self, worker: str, progress: TaskProgress) -> None:
+        entry = self.outstanding.get(progress.index)
+        is_current = progress.exchange_index == self.coverage.token.exchange_index
+        if entry and entry.worker == worker and is_current:
+            entry.record_progress(progress, self._registry.now)
+
+    def record_release(self, worker: str, message: Release) -> list[Send]:
+        """Give the released ranges to the workers for which they were requested."""
+        entry = self.outstanding.get(message.index)
+        if not (entry and entry.worker == worker and self.coverage.is_current(message.token)):
+            return []
+        offers, entry.offers = entry.offers, {}
+        is_ready = {
+            name: self._registry.get_liveness(name) is Liveness.READY for name in offers.values()
+        }
+        offers = {
+            rows: name for rows, name in offers.items() if is_ready[name] and not entry.is_hedged
+        }
+        parts = self._apply_release(entry, message.ranges, offers)
+        return [self._create_task(name, part) for name, part in parts.items()]
 
     def record_failure(self, worker: str, message: TaskFailure) -> None:
         if not self.coverage.is_current(message.token) or not self._is_assigned(worker, message):
@@ -156,25 +181,20 @@ class ExchangeRun:
             index: entry for index, entry in self.outstanding.items() if entry.worker != worker
         }
 
-    def check_timeouts(self) -> list[Send]:
-        """Hedge late tasks, retransmit old ones and assign the rows that have no task."""
+    def check_timeouts(self, busy_workers: Set[str]) -> list[Send]:
+        """Relieve stragglers, retransmit old tasks and assign the rows that have no task."""
         now = self._registry.now
         instructions = []
-        seconds_per_row = None
-        if len(self._seconds_per_row) >= len(self.outstanding) > 0:
-            seconds_per_row = _SLOW_FACTOR * statistics.median(self._seconds_per_row)
         for entry in self.outstanding.values():
             self._registry.check_reply(entry.worker, entry.assigned_at)
             if now - entry.sent_at > RETRANSMISSION_SECONDS:
                 entry.sent_at = now
                 instructions.append(Send(entry.worker, entry.task))
-            if seconds_per_row is not None and not entry.is_slow:
-                # A worker that is known to be slow has fewer rows, and needs as long as the others.
-                row_count = max(entry.part.row_count, self.covered_row_count / len(self.accepted))
-                timeout = seconds_per_row * row_count + _SLOW_SLACK_SECONDS
-                if now - entry.assigned_at > timeout:
-                    entry.is_slow = True
-                    self._scheduled_version = None
+        if self._seconds_per_row and self.outstanding:
+            seconds_per_row = statistics.median(self._seconds_per_row)
+            instructions += self._request_releases(seconds_per_row, busy_workers)
+            if len(self.accepted) >= len(self.outstanding):
+                self._mark_slow_tasks(seconds_per_row)
         if any(retry_at <= now for retry_at in self._exclusions.values()):
             self._exclusions = {key: at for key, at in self._exclusions.items() if at > now}
             self._scheduled_version = None
@@ -185,8 +205,7 @@ class ExchangeRun:
     def has_quorum(self) -> bool:
         """Return whether the exchange may close without the rows of late and absent workers."""
         return (
-            self._request.accepts_quorum
-            and self.covered_row_count >= _QUORUM_SHARE * self._job.snapshot.row_count
+            self._has_quorum_rows()
             and self._scheduled_version == self._registry.version
             and all(entry.is_slow or entry.is_hedged for entry in self.outstanding.values())
         )
@@ -196,6 +215,94 @@ class ExchangeRun:
             Send(self.outstanding.pop(index).worker, Cancellation(self.coverage.token, index))
             for index in list(indices)
         ]
+
+    def _mark_slow_tasks(self, seconds_per_row: float) -> None:
+        now, mean_row_count = self._registry.now, self.covered_row_count / len(self.accepted)
+        for entry in self.outstanding.values():
+            # A worker that is known to be slow has fewer rows, and needs as long as the others.
+            usual_seconds = seconds_per_row * max(entry.part.row_count, mean_row_count)
+            if entry.is_slow or not is_overdue(entry, usual_seconds, now):
+                continue
+            if not self._has_quorum_rows():
+                holders = {
+                    name for _, names in self._locations.find_holders(entry.part) for name in names
+                }
+                is_faster = is_hedge_faster(entry, seconds_per_row, len(holders) - 1, now)
+                if not (is_faster and self._transfer_budget > 0):
+                    continue
+                self._transfer_budget -= entry.part.row_count
+                self._scheduled_version = None
+            entry.is_slow = True
+
+    def _request_releases(self, seconds_per_row: float, busy_workers: Set[str]) -> list[Send]:
+        """Offer the last ranges of the longest tasks to holders that have no task of any job."""
+        now = self._registry.now
+        stragglers = sorted(
+            (
+                (seconds, index)
+                for index, entry in self.outstanding.items()
+                if entry.progress and entry.progress.row_count and not entry.is_hedged
+                if (seconds := entry.estimate_remaining_seconds(now)) > MINIMUM_REMAINING_SECONDS
+            ),
+            reverse=True,
+        )
+        if not stragglers:
+            return []
+        idle_workers = set(self._registry.list_workers(Liveness.READY)) - busy_workers
+        idle_workers -= {name for name, _ in self._exclusions}
+        for entry in self.outstanding.values():
+            idle_workers.difference_update(entry.offers.values())
+        finish_times, instructions = dict.fromkeys(idle_workers, 0.0), []
+        for seconds, index in stragglers[: _MAXIMUM_RELEASE_COUNT if idle_workers else 0]:
+            entry = self.outstanding[index]
+            if seconds < stragglers[0][0] / 2 or self._transfer_budget <= 0:
+                break  # this task does not end the exchange
+            if entry.offers:
+                continue
+            ranges = entry.part.list_in_file_order(
+                self._locations.inventories[entry.worker], self._locations.versions[entry.worker]
+            )
+            whole = set(ranges)
+            candidates = (
+                item for item in self._locations.find_holders(reversed(ranges)) if item[0] in whole
+            )
+            entry.offers = choose_offers(
+                entry,
+                candidates,
+                seconds_per_row,
+                finish_times,
+                self._registry.has_borrowed_block,
+                now,
+            )
+            if entry.offers:
+                request = ReleaseRequest(self.coverage.token, index, tuple(entry.offers))
+                instructions.append(Send(entry.worker, request))
+        return instructions
+
+    def _apply_release(
+        self, entry: Assignment, ranges: Iterable[RowRange], offers: dict[RowRange, str]
+    ) -> dict[str, Part]:
+        """Take `ranges` out of the task's part. Return those in `offers`, by worker."""
+        released = set(ranges).intersection(entry.part)
+        if not 0 < len(released) < len(entry.part):
+            return {}
+        groups: dict[str, list[RowRange]] = {}
+        for rows in sorted(released):
+            groups.setdefault(offers.get(rows, ""), []).append(rows)
+        parts = {name: borrow_ranges(group) for name, group in groups.items()}
+        kept = [rows for rows in entry.part if rows not in released]
+        borrowed_ids = set(entry.part.borrowed_block_ids).intersection(rows[0] for rows in kept)
+        part = create_part(kept, sorted(borrowed_ids))
+        self.coverage.divide_part(entry.part, [part, *parts.values()])
+        entry.part, self.has_releases = part, True
+        self._transfer_budget -= count_rows(released)
+        if parts.pop("", None):
+            self._scheduled_version = None
+        return parts
+
+    def _has_quorum_rows(self) -> bool:
+        minimum = _QUORUM_SHARE * self._job.snapshot.row_count
+        return self._request.accepts_quorum and self.covered_row_count >= minimum
 
     def _limit_held_sums(self, aggregate: Aggregate) -> None:
         if aggregate.errors:
@@ -224,7 +331,9 @@ class ExchangeRun:
         running: set[tuple[str, str]] = set()  # workers and blocks of the hedged tasks
         for entry in self.outstanding.values():
             entry.is_hedged = entry.worker not in ready or (
-                entry.is_slow and self._has_other_holders(entry, ready)
+                entry.is_slow
+                and not self._has_quorum_rows()
+                and self._has_other_holders(entry, ready)
             )
             if entry.is_hedged:
                 running.update((entry.worker, block_id) for block_id, _, _ in entry.part)
@@ -246,7 +355,9 @@ class ExchangeRun:
                 candidates.append(candidate)
         schedule = Schedule()
         schedule.add_rows(candidates, self._registry.speeds, {})
-        return [self._create_task(worker, part) for worker, part in schedule.list_parts()]
+        return [
+            self._create_task(name, borrow_ranges(part)) for name, part in schedule.list_parts()
+        ]
 
     def _filter_holders(
         self,
@@ -268,7 +379,7 @@ class ExchangeRun:
             name for name in eligible if name in ready and (name, block_id) not in running
         ]
 
-    def _has_other_holders(self, entry: _Assignment, ready: set[str]) -> bool:
+    def _has_other_holders(self, entry: Assignment, ready: set[str]) -> bool:
         """A partial hedge would invalidate the slow task without replacing all of it."""
         return all(
             any(name != entry.worker and name in ready for name in holders)
@@ -289,9 +400,10 @@ class ExchangeRun:
             self._job.snapshot.dataset,
             part,
             Raw(self._request.request),
+            borrowed_block_ids=part.borrowed_block_ids,
         )
         now = self._registry.now
-        assignment = _Assignment(worker, task, part, now, now)
+        assignment = Assignment(worker, task, part, now, now)
         self._assignments.append(assignment)
         self.outstanding[task.index] = assignment
         inventory, version = self._locations.inventories[worker], self._locations.versions[worker]

@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from collections.abc import Set
 
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
@@ -16,6 +17,7 @@ from fewround.coordinator.core.events import (
 )
 from fewround.coordinator.core.exchange import ExchangeRun
 from fewround.coordinator.core.inventory_scan import InventoryScan
+from fewround.coordinator.core.parts import merge_parts
 from fewround.coordinator.core.planner import Plan, Planner
 from fewround.coordinator.core.reasons import (
     describe_pending_scans,
@@ -116,10 +118,10 @@ class JobRun:
         if self.exchange:
             self.exchange.drop_worker(worker)
 
-    def check_timeouts(self, elapsed_seconds: float) -> list[Send]:
+    def check_timeouts(self, elapsed_seconds: float, busy_workers: Set[str]) -> list[Send]:
         instructions = self.scan.check_timeouts()
         if self.exchange:
-            instructions += self.exchange.check_timeouts()
+            instructions += self.exchange.check_timeouts(busy_workers)
         was_delayed = self.delay_reason is not None  # else the delay began within this tick
         self._update_delay_reason()
         if self.delay_reason:
@@ -183,14 +185,24 @@ class JobRun:
             self.delay_reason = None
 
     def _close_exchange(self, exchange: ExchangeRun) -> list[Instruction]:
+        # After a quorum, a responsive worker keeps its rows, which it has cached.
+        skipped = [
+            (entry.worker, entry.part)
+            for entry in exchange.outstanding.values()
+            if exchange.coverage.has_part(entry.part) and not entry.is_hedged
+        ]
         cancellations = self.cancel_tasks()
         accepted = sorted(exchange.accepted.values(), key=lambda entry: entry.ranges[0])
         discarded = {discard.value: self._discarded.pop(discard, 0) for discard in Discard}
         coverage = exchange.coverage
         if self._covers_snapshot:
             self._registry.record_speeds(exchange.rows_per_second)
-            parts = [(entry.worker, entry.ranges) for entry in accepted]
-            self._plan = Plan(parts, coverage.get_uncovered_rows())
+            parts = [(entry.worker, entry.ranges) for entry in accepted] + skipped
+            unassigned_rows = coverage.get_uncovered_rows({id(part) for _, part in skipped})
+            # Otherwise the tasks stay as they are, since each may have a sample of its rows.
+            self._plan = Plan(
+                merge_parts(parts) if exchange.has_releases else parts, unassigned_rows
+            )
         self.exchange, self.delay_reason, self._delayed_seconds = None, None, 0.0
         return [
             *cancellations,

@@ -23,7 +23,14 @@ from fewround.coordinator.core.inventory_scan import InventoryScan
 from fewround.coordinator.core.job import JobRun
 from fewround.coordinator.core.planner import Planner
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
-from fewround.protocol.messages import Contribution, Heartbeat, ScanReply, TaskFailure, TaskRequest
+from fewround.protocol.messages import (
+    Contribution,
+    Heartbeat,
+    Release,
+    ScanReply,
+    TaskFailure,
+    TaskRequest,
+)
 
 # A job waits while this many jobs of at least its priority run. Several jobs keep the workers busy
 # during each other's fan-in; the limit bounds the memory of the workers' samples.
@@ -45,8 +52,11 @@ class Core:
     def handle_event(self, event: Event) -> list[Instruction]:
         instructions: list[Instruction] = []
         match event:
-            case MessageReceived(worker, Heartbeat()):  # it changes no job or scan
+            case MessageReceived(worker, Heartbeat(tasks)):  # it lets no job or scan proceed
                 self.registry.record_message(worker)
+                for progress in tasks:
+                    if (run := self.jobs.get(progress.job_id)) and run.exchange:
+                        run.exchange.record_progress(worker, progress)
                 return instructions
             case MessageReceived():
                 instructions += self._handle_message(event)
@@ -54,8 +64,9 @@ class Core:
                 self.registry.advance_clock(seconds)
                 for scan in self._scans.values():
                     instructions += scan.check_timeouts()
-                for run in self.jobs.values():
-                    instructions += run.check_timeouts(seconds)
+                busy_workers = set(self.count_tasks())
+                for run in sorted(self.jobs.values(), key=_rank_job):
+                    instructions += run.check_timeouts(seconds, busy_workers)
             case WorkerConnected(worker, cached_block_ids):
                 self.registry.add_worker(worker)
                 for block_id in cached_block_ids:
@@ -109,6 +120,9 @@ class Core:
             case TaskRequest(token) if token.job_id in self.jobs:
                 exchange = self.jobs[token.job_id].exchange
                 return [*exchange.repeat_task(worker, message)] if exchange else []
+            case Release(token) if token.job_id in self.jobs:
+                exchange = self.jobs[token.job_id].exchange
+                return [*exchange.record_release(worker, message)] if exchange else []
             case ScanReply() if message.dataset in self._locations:
                 locations = self._locations[message.dataset]
                 self.registry.version += locations.record_scan(worker, message)

@@ -84,6 +84,11 @@ class RowCoverage:
             self._rows.add(self._parts.pop(key))
         return self._rows
 
+    def divide_part(self, part: Sequence[RowRange], pieces: Iterable[Sequence[RowRange]]) -> None:
+        """Replace `part`, if it is one, by `pieces`, which must tile it."""
+        if self._parts.pop(id(part), None) is not None:
+            self._parts |= {id(piece): piece for piece in pieces if piece}
+
     def has_part(self, ranges: Sequence[RowRange]) -> bool:
         return id(ranges) in self._parts
 

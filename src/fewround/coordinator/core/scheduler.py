@@ -57,7 +57,7 @@ class Schedule:
                 ((self._row_counts[name] + stop - start) / speeds.get(name, 1.0), name)
                 for name in holders
             )
-            owners[block_id, start] = owner
+            owners.setdefault((block_id, start), owner)  # an absent owner gets its rows back
             self._assigned[owner].append(candidate)
             self._row_counts[owner] += stop - start
         self.rebalance_rows(speeds, owners)

@@ -1,8 +1,8 @@
 """Which workers are connected, whether they respond, and how fast they compute."""
 
 import statistics
-from collections.abc import Mapping
-from dataclasses import dataclass
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from fewround.protocol.messages import BUSY_HEARTBEAT_SECONDS, IDLE_HEARTBEAT_SECONDS
@@ -10,6 +10,7 @@ from fewround.protocol.messages import BUSY_HEARTBEAT_SECONDS, IDLE_HEARTBEAT_SE
 LATE_SECONDS = 3 * BUSY_HEARTBEAT_SECONDS
 SILENT_SECONDS = 4 * IDLE_HEARTBEAT_SECONDS
 _SPEED_SMOOTHING = 0.25
+_BORROWED_BLOCK_COUNT = 12  # about what fits in a cache beside the worker's own blocks
 
 
 class Liveness(Enum):
@@ -22,6 +23,7 @@ class Liveness(Enum):
 class _Worker:
     last_message_time: float
     liveness: Liveness = Liveness.READY
+    borrowed_block_ids: dict[str, None] = field(default_factory=dict)  # the latest ones
 
 
 class WorkerRegistry:
@@ -66,6 +68,17 @@ class WorkerRegistry:
         is_overdue = self.now - max(worker.last_message_time, requested_at) > LATE_SECONDS
         if is_overdue and worker.liveness is Liveness.READY:
             self._set_liveness(worker, Liveness.LATE)
+
+    def record_borrowed_blocks(self, name: str, block_ids: Iterable[str]) -> None:
+        known = self._workers[name].borrowed_block_ids
+        for block_id in block_ids:
+            known[block_id] = known.pop(block_id, None)
+            if len(known) > _BORROWED_BLOCK_COUNT:
+                del known[next(iter(known))]
+
+    def has_borrowed_block(self, name: str, block_id: str) -> bool:
+        """Return whether the worker probably has the block's columns cached."""
+        return block_id in self._workers[name].borrowed_block_ids
 
     def record_speeds(self, rows_per_second: Mapping[str, float]) -> None:
         if not rows_per_second:
