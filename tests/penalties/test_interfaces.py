@@ -8,8 +8,12 @@ import numpy as np
 import pytest
 
 import fewround
+from fewround.programs.refit import refit_model
+from fewround.protocol.saved_fits import extract_saved_fit
 from tests.support.cluster import run_cluster
-from tests.support.fits import create_policies
+from tests.support.fits import create_policies, fit_locally, parse_fit, split_frame
+from tests.support.portfolios import get_values
+from tests.support.rows import run_program
 
 MODELS = {
     "lasso": {"formula": "claims ~ area * fuel + log(density)", "alpha": 0.002, "l1_ratio": 1},
@@ -81,6 +85,28 @@ def test_python_attributes_and_predictions(deployment, name):
     local = fewround.fit(policies, **MODELS[name], exposure="exposure")
     assert local.params.to_numpy() == pytest.approx(fit.params.to_numpy(), abs=2e-3)
     assert "Both fits are complete and verified" in fit.render_comparison(fit)
+
+
+def test_comparison_has_treatment_contrasts_of_shrunk_levels():
+    policies = create_policies()
+    first, second = (
+        fewround.fit(policies, f"claims ~ {term}") for term in ("area", "C(area, credibility=0.01)")
+    )
+    entries = first.compare(second)["coefficients"]
+    assert [entry["name"] for entry in entries] == list(first.params.index)
+    assert max(abs(entry["shift"]) for entry in entries) < 0.01
+
+
+def test_refit_adds_a_level_that_has_credibility():
+    policies = create_policies()
+    formula = "claims ~ C(area, credibility=auto)"
+    saved = extract_saved_fit(parse_fit(fit_locally(policies.query("area != 'B'"), formula)))
+    result = run_program(refit_model(saved, None), split_frame(policies))
+    expected = fit_locally(policies, formula)
+    assert [change["level"] for change in result["changes"]["levels"]] == ["B"]
+    assert get_values(result, "estimate") == pytest.approx(
+        get_values(expected, "estimate"), abs=1e-4
+    )
 
 
 def test_monotonic_spline_never_rises(deployment):

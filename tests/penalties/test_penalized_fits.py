@@ -156,6 +156,14 @@ def test_credibility_does_not_excuse_other_terms():
     assert list(error.value.reason.terms) == ["C(a)[T.4]"]
 
 
+def test_shrunk_levels_without_claims_or_rows_are_not_merged():
+    term = "C(a, credibility=5, levels=[0, 1, 2, 3, 4, 9], fallback=9)"
+    result = fit_blocks(split_sorted(create_sparse_frame()), f"y ~ {term}")
+    *_, claim_free, absent = get_values(result, "estimate")
+    assert result["merged_levels"] == [] and -5 < claim_free < -1
+    assert absent == pytest.approx(0, abs=1e-9)
+
+
 def test_estimated_credibility_removes_a_factor_without_effect():
     frame = create_frame("poisson")
     frame = pd.concat([frame.assign(copy=index) for index in range(4)])

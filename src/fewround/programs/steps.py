@@ -18,6 +18,8 @@ _MEAN_STEP_LIMIT = 2.0
 _MINIMUM_RATIO = 1e-11
 # A penalized step is taken as it is up to this change of a predictor.
 _PLAIN_CHANGE = 3.0
+# A lasso's step is unbounded in a column whose rows have saturated, and its square would overflow.
+_LARGEST_CHANGE = 1e12
 
 
 def get_variance_power(family: Family) -> float | None:
@@ -78,7 +80,9 @@ def adjust_penalized_step(
     step: FloatArray,
 ) -> FloatArray:
     """Return the next estimate. Only a long step is adjusted, since that ignores the penalty."""
-    if family.curvature_rate * bounds.bound_magnitude(step) > _PLAIN_CHANGE:
+    change = family.curvature_rate * bounds.bound_magnitude(step)
+    if change > _PLAIN_CHANGE:
+        step = step * min(_LARGEST_CHANGE / change, 1.0)
         step = adjust_step(family, mean_response, bounds, hessian, step)
     return penalty.project_estimate(estimate + step)
 

@@ -85,6 +85,7 @@ class _Side:
             axes = []
             for axis, factor in enumerate(own):
                 is_treatment = bool(np.all(parameters.take(factor.reference_index, axis) < 0))
+                is_treatment |= term.credibility is not None  # its levels overlap other terms
                 common = factors[factor.expression]
                 levels = [x for x in common.levels if not is_treatment or x != common.reference]
                 axes.append([(factor.expression, level, is_treatment) for level in levels])
