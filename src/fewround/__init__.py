@@ -1,7 +1,7 @@
 """Pooled generalized linear model fits over Parquet files that stay on their workers.
 
-`Client` connects to a cluster. `fit` and `evaluate` work on a data frame, without a cluster.
-Both kinds of fit are a `Fit`, which predicts, compares and writes reports.
+`Client` connects to a cluster. `describe`, `fit`, `terms` and `evaluate` work on a data frame,
+without a cluster. Both kinds of fit are a `Fit`, which predicts, compares and writes reports.
 """
 
 import importlib
@@ -14,8 +14,10 @@ __all__ = [
     "Fit",
     "RateChangeError",
     "RefusalError",
+    "describe",
     "evaluate",
     "fit",
+    "terms",
 ]
 __version__ = "0.2.0"
 
@@ -24,7 +26,7 @@ if TYPE_CHECKING:
     from fewround.client.errors import ClientError, CommitRefusedError
     from fewround.client.fit import Fit, RateChangeError
     from fewround.errors import RefusalError
-    from fewround.notebook.functions import evaluate, fit
+    from fewround.notebook.functions import describe, evaluate, fit, terms
 
 _MODULES = {
     "Client": "fewround.client.client",
@@ -33,6 +35,8 @@ _MODULES = {
     "Fit": "fewround.client.fit",
     "RateChangeError": "fewround.client.fit",
     "RefusalError": "fewround.errors",
+    "describe": "fewround.notebook.functions",
+    "terms": "fewround.notebook.functions",
     "evaluate": "fewround.notebook.functions",
     "fit": "fewround.notebook.functions",
 }

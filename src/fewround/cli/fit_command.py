@@ -38,6 +38,15 @@ def parse_shape(text: str) -> float | str:
     return text if text == "auto" else parse_finite_number(text)
 
 
+def parse_alpha(text: str) -> float | list[float] | str:
+    """An argument type for a number, for "auto", or for a list, which may be in brackets."""
+    if text == "auto":
+        return text
+    if "," not in text and "[" not in text:
+        return parse_finite_number(text)
+    return [parse_finite_number(part) for part in text.strip("[] ").split(",")]
+
+
 # Each key has its type, its placeholder and its help. These are the fields of `ModelSpecification`.
 MODEL_OPTIONS: Options = {
     "formula": (str, "FORMULA", "such as 'claims ~ C(region) + log(age)'"),
@@ -54,10 +63,13 @@ MODEL_OPTIONS: Options = {
     "weights": (str, "COLUMN", "variance weights"),
     "where": (str, "CONDITION", "selects rows, such as 'year >= 2020'"),
     "dispersion": (str, "pearson|fixed", "estimate the dispersion, or fix it at 1"),
-    "alpha": (parse_finite_number, "NUMBER", "the strength of the elastic-net penalty"),
+    "alpha": (parse_alpha, "A[,A...]|auto", "the elastic-net strength, or a path for --folds"),
     "l1_ratio": (parse_finite_number, "NUMBER", "its lasso share, from 0 (ridge, default) to 1"),
     "covariance": (str, "model|robust", "robust gives sandwich standard errors (HC0)"),
     "cluster": (str, "COLUMN", "robust errors for rows that are dependent within COLUMN"),
+    "holdout": (str, "CONDITION", "evaluate these rows instead of fitting them"),
+    "folds": (int, "NUMBER", "cross-validate in this many folds, from 2 to 20"),
+    "fold_by": (str, "COLUMN", "rows with the same value are in one fold"),
 }
 MODEL_PARSERS = {key: option[0] for key, option in MODEL_OPTIONS.items()}
 JOB_OPTIONS: Options = {

@@ -16,6 +16,7 @@ from fewround.client.errors import ClientError
 # Only the module of the selected command is imported. For the command "dataset show" it defines
 # add_dataset_show_arguments(parser) and run_dataset_show(arguments), which returns the exit code.
 COMMANDS = {
+    "describe": ("selection_commands", "Print a dataset's schema, and one-way and two-way tables."),
     "fit": ("fit_command", "Fit a model to a dataset."),
     "refit": ("refit_command", "Fit a saved model to the latest snapshot."),
     "jobs": ("job_commands", "List jobs, newest first."),
@@ -26,6 +27,7 @@ COMMANDS = {
     "verify": ("review_commands", "Check a fit's row coverage, and optionally its drift."),
     "compare": ("review_commands", "Show which coefficients and blocks changed between two fits."),
     "evaluate": ("review_commands", "Compute deviance, lift, Gini and actual against expected."),
+    "terms": ("selection_commands", "Test dropping each term of a fit, or adding others."),
     "report": ("report_commands", "Write the HTML page of a fit, a refusal or a comparison."),
     "tables": ("report_commands", "Write a fit's rating tables as CSV."),
     "predict": ("predict_command", "Score a local Parquet or CSV file."),

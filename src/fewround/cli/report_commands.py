@@ -17,15 +17,17 @@ from fewround.cli.output import (
     write_output,
 )
 from fewround.cli.result_arguments import add_result_arguments, load_result
-from fewround.cli.review_commands import add_selection_arguments, evaluate_on_cluster
+from fewround.cli.review_commands import (
+    SELECTION_KEYS,
+    add_selection_arguments,
+    evaluate_on_cluster,
+)
 from fewround.client.documents import decode_result, read_document, require_complete_result
 from fewround.client.errors import ClientError
 from fewround.client.review_text import format_verification
 from fewround.client.submissions import is_file_name
 from fewround.errors import RefusalError
 from fewround.protocol.results import EvaluationResult, FitResult, RefusedResult
-
-SELECTION_KEYS = ("where", "by", "dataset", "snapshot")
 
 
 def add_report_arguments(parser: ArgumentParser) -> None:
@@ -49,8 +51,8 @@ def run_report(arguments: Namespace) -> int:
     has_selection = any(getattr(arguments, key) for key in SELECTION_KEYS)
     if sum(map(bool, (has_selection, arguments.evaluation, arguments.second))) > 1:
         raise UsageError(
-            "a second fit, --evaluation, and --where, --by, --dataset or --snapshot exclude each"
-            " other."
+            "a second fit, --evaluation, and --where, --holdout, --by, --dataset or --snapshot"
+            " exclude each other."
         )
     try:
         fits = [load_result(arguments.fit, arguments, FitResult)]
@@ -153,6 +155,7 @@ def _run_evaluations(fit: FitResult, arguments: Namespace) -> list[EvaluationRes
 
 def _evaluate_fitted_rows(fit: FitResult, arguments: Namespace) -> EvaluationResult:
     selection: dict[str, object] = {**dict.fromkeys(SELECTION_KEYS), "by": []}
+    selection["where"] = fit.model.fitted_condition
     return _run_evaluation(fit, Namespace(**vars(arguments) | selection))
 
 

@@ -39,6 +39,10 @@ def print_result(content: bytes, arguments: Namespace) -> int:
             print_text(format_fit(decode_result(content, FitResult)))
         elif header.kind == "evaluate":
             print_text(format_evaluation(decode_result(content, EvaluationResult)))
+        elif header.kind in ("describe", "terms"):
+            from fewround.client.selection_text import format_selection_result
+
+            print_text(format_selection_result(header.kind, content))
         else:
             print_json(json.loads(content))
     return 0

@@ -23,6 +23,7 @@ from fewround.protocol.results import (
     RecomputationResult,
 )
 
+SELECTION_KEYS = ("where", "holdout", "by", "dataset", "snapshot")
 OLD_SNAPSHOT_HINT = (
     "\nThese are the rows of the fit. If later commits have replaced them, cancel this job and pass"
     " `--snapshot latest`."
@@ -76,6 +77,7 @@ def run_compare(arguments: Namespace) -> int:
 
 def add_evaluate_arguments(parser: ArgumentParser) -> None:
     add_result_arguments(parser)
+    parser.add_argument("severity", nargs="?", help="a severity fit, to evaluate the pure premium")
     add_selection_arguments(parser)
     parser.add_argument("--output", metavar="FILE", help="write the evaluation as JSON, atomically")
 
@@ -83,11 +85,17 @@ def add_evaluate_arguments(parser: ArgumentParser) -> None:
 def run_evaluate(arguments: Namespace) -> int:
     check_output_path(arguments.output)
     fit = load_result(arguments.fit, arguments, FitResult)
-    return print_result(evaluate_on_cluster(fit, arguments), arguments)
+    severity = arguments.severity and load_result(arguments.severity, arguments, FitResult)
+    return print_result(evaluate_on_cluster(fit, arguments, severity), arguments)
 
 
 def add_selection_arguments(parser: ArgumentParser) -> None:
-    parser.add_argument("--where", metavar="CONDITION", help="the rows (default: the fit's filter)")
+    parser.add_argument(
+        "--where", metavar="CONDITION", help="replaces the fit's filter and holdout"
+    )
+    parser.add_argument(
+        "--holdout", metavar="CONDITION", help="the rows, within the filter (default: the fit's)"
+    )
     parser.add_argument(
         "--by",
         action="extend",
@@ -104,11 +112,13 @@ def add_selection_arguments(parser: ArgumentParser) -> None:
     )
 
 
-def evaluate_on_cluster(fit: FitResult, arguments: Namespace) -> bytes:
-    selection = {key: getattr(arguments, key) for key in ("where", "by", "dataset", "snapshot")}
+def evaluate_on_cluster(
+    fit: FitResult, arguments: Namespace, severity: FitResult | None = None
+) -> bytes:
+    selection = {key: getattr(arguments, key) for key in SELECTION_KEYS}
     has_own_rows = arguments.snapshot is None and arguments.dataset is None
     hint = OLD_SNAPSHOT_HINT if has_own_rows else ""
-    return run_job(create_evaluation(fit, **selection), arguments, hint)
+    return run_job(create_evaluation(fit, severity=severity, **selection), arguments, hint)
 
 
 def run_job(submission: dict[str, Any], arguments: Namespace, delay_hint: str = "") -> bytes:

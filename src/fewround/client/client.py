@@ -9,15 +9,18 @@ from typing import TYPE_CHECKING, Any
 from urllib.parse import quote
 
 from fewround.client.errors import ClientError, CommitRefusedError
-from fewround.client.frames import Evaluation
+from fewround.client.frames import Description, Evaluation, TermTests
 from fewround.client.settings import create_transport
 from fewround.client.submissions import (
     check_setting_names,
+    create_description,
     create_evaluation,
     create_fit_submission,
     create_recomputation,
+    create_term_tests,
     encode_fit_reference,
     is_file_name,
+    list_strings,
     omit_null_values,
 )
 
@@ -112,10 +115,39 @@ class Client:
         by: str | Iterable[str] = (),
         dataset: str | None = None,
         snapshot: str | None = None,
+        holdout: str | None = None,
+        severity: Fit | str | None = None,
     ) -> Evaluation:
-        """Return the deviance, lift, Gini and actual against expected of a fit or a job id."""
+        """Return the deviance, lift, Gini and actual against expected of a fit or a job id.
+
+        `holdout` selects within the fit's filter, which `where` replaces. With `severity`, the
+        figures are those of the two models' product, the pure premium.
+        """
         result = (self.get_fit(fit) if isinstance(fit, str) else fit).result
-        return Evaluation(self.run(create_evaluation(result, where, by, dataset, snapshot)))
+        submission = create_evaluation(result, where, by, dataset, snapshot, holdout, severity)
+        return Evaluation(self.run(submission))
+
+    def describe(
+        self,
+        dataset: str,
+        by: str | Iterable[str] = (),
+        *,
+        response: str | None = None,
+        exposure: str | None = None,
+        weights: str | None = None,
+        where: str | None = None,
+        snapshot: str | None = None,
+    ) -> Description:
+        """Return the schema, and exposure, response and rate by each "A" or "A:B" of `by`."""
+        roles = {"response": response, "exposure": exposure, "weights": weights, "where": where}
+        return Description(self.run(create_description(dataset, by, snapshot=snapshot, **roles)))
+
+    def terms(
+        self, fit: Fit | str, add: str | Iterable[str] = (), *, snapshot: str | None = None
+    ) -> TermTests:
+        """Test dropping each term of a fit or a job id or, with `add`, adding each of those."""
+        result = (self.get_fit(fit) if isinstance(fit, str) else fit).result
+        return TermTests(self.run(create_term_tests(result, add, snapshot)))
 
     def recompute(self, fit: Fit | str) -> Document:
         """Measure the drift of a fit or a job id by a dense pass, for `Fit.verify`."""
@@ -259,10 +291,6 @@ class Client:
         content = b"" if body is None else encode_request(body)
         document: Document = json.loads(self._transport.send_request(method, path, content)[1])
         return document
-
-
-def list_strings(value: str | Iterable[str]) -> list[str]:
-    return [value] if isinstance(value, str) else list(value)
 
 
 def encode_request(body: object) -> bytes:

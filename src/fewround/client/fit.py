@@ -10,7 +10,7 @@ import msgspec
 
 from fewround.client.documents import decode_result, read_document
 from fewround.client.errors import ClientError
-from fewround.client.frames import Comparison
+from fewround.client.frames import Comparison, create_frame
 from fewround.client.summary import format_fit
 from fewround.files import write_atomically
 from fewround.protocol.results import EvaluationResult, FitResult, RecomputationResult, encode_json
@@ -81,6 +81,23 @@ class Fit:
     @property
     def pvalues(self) -> pd.Series[float]:
         return self._get_series("p_value")
+
+    @property
+    def folds(self) -> pd.DataFrame:
+        """The held-out deviance of each fold. It is empty for a fit without `folds`."""
+        folds = self.document.get("cross_validation", {}).get("folds", [])
+        return create_frame([{"fold": index, **row} for index, row in enumerate(folds)], "fold")
+
+    @property
+    def path(self) -> pd.DataFrame:
+        """The deviances and the coefficients at each `alpha`. It is empty for a single one."""
+        names = [entry.name for entry in self.result.coefficients]
+        rows = [
+            {key: getattr(point, key) for key in ("alpha", "deviance", "held_out_deviance")}
+            | {f"coefficient {x}": y for x, y in zip(names, point.coefficients, strict=True)}
+            for point in (self.result.cross_validation.path if self.result.cross_validation else ())
+        ]
+        return create_frame(rows, "alpha")
 
     def conf_int(self, alpha: float = 0.05) -> pd.DataFrame:
         """Return Wald intervals of coverage 1 - `alpha`, in the columns 0 and 1."""

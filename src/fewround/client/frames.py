@@ -40,6 +40,36 @@ class Comparison(dict[str, Any]):
         return create_frame(rows, "name").astype(float)
 
 
+class Description(dict[str, Any]):
+    """The JSON object of a description of a dataset, as a dictionary."""
+
+    @property
+    def columns(self) -> pd.DataFrame:
+        """Each column's type, null count and extremes."""
+        return create_frame(self["columns"], "name")
+
+    @property
+    def tables(self) -> dict[str, pd.DataFrame]:
+        """Rows, exposure, response and rate, with an index level for each axis of the table."""
+        import pandas as pd
+
+        frames = {}
+        for table in self["tables"]:
+            frame = pd.DataFrame(table["cells"])
+            labels = pd.DataFrame(frame.pop("labels").tolist(), columns=table["axes"])
+            frames[table["name"]] = frame.set_index([labels[axis] for axis in table["axes"]])
+        return frames
+
+
+class TermTests(dict[str, Any]):
+    """The JSON object of the tests of dropped or added terms, as a dictionary."""
+
+    @property
+    def terms(self) -> pd.DataFrame:
+        """Each term's deviance change, degrees of freedom and p-value."""
+        return create_frame(self["terms"], "term")
+
+
 def create_frame(rows: list[dict[str, Any]], index: str) -> pd.DataFrame:
     import pandas as pd
 

@@ -141,8 +141,9 @@ def format_evaluation(evaluation: EvaluationResult) -> str:
     row_filter = escape_text(f"Filter: {evaluation.where or 'none'}")
     if excluded_row_count := evaluation.manifest.excluded_row_count:
         row_filter += f" (excludes {format_count(excluded_row_count, 'row')})"
+    deviance, severity = evaluation.deviance, evaluation.severity_job_id
     figures = [
-        f"Deviance {evaluation.deviance:,.2f}",
+        f"Pure premium with job {severity}" if deviance is None else f"Deviance {deviance:,.2f}",
         f"actual {evaluation.actual:,.1f}",
         f"expected {evaluation.expected:,.1f}",
     ]

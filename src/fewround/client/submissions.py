@@ -38,6 +38,8 @@ def create_evaluation(
     by: str | Iterable[str] = (),
     dataset: str | None = None,
     snapshot: str | None = None,
+    holdout: str | None = None,
+    severity: Fit | FitResult | str | None = None,
 ) -> Document:
     """On the fit's own dataset, the default `snapshot` is the fit's."""
     manifest = fit.manifest
@@ -49,7 +51,26 @@ def create_evaluation(
         "dataset": dataset or manifest.dataset,
         "snapshot": snapshot,
         "where": where,
-        "by": [by] if isinstance(by, str) else list(by),
+        "by": list_strings(by),
+        "holdout": holdout,
+        "severity": encode_fit_reference(severity),
+    }
+
+
+def create_description(dataset: str, by: str | Iterable[str] = (), **settings: Any) -> Document:
+    """`settings` are other fields of `DescriptionSubmission`."""
+    return {"kind": "describe", "dataset": dataset, "by": list_strings(by), **settings}
+
+
+def create_term_tests(
+    fit: FitResult, add: str | Iterable[str] = (), snapshot: str | None = None
+) -> Document:
+    return {
+        "kind": "terms",
+        "fit": encode_fit_reference(fit),
+        "dataset": fit.manifest.dataset,
+        "snapshot": snapshot or fit.manifest.snapshot,
+        "add": list_strings(add),
     }
 
 
@@ -111,3 +132,7 @@ def check_setting_names(names: Iterable[str]) -> None:
 
 def omit_null_values(values: Document) -> Document:
     return {key: value for key, value in values.items() if value is not None}
+
+
+def list_strings(value: str | Iterable[str]) -> list[str]:
+    return [value] if isinstance(value, str) else list(value)

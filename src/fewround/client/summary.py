@@ -3,6 +3,7 @@
 from fewround.client.penalty_text import format_penalty
 from fewround.client.refit_text import format_changes
 from fewround.client.text import escape_text, format_count, format_table, format_value
+from fewround.client.validation_text import format_validation
 from fewround.protocol.results import Coefficient, FitResult, MergedLevel
 from fewround.protocol.specification import ModelSpecification
 from fewround.protocol.spline_notes import describe_splines
@@ -25,6 +26,7 @@ def format_fit(fit: FitResult) -> str:
         "\n".join(map(escape_text, describe_splines(fit.design))),
         format_penalty(fit, fit.penalty) if fit.penalty else "",
         format_statistics(fit),
+        format_validation(fit),
     ]
     if fit.manifest.refit and fit.changes:
         sections.append(format_changes(fit.manifest.refit, fit.changes))
@@ -78,9 +80,8 @@ def format_statistics(fit: FitResult) -> str:
     manifest = fit.manifest
     drift_bound = manifest.diagnostics.drift_bound
     excluded_row_count = manifest.excluded_row_count
-    excluded = (
-        f" ({excluded_row_count:,} more excluded by the filter)" if excluded_row_count else ""
-    )
+    cause = "held out or excluded" if fit.holdout else "excluded by the filter"
+    excluded = f" ({excluded_row_count:,} more {cause})" if excluded_row_count else ""
     criterion = "" if fit.aic is None else f", AIC {fit.aic:,.2f}"
     return "\n".join(
         [

@@ -4,16 +4,20 @@ from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 
 from fewround.errors import ReasonCode, RefusalError, abbreviate_names
+from fewround.programs.description import describe_dataset
 from fewround.programs.fit import fit_model
 from fewround.programs.metrics import evaluate_fit
 from fewround.programs.recomputation import recompute_fit
 from fewround.programs.refit import refit_model
+from fewround.programs.term_tests import compute_term_changes
 from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates
 from fewround.protocol.api import (
     AnySubmission,
+    DescriptionSubmission,
     EvaluationSubmission,
     FitSubmission,
     RefitSubmission,
+    TermsSubmission,
 )
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.exchange import Exchange, Program
@@ -34,7 +38,12 @@ def create_program(
     if isinstance(submission, RefitSubmission):
         return refit_model(fits["fit"], new_blocks, submission.max_rate_change)
     if isinstance(submission, EvaluationSubmission):
-        return evaluate_fit(fits["fit"], submission.where, submission.by)
+        where, by, holdout = submission.where, submission.by, submission.holdout
+        return evaluate_fit(fits["fit"], where, by, holdout, fits.get("severity"))
+    if isinstance(submission, DescriptionSubmission):
+        return describe_dataset(submission)
+    if isinstance(submission, TermsSubmission):
+        return compute_term_changes(fits["fit"], submission.add)
     return recompute_fit(submission.fit)
 
 

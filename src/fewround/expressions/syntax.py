@@ -79,6 +79,10 @@ def parse_syntax(text: str) -> ast.expr:
         raise UnsupportedSyntaxError("; ".join(["the syntax is not valid", *hints])) from error
     except (RecursionError, MemoryError) as error:
         raise UnsupportedSyntaxError("it is nested too deeply") from error
+    if (root.lineno, root.col_offset) == (1, 0) and not isinstance(
+        root, ast.Tuple | ast.GeneratorExp
+    ):
+        raise UnsupportedSyntaxError("it closes a parenthesis that it has not opened")
     nodes: list[ast.AST] = [root]
     for _ in range(MAXIMUM_EXPRESSION_DEPTH):
         nodes = [child for node in nodes for child in ast.iter_child_nodes(node)]

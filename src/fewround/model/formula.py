@@ -37,6 +37,7 @@ from fewround.model.penalty_syntax import (
 )
 from fewround.model.spline_syntax import parse_spline
 from fewround.model.term_algebra import Operand, OperandTerm, expand_formula
+from fewround.model.validation_options import check_cross_validation
 from fewround.protocol.aggregate import Label
 from fewround.protocol.specification import ModelSpecification
 
@@ -93,7 +94,7 @@ def check_specification(specification: ModelSpecification) -> None:
 def parse_model(specification: ModelSpecification) -> ParsedModel:
     get_family(specification)
     check_elastic_net(specification)
-    for name in ("formula", "exposure", "offset", "weights"):
+    for name in ("formula", "exposure", "offset", "weights", "holdout", "fold_by"):
         _check_text(name, getattr(specification, name))
     left, right, removed = expand_formula(specification.formula)
     if len(left) != 1 or len(left[0]) != 1:
@@ -113,17 +114,20 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
         raise refuse_text(specification.formula, "it has no term; `~ 1` fits only an intercept")
     if offset := _parse_role(specification.offset):
         offsets.insert(0, offset)
+    for condition in (specification.where, specification.holdout):  # each must be valid by itself
+        parse_where(condition)
     roles = Roles(
         response=Input(response.name, response.expression),
         exposure=_parse_role(specification.exposure),
         offset=functools.reduce(_add_inputs, offsets) if offsets else None,
         weights=_parse_role(specification.weights),
-        where=parse_where(specification.where),
+        where=parse_where(specification.fitted_condition),
     )
     removed_columns = list_columns(*(parse_operand(operand).expression for operand in removed))
     model = ParsedModel(roles, tuple(terms), tuple(removed_columns))
     is_shrunk = any(item.credibility or item.direction for item in model.list_components())
     check_covariance_is_valid(specification, is_shrunk)
+    check_cross_validation(specification, any(term.credibility == "auto" for term in terms))
     check_exposure_is_not_offset(roles.exposure, roles.offset)
     check_response_is_not_predictor(
         Input(response.name, response.expression),

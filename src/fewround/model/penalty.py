@@ -179,7 +179,7 @@ def create_penalty(
         net_weights=net_weights,
         groups=tuple(groups),
         weight_total=weight_total,
-        alpha=specification.alpha or 0.0,
+        alpha=alpha if isinstance(alpha := specification.alpha or 0.0, float | int) else 1.0,
         l1_ratio=specification.l1_ratio or 0.0,
     )
 

@@ -32,7 +32,12 @@ def combine_credibilities(values: list[Credibility]) -> Credibility:
 
 def check_elastic_net(specification: ModelSpecification) -> None:
     alpha, l1_ratio = specification.alpha, specification.l1_ratio
-    if alpha is not None and not 0 <= alpha <= 1e30:
+    if isinstance(alpha, tuple) and not all(0 < value <= 1e30 for value in alpha):
+        message = (
+            f"Each alpha of a path must be positive and at most 1e30, unlike in {list(alpha)}."
+        )
+        raise RefusalError("invalid_model", message, ["alpha"])
+    if isinstance(alpha, float | int) and not 0 <= alpha <= 1e30:
         message = f"alpha must be from 0 to 1e30, not {alpha}."
         raise RefusalError("invalid_model", message, ["alpha"])
     if l1_ratio is not None and not 0 <= l1_ratio <= 1:

@@ -42,6 +42,15 @@ def count_informative_rows(batch: EncodedBatch) -> int:
     return batch.row_count
 
 
+def sum_informative_weights(batch: EncodedBatch) -> float:
+    """Return the total of the prior weights, per unit of which `alpha` is given."""
+    if batch.weights is None:
+        return count_informative_rows(batch)
+    return float(
+        get_values(batch.weights).sum(dtype=np.float64, where=find_informative_rows(batch))
+    )
+
+
 def count_sides(family: Family) -> int:
     return 1 if family.upper_boundary is None else 2
 

@@ -124,10 +124,10 @@ class EvaluationRequest(DesignRequest[EvaluationTotals], frozen=True):
         result.deviance += self._compute_deviance(batch, scores)
         for start in range(0, batch.row_count, CHUNK_ROW_COUNT):
             rows = slice(start, start + CHUNK_ROW_COUNT)
-            totals = self._compute_row_totals(batch, scores[rows], rows)
+            totals = compute_row_totals(batch, rows, self._compute_means(batch, scores[rows], rows))
             bins = find_score_bins(scores[rows], self.score_center, self.score_scale)
             add_rows(result.scores, bins, totals)
-            groupings = self._iterate_groupings(batch, rows)
+            groupings = iterate_groupings(batch, self.edges, rows)
             for table, indices in zip((*result.levels, *result.bands), groupings, strict=True):
                 add_rows(table, indices, totals)
 
@@ -137,35 +137,44 @@ class EvaluationRequest(DesignRequest[EvaluationTotals], frozen=True):
         rows = replace(batch, factors=(), variables=(), offset=Column("float", scores))
         return compute_sums(design, get_family(design.specification), np.zeros(1), [rows]).deviance
 
-    def _compute_row_totals(
-        self, batch: EncodedBatch, scores: FloatArray, rows: slice
-    ) -> FloatArray:
-        totals = np.empty((len(scores), len(TOTAL_NAMES)))
-        weights = _read_rows(batch.weights, rows) if batch.weights else 1.0
+    def _compute_means(self, batch: EncodedBatch, scores: FloatArray, rows: slice) -> FloatArray:
         exposure = _read_rows(batch.exposure, rows) if batch.exposure else 1.0
-        with np.errstate(all="ignore"):  # the logarithm of zero exposure gives a mean of zero
-            mean = get_family(self.design.specification).compute_mean(scores + np.log(exposure))
-        np.multiply(weights, exposure, out=totals[:, 1])
-        np.multiply(weights, _read_rows(batch.response, rows), out=totals[:, 2])
-        np.multiply(weights, mean, out=totals[:, 3])
-        return totals
+        # The logarithm of zero exposure gives a mean of zero.
+        family = get_family(self.design.specification)
+        return np.asarray(family.compute_mean(scores + np.log(exposure)))
 
-    def _iterate_groupings(self, batch: EncodedBatch, rows: slice) -> Iterator[Indices]:
-        for column in batch.factors:
-            levels = column.values[rows]
-            if column.dictionary is not None:
-                levels = column.dictionary.take(levels)
-            yield levels.astype(np.uint32)
-        banded = batch.variables[len(batch.variables) - len(self.edges) :]
-        for edges, column in zip(self.edges, banded, strict=True):
-            if column.dictionary is not None and len(column.dictionary) < CHUNK_ROW_COUNT:
-                bands = find_bands(edges, get_entries(column).astype(np.float64))
-                bands = bands.take(column.values[rows])
-            else:
-                bands = find_bands(edges, _read_rows(column, rows).copy())  # a writable array
-            if column.nulls is not None:
-                bands[column.nulls[rows]] = EDGE_COUNT + 1
-            yield bands
+
+def compute_row_totals(batch: EncodedBatch, rows: slice, means: FloatArray | float) -> FloatArray:
+    """Return a column for each of `TOTAL_NAMES`. `add_rows` does not read the first."""
+    response = _read_rows(batch.response, rows)
+    totals = np.empty((len(response), len(TOTAL_NAMES)))
+    weights = _read_rows(batch.weights, rows) if batch.weights else 1.0
+    exposure = _read_rows(batch.exposure, rows) if batch.exposure else 1.0
+    np.multiply(weights, exposure, out=totals[:, 1])
+    np.multiply(weights, response, out=totals[:, 2])
+    np.multiply(weights, means, out=totals[:, 3])
+    return totals
+
+
+def iterate_groupings(
+    batch: EncodedBatch, edges_by_variable: FloatArray, rows: slice
+) -> Iterator[Indices]:
+    """Yield the rows' levels in each factor, and then their bands in the last variables."""
+    for column in batch.factors:
+        levels = column.values[rows]
+        if column.dictionary is not None:
+            levels = column.dictionary.take(levels)
+        yield levels.astype(np.uint32)
+    banded = batch.variables[len(batch.variables) - len(edges_by_variable) :]
+    for edges, column in zip(edges_by_variable, banded, strict=True):
+        if column.dictionary is not None and len(column.dictionary) < CHUNK_ROW_COUNT:
+            bands = find_bands(edges, get_entries(column).astype(np.float64))
+            bands = bands.take(column.values[rows])
+        else:
+            bands = find_bands(edges, _read_rows(column, rows).copy())  # a writable array
+        if column.nulls is not None:
+            bands[column.nulls[rows]] = EDGE_COUNT + 1
+        yield bands
 
 
 def _read_rows(column: Column, rows: slice) -> FloatArray:

@@ -8,6 +8,7 @@ import xxhash
 import fewround
 from fewround.passes.cluster_sketch import SketchProductRequest, SketchRequest
 from fewround.passes.dense_sums import DenseSumsRequest
+from fewround.passes.description import ColumnNamesRequest, SchemaRequest, TablesRequest
 from fewround.passes.diagnosis import DiagnosisRequest
 from fewround.passes.levels import LevelsRequest, LevelTotalsRequest, MomentsRequest
 from fewround.passes.likelihood import LikelihoodRequest
@@ -19,32 +20,37 @@ from fewround.passes.score import ScoreRequest
 from fewround.passes.score_products import ScoreProductsRequest
 from fewround.passes.separation import SeparationRequest
 from fewround.passes.shape import ShapeRequest
+from fewround.passes.shared_rounds import SharedRoundsRequest
 from fewround.passes.slopes import SlopesRequest
 from fewround.passes.summary import SummaryRequest
 from fewround.protocol.codec import create_decoder
 from fewround.protocol.messages import CoordinatorMessage, WorkerMessage
 
 AnyRequest = (
-    ColumnRangeRequest
+    ColumnNamesRequest
+    | ColumnRangeRequest
     | DenseSumsRequest
     | DiagnosisRequest
     | DistinctValuesRequest
     | EvaluationRequest
-    | LevelsRequest
     | LevelTotalsRequest
+    | LevelsRequest
     | LikelihoodRequest
     | MomentsRequest
     | PilotRequest
     | RoundRequest
+    | SchemaRequest
     | ScoreProductsRequest
     | ScoreRangeRequest
     | ScoreRequest
+    | SeparationRequest
     | ShapeRequest
+    | SharedRoundsRequest
     | SketchProductRequest
     | SketchRequest
-    | SeparationRequest
     | SlopesRequest
     | SummaryRequest
+    | TablesRequest
     | WindowCountsRequest
 )
 

@@ -18,8 +18,8 @@ from fewround.passes.encoded_rows import (
     compute_cross_products,
     count_informative_rows,
     count_sides,
-    find_informative_rows,
     find_sides,
+    sum_informative_weights,
 )
 from fewround.passes.sampling import (
     Sample,
@@ -79,8 +79,7 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
             if batch.weights is None or self.design.specification.alpha is None:
                 result.exact_weight_total += informative_count
             else:
-                weights = get_float_values(batch.weights)
-                result.exact_weight_total += float(weights @ find_informative_rows(batch))
+                result.exact_weight_total += sum_informative_weights(batch)
             if not family.has_dispersion_parameter:
                 saturated = compute_saturated_log_likelihood(family, 1.0, [batch])
                 result.saturated_log_likelihood += saturated

@@ -11,9 +11,16 @@ from fewround.model.coding import CodedTerm, code_terms
 from fewround.model.column_types import copy_column_types
 from fewround.model.consistency import create_repeated_exposure_refusal
 from fewround.model.design import Design, Factor, Input, Roles, Term
-from fewround.model.formula import Component, parse_factor, parse_model, parse_where
+from fewround.model.formula import (
+    Component,
+    FormulaTerm,
+    ParsedModel,
+    parse_factor,
+    parse_model,
+    parse_where,
+)
 from fewround.passes.levels import Probe
-from fewround.programs.bases import fit_bases, list_spline_arguments
+from fewround.programs.bases import Basis, fit_bases, list_spline_arguments
 from fewround.programs.column_statistics import ColumnStatistics, summarize_inputs
 from fewround.programs.levels import (
     check_known_labels,
@@ -41,6 +48,14 @@ class BoundDesign:
     merged_levels: list[MergedLevel]
 
 
+@dataclass(frozen=True, slots=True)
+class BoundOperands:
+    design: Design  # with factors and bases, but without terms
+    bases: dict[str, Basis]
+    statistics: ColumnStatistics
+    merged_levels: list[MergedLevel]
+
+
 def bind_design(
     specification: ModelSpecification,
     frozen: Design | None = None,
@@ -56,6 +71,24 @@ def bind_design(
     `frozen` nor `start` has.
     """
     model = parse_model(specification)
+    operands = yield from bind_operands(specification, model, frozen, follows_data, start)
+    coded_terms, parameter_names, plans = code_operands(model.terms, operands)
+    design, statistics = operands.design, operands.statistics
+    design = replace(design, parameter_names=tuple(parameter_names))
+    design = yield from _add_terms(design, coded_terms, plans, statistics)
+    return BoundDesign(
+        design, statistics.selected_row_count, statistics.excluded_row_count, operands.merged_levels
+    )
+
+
+def bind_operands(
+    specification: ModelSpecification,
+    model: ParsedModel,
+    frozen: Design | None,
+    follows_data: bool = False,
+    start: Design | None = None,
+) -> Steps[BoundOperands]:
+    """Run the part of `bind_design` that does not depend on how terms combine the operands."""
     components = {component.name: component for component in model.list_components()}
     roles = copy_column_types(model.roles, frozen.roles) if frozen else model.roles
     probes = _list_probes(model.list_components())
@@ -85,18 +118,21 @@ def bind_design(
         replace(design, factors=observed), components, frozen, follows_data
     )
     design, bases = yield from fit_bases(design, numeric, statistics, frozen, start)
+    for basis in bases.values():
+        statistics.numbers.update(basis.summaries)
+    return BoundOperands(replace(design, factors=factors), bases, statistics, merged_levels)
+
+
+def code_operands(
+    terms: Sequence[FormulaTerm], operands: BoundOperands
+) -> tuple[list[CodedTerm], list[str], list[VariablePlan | None]]:
+    """Return the coded terms, the parameter names, and the variable of each coded term."""
+    bases, factors = operands.bases, operands.design.factors
     columns = {name: basis.columns for name, basis in bases.items()}
     column_names = {name: [item.name for item in items] for name, items in columns.items()}
     complete_bases = {name for name, basis in bases.items() if basis.spans_constant}
-    coded_terms, parameter_names = code_terms(model.terms, factors, column_names, complete_bases)
-    design = replace(design, factors=factors, parameter_names=tuple(parameter_names))
-    for basis in bases.values():
-        statistics.numbers.update(basis.summaries)
-    plans = plan_variables(coded_terms, columns, statistics.numbers)
-    design = yield from _add_terms(design, coded_terms, plans, statistics)
-    return BoundDesign(
-        design, statistics.selected_row_count, statistics.excluded_row_count, merged_levels
-    )
+    coded_terms, names = code_terms(terms, factors, column_names, complete_bases)
+    return coded_terms, names, plan_variables(coded_terms, columns, operands.statistics.numbers)
 
 
 def rebind_design(

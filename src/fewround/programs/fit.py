@@ -12,14 +12,17 @@ from fewround.passes.settings import Settings
 from fewround.programs.anchor import compute_anchor
 from fewround.programs.binding import BoundDesign, bind_design
 from fewround.programs.context import FitContext, create_fit_context
+from fewround.programs.cross_validation import cross_validate
 from fewround.programs.inference import (
     compute_information_criteria,
     compute_term_tests,
     describe_coefficients,
 )
 from fewround.programs.likelihood import assess_fit
+from fewround.programs.metrics import evaluate_holdout
 from fewround.programs.penalized_pilot import find_penalized_pilot
 from fewround.programs.penalty_inference import apply_penalty_to_result
+from fewround.programs.penalty_path import select_alpha
 from fewround.programs.pilot import run_pilot
 from fewround.programs.rounds import Convergence, run_rounds
 from fewround.programs.sampling_interval import (
@@ -79,6 +82,9 @@ def fit_design(
     sampling = choose_sampling(settings, bound.selected_row_count)
     design = yield from check_cluster_column(bound.design)
     context = yield from create_fit_context(design, sampling)
+    validation = None
+    if specification.has_path:
+        context, validation = yield from select_alpha(context, options.tolerance)
     if start is None and context.penalty is not None:
         context, estimate, pilot = yield from find_penalized_pilot(
             context, context.penalty, settings
@@ -102,6 +108,9 @@ def fit_design(
     context, solution = convergence.context, convergence.solution
     figures = yield from assess_fit(context, solution)
     covariance = yield from compute_covariance(context, solution)
+    holdout = yield from evaluate_holdout(context.design, solution.estimate)
+    if specification.folds and validation is None:
+        validation = yield from cross_validate(context, solution, options.tolerance)
     coefficients = solution.coefficients
     step, row_count = solution.penalized, context.summary.informative_row_count
     parameter_count = len(coefficients) if step is None else float(step.degrees_of_freedom.sum())
@@ -129,6 +138,8 @@ def fit_design(
         covariance=covariance.matrix.tolist(),
         sketch_error=covariance.sketch_error,
         shape_estimate=shape_estimate,
+        holdout=holdout,
+        cross_validation=validation,
         merged_levels=bound.merged_levels,
         design=msgspec.to_builtins(context.design),
         manifest=create_manifest(

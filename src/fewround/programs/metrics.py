@@ -32,15 +32,18 @@ from fewround.programs.metric_groups import (
     describe_histogram,
     merge_bands,
 )
+from fewround.programs.pure_premium import multiply_models
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Program, Steps, run_exchange
 from fewround.protocol.results import (
     EvaluationResult,
     GroupTable,
+    HoldoutFigures,
     Manifest,
     create_manifest,
 )
 from fewround.protocol.saved_fits import SavedFit
+from fewround.protocol.specification import join_conditions
 
 MAXIMUM_BY_COUNT = 100
 MAXIMUM_UNBANDED_RANGE = 30  # integers within a narrower range are tabulated by value
@@ -53,15 +56,62 @@ class _Banding:
     is_integer: bool
 
 
-def evaluate_fit(fit: SavedFit, where: str | None, by: Sequence[str]) -> Program:
-    """Evaluate `fit` on the rows that `where` selects, by default those of its own filter."""
+def evaluate_fit(
+    fit: SavedFit,
+    where: str | None,
+    by: Sequence[str],
+    holdout: str | None = None,
+    severity: SavedFit | None = None,
+) -> Program:
+    """Evaluate `fit`, or its product with `severity`, on the rows of `where` and `holdout`.
+
+    Without `where`, the filter is that of `fit`, and so is the default of `holdout`.
+    """
+    check_by_count(by)
+    design, estimate = _load_working_model(fit)
+    if where is None:
+        model = design.specification
+        where, holdout = model.where, model.holdout if holdout is None else holdout
+    for condition in (where, holdout):  # each must be valid by itself
+        parse_where(condition)
+    where = join_conditions(where, holdout)
+    if severity is not None:
+        design, estimate = multiply_models(design, estimate, *_load_working_model(severity))
+    bandings, extra_factors = yield from choose_groupings(design, where, by)
+    result = yield from _evaluate_rows(design, estimate, where, bandings, extra_factors)
+    if severity is not None:
+        result = replace(result, deviance=None, severity_job_id=severity.job_id)
+    return replace(result, fit_job_id=fit.job_id)
+
+
+def evaluate_holdout(design: Design, estimate: FloatArray) -> Steps[HoldoutFigures | None]:
+    """Return the figures of the design's holdout, if it has one, at working parameters."""
+    model = design.specification
+    if model.holdout is None:
+        return None
+    where = join_conditions(model.where, model.holdout)
+    result = yield from _evaluate_rows(design, estimate, where, [], [])
+    return HoldoutFigures(**{key: getattr(result, key) for key in HoldoutFigures.__struct_fields__})
+
+
+def check_by_count(by: Sequence[str]) -> None:
     if len(by) > MAXIMUM_BY_COUNT:
         message = f"`by` has {len(by)} entries, and the limit is {MAXIMUM_BY_COUNT}."
         raise RefusalError("limit_exceeded", message, ["by"])
-    fitted, coefficients = load_model(fit)
-    estimate = convert_to_working(fitted, coefficients)
-    where = fitted.specification.where if where is None else where
-    bandings, extra_factors = yield from _choose_groupings(fitted, where, by)
+
+
+def _load_working_model(fit: SavedFit) -> tuple[Design, FloatArray]:
+    design, coefficients = load_model(fit)
+    return design, convert_to_working(design, coefficients)
+
+
+def _evaluate_rows(
+    fitted: Design,
+    estimate: FloatArray,
+    where: str | None,
+    bandings: Sequence[_Banding],
+    extra_factors: Sequence[str],
+) -> Steps[EvaluationResult]:
     bound = yield from rebind_design(fitted, where, extra_factors)
     design = bound.design
     scored = replace(design, factors=fitted.factors)
@@ -77,7 +127,7 @@ def evaluate_fit(fit: SavedFit, where: str | None, by: Sequence[str]) -> Program
     has_gini = ranges.responses.minimum >= 0 and overall.actual > 0
     gini, gini_error_bound = compute_gini(sums.scores) if has_gini else (None, None)
     return EvaluationResult(
-        fit_job_id=fit.job_id,
+        fit_job_id="",
         where=where,
         row_count=overall.row_count,
         exposure=overall.exposure,
@@ -93,7 +143,7 @@ def evaluate_fit(fit: SavedFit, where: str | None, by: Sequence[str]) -> Program
     )
 
 
-def _choose_groupings(
+def choose_groupings(
     design: Design, where: str | None, by: Sequence[str]
 ) -> Steps[tuple[list[_Banding], list[str]]]:
     """Divide the model's numeric columns and `by` into those to band and those with levels."""

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fewround.model.matrices import unpack_triangle
-from fewround.passes.round import RoundRequest
+from fewround.passes.round import RoundRequest, RoundResult
 from fewround.programs.context import FitContext
 from fewround.programs.steps import get_variance_power, solve_shift
 from fewround.protocol.aggregate import FloatArray
@@ -47,14 +47,18 @@ def evaluate_estimate(
     null = None
     if null_intercept is not None:
         null = NullSums(null_intercept, *sums.null_sums)
-    if sums.overflow_count:
-        return None, null
-    matrices = [unpack_triangle(triangle) for triangle in sums.hessians]
-    deviance, pearson = sums.deviance, sums.pearson
-    evaluation = RoundSums(
-        estimate, sums.gradient, matrices[0], matrices[-1], deviance, pearson, deviance
+    return convert_round(estimate, sums), null
+
+
+def convert_round(estimate: FloatArray, result: RoundResult) -> RoundSums | None:
+    """Return None if a sum overflows at `estimate`."""
+    if result.overflow_count:
+        return None
+    matrices = [unpack_triangle(triangle) for triangle in result.hessians]
+    deviance, pearson = result.deviance, result.pearson
+    return RoundSums(
+        estimate, result.gradient, matrices[0], matrices[-1], deviance, pearson, deviance
     )
-    return evaluation, null
 
 
 def compute_deviance_change(upper: float, lower: float, power: float, shift: float) -> float:

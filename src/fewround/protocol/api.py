@@ -42,7 +42,9 @@ class RefitSubmission(Submission, frozen=True, kw_only=True, tag="refit"):
 class EvaluationSubmission(Submission, frozen=True, kw_only=True, tag="evaluate"):
     job_id: Identifier | None = None
     fit: SavedFit | None = None  # instead of `job_id`
-    where: str | None = None  # replaces the fit's filter
+    where: str | None = None  # replaces the fit's filter and holdout
+    holdout: str | None = None  # selects within the filter; it replaces the fit's holdout
+    severity: FitReference | None = None  # multiplies the fit to a pure premium
     by: tuple[str, ...] = ()  # columns or factor expressions, besides the model's own
 
     def __post_init__(self) -> None:
@@ -54,7 +56,28 @@ class RecomputationSubmission(Submission, frozen=True, kw_only=True, tag="recomp
     fit: dict[str, Any]  # a result document without "manifest" and "covariance"
 
 
-AnySubmission = FitSubmission | RefitSubmission | EvaluationSubmission | RecomputationSubmission
+class DescriptionSubmission(Submission, frozen=True, kw_only=True, tag="describe"):
+    by: tuple[str, ...] = ()  # each is a column or an expression, or two as in "A:B"
+    response: str | None = None
+    exposure: str | None = None
+    weights: str | None = None
+    where: str | None = None
+    model: ModelSpecification | None = None  # supplies the default of the four fields above
+
+
+class TermsSubmission(Submission, frozen=True, kw_only=True, tag="terms"):
+    fit: FitReference
+    add: tuple[str, ...] = ()  # without any, each term of the fit is dropped
+
+
+AnySubmission = (
+    FitSubmission
+    | RefitSubmission
+    | EvaluationSubmission
+    | RecomputationSubmission
+    | DescriptionSubmission
+    | TermsSubmission
+)
 
 
 def list_fit_references(submission: AnySubmission) -> dict[str, FitReference]:
@@ -62,10 +85,10 @@ def list_fit_references(submission: AnySubmission) -> dict[str, FitReference]:
     references: dict[str, FitReference | None] = {}
     if isinstance(submission, FitSubmission):
         references = {"start": submission.start, "design_from": submission.design_from}
-    elif isinstance(submission, RefitSubmission):
+    elif isinstance(submission, RefitSubmission | TermsSubmission):
         references = {"fit": submission.fit}
     elif isinstance(submission, EvaluationSubmission):
-        references = {"fit": submission.fit or submission.job_id}
+        references = {"fit": submission.fit or submission.job_id, "severity": submission.severity}
     return {name: reference for name, reference in references.items() if reference is not None}
 
 

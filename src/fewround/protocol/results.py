@@ -205,6 +205,43 @@ class PenaltySummary(Record, kw_only=True):
     credibility: list[CredibilityEntry]
 
 
+class HoldoutFigures(Record, kw_only=True):
+    """The totals of an evaluation of `model.holdout`."""
+
+    row_count: Annotated[int, Meta(ge=1, le=2**53)]
+    exposure: float
+    actual: float
+    expected: float
+    ratio: float | None
+    deviance: float
+    gini: float | None
+
+
+class FoldFigures(Record, kw_only=True):
+    """One held-out fold, under the fit to the other folds."""
+
+    row_count: Count
+    deviance: float
+    deviance_error_bound: float
+    drift_bound: float
+    round_count: Count
+
+
+class PathPoint(Record, kw_only=True):
+    alpha: float
+    deviance: float  # of the fit to all rows
+    held_out_deviance: float  # the sum of `fold_deviances`
+    fold_deviances: list[float]
+    drift_bound: float  # the largest of this alpha's fits
+    coefficients: list[float]  # of the fit to all rows
+
+
+class CrossValidation(Record, kw_only=True):
+    deviance: float  # the sum over `folds`
+    folds: Annotated[list[FoldFigures], Meta(min_length=2)]
+    path: list[PathPoint] = []  # by descending alpha; the other fields are of the chosen one
+
+
 class FitResult(Result, kw_only=True, tag="fit"):
     model: ModelSpecification
     row_count: Count
@@ -232,6 +269,8 @@ class FitResult(Result, kw_only=True, tag="fit"):
     # With clusters: the largest relative standard deviation of a standard error.
     sketch_error: float | None = None
     shape_estimate: ShapeEstimate | None = None
+    holdout: HoldoutFigures | None = None
+    cross_validation: CrossValidation | None = None
 
     @property
     def pearson_dispersion(self) -> float | None:
@@ -294,11 +333,12 @@ class EvaluationResult(Result, kw_only=True, tag="evaluate"):
     actual: float
     expected: float
     ratio: float | None
-    deviance: float
+    deviance: float | None  # None for a pure premium, which has no family
     gini: float | None
     gini_error_bound: float | None
     lift: list[Group]
     tables: list[GroupTable]
+    severity_job_id: str | None = None  # the fit that multiplies the other to a pure premium
 
 
 class RecomputedCoefficient(Record, kw_only=True):

@@ -31,12 +31,13 @@ class SavedFit(Struct, frozen=True, kw_only=True):
 
 def extract_saved_fit(fit: FitResult) -> SavedFit:
     manifest = fit.manifest
+    model = structs.replace(fit.model, folds=None, fold_by=None)  # a refit does not select again
     return SavedFit(
         job_id=fit.job_id,
         dataset=manifest.dataset,
         snapshot=manifest.snapshot,
         options=FitOptions(tolerance=manifest.diagnostics.tolerance),
-        model=structs.replace(fit.model, shape="auto") if fit.shape_estimate else fit.model,
+        model=structs.replace(model, shape="auto") if fit.shape_estimate else model,
         design=fit.design,
         coefficients=[SavedCoefficient(entry.name, entry.estimate) for entry in fit.coefficients],
         approved_levels=manifest.refit.approved_levels if manifest.refit else {},

@@ -4,6 +4,8 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+Alphas = Annotated[tuple[float, ...], Meta(min_length=1, max_length=100)]
+
 
 class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """A model as the user wrote it: the `model` object of the API and of a model file."""
@@ -19,9 +21,27 @@ class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_field
     weights: str | None = None
     where: str | None = None
     dispersion: Literal["pearson", "fixed"] | None = None  # "fixed" is 1; None is the family's
-    alpha: float | None = None  # the strength of the elastic net, per unit of weight
+    # The strength of the elastic net, per unit of weight. Cross-validation chooses among several,
+    # or along the path "auto", and the result has the chosen one.
+    alpha: float | Alphas | Literal["auto"] | None = None
     l1_ratio: float | None = None  # its lasso share; None is 0, a ridge
     terms: dict[str, str] | None = None  # the operand that each name in `formula` stands for
+    covariance: Literal["model", "robust"] | None = None  # None is "robust" only with a cluster
+    cluster: str | None = None  # the column whose values group dependent rows
+    holdout: str | None = None  # the rows within `where` that are evaluated instead of fitted
+    folds: Annotated[int, Meta(ge=2, le=20)] | None = None
+    fold_by: str | None = None  # the column whose equal values are in one fold
+
+    @property
+    def fitted_condition(self) -> str | None:
+        """The condition that selects the fitted rows."""
+        if self.holdout is None:
+            return self.where
+        return join_conditions(self.where, f"not ({self.holdout})")
+
+    @property
+    def has_path(self) -> bool:
+        return isinstance(self.alpha, tuple | str)
 
     def list_definitions(self) -> list[str]:
         """Return the formula, and then a line for each named term."""
@@ -30,12 +50,16 @@ class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_field
     def __hash__(self) -> int:
         return hash((self.formula, self.family, self.where))  # `terms` is not hashable
 
-    covariance: Literal["model", "robust"] | None = None  # None is "robust" only with a cluster
-    cluster: str | None = None  # the column whose values group dependent rows
-
 
 class FitOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Settings of the estimator. They do not change the pooled answer."""
 
     tolerance: Annotated[float, Meta(ge=1e-5, le=1)] = 0.01
     order: Literal[0, 1, 2] | None = None  # None selects the default for the data
+
+
+def join_conditions(first: str | None, second: str | None) -> str | None:
+    """Return the condition that both hold. None selects every row."""
+    if first is None or second is None:
+        return second if first is None else first
+    return f"({first}) and ({second})"

@@ -10,7 +10,18 @@ from fewround.results.nesting import ModelSpace
 
 # With any other model setting, such as a penalty, a change of the deviance is not chi-squared.
 _LIKELIHOOD_SETTINGS = {"family", "link", "power", "shape"}
-_ROW_SETTINGS = {"formula", "terms", "exposure", "offset", "weights", "where", "dispersion"}
+_ROW_SETTINGS = {
+    "formula",
+    "terms",
+    "exposure",
+    "offset",
+    "weights",
+    "where",
+    "holdout",
+    "folds",
+    "fold_by",
+    "dispersion",
+}
 
 
 def compute_deviance_test(

@@ -194,7 +194,8 @@ def has_fitted_rows(fit: FitResult, evaluation: EvaluationResult) -> bool:
     return (
         evaluation.manifest.dataset == fit.manifest.dataset
         and evaluation.manifest.snapshot == fit.manifest.snapshot
-        and evaluation.where == fit.model.where
+        and evaluation.where == fit.model.fitted_condition
+        and evaluation.severity_job_id is None
         and evaluation.row_count == fit.row_count
     )
 

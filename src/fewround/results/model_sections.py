@@ -92,6 +92,8 @@ def _describe_evaluation(fit: FitResult, evaluation: EvaluationResult, anchor: s
         f" {manifest.dataset}, snapshot {manifest.snapshot}{where}"
         f" (job {evaluation.job_id})."
     )
+    if evaluation.severity_job_id:
+        note += f" These are claim amounts, with the severity of job {evaluation.severity_job_id}."
     figures = {
         "Rows": format_number(evaluation.row_count),
         "Actual": format_number(evaluation.actual),

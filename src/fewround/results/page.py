@@ -22,6 +22,7 @@ from fewround.results.run_sections import (
     describe_verdict,
     format_time,
 )
+from fewround.results.validation_section import describe_validation
 from fewround.results.verification import verify_result
 
 _ENVIRONMENT = jinja2.Environment(
@@ -59,6 +60,7 @@ def render_report(fit: FitResult, *evaluations: EvaluationResult) -> str:
         figures,
         [
             describe_relativities(fit, model),
+            *describe_validation(fit),
             *describe_evaluations(fit, evaluations),
             *([describe_penalty(fit, fit.penalty)] if fit.penalty else []),
             describe_terms(fit),

@@ -1,0 +1,47 @@
+"""The text forms of a fit's holdout and cross-validation."""
+
+from fewround.client.text import format_count, format_table
+from fewround.protocol.results import CrossValidation, FitResult, HoldoutFigures
+
+
+def format_validation(fit: FitResult) -> str:
+    lines = []
+    if validation := fit.cross_validation:
+        lines += [_format_path(fit, validation), _describe_folds(validation)]
+    if fit.holdout:
+        lines.append(_describe_holdout(fit, fit.holdout))
+    return "\n".join(filter(None, lines))
+
+
+def _format_path(fit: FitResult, validation: CrossValidation) -> str:
+    rows = [
+        [
+            "chosen" if point.alpha == fit.model.alpha else "",
+            f"{point.alpha:.4g}",
+            f"{sum(map(bool, point.coefficients)):,}",
+            f"{point.deviance:,.2f}",
+            f"{point.held_out_deviance:,.2f}",
+        ]
+        for point in validation.path
+    ]
+    header = ["", "Alpha", "Non-zero coefficients", "Deviance", "Cross-validated deviance"]
+    return format_table(header, rows) + "\n" if rows else ""
+
+
+def _describe_folds(validation: CrossValidation) -> str:
+    drift = max(fold.drift_bound for fold in validation.folds)
+    return (
+        f"Cross-validated deviance {validation.deviance:,.2f} in {len(validation.folds)} folds,"
+        f" whose fits are within {drift:.2g} standard errors of the pooled ones"
+    )
+
+
+def _describe_holdout(fit: FitResult, holdout: HoldoutFigures) -> str:
+    figures = [
+        f"Holdout of {format_count(holdout.row_count, 'row')}: deviance {holdout.deviance:,.2f}"
+        f" ({holdout.deviance / holdout.row_count:.6g} per row,"
+        f" against {fit.deviance / fit.row_count:.6g} in the fit)"
+    ]
+    figures += [] if holdout.ratio is None else [f"actual/expected {holdout.ratio:.4f}"]
+    figures += [] if holdout.gini is None else [f"Gini {holdout.gini:.4f}"]
+    return ", ".join(figures)

@@ -1,0 +1,53 @@
+"""The assignment of rows to the folds of a cross-validation."""
+
+from msgspec.structs import replace
+
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import Expression, create_constant
+from fewround.model.column_types import copy_column_types
+from fewround.model.design import Design, Factor, Input, Roles
+from fewround.model.formula import Component, parse_factor
+from fewround.passes.levels import Probe
+from fewround.programs.column_statistics import summarize_inputs
+from fewround.programs.levels import create_observed_factor
+from fewround.protocol.exchange import Steps
+
+# It differs from the default, so that folds are independent of a holdout by `hash(COLUMN)`.
+FOLD_SEED = 1009
+# A column with at most this many values has them dealt to the folds, since hashes would collide.
+MAXIMUM_DEALT_COUNT = 100
+_BUCKET_COUNT = 256
+
+
+def add_fold_factor(design: Design) -> Steps[Design]:
+    """Return `design` with a last factor whose level index, modulo `folds`, is a row's fold."""
+    specification = design.specification
+    name, fold_count = specification.fold_by, specification.folds
+    assert name is not None and fold_count is not None
+    key = parse_factor(name).expression
+    buckets = Probe(Input(name, _create_bucket(key, _BUCKET_COUNT)), "factor")
+    roles = copy_column_types(Roles(where=design.roles.where), design.roles)
+    statistics = yield from summarize_inputs(specification, roles, [buckets], "folds")
+    summary = statistics.factors[name]
+    key = summary.expression.arguments[0].arguments[0]  # now either a column or an expression
+    levels = tuple(range(fold_count))
+    factor = Factor(name=name, levels=levels, expression=_create_bucket(key, fold_count))
+    if len(summary.labels) <= MAXIMUM_DEALT_COUNT:
+        values = Probe(Input(name, key), "factor")
+        statistics = yield from summarize_inputs(specification, statistics.roles, [values], "folds")
+        if len(statistics.factors[name].labels) <= MAXIMUM_DEALT_COUNT:
+            component = Component(name=name, expression=key)
+            factor = create_observed_factor(component, statistics.factors[name])
+    if len(factor.levels) < fold_count:
+        message = (
+            f"`folds` is {fold_count}, but `fold_by` ({name}) has only {len(factor.levels)}"
+            " distinct values. Lower `folds`, or name a column such as the policy number."
+        )
+        raise RefusalError("invalid_model", message, ["fold_by"])
+    roles = copy_column_types(design.roles, statistics.roles)
+    return replace(design, factors=(*design.factors, factor), roles=roles)
+
+
+def _create_bucket(key: Expression, count: int) -> Expression:
+    hashed = Expression("hash", (key,), (FOLD_SEED,))
+    return Expression("remainder", (hashed, create_constant(count)))

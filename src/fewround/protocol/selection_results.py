@@ -1,0 +1,55 @@
+"""The results of `describe` and `terms` (docs/selection.md)."""
+
+from typing import Literal
+
+from fewround.protocol.results import Count, Label, Record, Result
+
+
+class ColumnDescription(Record, kw_only=True):
+    name: str
+    type: str  # several, joined by " or ", if the files differ
+    null_count: Count
+    minimum: float | str | None  # a date or a timestamp is text
+    maximum: float | str | None
+
+
+class Cell(Record, kw_only=True):
+    labels: list[Label]  # the level or band in each axis of its table
+    row_count: Count
+    exposure: float
+    response: float | None
+    rate: float | None
+
+
+class DescriptionTable(Record, kw_only=True):
+    name: str
+    axes: list[str]
+    cells: list[Cell]  # those that have rows
+
+
+class DescriptionResult(Result, kw_only=True, tag="describe"):
+    where: str | None
+    row_count: Count
+    exposure: float
+    response: float | None
+    rate: float | None
+    columns: list[ColumnDescription]  # of all rows of the snapshot
+    tables: list[DescriptionTable]
+
+
+class TermChange(Record, kw_only=True):
+    term: str
+    deviance_change: float  # not negative: the deviance without the term minus that with it
+    degrees_of_freedom: Count
+    p_value: float | None
+    statistic: float | None  # `deviance_change` divided by the dispersion
+    deviance_change_error_bound: float | None  # None for a score test, which only estimates it
+
+
+class TermsResult(Result, kw_only=True, tag="terms"):
+    fit_job_id: str
+    test: Literal["deviance", "score"]  # of dropped terms, or of added ones
+    row_count: Count
+    dispersion: float
+    terms: list[TermChange]
+    untested_terms: list[str]  # those that an interaction of the model contains
