@@ -29,6 +29,8 @@ from fewround.worker.precompilation import compile_kernels
 from fewround.worker.runner import TaskRunner
 from fewround.worker.samples import SampleService
 from fewround.worker.session import Session, Worker
+from fewround.worker.tasks import TaskService
+from fewround.worker.warm_up import WARM_UP_FILE_NAME, WarmUp
 
 _MINIMUM_RECONNECT_SECONDS = 0.05
 _RESERVATION_TIMEOUT_SECONDS = 1.0  # the rest of the memory is reserved while the worker serves
@@ -79,7 +81,15 @@ async def _serve(
     await inventories.reserve_memory(_RESERVATION_TIMEOUT_SECONDS)
     samples = SampleService(scanner, Path(configuration.state_directory), len(children) or 1)
     revision_file = RevisionFile(Path(configuration.state_directory, REVISION_FILE_NAME))
-    worker = Worker(inventories, engine, revision_file, samples)
+    core_count, warm_up_path = (
+        len(children) or 1,
+        Path(configuration.state_directory, WARM_UP_FILE_NAME),
+    )
+    warm_up = WarmUp(engine, scanner, warm_up_path, core_count * settings.cache_bytes)
+    warm_up.resume()
+    worker = Worker(
+        inventories, engine, revision_file, samples, TaskService(engine, core_count, warm_up)
+    )
     uses_tls = any(url.startswith("https:") for url in configuration.coordinators)
     context = create_client_context(configuration.ca_file) if uses_tls else True
     query = {

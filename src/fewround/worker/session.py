@@ -26,6 +26,7 @@ from fewround.protocol.messages import (
     Probe,
     Registration,
     RegistrationRequest,
+    ReleaseRequest,
     SampleRequest,
     Scan,
     ScanReply,
@@ -39,6 +40,7 @@ from fewround.store.revision_file import RevisionFile
 from fewround.worker.engine import Engine
 from fewround.worker.inventories import InventoryService
 from fewround.worker.samples import SampleService
+from fewround.worker.tasks import TaskService
 
 
 @dataclass(slots=True)
@@ -49,6 +51,7 @@ class Worker:
     engine: Engine
     revision_file: RevisionFile
     samples: SampleService
+    tasks: TaskService
     leader_session: "Session | None" = None
 
 
@@ -88,6 +91,9 @@ class Session:
                 self._start_request(("samples", message.request_id), self._send_samples(message))
             case Cancellation(token, index) if (token, index) in self._requests:
                 self._requests[token, index].cancel()
+            case ReleaseRequest():
+                if release := worker.tasks.release_ranges(message):
+                    await self._send_message(release)
             case LeaderState():
                 self._record_announcement(message)
             case Probe():
@@ -127,7 +133,7 @@ class Session:
         self._has_work.set()
 
     async def _run_task(self, task: Task) -> None:
-        await self._send_message(await self._worker.engine.run_task(task))
+        await self._send_message(await self._worker.tasks.run_task(task))
 
     async def _run_scan(self, scan: Scan) -> None:
         reply = await self._worker.inventories.answer_scan(scan)
@@ -146,7 +152,8 @@ class Session:
             await asyncio.sleep(BUSY_HEARTBEAT_SECONDS)
             silent_seconds = time.monotonic() - self._sent_at
             if self._requests or silent_seconds > IDLE_HEARTBEAT_SECONDS / 2:
-                await self._send_message(Heartbeat())
+                progress = self._worker.tasks.describe_progress() if self._requests else ()
+                await self._send_message(Heartbeat(progress))
 
     async def _send_message(self, message: WorkerMessage) -> None:
         self._sent_at = time.monotonic()

@@ -1,0 +1,151 @@
+"""A worker's tasks in progress, whose last ranges replicas can take over (journal/stragglers.md).
+
+A long task runs as a sequence of *steps*. Each step is a task of its own for the engine, so its
+result covers exactly its ranges, and a range that is in no step yet can be released.
+"""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+import msgspec
+from msgspec.structs import replace
+
+from fewround.passes.dense_sums import DenseSumsRequest
+from fewround.passes.levels import LevelsRequest
+from fewround.passes.round import RoundRequest
+from fewround.protocol.aggregate import merge_aggregates
+from fewround.protocol.messages import (
+    Contribution,
+    Release,
+    ReleaseRequest,
+    RowRange,
+    Task,
+    TaskFailure,
+    TaskProgress,
+    Token,
+    count_rows,
+)
+from fewround.worker.engine import Engine
+from fewround.worker.warm_up import WarmUp
+
+# These take long, have small results, and keep nothing for the next pass over the same task.
+_DIVISIBLE_REQUESTS = {kind.__name__ for kind in (DenseSumsRequest, LevelsRequest, RoundRequest)}
+_MINIMUM_STEP_ROWS_PER_CORE = 2_000_000  # a step's fixed cost is about 3% of a round over these
+_MINIMUM_STEP_COUNT = 4
+_STEP_SHARE = 1 / 7  # of the rows that remain
+
+
+class _RequestHeader(msgspec.Struct):
+    type: str
+
+
+_decode_header = msgspec.msgpack.Decoder(_RequestHeader).decode
+
+
+@dataclass(slots=True)
+class _RunningTask:
+    task: Task
+    pending: deque[RowRange]  # in no step yet
+    released: list[RowRange] = field(default_factory=list)
+    seconds: float = 0.0  # for which it has had the lowest rank
+    finished_row_count: int = 0
+    finished_seconds: float = 0.0  # the value of `seconds` after the last finished step
+    step_row_count: int = 0  # of the step that is running
+
+    def describe_progress(self) -> TaskProgress:
+        """The running step is assumed to proceed at the rate of the finished ones."""
+        row_count, token = self.finished_row_count, self.task.token
+        if self.finished_seconds > 0:
+            estimate = int(row_count * self.seconds / self.finished_seconds)
+            row_count = min(estimate, row_count + self.step_row_count)
+        return TaskProgress(
+            token.job_id, token.exchange_index, self.task.index, self.seconds, row_count
+        )
+
+
+class TaskService:
+    def __init__(self, engine: Engine, core_count: int, warm_up: WarmUp) -> None:
+        self._engine = engine
+        self._warm_up = warm_up
+        self._minimum_step_rows = core_count * _MINIMUM_STEP_ROWS_PER_CORE
+        self._running: dict[tuple[Token, int], _RunningTask] = {}
+        self._accounted_at = 0.0
+
+    async def run_task(self, task: Task) -> Contribution | TaskFailure:
+        request_type = _decode_header(task.request).type
+        key, running = (task.token, task.index), _RunningTask(task, deque())
+        is_long = count_rows(task.ranges) >= _MINIMUM_STEP_COUNT * self._minimum_step_rows
+        self._account_time()
+        self._running[key], is_whole = running, False
+        try:
+            if is_long and request_type in _DIVISIBLE_REQUESTS:
+                running.pending.extend(task.ranges)
+                reply = await self._run_steps(running)
+            else:
+                reply = await self._engine.run_task(task)
+            is_whole = not running.released
+            return reply
+        finally:
+            self._account_time()
+            if self._running.get(key) is running:  # a new session may have repeated the task
+                del self._running[key]
+            if request_type == LevelsRequest.__name__:
+                self._warm_up.record_task(task, is_whole)
+
+    def describe_progress(self) -> tuple[TaskProgress, ...]:
+        self._account_time()
+        return tuple(running.describe_progress() for running in self._running.values())
+
+    def release_ranges(self, request: ReleaseRequest) -> Release | None:
+        """Return None if the task has ended, since its reply lists what it left out."""
+        running, offered = self._running.get((request.token, request.index)), set(request.ranges)
+        if running is None:
+            return None
+        running.released += offered.intersection(running.pending)
+        running.pending = deque(rows for rows in running.pending if rows not in offered)
+        return Release(request.token, request.index, tuple(running.released))
+
+    async def _run_steps(self, running: _RunningTask) -> Contribution | TaskFailure:
+        """The next step always waits in the engine, so that no other job starts a batch between."""
+        steps: deque[tuple[int, asyncio.Task[Contribution | TaskFailure]]] = deque()
+        replies: list[Contribution] = []
+        try:
+            while running.pending or steps:
+                while running.pending and len(steps) < 2:
+                    step = replace(running.task, ranges=tuple(self._take_step(running.pending)))
+                    steps.append(
+                        (count_rows(step.ranges), asyncio.create_task(self._engine.run_task(step)))
+                    )
+                running.step_row_count = steps[0][0]
+                if isinstance(reply := await steps.popleft()[1], TaskFailure):
+                    return reply
+                replies.append(reply)
+                self._account_time()
+                running.finished_row_count += reply.row_count
+                running.finished_seconds = running.seconds
+        finally:
+            for _, call in steps:
+                call.cancel()
+        return replace(
+            replies[0],
+            row_count=running.finished_row_count,
+            seconds=running.seconds,
+            aggregate=merge_aggregates([reply.aggregate for reply in replies]),
+            released_ranges=tuple(running.released),
+        )
+
+    def _take_step(self, pending: deque[RowRange]) -> Iterable[RowRange]:
+        row_count = max(_STEP_SHARE * count_rows(pending), self._minimum_step_rows)
+        while pending and row_count > 0:
+            row_count -= pending[0][2] - pending[0][1]
+            yield pending.popleft()
+
+    def _account_time(self) -> None:
+        """Charge the time since the last call to the task that the engine runs first."""
+        now = time.perf_counter()
+        if first := min(self._running.values(), key=lambda item: item.task.rank, default=None):
+            first.seconds += now - self._accounted_at
+        self._accounted_at = now
