@@ -1,5 +1,10 @@
 """Runs statistical programs on in-memory tables, without a cluster."""
 
+import shutil
+import tempfile
+import weakref
+from pathlib import Path
+
 import pandas as pd
 import pyarrow as pa
 import xxhash
@@ -13,6 +18,7 @@ from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.results import Result, convert_to_document
 from fewround.protocol.rows import Batch
+from fewround.storage.block_results import BlockResults
 from fewround.storage.partitions import create_partition_column
 
 _decode_aggregate = create_decoder(Aggregate).decode
@@ -28,6 +34,8 @@ class TableSource:
         self._table = table
         self._batch_row_count = batch_row_count
         self._columns = {}
+        self.ranges = [(block_id, 0, table.num_rows)]
+        self.results_directory = None  # None keeps them only as long as this source
 
     def iterate_batches(self, column_names, merges_blocks=True):
         available = self._table.column_names
@@ -44,6 +52,16 @@ class TableSource:
 
     def check_interrupt(self):
         pass
+
+    def select_range(self, row_range):
+        assert [row_range] == self.ranges
+        return self
+
+    def open_results(self, key):
+        if self.results_directory is None:
+            self.results_directory = Path(tempfile.mkdtemp())
+            weakref.finalize(self, shutil.rmtree, self.results_directory, ignore_errors=True)
+        return BlockResults(self.results_directory, key, lambda _: True)
 
 
 class DataRefusalError(RefusalError):

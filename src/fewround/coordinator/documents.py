@@ -39,6 +39,11 @@ class ExchangeRecord:
     seconds: float
     byte_count: int
 
+    @property
+    def name(self) -> str:
+        """A program may rename an exchange once it has the replies."""
+        return str(self.exchange.details.get("name", self.exchange.name))
+
 
 def describe_exchanges(
     records: Sequence[ExchangeRecord], snapshot: Snapshot
@@ -47,10 +52,10 @@ def describe_exchanges(
 
     Rounds list their contributions, and so does the last exchange of a job without rounds.
     """
-    has_rounds = any(record.exchange.name == ROUND_NAME for record in records)
+    has_rounds = any(record.name == ROUND_NAME for record in records)
     exchanges, rounds = [], []
     for record in records:
-        is_round = record.exchange.name == ROUND_NAME
+        is_round = record.name == ROUND_NAME
         worker_seconds = [entry.seconds for entry in record.result.contributions]
         fields = {
             "name": record.exchange.name,
@@ -63,6 +68,9 @@ def describe_exchanges(
             "longest_worker_seconds": round(max(worker_seconds, default=0.0), 4),
             **record.exchange.details,
         }
+        if "read_blocks" in fields:  # a program knows blocks only by their ids
+            block_ids = snapshot.block_indices.keys() & fields["read_blocks"]
+            fields["read_blocks"] = sorted(snapshot.block_indices[key] for key in block_ids)
         if is_round or (not has_rounds and record is records[-1]):
             fields["contributions"] = [
                 _describe_coverage(accepted, snapshot) for accepted in record.result.contributions

@@ -15,6 +15,7 @@ from fewround.coordinator.driver import Driver
 from fewround.coordinator.programs import resume_program
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
+from fewround.passes.stored_results import BlockRequest
 from fewround.protocol.aggregate import NO_SUMS, pack_result
 from fewround.protocol.api import JobStatus, Progress
 from fewround.protocol.codec import encode_value
@@ -122,6 +123,7 @@ class Execution:
                 reply_shape=pack_result(exchange.request.create_result()).shape,
                 accepts_quorum=exchange.accepts_quorum,
                 block_ids=exchange.block_ids,
+                measures_speed=not isinstance(exchange.request, BlockRequest),
             )
         )
         seconds = time.perf_counter() - start_time

@@ -9,6 +9,7 @@ from fewround.errors import RefusalError
 from fewround.passes.contract import ColumnRequest, DesignRequest
 from fewround.passes.row_cache import RowCache, get_encoding_key
 from fewround.passes.sampling import Sampler, SampleRequest
+from fewround.passes.stored_results import BlockRequest, run_block_request
 from fewround.protocol.aggregate import Aggregate, DataError, pack_result
 from fewround.protocol.exchange import Request
 from fewround.protocol.rows import MERGED_ID_PREFIX, RowSource
@@ -26,7 +27,9 @@ def run_request(request: Request[Any], source: RowSource, cache: RowCache) -> Ag
     try:
         # An overflow is an outcome that each pass or its caller handles, not a fault.
         with np.errstate(all="ignore"):
-            if isinstance(request, ColumnRequest):
+            if isinstance(request, BlockRequest):
+                aggregate = run_block_request(request, source)
+            elif isinstance(request, ColumnRequest):
                 aggregate = _read_columns(request, source, cache, request.merges_blocks)
             else:
                 assert isinstance(request, DesignRequest)

@@ -1,5 +1,6 @@
 """Every computation that a worker accepts, and the protocol version derived from them."""
 
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -22,6 +23,8 @@ from fewround.passes.separation import SeparationRequest
 from fewround.passes.shape import ShapeRequest
 from fewround.passes.shared_rounds import SharedRoundsRequest
 from fewround.passes.slopes import SlopesRequest
+from fewround.passes.stored_binding import StoredBindingRequest
+from fewround.passes.stored_round import StoredRoundRequest
 from fewround.passes.summary import SummaryRequest
 from fewround.protocol.codec import create_decoder
 from fewround.protocol.messages import CoordinatorMessage, WorkerMessage
@@ -49,6 +52,8 @@ AnyRequest = (
     | SketchProductRequest
     | SketchRequest
     | SlopesRequest
+    | StoredBindingRequest
+    | StoredRoundRequest
     | SummaryRequest
     | TablesRequest
     | WindowCountsRequest
@@ -63,3 +68,15 @@ def compute_protocol_version(*types: Any) -> str:
 
 PROTOCOL_VERSION = compute_protocol_version(CoordinatorMessage, WorkerMessage, AnyRequest)
 decode_request = create_decoder(AnyRequest).decode
+
+
+class _RequestTag(msgspec.Struct):
+    type: str
+
+
+def is_block_request(encoded: msgspec.Raw) -> bool:
+    """Return whether a request is a `BlockRequest`, without decoding its fields."""
+    tags = (StoredBindingRequest.__name__, StoredRoundRequest.__name__)
+    with suppress(msgspec.DecodeError):  # its task reports that
+        return msgspec.msgpack.decode(encoded, type=_RequestTag).type in tags
+    return False

@@ -1,5 +1,6 @@
 """The program that turns a model's text into a `Design` for the pooled rows."""
 
+import dataclasses
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -120,6 +121,8 @@ def bind_operands(
     design, bases = yield from fit_bases(design, numeric, statistics, frozen, start)
     for basis in bases.values():
         statistics.numbers.update(basis.summaries)
+    if frozen and follows_data:
+        _keep_shifts(statistics, frozen)
     return BoundOperands(replace(design, factors=factors), bases, statistics, merged_levels)
 
 
@@ -225,6 +228,13 @@ def _check_offset_values(specification: ModelSpecification, roles: Roles) -> Ste
     size, error = (max(-numbers[x].minimum, numbers[x].maximum) for x in expressions)
     if error < _OFFSET_ROUNDING * size:
         raise create_repeated_exposure_refusal(roles.exposure, roles.offset)
+
+
+def _keep_shifts(statistics: ColumnStatistics, frozen: Design) -> None:
+    """Keep the expressions of powers and products, and with them their stored results."""
+    for power in (power for variable in frozen.variables for power in variable.powers):
+        if power.shift and (summary := statistics.numbers.get(power.expression)):
+            statistics.numbers[power.expression] = dataclasses.replace(summary, mean=power.shift)
 
 
 def _check_frozen_kinds(numeric: Sequence[Component], frozen: Design | None) -> None:

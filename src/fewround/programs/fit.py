@@ -41,9 +41,11 @@ from fewround.programs.start import check_start, convert_start
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Program, Steps
 from fewround.protocol.results import (
+    CrossValidation,
     FitDiagnostics,
     FitManifest,
     FitResult,
+    ShapeEstimate,
     create_manifest,
 )
 from fewround.protocol.saved_fits import SavedFit
@@ -105,11 +107,23 @@ def fit_design(
         )
     else:
         convergence = yield from run_rounds(context, estimate, options.tolerance, hessian_sampling)
+    return (yield from describe_fit(bound, convergence, pilot, options, shape_estimate, validation))
+
+
+def describe_fit(
+    bound: BoundDesign,
+    convergence: Convergence,
+    pilot: dict[str, Any],
+    options: FitOptions,
+    shape_estimate: ShapeEstimate | None = None,
+    validation: CrossValidation | None = None,
+) -> Steps[FitResult]:
+    """Run all that follows the rounds. `pilot` is the manifest's entry."""
     context, solution = convergence.context, convergence.solution
     figures = yield from assess_fit(context, solution)
     covariance = yield from compute_covariance(context, solution)
     holdout = yield from evaluate_holdout(context.design, solution.estimate)
-    if specification.folds and validation is None:
+    if context.design.specification.folds and validation is None:
         validation = yield from cross_validate(context, solution, options.tolerance)
     coefficients = solution.coefficients
     step, row_count = solution.penalized, context.summary.informative_row_count

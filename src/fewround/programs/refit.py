@@ -25,7 +25,7 @@ def refit_model(
     bound = yield from bind_design(previous.model, frozen, follows_data=True)
     start = replace(previous, design=msgspec.to_builtins(add_default_levels(design)))
     fit = yield from fit_design(bound, previous.options, start)
-    changes = yield from describe_changes(start, fit, new_blocks, max_rate_change)
+    changes = yield from describe_changes(start, fit, new_blocks, max_rate_change, None)
     entry = RefitEntry(
         job_id=previous.job_id,
         dataset=previous.dataset,

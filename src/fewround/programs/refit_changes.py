@@ -1,6 +1,7 @@
 """What a refit changed: coefficients, levels, the mean rate, and the new blocks' experience."""
 
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -21,24 +22,34 @@ from fewround.protocol.saved_fits import SavedFit
 
 SHIFT_COUNT = 10
 
+Totals = tuple[float, float]  # actual and expected
+
+
+class PreviousTotals(NamedTuple):
+    """Totals under the previous fit that a round has already returned."""
+
+    all_rows: Totals
+    new_blocks: Totals | None
+
 
 def describe_changes(
     previous: SavedFit,
     fit: FitResult,
     new_blocks: Sequence[Block] | None,
     max_rate_change: float | None,
+    known: PreviousTotals | None,
 ) -> Steps[RefitChanges]:
     """Every factor of `previous` must have a fallback, so that it scores all rows of `fit`."""
     design, (earlier, coefficients) = load_model(fit)[0], load_model(previous)
     estimate = convert_to_working(earlier, coefficients)
     request = LikelihoodRequest(replace(earlier, roles=design.roles), 0, 0, estimate)
-    totals = yield from run_exchange("rate_change", request)
+    actual, expected = known.all_rows if known else (yield from _score_rows("rate_change", request))
     rate_change = None
-    if fit.actual_over_expected and totals.expected > 0:
-        rate_change = totals.actual / fit.actual_over_expected / totals.expected - 1
+    if fit.actual_over_expected and expected > 0:
+        rate_change = actual / fit.actual_over_expected / expected - 1
     experience = None
     if new_blocks is not None:
-        experience = yield from _score_blocks(request, new_blocks)
+        experience = yield from _score_blocks(request, new_blocks, known and known.new_blocks)
     return RefitChanges(
         shifts=_list_shifts(previous, fit, design)[:SHIFT_COUNT],
         levels=list(_list_level_changes(earlier, design)),
@@ -50,16 +61,26 @@ def describe_changes(
     )
 
 
-def _score_blocks(request: LikelihoodRequest, blocks: Sequence[Block]) -> Steps[NewBlocks]:
-    totals = request.create_result()
-    if block_ids := frozenset(block.id for block in blocks):
-        totals = yield from run_exchange("new_blocks", request, block_ids=block_ids)
+def _score_rows(
+    name: str, request: LikelihoodRequest, block_ids: frozenset[str] | None = None
+) -> Steps[Totals]:
+    totals = yield from run_exchange(name, request, block_ids=block_ids)
+    return totals.actual, totals.expected
+
+
+def _score_blocks(
+    request: LikelihoodRequest, blocks: Sequence[Block], totals: Totals | None
+) -> Steps[NewBlocks]:
+    if blocks and totals is None:
+        block_ids = frozenset(block.id for block in blocks)
+        totals = yield from _score_rows("new_blocks", request, block_ids)
+    actual, expected = totals or (0.0, 0.0)
     return NewBlocks(
         block_count=len(blocks),
         row_count=sum(block.row_count for block in blocks),
-        actual=totals.actual,
-        expected=totals.expected,
-        ratio=totals.actual / totals.expected if totals.expected > 0 else None,
+        actual=actual,
+        expected=expected,
+        ratio=actual / expected if expected > 0 else None,
     )
 
 

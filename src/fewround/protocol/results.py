@@ -50,6 +50,9 @@ class ExchangeEntry(Record, kw_only=True):
     discarded: dict[str, Count] = {}
     token: str | None = None
     contributions: list[Coverage] | None = None
+    # Of a refit: the blocks, by index, of which rows were read. The others had stored results.
+    read_blocks: list[Count] | None = None
+    read_row_count: Count | None = None
     worker_seconds: float | None = None  # the sum over its contributions
     longest_worker_seconds: float | None = None
 
@@ -95,6 +98,14 @@ class Manifest(Record, kw_only=True):
     excluded_row_count: Count | None = None
 
 
+class SavedBasis(Record, kw_only=True):
+    """Where workers have stored the sums of a refit. See `model.strata`."""
+
+    common_levels: dict[str, list[Label]]  # by stratified factor
+    estimate: list[float]  # the working parameters of the core design
+    null_intercept: float
+
+
 class RefitEntry(Record, kw_only=True):
     """The fit that a refit started from."""
 
@@ -103,6 +114,7 @@ class RefitEntry(Record, kw_only=True):
     snapshot: str
     # By factor that lacks some levels of the first fit, all of them. A later refit restores them.
     approved_levels: dict[str, list[Label]] = {}
+    basis: SavedBasis | None = None
 
 
 class FitManifest(Manifest, kw_only=True):

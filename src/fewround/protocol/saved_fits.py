@@ -5,7 +5,7 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct, structs
 
 from fewround.protocol.datasets import DatasetName
-from fewround.protocol.results import FitResult, Label, Record
+from fewround.protocol.results import FitResult, Label, Record, SavedBasis
 from fewround.protocol.specification import FitOptions, ModelSpecification
 
 Identifier = Annotated[str, Meta(max_length=200)]  # of a job or a snapshot
@@ -27,6 +27,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     design: dict[str, Any]  # a `Design`, which `model.saved.load_model` validates
     coefficients: list[SavedCoefficient]
     approved_levels: dict[str, list[Label]] = {}  # see `RefitEntry`
+    basis: SavedBasis | None = None
 
 
 def extract_saved_fit(fit: FitResult) -> SavedFit:
@@ -41,4 +42,5 @@ def extract_saved_fit(fit: FitResult) -> SavedFit:
         design=fit.design,
         coefficients=[SavedCoefficient(entry.name, entry.estimate) for entry in fit.coefficients],
         approved_levels=manifest.refit.approved_levels if manifest.refit else {},
+        basis=manifest.refit.basis if manifest.refit else None,
     )

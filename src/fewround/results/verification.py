@@ -10,6 +10,7 @@ from fewround.protocol.results import Coefficient, FitResult, RecomputationResul
 from fewround.protocol.tokens import compute_estimate_digest
 from fewround.results.effects import NORMAL_QUANTILE
 from fewround.results.rating_tables import exponentiate
+from fewround.results.stored_sums import check_stored_sums
 
 DRIFT_MEASUREMENT_ERROR = 0.02  # relative: the second-order term of the dense pass's last step
 EXACT_FIT_TOLERANCE = 1e-9  # relative to the largest coefficient
@@ -27,6 +28,7 @@ def verify_result(result: FitResult, recomputation: RecomputationResult | None =
     try:
         if result.model != load_model(result)[0].specification:
             problems.append("The model is not that of the design.")
+        problems += check_stored_sums(result)
     except RefusalError as error:
         problems.append(str(error))
     for number, entry in enumerate(result.manifest.rounds, 1):

@@ -62,6 +62,7 @@ class ExchangeRequested(Struct, frozen=True, kw_only=True):
     reply_shape: tuple[int, int]  # see `Aggregate.shape`
     accepts_quorum: bool
     block_ids: frozenset[str] | None = None  # see `Exchange`
+    measures_speed: bool = True  # False if workers may answer without reading their rows
 
 
 class JobClosed(Struct, frozen=True):

@@ -95,7 +95,8 @@ class ExchangeRun:
             for worker, part in parts
             if self._registry.get_liveness(worker) is Liveness.READY
         ]
-        self._repeated_task_count = len(instructions) if self.coverage.token.exchange_index else 0
+        is_timed = self.coverage.token.exchange_index and self._request.measures_speed
+        self._repeated_task_count = len(instructions) if is_timed else 0
         row_count = sum(entry.part.row_count for entry in self.outstanding.values())
         if row_count < self._job.snapshot.row_count:
             return instructions + self._schedule_rows()

@@ -1,0 +1,114 @@
+"""Counts the rows that 365 refits read at full size, and checks each against the pooled fit.
+
+It runs the product's program, passes and store in one process on the aggregated files of
+nights/scenario.py. So it measures which blocks are read, and no time.
+"""
+
+import argparse
+import tempfile
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from nights.scenario import FORMULA, Scenario, summarize_nights
+
+from fewround.columns.construction import convert_column
+from fewround.columns.operations import select_rows
+from fewround.node import limit_library_threads
+from fewround.passes.execution import run_request
+from fewround.passes.row_cache import RowCache
+from fewround.programs.fit import fit_model
+from fewround.programs.refit import refit_model
+from fewround.protocol.datasets import Block
+from fewround.protocol.results import convert_to_document
+from fewround.protocol.rows import Batch
+from fewround.protocol.saved_fits import extract_saved_fit
+from fewround.protocol.specification import FitOptions, ModelSpecification
+from fewround.storage.block_results import BlockResults
+
+
+class Source:
+    def __init__(self, patterns, files, directory):
+        self.ranges = [(key, 0, len(file.patterns)) for key, file in files.items()]
+        self.row_count = sum(stop for _, _, stop in self.ranges)
+        self._patterns, self._files, self._directory = patterns, files, directory
+
+    def iterate_batches(self, column_names, merges_blocks):
+        for block_id, file in self._files.items():
+            year = np.full(len(file.patterns), file.year)
+            own = {"exposure": file.exposure, "claim_count": file.claims, "year": year}
+            columns = {name: convert_column(pa.chunked_array([x])) for name, x in own.items()}
+            columns |= {name: select_rows(x, file.patterns) for name, x in self._patterns.items()}
+            selected = {name: columns[name] for name in column_names if name in columns}
+            yield Batch(block_id, 0, len(year), selected, list(columns))
+
+    def check_interrupt(self):
+        pass
+
+    def select_blocks(self, block_ids):
+        return Source(self._patterns, {key: self._files[key] for key in block_ids}, self._directory)
+
+    def select_range(self, row_range):
+        return self.select_blocks(row_range[:1])
+
+    def open_results(self, key):
+        return BlockResults(self._directory, key, lambda _: True)
+
+
+def run_program(program, source):
+    """Return the result, and the ids of the blocks read, once for each pass."""
+    aggregate, exchanges = None, []
+    while True:
+        try:
+            exchanges.append(exchange := program.send(aggregate))
+        except StopIteration as stop:
+            result = stop.value
+            break
+        rows = source.select_blocks(exchange.block_ids) if exchange.block_ids else source
+        aggregate = run_request(exchange.request, rows, RowCache())
+        if aggregate.errors:
+            raise AssertionError(aggregate.errors)
+    all_ids = [block_id for block_id, _, _ in source.ranges]
+    reads = [item.details.get("read_blocks", item.block_ids or all_ids) for item in exchanges]
+    return result, [block_id for block_ids in reads for block_id in block_ids]
+
+
+def run_year(scenario, night_count, directory):
+    patterns = {x: convert_column(pa.chunked_array([y])) for x, y in scenario.columns.items()}
+    model = ModelSpecification(formula=FORMULA, exposure="exposure")
+    program, files, result = fit_model(model, FitOptions()), {}, None
+    shares, round_counts, drift_ratios = [], [], []
+    for night in range(night_count + 1):
+        known, files = files, {f"{key}.{x.version}": x for key, x in scenario.files.items()}
+        if result:
+            saved = msgspec.structs.replace(extract_saved_fit(result), dataset="claims")
+            program = refit_model(saved, [Block(key, key, 1) for key in files.keys() - known])
+        result, read_ids = run_program(program, Source(patterns, files, directory))
+        diagnostics = result.manifest.diagnostics
+        drift_ratios.append(
+            scenario.check_fit(convert_to_document(result)) / diagnostics.drift_bound
+        )
+        if night:
+            shares.append(sum(files[key].row_count for key in read_ids) / scenario.count_rows())
+            round_counts.append(diagnostics.round_count)
+            if shares[-1] >= 1:
+                print(f"Night {night}: {shares[-1]:.2f} passes", flush=True)
+        scenario.deliver_night()
+    print(summarize_nights(shares, round_counts))
+    print(f"Every night is within its bound; the largest drift is {max(drift_ratios):.2f} of it")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rows", type=float, default=40e9)
+    parser.add_argument("--nights", type=int, default=365)
+    parser.add_argument("--seed", type=int, default=0)
+    arguments = parser.parse_args()
+    limit_library_threads()
+    with tempfile.TemporaryDirectory() as directory:
+        run_year(Scenario(arguments.rows, arguments.seed, True), arguments.nights, Path(directory))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,144 @@
+"""Results of passes over single blocks, on the worker's disk. Any of them may be lost.
+
+A directory has the results of one request, and a file that of one row range. A file appears by
+renaming, so several processes may share the store. Nothing is flushed: after a power loss the
+checksum, which also covers the request and the range, turns a torn file into a miss.
+"""
+
+import functools
+import os
+import shutil
+import time
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import xxhash
+
+import fewround
+from fewround.protocol.datasets import RowRange
+
+DIRECTORY_NAME = "sums"
+
+_CAPACITY_BYTES = 2**30
+_MAXIMUM_DIRECTORY_COUNT = 64
+_MINIMUM_FREE_BYTES = 2**28  # the rest of the disk is for deliveries and other state
+_CHECKSUM_BYTES = 8
+_ABANDONED_SECONDS = 3600.0  # of a temporary file
+_TEMPORARY_SUFFIX = ".tmp"
+
+
+@functools.cache
+def compute_code_version() -> bytes:
+    """Return a digest of all code that a result may depend on."""
+    digest = xxhash.xxh3_128(f"{np.__version__} {pa.__version__}".encode())
+    for path in sorted(Path(fewround.__file__).parent.rglob("*.py")):
+        digest.update(path.read_bytes())
+    return digest.digest()
+
+
+class BlockResults:
+    """The results of the request with the encoding `key`, for one task.
+
+    `is_held` tells whether the worker still has a range in a file that is as it was hashed.
+    """
+
+    def __init__(self, root: Path, key: bytes, is_held: Callable[[RowRange], bool]) -> None:
+        self._root = root
+        self._name = xxhash.xxh3_128_hexdigest(compute_code_version() + key)
+        self._directory = root / self._name
+        self._is_held = is_held
+        self._free_bytes: int | None = None  # of the capacity, once measured
+        with suppress(OSError):
+            os.utime(self._directory)  # eviction starts with the least recently used
+
+    def has_entry(self, row_range: RowRange) -> bool:
+        return os.access(self._get_path(row_range), os.R_OK)
+
+    def prefetch_entries(self, ranges: Iterable[RowRange]) -> None:
+        """Queue all reads at once, which matters with an empty page cache."""
+        for row_range in ranges:
+            with suppress(OSError), open(self._get_path(row_range), "rb", buffering=0) as file:  # noqa: PTH123
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_WILLNEED)
+
+    def load_entry(self, row_range: RowRange) -> memoryview | None:
+        """Return None if the entry is absent or damaged, or if its rows are no longer held."""
+        try:
+            with open(self._get_path(row_range), "rb", buffering=0) as file:  # noqa: PTH123
+                stored = memoryview(file.readall())
+        except OSError:
+            return None
+        content = stored[_CHECKSUM_BYTES:]
+        is_intact = stored[:_CHECKSUM_BYTES] == self._compute_checksum(row_range, content)
+        return content if is_intact and self._is_held(row_range) else None
+
+    def save_entry(self, row_range: RowRange, content: bytes) -> bool:
+        """Return False if the store or the disk is full, or the write fails."""
+        path = self._get_path(row_range)
+        temporary = Path(f"{path}.{os.urandom(8).hex()}{_TEMPORARY_SUFFIX}")
+        try:
+            if self._free_bytes is None:
+                self._free_bytes = self._make_room()
+            self._free_bytes -= len(content)
+            if self._free_bytes < 0 or shutil.disk_usage(self._root).free < _MINIMUM_FREE_BYTES:
+                return False
+            temporary.write_bytes(self._compute_checksum(row_range, content) + content)
+            temporary.replace(path)
+        except OSError:
+            with suppress(OSError):
+                temporary.unlink()
+            return False
+        return True
+
+    def remove_unheld_entries(self) -> None:
+        """Only a process whose `is_held` knows all of the worker's files may call this."""
+        for path in self._directory.glob("*"):
+            with suppress(OSError, ValueError):
+                if path.suffix == _TEMPORARY_SUFFIX:
+                    is_obsolete = _get_age(path) > _ABANDONED_SECONDS
+                else:
+                    name, start, stop = path.name.split("-")
+                    block_id = bytes.fromhex(name).decode()
+                    is_obsolete = not self._is_held((block_id, int(start), int(stop)))
+                if is_obsolete:
+                    path.unlink()
+
+    def _get_path(self, row_range: RowRange) -> str:
+        block_id, start, stop = row_range  # a Path would cost more than reading the entry
+        return f"{self._directory}/{block_id.encode().hex()}-{start}-{stop}"
+
+    def _compute_checksum(self, row_range: RowRange, content: bytes | memoryview) -> bytes:
+        seed = xxhash.xxh3_64_intdigest(f"{self._name}{tuple(row_range)}".encode())
+        return xxhash.xxh3_64_digest(content, seed)
+
+    def _make_room(self) -> int:
+        """Leave half of the capacity to this request, and return how much of that is free."""
+        with suppress(FileExistsError):
+            self._directory.mkdir(parents=True)
+            self._evict_directories()
+        return _CAPACITY_BYTES // 2 - _measure_directory(self._directory)
+
+    def _evict_directories(self) -> None:
+        others = sorted(set(self._root.iterdir()) - {self._directory}, key=_get_age)
+        byte_count = 0
+        for count, directory in enumerate(others, 2):
+            byte_count += _measure_directory(directory)
+            if count > _MAXIMUM_DIRECTORY_COUNT or byte_count > _CAPACITY_BYTES // 2:
+                shutil.rmtree(directory, ignore_errors=True)
+
+
+def _get_age(path: Path) -> float:
+    with suppress(OSError):  # another process may have removed it
+        return abs(time.time() - path.stat().st_mtime)
+    return float("inf")
+
+
+def _measure_directory(directory: Path) -> int:
+    byte_count = 0
+    with suppress(OSError), os.scandir(directory) as entries:
+        for entry in entries:
+            with suppress(OSError):
+                byte_count += entry.stat().st_size
+    return byte_count
