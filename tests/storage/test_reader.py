@@ -1,5 +1,6 @@
 """A reader returns the hashed bytes or nothing, within bounded memory."""
 
+import asyncio
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
@@ -8,9 +9,10 @@ import numpy as np
 import pytest
 
 from fewround.columns import memory
-from fewround.storage import cache, checksums, decoder, reader, records
+from fewround.storage import cache, checksums, decoder, reader, records, reservation
 from fewround.storage import scanner as inventory
 from fewround.storage.reader import BlockUnavailableError
+from fewround.worker.runner import TaskRunner
 from tests.support.blocks import DataDirectory
 
 VALUES = np.random.default_rng(1).normal(size=120_000)
@@ -193,16 +195,17 @@ def test_pool_reuses_memory_only_after_its_last_view_is_deleted():
 def test_reservation_is_bounded_by_the_data_and_the_cache(
     tmp_path, monkeypatch, cache_mib, expected_mib
 ):
-    monkeypatch.setattr(reader, "POOL", memory.MemoryPool())
+    monkeypatch.setattr(reservation, "POOL", memory.MemoryPool())
     monkeypatch.setattr(
-        reader.psutil, "virtual_memory", lambda: SimpleNamespace(total=1, available=1)
+        reservation.psutil, "virtual_memory", lambda: SimpleNamespace(total=1, available=1)
     )
     data = DataDirectory(tmp_path, cache_mib * 2**20)
     data.write_file("a", {"x": np.zeros(10**6)}, **LAYOUT)
     data.scan_files()
     for _ in range(2):
-        data.reader.reserve_memory()
-        assert reader.POOL.mapped_bytes == expected_mib * 2**20
+        byte_count = reservation.estimate_decoded_bytes(data.scanner.list_files())
+        asyncio.run(TaskRunner(data.reader).reserve_memory(byte_count))
+        assert reservation.POOL.mapped_bytes == expected_mib * 2**20
     assert data.reader.list_cached_blocks() == set()
 
 

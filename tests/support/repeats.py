@@ -7,7 +7,7 @@ from fewround.datasets.sample_index import SampleIndex, compute_maximum_hash
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.samples import HashSettings
 from fewround.store.records import HeldBlock
-from fewround.worker.samples import sample_batch
+from fewround.worker.range_samples import sample_batch
 
 
 def find_repeated_files(kept, new, salt, has_key=False, *, dropped=(), kind="float"):

@@ -1,3 +1,4 @@
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -13,6 +14,11 @@ def create_assignment(child_count, boundaries=()):
 
 def create_ranges(names, row_count=MILLION):
     return tuple((str(name), 0, row_count) for name in names)
+
+
+def run_task(assignment, ranges):
+    assignment.balance_ranges(ranges)
+    return assignment.divide_ranges(ranges)
 
 
 def join_ranges(ranges):
@@ -50,7 +56,7 @@ def test_parts_have_every_row_once_and_become_balanced(tasks, child_count):
     assignment = create_assignment(child_count, range(0, 12 * MILLION, 122_880))
     for ranges in tasks:
         for _ in range(40):
-            parts = assignment.divide_ranges(ranges)
+            parts = run_task(assignment, ranges)
             assert join_ranges(rows for part in parts for rows in part) == sorted(ranges)
         share = max(count_rows(ranges) / child_count, 500_000)
         assert max(map(count_rows, parts)) <= 1.15 * share
@@ -70,16 +76,26 @@ def test_rows_stay_with_their_child_through_a_night_and_a_takeover():
 def test_small_imbalance_moves_rows_only_after_it_has_cost_as_much_as_decoding():
     assignment = create_assignment(4)
     first = assignment.divide_ranges(create_ranges(range(40)))
-    divisions = [assignment.divide_ranges(create_ranges(range(4, 40))) for _ in range(30)]
+    kept_names = [name for name in range(40) if name not in (0, 4, 8, 12)]
+    divisions = [run_task(assignment, create_ranges(kept_names)) for _ in range(30)]
     assert count_moved_rows(first, divisions[10]) == 0
     assert count_moved_rows(first, divisions[-1]) == 3 * MILLION
     assert set(map(count_rows, divisions[-1])) == {9 * MILLION}
 
 
+@pytest.mark.parametrize("file_row_count", [2000, 300_000, MILLION, 2**20 + 5, 10 * MILLION])
+def test_consecutive_ranges_of_a_task_occupy_every_child(file_row_count):
+    assignment = create_assignment(8, range(0, file_row_count, 2**17))
+    ranges = create_ranges(range(100 * MILLION // file_row_count), file_row_count)
+    assignment.balance_ranges(ranges)
+    step = ranges[len(ranges) // 3 :][: len(ranges) // 3]
+    assert max(map(count_rows, assignment.divide_ranges(step))) <= 1.3 * count_rows(step) / 8
+
+
 def test_large_file_is_cut_at_row_groups():
     boundaries = range(0, 50 * MILLION, 122_880)
     parts = create_assignment(8, boundaries).divide_ranges(create_ranges("a", 50 * MILLION))
-    assert all(start in boundaries for ((_, start, _),) in parts)
+    assert all(start in boundaries for part in parts for _, start, _ in part)
 
 
 def test_small_tasks_use_one_child_each_and_fill_the_caches_evenly():

@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import numpy as np
 import psutil
@@ -13,11 +14,13 @@ import pytest
 from fewround.cluster.processes import wait_until
 from fewround.programs.binding import bind_design
 from fewround.protocol.codec import encode_value
-from fewround.protocol.messages import Task, Token
+from fewround.protocol.messages import SampleRequest, Task, Token
+from fewround.protocol.samples import HASH_LIMIT, HashSettings
 from fewround.protocol.specification import ModelSpecification
-from fewround.worker import assignment, pool
+from fewround.worker import assignment, pool, service
 from fewround.worker.child import spawn_child
 from fewround.worker.engine import EngineSettings
+from fewround.worker.range_samples import RangeSampler
 from fewround.worker.runner import TaskRunner
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.stores import run_in_event_loop
@@ -98,6 +101,30 @@ async def test_cancelled_task_leaves_the_children_serving(data):
         cancelled.cancel()
         await check_answer(await engine.run_task(task), data, task)
     assert all(map(psutil.pid_exists, process_ids))
+
+
+@run_in_event_loop
+async def test_row_samples_equal_those_of_one_process(data):
+    data.write_file("large", {"x": np.arange(200_000) % 150_000}, row_group_size=40_000)
+    (engine, process_ids), ranges = create_pool(data), (*create_task(data).ranges, ("gone", 0, 5))
+    request = SampleRequest(0, DATASET, HashSettings(7, ()), HASH_LIMIT // 10, ranges, True)
+    expected = await RangeSampler(data.scanner).sample_ranges(request)
+    assert expected[3].counts.max() == 2
+    assert "No file" in expected[4]
+    os.kill(process_ids[0], signal.SIGKILL)
+    assert await engine.sample_ranges(request) == expected
+
+
+@pytest.mark.parametrize(
+    ("memory_gib", "thread_count", "expected_count"),
+    [(128, None, 32), (128, 4, 4), (128, 64, 32), (4, None, 13), (1, None, 1)],
+)
+def test_core_count_fits_the_machine(monkeypatch, memory_gib, thread_count, expected_count):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(32))
+    monkeypatch.setattr(service, "read_memory_limit", lambda: memory_gib * 2**30)
+    configuration = Mock(cache_bytes=2**30, thread_count=thread_count)
+    core_count, settings = service._divide_resources(configuration)
+    assert (core_count, settings.cache_bytes) == (expected_count, 2**30 // expected_count)
 
 
 PARENT_SCRIPT = """

@@ -109,8 +109,12 @@ class ColumnCache:
 
 def compute_default_capacity() -> int:
     """Return half of the memory that the process may use, or less if that is under 2 GiB."""
-    memory_bytes = min([psutil.virtual_memory().total, *_read_cgroup_limits()])
+    memory_bytes = read_memory_limit()
     return int(max(min(memory_bytes // 2, memory_bytes - _WORKING_MEMORY_BYTES), memory_bytes // 8))
+
+
+def read_memory_limit() -> int:
+    return int(min([psutil.virtual_memory().total, *_read_cgroup_limits()]))
 
 
 def _read_cgroup_limits() -> list[int]:

@@ -1,17 +1,14 @@
 """Batches of any row range of a block, from the column cache or from its files."""
 
 import os
-import threading
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, nullcontext, suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
-import psutil
 import pyarrow as pa
 
 from fewround.columns.construction import slice_column
-from fewround.columns.memory import HUGE_PAGE_BYTES, POOL, REGION_BYTES
 from fewround.protocol.rows import Batch, Column
 from fewround.storage.cache import ColumnCache, compute_default_capacity
 from fewround.storage.checksums import (
@@ -21,13 +18,11 @@ from fewround.storage.checksums import (
     open_regular_file,
 )
 from fewround.storage.decoder import FileDecoder, decode_small_files
+from fewround.storage.file_index import FileIndex
 from fewround.storage.partitions import check_stored_partition, create_partition_column
-from fewround.storage.records import MINIMUM_SEGMENT_ROWS, BlockFile
-from fewround.storage.scanner import Scanner, describe_content_error
+from fewround.storage.records import BlockFile
+from fewround.storage.scanner import describe_content_error
 
-_RESERVED_BYTES_PER_ROW = 40  # the columns of a typical model, however wide the table is
-# Python dominates the decoding of a small segment, so threads would only contend for the GIL.
-_SMALL_SEGMENT_LOCK = threading.Lock()
 _MAXIMUM_PREFETCH_BYTES = 2**26
 _PREFETCH_STEP_BYTES = 2**20  # Linux truncates a request to about the device's largest transfer
 
@@ -45,39 +40,17 @@ class BlockReader:
     """Thread-safe. `cache_bytes` of None selects a share of the machine's memory."""
 
     def __init__(
-        self, scanner: Scanner, cache_bytes: int | None, digests_text: bool = False
+        self, scanner: FileIndex, cache_bytes: int | None, digests_text: bool = False
     ) -> None:
         """With `digests_text`, the columns are fit only for `hash_rows`."""
         self._digests_text = digests_text
         self.cache = ColumnCache(compute_default_capacity() if cache_bytes is None else cache_bytes)
         self._scanner = scanner
         self._scanner_generation = scanner.generation
-        self._reservation_lock = threading.Lock()
 
     def list_cached_blocks(self) -> set[str]:
         self._evict_removed_blocks()
         return self.cache.list_block_ids()
-
-    def reserve_memory(self) -> None:
-        """Fault in the memory that the scanned blocks will probably need once they are decoded.
-
-        It decodes nothing and may take seconds: call it in a thread after an inventory changes.
-        """
-        estimate = sum(
-            min(2 * file.size, _RESERVED_BYTES_PER_ROW * (file.stop - file.start))
-            for file in self._scanner.list_files()
-        )
-        target = min(estimate, self.cache.capacity_bytes)
-        with self._reservation_lock:
-            while (size := min(target - POOL.mapped_bytes, REGION_BYTES)) >= 4 * HUGE_PAGE_BYTES:
-                memory = psutil.virtual_memory()
-                if memory.available < memory.total // 4:
-                    return
-                POOL.reserve_region(size)
-
-    def exceeds_cache(self, row_count: int) -> bool:
-        """Return whether each pass over this many rows will probably decode some of them again."""
-        return row_count * _RESERVED_BYTES_PER_ROW > self.cache.capacity_bytes
 
     def prefetch_rows(
         self, dataset: str, block_id: str, start: int, stop: int, column_names: Sequence[str]
@@ -217,12 +190,10 @@ class _FilePass(ExitStack):
         index = bisect_right(self._file.segment_boundaries, start)
         segment_start, segment_stop = self._file.segment_boundaries[index - 1 : index + 1]
         stop = min(stop, segment_stop)
-        is_small = segment_stop - segment_start < MINIMUM_SEGMENT_ROWS
-        with _SMALL_SEGMENT_LOCK if is_small else nullcontext():
-            columns = {
-                name: self._read_column(name, start, stop, segment_start, segment_stop)
-                for name in self._names
-            }
+        columns = {
+            name: self._read_column(name, start, stop, segment_start, segment_stop)
+            for name in self._names
+        }
         return Batch(self._file.block_id, start, stop - start, columns, self._all_names)
 
     def _read_column(

@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+from itertools import pairwise
 
 from fewround.protocol.messages import RowRange, count_rows
 
@@ -11,7 +12,8 @@ _Interval = tuple[int, int, int | None]  # start, stop and the index of the chil
 _MINIMUM_PART_ROW_COUNT = 250_000  # a child's fixed cost for a task equals that of fewer rows
 _DECODING_COST = 8  # of a row, in passes over it
 _TOLERANCE = 32  # a part may differ from an equal share by one in this many rows
-_SAVED_DIVISION_COUNT = 8
+_SAVED_DIVISION_COUNT = 64
+_STRIPE_ROW_COUNT = 1_000_000
 
 
 class RowAssignment:
@@ -32,7 +34,11 @@ class RowAssignment:
 
     def divide_ranges(self, ranges: Ranges) -> list[Ranges]:
         """Return the part of each child, which may be empty."""
-        parts = self._divisions.get(ranges) or self._create_division(ranges)
+        return self._divisions.get(ranges) or self._create_division(ranges)
+
+    def balance_ranges(self, ranges: Ranges) -> None:
+        """Assign the rows of a whole task, and charge its imbalance."""
+        parts = self.divide_ranges(ranges)
         row_counts = list(map(count_rows, parts))
         share = self._compute_share(sum(row_counts))
         if (excess := max(row_counts) - share) > 2 * (share // _TOLERANCE) + 1:
@@ -44,8 +50,7 @@ class RowAssignment:
                 self._excess_row_count = 0
                 for part in parts:
                     self._release_rows(part, share)
-                parts = self._create_division(ranges)
-        return parts
+                self._create_division(ranges)
 
     def retain_blocks(self, block_ids: Set[str]) -> None:
         for block_id in self._intervals.keys() - block_ids:
@@ -84,7 +89,10 @@ class RowAssignment:
         total = remaining + sum(row_counts[child] for child in children)
         while row_counts[children[-1]] * len(children) >= total:
             total -= row_counts[children.pop()]
-        pending, slack, capacity = ranges[::-1], share // _TOLERANCE, 0
+        slack, capacity = share // _TOLERANCE, 0
+        limit = total // len(children) + slack
+        pending = self._assign_stripes(ranges, row_counts, children, limit)[::-1]
+        children.sort(key=row_counts.__getitem__, reverse=True)  # the last one takes the rest
         for child in children:
             capacity += -(-total // len(children)) - row_counts[child]
             while pending and (capacity > slack or child == children[-1]):
@@ -95,6 +103,34 @@ class RowAssignment:
                     stop = cut
                 self._set_child((block_id, start, stop), child)
                 capacity -= stop - start
+
+    def _assign_stripes(
+        self, ranges: list[RowRange], row_counts: list[int], children: list[int], limit: int
+    ) -> list[RowRange]:
+        """Alternate between `children`, so that each step of a task also occupies them all.
+
+        Return the rows that would take a child beyond `limit`.
+        """
+        remainder, child, run_row_count = [], children[0], 0
+        for rows in ranges:
+            for block_id, start, stop in self._cut_stripes(rows):
+                if run_row_count >= _MINIMUM_PART_ROW_COUNT:  # small files are read together
+                    child, run_row_count = min(children, key=row_counts.__getitem__), 0
+                run_row_count += stop - start
+                if row_counts[child] + stop - start > limit:
+                    remainder.append((block_id, start, stop))
+                else:
+                    row_counts[child] += stop - start
+                    self._set_child((block_id, start, stop), child)
+        return remainder
+
+    def _cut_stripes(self, rows: RowRange) -> Iterator[RowRange]:
+        """Each stripe of a block reads its footer again, so a child gets about one."""
+        block_id, start, stop = rows
+        size = max((stop - start) // self._child_count, _STRIPE_ROW_COUNT)
+        while 2 * (stop - start) > 3 * size:
+            yield block_id, start, (start := self._find_cut(block_id, start + size, size // 3))
+        yield block_id, start, stop
 
     def _find_cut(self, block_id: str, row: int, slack: int) -> int:
         boundaries = self._list_boundaries(block_id)
@@ -127,6 +163,23 @@ class RowAssignment:
         if new:
             self._intervals[block_id] = new
         self._divisions.clear()
+
+
+def group_segments(
+    ranges: Ranges, group_count: int, list_boundaries: Callable[[str], Sequence[int]]
+) -> list[dict[int, RowRange]]:
+    """Cut `ranges` only at boundaries, into about `group_count` groups, by index in `ranges`."""
+    size = capacity = count_rows(ranges) // group_count + 1
+    groups: list[dict[int, RowRange]] = [{}]
+    for index, (block_id, start, stop) in enumerate(ranges):
+        cuts = [row for row in list_boundaries(block_id) if start < row < stop]
+        for low, high in pairwise((start, *cuts, stop)):
+            if capacity <= 0:
+                groups.append({})
+                capacity = size
+            groups[-1][index] = (block_id, groups[-1].get(index, (block_id, low))[1], high)
+            capacity -= high - low
+    return groups
 
 
 def _clip_intervals(intervals: Iterable[_Interval], start: int, stop: int) -> Iterator[_Interval]:

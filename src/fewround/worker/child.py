@@ -13,7 +13,7 @@ import sys
 import traceback
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any, NoReturn, cast
+from typing import Any, NoReturn
 
 from fewround.node import configure_allocator, run_node
 from fewround.passes.registry import PROTOCOL_VERSION
@@ -22,6 +22,7 @@ from fewround.storage.records import BlockFile
 from fewround.worker.channel import Channel
 from fewround.worker.engine import EngineSettings
 from fewround.worker.precompilation import compile_kernels
+from fewround.worker.range_samples import RangeSampler
 from fewround.worker.runner import TaskRunner
 
 ChildProcess = tuple[int, socket.socket]  # the process id, and the parent's end of the channel
@@ -65,8 +66,9 @@ class _ParentFiles:
 
 class _ChildRunner(TaskRunner):
     def __init__(self, files: _ParentFiles, settings: EngineSettings) -> None:
-        super().__init__(BlockReader(cast(Any, files), settings.cache_bytes))
+        super().__init__(BlockReader(files, settings.cache_bytes))
         self.update_files = files.update_files
+        self.sample_ranges = RangeSampler(files).sample_ranges
 
     def answer_ping(self) -> None:
         pass

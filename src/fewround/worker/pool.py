@@ -14,9 +14,10 @@ import structlog
 from msgspec.structs import replace
 
 from fewround.protocol.aggregate import merge_aggregates
-from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure
+from fewround.protocol.messages import Contribution, RowRange, SampleRequest, Task, TaskFailure
+from fewround.protocol.samples import RowSample, merge_samples
 from fewround.storage.scanner import Scanner
-from fewround.worker.assignment import RowAssignment
+from fewround.worker.assignment import RowAssignment, group_segments
 from fewround.worker.channel import Channel, ChannelClosedError
 from fewround.worker.child import ChildProcess, FilesByBlock, spawn_child
 from fewround.worker.engine import EngineSettings
@@ -27,6 +28,7 @@ _MISSED_PING_COUNT = 10
 _MISSED_FIRST_PING_COUNT = 120  # a new interpreter may have to compile the kernels
 _ATTEMPT_COUNT = 3  # a task that kills every child must fail in the end
 _LISTING_TIMEOUT_SECONDS = 0.5
+_SAMPLE_GROUPS_PER_CHILD = 8
 
 logger = structlog.get_logger()
 
@@ -101,8 +103,11 @@ class EnginePool:
         self._assignments: dict[str, RowAssignment] = {}  # by dataset
         self._generation = scanner.generation
 
+    def balance_task(self, task: Task) -> None:
+        self._get_assignment(task.dataset).balance_ranges(task.ranges)
+
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
-        parts = self._divide_ranges(task.dataset, task.ranges)
+        parts = self._get_assignment(task.dataset).divide_ranges(task.ranges)
         task = replace(task, packed_ranges=None)
         calls = [
             asyncio.create_task(self._run_part(index, replace(task, ranges=part)))
@@ -146,6 +151,32 @@ class EnginePool:
         calls = (child.channel.call_method("reserve_memory", share) for child in self._children)
         await asyncio.gather(*calls, return_exceptions=True)
 
+    async def sample_ranges(self, request: SampleRequest) -> list[RowSample | str] | str:
+        """Nothing is cached, so each child takes the next group of rows when it is free."""
+        list_boundaries = partial(self._list_boundaries, request.dataset)
+        group_count = _SAMPLE_GROUPS_PER_CHILD * len(self._children)
+        groups = iter(group_segments(request.ranges, group_count, list_boundaries))
+        results: list[list[RowSample | str]] = [[] for _ in request.ranges]
+        problems: list[str] = []
+
+        async def sample_groups(index: int) -> None:
+            while not problems and (group := next(groups, None)):
+                part = replace(request, ranges=tuple(group.values()))
+                try:
+                    reply = await self._call_child(
+                        index, part.dataset, part.ranges, "sample_ranges", part
+                    )
+                except ChannelClosedError as error:
+                    reply = f"{str(error).capitalize()}."
+                if isinstance(reply, str):
+                    problems.append(reply)
+                else:
+                    for range_index, result in zip(group, reply, strict=True):
+                        results[range_index].append(result)
+
+        await asyncio.gather(*map(sample_groups, range(len(self._children))))
+        return problems[0] if problems else list(map(_merge_results, results))
+
     async def _run_part(self, index: int, task: Task) -> Contribution | TaskFailure:
         try:
             reply: Contribution | TaskFailure = await self._call_child(
@@ -158,7 +189,7 @@ class EnginePool:
     async def _call_child(
         self, index: int, dataset: str, ranges: Sequence[RowRange], name: str, *arguments: Any
     ) -> Any:
-        """Call a method of `TaskRunner` that reads `ranges`, in a new process if the child ends."""
+        """Call a method that reads `ranges`, in a new process if the child ends."""
         for _ in range(_ATTEMPT_COUNT):
             with suppress(ChannelClosedError, OSError):
                 if self._children[index].channel.service.done():
@@ -170,14 +201,12 @@ class EnginePool:
             f"a child process ended {_ATTEMPT_COUNT} times; check the worker's memory and its log"
         )
 
-    def _divide_ranges(
-        self, dataset: str, ranges: tuple[RowRange, ...]
-    ) -> list[tuple[RowRange, ...]]:
+    def _get_assignment(self, dataset: str) -> RowAssignment:
         self._forget_removed_blocks()
         if dataset not in self._assignments:
             list_boundaries = partial(self._list_boundaries, dataset)
             self._assignments[dataset] = RowAssignment(len(self._children), list_boundaries)
-        return self._assignments[dataset].divide_ranges(ranges)
+        return self._assignments[dataset]
 
     def _list_boundaries(self, dataset: str, block_id: str) -> Sequence[int]:
         files = self._scanner.find_files(dataset, block_id)
@@ -191,3 +220,8 @@ class EnginePool:
                 assignment.retain_blocks(block_ids)
             for child in self._children:
                 child.refresh_files()
+
+
+def _merge_results(results: list[RowSample | str]) -> RowSample | str:
+    samples = [result for result in results if isinstance(result, RowSample)]
+    return next((r for r in results if isinstance(r, str)), None) or merge_samples(samples)

@@ -16,7 +16,7 @@ from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.node import configure_allocator, run_node, sleep_before_retry
 from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.messages import CONNECT_PATH, MAXIMUM_RECONNECT_SECONDS, PING_SECONDS
-from fewround.storage.cache import compute_default_capacity
+from fewround.storage.cache import compute_default_capacity, read_memory_limit
 from fewround.storage.reader import BlockReader
 from fewround.storage.scanner import Scanner
 from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
@@ -26,6 +26,7 @@ from fewround.worker.engine import Engine, EngineSettings
 from fewround.worker.inventories import InventoryService
 from fewround.worker.pool import EnginePool
 from fewround.worker.precompilation import compile_kernels
+from fewround.worker.range_samples import RangeSampler
 from fewround.worker.runner import TaskRunner
 from fewround.worker.samples import SampleService
 from fewround.worker.session import Session, Worker
@@ -33,6 +34,9 @@ from fewround.worker.tasks import TaskService
 from fewround.worker.warm_up import WARM_UP_FILE_NAME, WarmUp
 
 _MINIMUM_RECONNECT_SECONDS = 0.05
+# Beside the cache. A worker uses fewer cores if its memory has no room for their processes.
+_PARENT_BYTES = 512 * 2**20
+_CHILD_BYTES = 192 * 2**20
 _RESERVATION_TIMEOUT_SECONDS = 1.0  # the rest of the memory is reserved while the worker serves
 # Attempts during a partition end quickly, so that the next one follows soon after it heals.
 _TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=5)
@@ -57,11 +61,12 @@ def run_worker(configuration: WorkerConfiguration) -> None:
 
 def _divide_resources(configuration: WorkerConfiguration) -> tuple[int, EngineSettings]:
     """Return the number of cores to use, and the settings for each."""
-    available_count = len(os.sched_getaffinity(0))
-    core_count = min(configuration.thread_count or available_count, available_count)
     cache_bytes = configuration.cache_bytes
     if cache_bytes is None:
         cache_bytes = compute_default_capacity()
+    affordable_count = (read_memory_limit() - cache_bytes - _PARENT_BYTES) // _CHILD_BYTES
+    available_count = max(min(len(os.sched_getaffinity(0)), affordable_count), 1)
+    core_count = min(configuration.thread_count or available_count, available_count)
     directories = configuration.data_directory, configuration.state_directory
     return core_count, EngineSettings(configuration.name, *directories, cache_bytes // core_count)
 
@@ -72,24 +77,19 @@ async def _serve(
     settings: EngineSettings,
     children: list[ChildProcess],
 ) -> None:
-    engine: Engine = (
-        EnginePool(scanner, settings, children)
-        if children
-        else TaskRunner(BlockReader(scanner, settings.cache_bytes))
-    )
+    core_count = len(children) or 1
+    logger.info("started", core_count=core_count, core_cache_bytes=settings.cache_bytes)
+    pool = EnginePool(scanner, settings, children) if children else None
+    engine: Engine = pool or TaskRunner(BlockReader(scanner, settings.cache_bytes))
     inventories = InventoryService(scanner, engine)
     await inventories.reserve_memory(_RESERVATION_TIMEOUT_SECONDS)
-    samples = SampleService(scanner, Path(configuration.state_directory), len(children) or 1)
+    samples = SampleService(scanner, Path(settings.state_directory), pool or RangeSampler(scanner))
     revision_file = RevisionFile(Path(configuration.state_directory, REVISION_FILE_NAME))
-    core_count, warm_up_path = (
-        len(children) or 1,
-        Path(configuration.state_directory, WARM_UP_FILE_NAME),
-    )
+    warm_up_path = Path(configuration.state_directory, WARM_UP_FILE_NAME)
     warm_up = WarmUp(engine, scanner, warm_up_path, core_count * settings.cache_bytes)
     warm_up.resume()
-    worker = Worker(
-        inventories, engine, revision_file, samples, TaskService(engine, core_count, warm_up)
-    )
+    tasks = TaskService(engine, core_count, warm_up, pool.balance_task if pool else lambda _: None)
+    worker = Worker(inventories, engine, revision_file, samples, tasks)
     uses_tls = any(url.startswith("https:") for url in configuration.coordinators)
     context = create_client_context(configuration.ca_file) if uses_tls else True
     query = {

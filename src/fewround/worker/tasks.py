@@ -7,7 +7,7 @@ result covers exactly its ranges, and a range that is in no step yet can be rele
 import asyncio
 import time
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 import msgspec
@@ -67,7 +67,15 @@ class _RunningTask:
 
 
 class TaskService:
-    def __init__(self, engine: Engine, core_count: int, warm_up: WarmUp) -> None:
+    def __init__(
+        self,
+        engine: Engine,
+        core_count: int,
+        warm_up: WarmUp,
+        on_task: Callable[[Task], None] = lambda _: None,
+    ) -> None:
+        """`on_task` sees each task before its steps, which a pool could not balance one by one."""
+        self._on_task = on_task
         self._engine = engine
         self._warm_up = warm_up
         self._minimum_step_rows = core_count * _MINIMUM_STEP_ROWS_PER_CORE
@@ -78,6 +86,7 @@ class TaskService:
         request_type = _decode_header(task.request).type
         key, running = (task.token, task.index), _RunningTask(task, deque())
         is_long = count_rows(task.ranges) >= _MINIMUM_STEP_COUNT * self._minimum_step_rows
+        self._on_task(task)
         self._account_time()
         self._running[key], is_whole = running, False
         try:
