@@ -140,9 +140,7 @@ def main():
     arguments.worker_counts = arguments.worker_counts or [1, arguments.cores]
     with prepare_machine(arguments) as directory:
         source, truth = generate_data(directory, rows=arguments.rows, workers=arguments.cores)
-        print(
-            f"{arguments.rows:,} rows; median (worst) seconds, {arguments.worker_counts} workers"
-        )
+        print(f"{arguments.rows:,} rows, {arguments.worker_counts} workers; median (worst) seconds")
         for layout in arguments.layouts:
             output = source.with_name(f"{source.name}-{layout}")
             if not output.exists():
