@@ -125,10 +125,15 @@ def test_score_round_approaches_the_estimate_with_or_without_the_sample(family):
         errors = np.linalg.solve(root, problem.transform @ estimate - expected.estimates)
         return np.sqrt(np.mean(errors**2))
 
-    sampled_share = measure_remaining_share()
-    for source in sources:
-        source.cache = RowCache()
-    assert measure_remaining_share() == sampled_share < 0.5
+    cached_share, shares = measure_remaining_share(), []
+    for _ in range(5):  # the error of one sample has a long tail
+        for source in sources:
+            source.cache = RowCache()
+        shares.append(measure_remaining_share())
+        for source in sources:
+            source.block_id += "'"
+    assert shares[0] == cached_share
+    assert np.mean(shares) < 0.35
 
 
 def test_rounds_recover_from_a_score_round_that_overflows():

@@ -1,14 +1,13 @@
 """The row loop of every pass."""
 
-from contextlib import ExitStack
 from typing import Any
 
 import numpy as np
 
 from fewround.errors import RefusalError
 from fewround.passes.contract import ColumnRequest, DesignRequest
-from fewround.passes.row_cache import RowCache, get_encoding_key
-from fewround.passes.sampling import Sampler, SampleRequest
+from fewround.passes.row_cache import RowCache
+from fewround.passes.sampling import SampleRequest
 from fewround.passes.stored_results import BlockRequest, run_block_request
 from fewround.protocol.aggregate import Aggregate, DataError, pack_result
 from fewround.protocol.exchange import Request
@@ -62,27 +61,17 @@ def _read_columns(
 def _read_encoded_rows(
     request: DesignRequest[Any], source: RowSource, cache: RowCache
 ) -> Aggregate:
-    result, sampler = request.create_result(), None
-    sampled = request if isinstance(request, SampleRequest) else None
-    key = sampled and (get_encoding_key(request.design), sampled.sampling)
-    if key != cache.sample_key:  # a pass without a sample ends the need for the last one
-        cache.sample_key = cache.sample = None
-    sample = cache.sample
-    if sampled and sample is None:
-        sampler = Sampler(request.design, sampled.sampling, source.row_count)
-    with ExitStack() as stack:
-        add_batch = None
-        if not sampled or sampled.reads_all_rows:
-            add_batch = stack.enter_context(request.accumulate(result, source.row_count))
-        if add_batch or sampler:
-            for seed, batch in cache.iterate_encoded_batches(source, request.design):
-                if add_batch:
-                    add_batch(batch)
-                if sampler:
-                    sampler.add_batch(batch, seed)
-    if sampler:
-        sample = sampler.create_sample()
-        cache.sample_key, cache.sample = key, sample
-    if sampled and sample:
-        sampled.add_sample(result, sample, source.check_interrupt)
+    result, design = request.create_result(), request.design
+    if not isinstance(request, SampleRequest):
+        cache.discard_sample()  # a pass without a sample ends the need for the last one
+        with request.accumulate(result, source.row_count) as add_batch:
+            for _, batch in cache.iterate_encoded_batches(source, design):
+                add_batch(batch)
+        return pack_result(result)
+    if request.reads_all_rows:
+        with request.accumulate_seeded(result, source.row_count) as add_seeded_batch:
+            sample = cache.load_sample(source, design, request.sampling, add_seeded_batch)
+    else:
+        sample = cache.load_sample(source, design, request.sampling)
+    request.add_sample(result, sample, source.check_interrupt)
     return pack_result(result)

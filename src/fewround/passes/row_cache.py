@@ -2,7 +2,8 @@
 
 import threading
 import weakref
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from typing import ClassVar
 
@@ -12,14 +13,15 @@ from fewround.errors import RefusalError
 from fewround.model.deferred_columns import list_stored_columns
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.encoding import Encoder
-from fewround.passes.sampling import Sample
+from fewround.passes.sampling import Sample, Sampler, Sampling
+from fewround.passes.shared_cache import CacheMissError, SharedCache, compute_key
 from fewround.protocol.rows import Batch, ConditionMasks, RowSource
 
 _MAXIMUM_ENCODED_BYTES = 128 * 2**20  # for the process
 _SMALL_BATCH_ROW_COUNT = 2**14  # fixed costs exceed the kernel's time for fewer rows
 _COLUMN_OVERHEAD_BYTES = 400
 
-SeededBatch = tuple[int, EncodedBatch]  # the seed is a hash of the block and the first row
+SeededBatch = tuple[int, EncodedBatch]  # the seed is a hash of the block and the row range
 
 
 def get_encoding_key(design: Design) -> Hashable:
@@ -28,7 +30,10 @@ def get_encoding_key(design: Design) -> Hashable:
 
 
 class RowCache:
-    def __init__(self) -> None:
+    """`shared` requires that a batch's `block_id` identifies its content in every source."""
+
+    def __init__(self, shared: SharedCache | None = None) -> None:
+        self._shared = shared
         self.sample_key: Hashable = None
         self.sample: Sample | None = None
         self._masks: dict[tuple[str, int, int], ConditionMasks] = {}
@@ -60,13 +65,65 @@ class RowCache:
                 raise RefusalError(errors[0].code, errors[0].problem, [errors[0].column])
             if not encoded.row_count:
                 continue
-            item = xxhash.xxh3_64_intdigest(batch.block_id.encode(), batch.start), encoded
+            item = _compute_seed(batch), encoded
             is_costly = design.roles.where or batch.row_count < _SMALL_BATCH_ROW_COUNT
             if not (retained and is_costly and retained.add_batch(item)):
                 retained = None
             yield item
         if retained:
             self._encoded_rows[key] = retained
+
+    def load_sample(
+        self,
+        source: RowSource,
+        design: Design,
+        sampling: Sampling,
+        add_batch: Callable[[EncodedBatch, int], None] | None = None,
+    ) -> Sample:
+        """`add_batch` receives every batch and its seed. A missing sample is drawn meanwhile."""
+        key = get_encoding_key(design), sampling
+        if self.sample is None or key != self.sample_key:
+            self.discard_sample()
+            self.sample = self._draw_sample(source, design, sampling, add_batch)
+            self.sample_key = key
+        elif add_batch:
+            for seed, batch in self.iterate_encoded_batches(source, design):
+                add_batch(batch, seed)
+        return self.sample
+
+    def discard_sample(self) -> None:
+        self.sample_key = self.sample = None
+
+    def _draw_sample(
+        self,
+        source: RowSource,
+        design: Design,
+        sampling: Sampling,
+        add_batch: Callable[[EncodedBatch, int], None] | None,
+    ) -> Sample:
+        """Without `add_batch`, no column is read if the shared cache has all of the sample."""
+        shared, key = self._shared, None
+        if shared is not None and add_batch is None:
+            seeds = tuple(map(_compute_seed, source.iterate_batches([], True)))
+            key = compute_key(design.roles, repr(seeds))
+            with suppress(CacheMissError):
+                if (selected_seeds := shared.get_value(key)) is not None:
+                    sampler = Sampler(design, sampling, source.row_count, shared)
+                    for seed in selected_seeds:
+                        sampler.add_batch(None, seed)
+                    return sampler.create_sample()
+        sampler = Sampler(design, sampling, source.row_count, shared)
+        for seed, batch in self.iterate_encoded_batches(source, design):
+            if add_batch:
+                add_batch(batch, seed)
+            sampler.add_batch(batch, seed)
+        if shared is not None and key is not None:
+            shared.put_value(key, tuple(sampler.seeds))
+        return sampler.create_sample()
+
+
+def _compute_seed(batch: Batch) -> int:
+    return xxhash.xxh3_128_intdigest(f"{batch.block_id} {batch.start} {batch.row_count}".encode())
 
 
 class _EncodedRows:

@@ -4,21 +4,25 @@ The sample only selects the starting point of the rounds, so it never affects th
 """
 
 import math
-from collections.abc import Callable
-from dataclasses import dataclass, replace
-from typing import ClassVar
+from collections.abc import Callable, Hashable
+from contextlib import AbstractContextManager
+from dataclasses import dataclass, field, replace
+from typing import Any, ClassVar, NamedTuple
 
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from fewround.columns.operations import RowIndices, get_values, mark_other_rows
-from fewround.columns.row_loops import find_true_indices, gather_entries
-from fewround.kernels.selection import concatenate_batches, select_rows
+from fewround.columns.operations import get_values
+from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.families import Family, get_family
+from fewround.passes import rare_levels
 from fewround.passes.contract import DesignRequest
-from fewround.passes.rare_levels import RareRowFinder
+from fewround.passes.drawn_rows import AddedRows, DrawnRows, add_whole_rows, count_claims, draw_rows
+from fewround.passes.encoded_rows import count_informative_rows, sum_informative_weights
+from fewround.passes.sampled_inputs import SampledInputs
+from fewround.passes.shared_cache import BatchValues, SharedCache, compute_key
 from fewround.protocol.aggregate import FloatArray, Result
 from fewround.protocol.rows import Column
 
@@ -37,31 +41,43 @@ class Sampling(Struct, frozen=True, kw_only=True):
     leaf_count: int  # rows are assigned at random to this many sub-blocks
 
 
-@dataclass(frozen=True, slots=True)
-class _Stratum:
-    indices: RowIndices  # of the sampled rows in their batch
-    interval: int
+class RowTotals(NamedTuple):
+    """Exact sums over all selected rows. See `programs.summary.Summary`."""
+
+    row_count: int = 0
+    informative_row_count: int = 0
+    weight_total: float = 0.0
+    saturated_log_likelihood: float = 0.0
 
 
 @dataclass(frozen=True, slots=True)
 class Subsample:
     """The sampled rows of the smallest sub-block."""
 
-    batch: EncodedBatch  # in a `Sample`, its weights are already multiplied by `intervals`
+    batch: EncodedBatch  # its weights are already multiplied by `intervals`
     intervals: FloatArray  # the number of rows that each sampled row stands for
+    segments: NDArray[np.uint8] | None = None  # see `drawn_rows.list_segment_ranges`
 
 
 @dataclass(frozen=True, slots=True)
 class Sample:
     leaves: list[Subsample | None]  # None for a leaf without rows
+    totals: RowTotals = field(default_factory=RowTotals)
+    minimum_interval: int = 1  # of the densest sample that would fit in memory
 
 
 class SampleRequest(DesignRequest[Result], frozen=True):
     """A pass with a final step on a sample of its rows, which is drawn once for a job."""
 
     sampling: Sampling
-    # False skips `accumulate`, so that no row is read if the sample is cached.
-    reads_all_rows: ClassVar[bool] = True
+    # False skips `accumulate_seeded`, so that no row is read if the sample is cached.
+    reads_all_rows: ClassVar[bool] = False
+
+    def accumulate_seeded(
+        self, result: Result, row_count: int
+    ) -> AbstractContextManager[Callable[[EncodedBatch, int], None]]:
+        """As `accumulate`, but the function also takes the seed of the batch's sample."""
+        raise NotImplementedError
 
     def add_sample(
         self, result: Result, sample: Sample, check_interrupt: Callable[[], None]
@@ -77,102 +93,123 @@ def compute_minimum_interval(design: Design, sampling: Sampling, row_count: int)
     return max(math.ceil(row_count * row_bytes / MAXIMUM_SAMPLE_BYTES), 1)
 
 
-class Sampler:
-    """Draws the sample of a task that has `row_count` rows before `where` selects any."""
+def compute_totals_key(design: Design) -> bytes:
+    """Return a value that is equal for designs whose `RowTotals` are."""
+    family = get_family(design.specification)
+    has_alpha = design.specification.alpha is not None
+    return compute_key(
+        design.roles, family.name, family.parameter, family.has_dispersion_parameter, has_alpha
+    )
 
-    def __init__(self, design: Design, sampling: Sampling, row_count: int) -> None:
-        minimum_interval = compute_minimum_interval(design, sampling, row_count)
+
+class Sampler:
+    """Draws the sample of a task that has `row_count` rows before `where` selects any.
+
+    Each batch's drawn rows, and each input's values in them, are separate entries of `cache`.
+    """
+
+    def __init__(
+        self, design: Design, sampling: Sampling, row_count: int, cache: SharedCache | None = None
+    ) -> None:
+        self.minimum_interval = compute_minimum_interval(design, sampling, row_count)
         interval = min(sampling.interval, row_count // sampling.minimum_row_count)
-        self.interval = max(interval, minimum_interval)
+        self.interval = max(interval, self.minimum_interval)
         # The share of a batch, and the count in the task, up to which all claims are kept.
         self.claim_share = min(
-            _POOLED_CLAIM_COUNT / sampling.pooled_row_count, _CLAIM_SHARE, 1 / minimum_interval
+            _POOLED_CLAIM_COUNT / sampling.pooled_row_count, _CLAIM_SHARE, 1 / self.minimum_interval
         )
         self.claim_allowance = _CLAIM_QUOTA * row_count // self.interval
+        self.seeds: list[int] = []  # of the batches so far
+        self._design = design
         self._family = get_family(design.specification)
-        self._parts: list[list[Subsample]] = [[] for _ in range(sampling.leaf_count)]
-        self._finder = RareRowFinder(design, self.interval)
+        self._cache = cache or SharedCache(0)
+        self._inputs = SampledInputs(design)
+        self._totals_key = compute_totals_key(design)
+        self._leaf_count = sampling.leaf_count
+        self._totals: list[RowTotals] = []
+        self._leaf_starts: list[tuple[int, ...]] = []  # of each part
+        # For each input, then for the intervals and for the segments, the array of each part.
+        self._parts: list[list[NDArray[Any]]] = [[] for _ in range(len(self._inputs.gathers) + 2)]
 
-    def add_batch(self, batch: EncodedBatch, seed: int) -> None:
-        """`seed` must differ between batches, or periodic rows would all be sampled alike."""
-        generator, interval = np.random.default_rng(seed), self.interval
-        allowance = max(self.claim_allowance, int(self.claim_share * batch.row_count))
-        is_claim = (
-            np.zeros(batch.row_count, bool) if interval == 1 else _mark_claims(self._family, batch)
-        )
-        rare_rows = self._finder.find_rows(batch)
-        strata = _draw_strata(is_claim, rare_rows, interval, allowance, generator)
-        self.claim_allowance -= len(strata[-1].indices)
-        _divide_strata(batch, strata, self._parts, generator)
+    def add_batch(self, batch: EncodedBatch | None, seed: int) -> None:
+        """`seed` identifies the batch's rows. Without `batch`, `CacheMissError` can be raised."""
+        values = BatchValues(self._cache, seed, batch)
+        has_alpha = self._design.specification.alpha is not None
+        totals = values.load_value(self._totals_key, _compute_totals, self._family, has_alpha)
+        claim_key = self._inputs.response_key, self._family.name
+        claim_interval = self._choose_claim_interval(values, claim_key, totals.row_count)
+        options = self.interval, claim_interval, self._leaf_count
+        key = claim_key, options
+        drawn = values.load_value(key, draw_rows, self._family, *options, seed)
+        if rare := self._find_rare_rows(values, key, drawn, totals.row_count):
+            rare_key, added = rare
+            drawn = drawn._replace(intervals=drawn.intervals.copy())
+            drawn.intervals[added.positions] = 1
+            self._add_part(values, rare_key, added.rows)
+        self._add_part(values, key, drawn)
+        self._totals.append(totals)
+        self.seeds.append(seed)
 
     def create_sample(self) -> Sample:
-        return Sample(list(map(_join_parts, self._parts)))
+        leaves: list[list[NDArray[Any]]] = [[] for _ in range(self._leaf_count)]
+        for parts in self._parts if self._leaf_starts else ():
+            pairs = list(zip(parts, self._leaf_starts, strict=True))
+            parts.clear()  # so that only one input is in memory twice
+            for index, arrays in enumerate(leaves):
+                arrays.append(np.concatenate([x[at[index] : at[index + 1]] for x, at in pairs]))
+        totals = RowTotals(*map(sum, zip(*self._totals, strict=True)))
+        return Sample(list(map(self._create_leaf, leaves)), totals, self.minimum_interval)
+
+    def _choose_claim_interval(self, values: BatchValues, key: Hashable, row_count: int) -> int:
+        if self.interval == 1:
+            return 1
+        claim_count, interval = values.load_value(key, count_claims, self._family), 1
+        if claim_count > max(self.claim_allowance, int(self.claim_share * row_count)):
+            interval = math.ceil(claim_count * self.interval / row_count)
+        self.claim_allowance -= claim_count // interval
+        return interval
+
+    def _find_rare_rows(
+        self, values: BatchValues, key: Hashable, drawn: DrawnRows, row_count: int
+    ) -> tuple[Hashable, AddedRows] | None:
+        interval, rows_by_factor = self.interval, {}
+        if interval < rare_levels.MINIMUM_INTERVAL:
+            return None
+        for index, factor_key in enumerate(self._inputs.factor_keys):
+            level_count = len(self._design.factors[index].levels)
+            rows_by_factor[factor_key] = values.load_value(
+                (factor_key, interval), rare_levels.find_rare_rows, index, level_count, interval
+            )
+        if not (
+            factor_keys := rare_levels.choose_rare_factors(rows_by_factor, row_count, interval)
+        ):
+            return None
+        key, row_sets = (key, factor_keys), [rows_by_factor[item] for item in factor_keys]
+        return key, values.load_value(key, add_whole_rows, drawn, row_sets, values.seed)
+
+    def _add_part(self, values: BatchValues, key: Hashable, rows: DrawnRows) -> None:
+        if not len(rows.indices):
+            return
+        arrays = [
+            values.load_value((key, input_key), gather, rows.indices)
+            for input_key, gather in self._inputs.gathers
+        ]
+        for parts, array in zip(self._parts, [*arrays, rows.intervals, rows.segments], strict=True):
+            parts.append(array)
+        self._leaf_starts.append(rows.leaf_starts)
+
+    def _create_leaf(self, arrays: list[NDArray[Any]]) -> Subsample | None:
+        if not arrays or not len(arrays[0]):
+            return None
+        batch, intervals = self._inputs.create_batch(arrays[:-2]), arrays[-2].astype(np.float64)
+        weights = intervals * get_values(batch.weights) if batch.weights else intervals
+        return Subsample(replace(batch, weights=Column("float", weights)), intervals, arrays[-1])
 
 
-def _draw_indices(count: int, interval: int, generator: np.random.Generator) -> RowIndices:
-    """Draw one index from each run of `interval`; a fixed stride could follow a period."""
-    indices = np.arange(0, count, interval, dtype=np.uint32)
-    indices += generator.integers(interval, size=len(indices), dtype=np.uint32)
-    return indices if indices[-1] < count else indices[:-1]
-
-
-def _mark_claims(family: Family, batch: EncodedBatch) -> NDArray[np.bool_]:
-    """Where most binomial responses are not 0, the rows below 1 take the role of the claims."""
-    if family.lower_boundary is None:
-        return np.zeros(batch.row_count, np.bool_)
-    is_claim = mark_other_rows(batch.response, 0)
-    if family.upper_boundary is not None and 2 * np.count_nonzero(is_claim) > batch.row_count:
-        return mark_other_rows(batch.response, family.upper_boundary)
-    return is_claim
-
-
-def _draw_strata(
-    is_claim: NDArray[np.bool_],
-    rare_rows: RowIndices,
-    interval: int,
-    allowance: int,
-    generator: np.random.Generator,
-) -> list[_Stratum]:
-    """Return a sample of the common rows, `rare_rows`, and the other claims.
-
-    The claims are sampled too if there are more than `allowance`. `is_claim` is overwritten.
-    """
-    is_claim[rare_rows] = False
-    claims, claim_interval = find_true_indices(is_claim), 1
-    if len(claims) > allowance:
-        claim_interval = math.ceil(len(claims) * interval / len(is_claim))
-        claims = claims[_draw_indices(len(claims), claim_interval, generator)]
-    is_claim[rare_rows] = True
-    indices = _draw_indices(len(is_claim), interval, generator)
-    indices = gather_entries(indices, find_true_indices(~gather_entries(is_claim, indices)))
-    return [_Stratum(indices, interval), _Stratum(rare_rows, 1), _Stratum(claims, claim_interval)]
-
-
-def _divide_strata(
-    batch: EncodedBatch,
-    strata: list[_Stratum],
-    parts: list[list[Subsample]],
-    generator: np.random.Generator,
-) -> None:
-    """Assign the sampled rows to leaves at random, and append them to each leaf's `parts`."""
-    indices = np.concatenate([stratum.indices for stratum in strata])
-    stops = np.cumsum([len(stratum.indices) for stratum in strata])
-    labels = generator.integers(len(parts), size=len(indices), dtype=np.uint8)
-    for label, leaf_parts in enumerate(parts):
-        positions = find_true_indices(labels == label)
-        if len(positions):
-            counts = np.diff([0, *positions.searchsorted(stops.astype(np.uint32))])
-            intervals = np.repeat([float(stratum.interval) for stratum in strata], counts)
-            rows = select_rows(batch, gather_entries(indices, positions))
-            leaf_parts.append(Subsample(rows, intervals))
-
-
-def _join_parts(parts: list[Subsample]) -> Subsample | None:
-    """Return the weighted rows of `parts`, which is emptied to free its memory."""
-    if not parts:
-        return None
-    batch = concatenate_batches([part.batch for part in parts])
-    intervals = np.concatenate([part.intervals for part in parts])
-    parts.clear()
-    weights = intervals * get_values(batch.weights) if batch.weights else intervals
-    return Subsample(replace(batch, weights=Column("float", weights)), intervals)
+def _compute_totals(batch: EncodedBatch, family: Family, has_alpha: bool) -> RowTotals:
+    count, saturated = count_informative_rows(batch), 0.0
+    if not family.has_dispersion_parameter:
+        saturated = compute_saturated_log_likelihood(family, 1.0, [batch])
+    has_weights = has_alpha and batch.weights is not None
+    weight_total = sum_informative_weights(batch) if has_weights else count
+    return RowTotals(batch.row_count, count, weight_total, saturated)

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from typing import ClassVar
 
 import numpy as np
 
@@ -24,18 +25,19 @@ class ScoreResult:
 
 class ScoreRequest(SampleRequest[ScoreResult], frozen=True):
     estimate: FloatArray
+    reads_all_rows: ClassVar[bool] = True
 
     def create_result(self) -> ScoreResult:
         size = len(self.estimate)
         return ScoreResult(np.zeros(size), np.zeros(get_triangle_shape(size)))
 
     @contextmanager
-    def accumulate(
+    def accumulate_seeded(
         self, result: ScoreResult, row_count: int
-    ) -> Iterator[Callable[[EncodedBatch], None]]:
+    ) -> Iterator[Callable[[EncodedBatch, int], None]]:
         family = get_family(self.design.specification)
         sums = SumsAccumulator(self.design, family, self.estimate, row_count, with_hessian=False)
-        yield sums.add_batch
+        yield lambda batch, _: sums.add_batch(batch)
         result.gradient = sums.compute_gradient()
 
     def add_sample(

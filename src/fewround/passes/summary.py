@@ -1,31 +1,25 @@
 """Exact row counts, and the cross products of the sample."""
 
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from fewround.columns.operations import get_float_values
 from fewround.columns.row_loops import find_true_indices
-from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.kernels.selection import select_rows
-from fewround.model.design import EncodedBatch
 from fewround.model.families import Family, get_family
 from fewround.model.matrices import get_triangle_shape, pack_triangle
 from fewround.passes.encoded_rows import (
     compute_column_sums,
     compute_cross_products,
-    count_informative_rows,
     count_sides,
     find_sides,
-    sum_informative_weights,
 )
 from fewround.passes.sampling import (
     Sample,
     SampleRequest,
     Subsample,
-    compute_minimum_interval,
 )
 from fewround.protocol.aggregate import FloatArray, Range
 
@@ -65,31 +59,14 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
             grams[0], vectors[0], vectors[1], vectors[2], grams[1:], np.zeros(side_count)
         )
 
-    @contextmanager
-    def accumulate(
-        self, result: SummaryResult, row_count: int
-    ) -> Iterator[Callable[[EncodedBatch], None]]:
-        family = get_family(self.design.specification)
-        interval = compute_minimum_interval(self.design, self.sampling, row_count)
-        result.minimum_intervals.extend(interval, interval)
-
-        def add_batch(batch: EncodedBatch) -> None:
-            informative_count = count_informative_rows(batch)
-            result.informative_row_count += informative_count
-            if batch.weights is None or self.design.specification.alpha is None:
-                result.exact_weight_total += informative_count
-            else:
-                result.exact_weight_total += sum_informative_weights(batch)
-            if not family.has_dispersion_parameter:
-                saturated = compute_saturated_log_likelihood(family, 1.0, [batch])
-                result.saturated_log_likelihood += saturated
-
-        yield add_batch
-
     def add_sample(
         self, result: SummaryResult, sample: Sample, check_interrupt: Callable[[], None]
     ) -> None:
         family = get_family(self.design.specification)
+        result.informative_row_count = sample.totals.informative_row_count
+        result.exact_weight_total = sample.totals.weight_total
+        result.saturated_log_likelihood = sample.totals.saturated_log_likelihood
+        result.minimum_intervals.extend(sample.minimum_interval, sample.minimum_interval)
         for leaf in filter(None, sample.leaves):
             check_interrupt()
             self._add_responses(result, family, leaf)

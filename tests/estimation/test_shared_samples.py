@@ -1,0 +1,75 @@
+"""Jobs share the entries of their samples, and no sample depends on what was cached."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from fewround.passes.row_cache import RowCache
+from fewround.passes.settings import Settings
+from fewround.passes.shared_cache import SharedCache
+from fewround.programs.sampling_interval import choose_sampling
+from tests.support.designs import bind_tables
+from tests.support.rows import create_source
+
+ROW_COUNT = 60_000
+SAMPLING = choose_sampling(Settings(sampling_interval=20, minimum_sample_row_count=1), ROW_COUNT)
+FORMULA = "y ~ C(a) + C(b) + x"
+MODELS = [
+    (FORMULA, {}),
+    ("y ~ x + C(b)", {}),
+    ("y ~ C(a) + I(x + 1)", {"exposure": "x"}),
+    ("y ~ C(a) + bs(x, df=4)", {"weights": "x"}),
+    ("y ~ C(a, levels=[2, 1, 0]) + x", {"weights": "x", "alpha": 0.1}),
+    ("y ~ C(a) + x", {"where": "b != 1"}),
+    ("y ~ C(a) + x", {"where": "row_index >= 30000"}),
+    ("y ~ C(a) + x", {"family": "negative_binomial", "shape": 2.0}),
+    ("y ~ C(a) + x", {"family": "negative_binomial", "shape": 3.0}),
+    ("y ~ C(a) + x", {"family": "gaussian"}),
+    ("z ~ C(a) + x", {}),
+]
+
+
+@pytest.fixture(scope="module")
+def frame():
+    generator = np.random.default_rng(0)
+    columns = {name: generator.choice(3, ROW_COUNT, p=[0.003, 0.6, 0.397]) for name in "ab"}
+    columns |= {name: generator.poisson(0.03, ROW_COUNT) for name in "yz"}
+    return pd.DataFrame(
+        columns | {"x": generator.random(ROW_COUNT), "row_index": np.arange(ROW_COUNT)}
+    )
+
+
+def load_sample(frame, shared, formula, fields, row_count=ROW_COUNT):
+    """Return the sample's content, and the names of the columns that were read."""
+    design = bind_tables(formula, frame, **fields).design
+    source = create_source(frame[:row_count], "block", batch_row_count=20_000)
+    sample = RowCache(shared).load_sample(source, design, SAMPLING)
+    content = [sample.totals]
+    for leaf in sample.leaves:
+        batch = leaf.batch
+        columns = (*batch.factors, *batch.variables, batch.response, batch.exposure, batch.weights)
+        content += [column and column.values.tolist() for column in columns]
+    return content, {name for name, _ in source._columns}
+
+
+@pytest.mark.parametrize("capacity_bytes", [30_000, 300_000, 2**27])
+def test_sample_does_not_depend_on_earlier_jobs(frame, capacity_bytes):
+    shared = SharedCache(capacity_bytes)
+    for model in [*MODELS, *reversed(MODELS)]:
+        assert load_sample(frame, shared, *model)[0] == load_sample(frame, None, *model)[0]
+        assert 0 < shared.used_bytes <= capacity_bytes
+
+
+def test_part_of_a_batch_does_not_take_the_entries_of_the_whole(frame):
+    shared = SharedCache()
+    load_sample(frame, shared, FORMULA, {})
+    expected = load_sample(frame, None, FORMULA, {}, 50_000)[0]
+    assert load_sample(frame, shared, FORMULA, {}, 50_000)[0] == expected
+
+
+@pytest.mark.parametrize("fields", [{}, {"where": "row_index >= 30000"}])
+def test_new_formula_on_sampled_inputs_reads_no_column(frame, fields):
+    shared = SharedCache()
+    assert load_sample(frame, shared, FORMULA, fields)[1] >= {"a", "b", "x", "y"}
+    for formula in ("y ~ x + C(b, Treatment(reference=2)) + C(a)", "y ~ C(a) * C(b)", "y ~ x"):
+        assert not load_sample(frame, shared, formula, fields)[1]
