@@ -72,8 +72,8 @@ def compare_with_glum(arguments, data_root, path, seconds):
     alpha_error = np.abs(np.divide(run["alphas"], [point["alpha"] for point in path]) - 1).max()
     errors = np.subtract(run["deviances"], [point["held_out_deviance"] for point in path])
     print(
-        f"glum: {run['fit_seconds']:.1f} s, {run['fit_seconds'] / seconds:.0f} times as long. Alphas"
-        f" are within {alpha_error:.1e}, and held-out deviances within {np.abs(errors).max():.2g}"
+        f"glum: {run['fit_seconds']:.1f} s, {run['fit_seconds'] / seconds:.0f} times as long."
+        f" Alphas are within {alpha_error:.1e}, and deviances within {np.abs(errors).max():.2g}"
     )
 
 

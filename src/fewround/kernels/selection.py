@@ -16,7 +16,7 @@ from fewround.protocol.rows import Column
 def select_rows(batch: EncodedBatch, indices: NDArray[Any]) -> EncodedBatch:
     """Return a copy of the rows at `indices`."""
     select = functools.partial(columns.select_rows, row_indices=indices)
-    return _map_batch(batch, select, len(indices))
+    return map_batch(batch, select, len(indices))
 
 
 def slice_rows(batch: EncodedBatch, start: int, row_count: int) -> EncodedBatch:
@@ -25,10 +25,10 @@ def slice_rows(batch: EncodedBatch, start: int, row_count: int) -> EncodedBatch:
     def select(column: Column) -> Column:
         return Column(column.kind, column.values[start : start + row_count], column.dictionary)
 
-    return _map_batch(batch, select, min(row_count, batch.row_count - start))
+    return map_batch(batch, select, min(row_count, batch.row_count - start))
 
 
-def _map_batch(
+def map_batch(
     batch: EncodedBatch, select: Callable[[Column], Column], row_count: int
 ) -> EncodedBatch:
     return EncodedBatch(

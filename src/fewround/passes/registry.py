@@ -11,6 +11,7 @@ from fewround.passes.cluster_sketch import SketchProductRequest, SketchRequest
 from fewround.passes.dense_sums import DenseSumsRequest
 from fewround.passes.description import ColumnNamesRequest, SchemaRequest, TablesRequest
 from fewround.passes.diagnosis import DiagnosisRequest
+from fewround.passes.fold_keys import FoldKeysRequest
 from fewround.passes.levels import LevelsRequest, LevelTotalsRequest, MomentsRequest
 from fewround.passes.likelihood import LikelihoodRequest
 from fewround.passes.local_fits import PilotRequest
@@ -36,6 +37,7 @@ AnyRequest = (
     | DiagnosisRequest
     | DistinctValuesRequest
     | EvaluationRequest
+    | FoldKeysRequest
     | LevelTotalsRequest
     | LevelsRequest
     | LikelihoodRequest

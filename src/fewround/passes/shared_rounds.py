@@ -7,8 +7,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fewround.columns.operations import expand_entries, get_entries
-from fewround.columns.row_loops import find_true_indices
-from fewround.kernels.selection import select_rows
+from fewround.kernels.partition import partition_rows
 from fewround.model.design import EncodedBatch
 from fewround.passes.contract import DesignRequest
 from fewround.passes.encoded_rows import sum_informative_weights
@@ -65,8 +64,6 @@ class SharedRoundsRequest(DesignRequest[SharedRoundsResult], frozen=True):
             yield 0, batch
             return
         levels = batch.factors[-1]
-        folds = expand_entries(levels, get_entries(levels) % self.fold_count)
-        batch = replace(batch, factors=batch.factors[:-1])
-        for fold in range(self.fold_count):
-            if len(indices := find_true_indices(folds == fold)):
-                yield fold, select_rows(batch, indices)
+        folds = expand_entries(levels, (get_entries(levels) % self.fold_count).astype(np.uint8))
+        parts = partition_rows(replace(batch, factors=batch.factors[:-1]), folds, self.fold_count)
+        yield from ((fold, rows) for fold, rows in enumerate(parts) if rows.row_count)

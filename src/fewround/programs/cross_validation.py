@@ -4,6 +4,7 @@ The first pass sums each fold separately at a common estimate, which gives every
 round at the cost of one. Only a fit that is not yet certified gets rounds of its own.
 """
 
+import itertools
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
@@ -24,6 +25,7 @@ from fewround.programs.submodels import (
     SubmodelStep,
     create_descent,
     run_shared_rounds,
+    share_estimates,
 )
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
@@ -95,15 +97,13 @@ def fit_folds(
     `design` is from `add_fold_factor`. Settings whose estimate is one object share its sums.
     """
     folds = range(design.specification.folds or 0)
-    points = {id(setting.estimate): setting.estimate for setting in settings}
-    estimates = [point for point in points.values() for _ in folds]
-    members = [(fold,) for _ in points for fold in folds]
+    estimates = [setting.estimate for setting in settings for _ in folds]
+    members = [(fold,) for _ in settings for fold in folds]
     shared = yield from run_shared_rounds("folds", design, estimates, members, len(folds))
     _check_fold_sizes(shared.weight_totals)
-    fold_sums = {key: shared.rounds[i * len(folds) :][: len(folds)] for i, key in enumerate(points)}
     results = []
-    for setting in settings:
-        sums, fits = fold_sums[id(setting.estimate)], []
+    for index, setting in enumerate(settings):
+        sums, fits = shared.rounds[index * len(folds) :][: len(folds)], []
         for fold in (*folds, None) if fits_all_rows else folds:
             training = list(_list_training_folds(folds, fold))
             weight_total = float(shared.weight_totals[training].sum())
@@ -111,14 +111,17 @@ def fit_folds(
             descent = create_descent(context, penalty, setting.estimate)
             row_count = 0 if fold is None else round(shared.row_counts[fold])
             fits.append(FoldFit(setting, fold, row_count, descent))
-            total = _add_sums([sums[index] for index in training])
+            total = _add_sums([sums[member] for member in training])
             _update_fit(design, fits[-1], total, total if fold is None else sums[fold], tolerance)
         results.append(fits)
-    while pending := [fit for fits in results for fit in fits if fit.step is None]:
-        held_out = [fit for fit in pending if fit.fold is not None]
-        estimates = [fit.descent.estimate for fit in (*pending, *held_out)]
+    while pending := [x for fits in zip(*results, strict=True) for x in fits if x.step is None]:
+        groups = itertools.groupby(pending, lambda fit: fit.fold)
+        estimates = [x for _, fits in groups for x in share_estimates([y.descent for y in fits])]
         subsets = [_list_training_folds(folds, fit.fold) for fit in pending]
-        subsets += [(fit.fold or 0,) for fit in held_out]
+        for fit, estimate in zip(pending, estimates[:], strict=True):
+            if fit.fold is not None:
+                estimates.append(estimate)
+                subsets.append((fit.fold,))
         shared = yield from run_shared_rounds("folds", design, estimates, subsets, len(folds))
         held_out_sums = iter(shared.rounds[len(pending) :])
         for fit, total in zip(pending, shared.rounds, strict=False):

@@ -7,10 +7,11 @@ from fewround.expressions.nodes import Expression, create_constant
 from fewround.model.column_types import copy_column_types
 from fewround.model.design import Design, Factor, Input, Roles
 from fewround.model.formula import Component, parse_factor
+from fewround.passes.fold_keys import FoldKeysRequest
 from fewround.passes.levels import Probe
 from fewround.programs.column_statistics import summarize_inputs
 from fewround.programs.levels import create_observed_factor
-from fewround.protocol.exchange import Steps
+from fewround.protocol.exchange import Steps, run_exchange
 
 # It differs from the default, so that folds are independent of a holdout by `hash(COLUMN)`.
 FOLD_SEED = 1009
@@ -24,17 +25,28 @@ def add_fold_factor(design: Design) -> Steps[Design]:
     specification = design.specification
     name, fold_count = specification.fold_by, specification.folds
     assert name is not None and fold_count is not None
-    key = parse_factor(name).expression
-    buckets = Probe(Input(name, _create_bucket(key, _BUCKET_COUNT)), "factor")
     roles = copy_column_types(Roles(where=design.roles.where), design.roles)
-    statistics = yield from summarize_inputs(specification, roles, [buckets], "folds")
-    summary = statistics.factors[name]
-    key = summary.expression.arguments[0].arguments[0]  # now either a column or an expression
+    is_null = Probe(Input(name, Expression("isnull", (parse_factor(name).expression,))), "number")
+    statistics = yield from summarize_inputs(specification, roles, [is_null], "fold_keys")
+    ((expression, summary),) = statistics.numbers.items()
+    if summary.maximum:
+        message = (
+            f"`fold_by` ({name}) has nulls or NaN. Exclude those rows with notnull() in `where`, or"
+            " give them a value with fillna()."
+        )
+        raise RefusalError("null_value", message, [name])
+    (key,) = expression.arguments  # by now either a column or an expression
+    # Only buckets of hashes travel, since the values may identify policies.
+    buckets = Input(name, _create_bucket(key, _BUCKET_COUNT))
+    request = FoldKeysRequest(statistics.roles, buckets, MAXIMUM_DEALT_COUNT)
+    bucket_count = len((yield from run_exchange("fold_keys", request)))
     levels = tuple(range(fold_count))
     factor = Factor(name=name, levels=levels, expression=_create_bucket(key, fold_count))
-    if len(summary.labels) <= MAXIMUM_DEALT_COUNT:
+    if bucket_count <= MAXIMUM_DEALT_COUNT:
         values = Probe(Input(name, key), "factor")
-        statistics = yield from summarize_inputs(specification, statistics.roles, [values], "folds")
+        statistics = yield from summarize_inputs(
+            specification, statistics.roles, [values], "fold_keys"
+        )
         if len(statistics.factors[name].labels) <= MAXIMUM_DEALT_COUNT:
             component = Component(name=name, expression=key)
             factor = create_observed_factor(component, statistics.factors[name])

@@ -20,8 +20,8 @@ from fewround.programs.submodels import (
     SubmodelStep,
     create_descent,
     run_shared_rounds,
+    share_estimates,
 )
-from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
 from fewround.protocol.results import CrossValidation, PathPoint
 
@@ -32,8 +32,6 @@ _RIDGE_L1_RATIO = 1e-3  # a ridge has no such alpha, so its path is that of this
 _UNBOUNDED_ALPHA = 1e100
 # In standard errors: the remaining error of a start, which the folds' own steps far exceed.
 _START_ERROR = 0.5
-# A penalty uses the round of another estimate that is within this share of its own step.
-_SHARED_STEP_SHARE = 0.2
 
 
 def select_alpha(
@@ -96,13 +94,10 @@ def _find_starts(
         pending = [x for x, y in zip(pending, steps, strict=True) if not _is_near(context, y)]
         if not pending:
             break
-        points = _share_estimates(pending, [_measure_remainder(item) for item in pending])
-        distinct = {id(point): point for point in points}
-        shared = yield from run_shared_rounds("path", context.design, list(distinct.values()))
-        by_point = dict(zip(distinct, shared.rounds, strict=True))
-        rounds = [by_point[id(point)] for point in points]
+        points = share_estimates(pending)
+        rounds = (yield from run_shared_rounds("path", context.design, points)).rounds
     dispersions = [_estimate_dispersion(context, item.step.sums) for item in descents if item.step]
-    points = _share_estimates(descents, [_START_ERROR * math.sqrt(x) for x in dispersions])
+    points = share_estimates(descents, [_START_ERROR * math.sqrt(x) for x in dispersions])
     return list(map(Setting, penalties, points, dispersions))
 
 
@@ -123,25 +118,6 @@ def _is_near(context: FitContext, step: SubmodelStep | None) -> bool:
         return False
     error = math.sqrt(step.compute_squared_length()) * _bound_change(context, step) / 2
     return error <= _START_ERROR * math.sqrt(_estimate_dispersion(context, step.sums))
-
-
-def _measure_remainder(descent: Descent) -> float:
-    assert descent.step is not None
-    sums = descent.step.sums
-    change = descent.estimate - sums.estimate
-    return _SHARED_STEP_SHARE * math.sqrt(max(float(change @ sums.hessian @ change), 0.0))
-
-
-def _share_estimates(descents: Sequence[Descent], radii: Sequence[float]) -> list[FloatArray]:
-    """Return each one's estimate, or its predecessor's object if that is within its radius."""
-    points: list[FloatArray] = []
-    for descent, radius in zip(reversed(descents), reversed(radii), strict=True):
-        assert descent.step is not None
-        point = points[-1] if points else descent.estimate
-        change = point - descent.estimate
-        is_near = change @ descent.step.sums.hessian @ change <= radius**2
-        points.append(point if is_near else descent.estimate)
-    return points[::-1]
 
 
 def _describe_point(alpha: float, fits: Sequence[FoldFit]) -> PathPoint:

@@ -14,7 +14,7 @@ import numpy as np
 from fewround.model.design import Design
 from fewround.model.matrices import Decomposition
 from fewround.model.penalty import Penalty
-from fewround.passes.shared_rounds import SharedRoundsRequest, SharedRoundsResult
+from fewround.passes.shared_rounds import SharedRoundsRequest
 from fewround.programs.certificate import Certificate
 from fewround.programs.context import FitContext
 from fewround.programs.curvature import certify_within_range
@@ -33,6 +33,8 @@ ROUND_LIMIT = 60
 _EXCHANGE_ROUND_COUNT = 100
 _EXCHANGE_BYTES = 2**24
 _BACKTRACKING_FACTOR = 0.25
+# A submodel uses the round of another whose estimate is within this share of its own step.
+_SHARED_STEP_SHARE = 0.2
 
 
 @dataclass(frozen=True, slots=True)
@@ -135,6 +137,27 @@ def _solve_with_penalty(context: FitContext, penalty: Penalty, sums: RoundSums) 
     return SubmodelStep(sums, estimate, decomposition.inverse_root, certificate, coefficients)
 
 
+def share_estimates(
+    descents: Sequence[Descent], radii: Sequence[float] | None = None
+) -> list[FloatArray]:
+    """Return each one's estimate, or the next one's if that is near: neighbours along a path.
+
+    A radius is in the norm of the information. Without `radii`, it is a share of the last step.
+    """
+    points: list[FloatArray] = []
+    for index, descent in reversed(list(enumerate(descents))):
+        point = descent.estimate
+        if points and descent.step is not None:
+            sums = descent.step.sums
+            step, change = point - sums.estimate, points[-1] - point
+            limit = (
+                radii[index] ** 2 if radii else _SHARED_STEP_SHARE**2 * step @ sums.hessian @ step
+            )
+            point = points[-1] if change @ sums.hessian @ change <= limit else point
+        points.append(point)
+    return points[::-1]
+
+
 @dataclass(frozen=True, slots=True)
 class SharedSums:
     rounds: list[RoundSums | None]  # None if a sum overflows
@@ -149,15 +172,18 @@ def run_shared_rounds(
     folds: Sequence[tuple[int, ...]] | None = None,
     fold_count: int = 1,
 ) -> Steps[SharedSums]:
-    """Return the sums at each estimate, over its entry of `folds` or else over all rows."""
-    folds = folds or [(0,)] * len(estimates)
+    """Return the sums at each estimate, over its entry of `folds` or else over all rows.
+
+    An estimate that is repeated as the same object, with the same folds, is computed once.
+    """
+    keys = list(zip(map(id, estimates), folds or [(0,)] * len(estimates), strict=True))
+    distinct = list(dict(zip(keys, estimates, strict=True)).items())
     size = max(min(_EXCHANGE_BYTES // (8 * len(estimates[0]) ** 2), _EXCHANGE_ROUND_COUNT), 1)
-    results: list[SharedRoundsResult] = []
-    for start in range(0, len(estimates), size):
-        part = slice(start, start + size)
-        points = np.array(estimates[part])
-        request = SharedRoundsRequest(design, points, tuple(folds[part]), fold_count)
-        results.append((yield from run_exchange(name, request)))
-    rounds = [item for result in results for item in result.rounds]
-    sums = list(map(convert_round, estimates, rounds))
-    return SharedSums(sums, results[0].row_counts, results[0].weight_totals)
+    sums: dict[object, RoundSums | None] = {}
+    for start in range(0, len(distinct), size):
+        part, points = zip(*distinct[start : start + size], strict=True)
+        members = tuple(subset for _, subset in part)
+        request = SharedRoundsRequest(design, np.array(points), members, fold_count)
+        result = yield from run_exchange(name, request)
+        sums.update(zip(part, map(convert_round, points, result.rounds), strict=True))
+    return SharedSums([sums[key] for key in keys], result.row_counts, result.weight_totals)

@@ -19,6 +19,7 @@ from fewround.columns.row_loops import compile_row_loops
 from fewround.expressions.splines import compile_splines
 from fewround.jit import get_cache_directory, read_cache_entry, write_cache_entry
 from fewround.kernels.compilation import compile_losses, compile_predictor, compile_sums
+from fewround.kernels.partition import compile_partition
 from fewround.node import limit_library_threads
 from fewround.passes.histograms import compile_histograms
 from fewround.passes.quantiles import compile_quantiles
@@ -35,6 +36,7 @@ _STEPS = (
     compile_losses,
     compile_splines,
     compile_quantiles,
+    compile_partition,
 )
 _MAXIMUM_PROCESS_COUNT = 6
 _CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}  # its idle threads spin after the import
