@@ -1,12 +1,13 @@
 """What the compiled decoder supports, and the steps between stored pages and a column."""
 
-import zlib
 from typing import Any, NamedTuple
 
+import cramjam
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
+from zlib_ng import zlib_ng
 
 from fewround.columns.construction import (
     Nulls,
@@ -16,7 +17,7 @@ from fewround.columns.construction import (
 )
 from fewround.columns.memory import allocate_array, copy_array
 from fewround.columns.row_loops import gather_entries
-from fewround.parquet.bit_packing import PADDING_BYTES, Bytes, read_varint
+from fewround.parquet.bit_packing import PADDING_BYTES, Bytes
 from fewround.parquet.footer import PHYSICAL_TYPES, SNAPPY, UNCOMPRESSED, ZSTD
 from fewround.parquet.labels import NO_LABEL_TABLE, create_label_table, get_label_entries
 from fewround.parquet.page_headers import (
@@ -33,8 +34,6 @@ from fewround.parquet.page_headers import (
 )
 from fewround.parquet.pages import ZSTD_CONTEXT, decode_chunk_values
 from fewround.protocol.rows import Column, ColumnKind
-
-_SNAPPY_CODEC = pa.Codec("snappy")
 
 # By physical type and Arrow type: the kind and the dtype of the stored values.
 _FORMATS: dict[tuple[str, str], tuple[ColumnKind, type]] = {
@@ -107,7 +106,7 @@ def prepare_pages(data: Bytes, pages: Pages, codec: int) -> tuple[Bytes, int]:
     """Return the input and the Zstandard context of the page loop. `pages` may be modified."""
     if pages[:, CHECKSUM].max() >= 0:
         for offset, size, checksum in pages[:, [OFFSET, STORED_SIZE, CHECKSUM]].tolist():
-            if checksum >= 0 and zlib.crc32(data.data[offset : offset + size]) != checksum:
+            if checksum >= 0 and zlib_ng.crc32(data.data[offset : offset + size]) != checksum:
                 raise UnsupportedChunkError
     if codec == SNAPPY:
         return _decompress_snappy_pages(data, pages), 0
@@ -163,19 +162,12 @@ def _decompress_snappy_pages(data: Bytes, pages: Pages) -> Bytes:
             raw_size = max(level_size, 0) if is_compressed else size
             target[position : position + raw_size] = source[offset : offset + raw_size]
             if raw_size < size:
-                compressed = data[offset + raw_size : offset + stored_size]
-                target[position + raw_size : position + size] = _decompress_snappy(
-                    compressed, size - raw_size
-                )
+                compressed = source[offset + raw_size : offset + stored_size]
+                body = target[position + raw_size : position + size]
+                if cramjam.snappy.decompress_raw_into(compressed, body) != len(body):
+                    raise UnsupportedChunkError
             position += size
-    except (OSError, ValueError) as error:
+    except (cramjam.DecompressionError, ValueError) as error:
         raise UnsupportedChunkError from error
     pages[:, OFFSET], pages[:, STORED_SIZE] = sizes.cumsum() - sizes, sizes
     return output
-
-
-def _decompress_snappy(compressed: Bytes, size: int) -> memoryview:
-    # The codec accepts a stream that is shorter than stated; its first bytes say so.
-    if read_varint(compressed, 0)[0] != size:
-        raise UnsupportedChunkError
-    return memoryview(_SNAPPY_CODEC.decompress(compressed, size)).cast("B")
