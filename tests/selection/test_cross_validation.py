@@ -80,6 +80,14 @@ def test_penalized_folds_match_separate_fits(terms, options):
         assert entry["deviance"] == pytest.approx(separate.deviance, abs=0.05)
 
 
+def test_splines_in_batches_that_are_summed_as_factors():
+    frame = create_policies(300_000).eval("fold = policy % 2")
+    terms = "C(area) + bs(age, knots=[30, 50, 70], lower_bound=18, upper_bound=89)"
+    folds = fit_with_folds(terms=terms, frame=frame, folds=2)["cross_validation"]["folds"]
+    separate = fit_locally(frame, f"claims ~ {terms}", exposure="exposure", holdout="fold == 1")
+    assert folds[1]["deviance"] == pytest.approx(separate["holdout"]["deviance"], rel=1e-5)
+
+
 def test_automatic_path_matches_glum():
     """glum 3.4.1: `GeneralizedLinearRegressorCV(family="poisson", l1_ratio=1, n_alphas=20)`.
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -65,5 +65,5 @@ class SharedRoundsRequest(DesignRequest[SharedRoundsResult], frozen=True):
             return
         levels = batch.factors[-1]
         folds = expand_entries(levels, (get_entries(levels) % self.fold_count).astype(np.uint8))
-        parts = partition_rows(replace(batch, factors=batch.factors[:-1]), folds, self.fold_count)
+        parts = partition_rows(batch, folds, self.fold_count)
         yield from ((fold, rows) for fold, rows in enumerate(parts) if rows.row_count)
