@@ -36,6 +36,8 @@ STRONG_EFFECT_FACTOR = 2.0
 CELL_COUNT = 1024
 CELL_RARE_SHARE = 0.03  # of the cells, which then get fewer rows
 MAXIMUM_CLAIM_COUNT = 23  # of a row in the compressed form
+ELASTICITIES = (-0.2, 0.1, 0.3, 0.5)  # of the mean in the sum insured; a replicate draws one
+FRAILTY_SHAPE = 1.5
 LAST_NIGHT_SHARE = 0.95  # of today's rows
 
 
@@ -71,6 +73,9 @@ def create_rows(setting, generator):
     workers = np.empty(len(groups), np.int16)
     workers[order] = np.repeat(np.indices(counts.shape)[1].ravel(), counts.ravel())
     predictor = compute_predictor(setting, population, columns, workers, generator)
+    if setting.tail_deviation:
+        columns["sum_insured"], effects = draw_sum_insured(setting, workers, generator)
+        predictor += effects
     columns["claim_count"] = draw_response(setting, predictor, generator)
     order = order[np.argsort(workers[order], kind="stable")]
     parts = np.split(order, np.cumsum(counts.sum(axis=0))[:-1])
@@ -181,6 +186,19 @@ def compute_predictor(setting, population, columns, workers, generator):
     return predictor
 
 
+def draw_sum_insured(setting, workers, generator):
+    """Return a log-normal column, and its effect on the predictor with a gamma frailty.
+
+    The effect is linear in the column's logarithm, but the formula has the raw column.
+    """
+    logarithms = generator.normal(0, setting.tail_deviation, len(workers))
+    elasticities = np.full(setting.worker_count, generator.choice(ELASTICITIES))
+    if setting.has_worker_effects:
+        elasticities += generator.normal(0, 0.1, setting.worker_count)
+    frailties = generator.gamma(FRAILTY_SHAPE, 1 / FRAILTY_SHAPE, len(workers))
+    return 2e4 * np.exp(logarithms), elasticities[workers] * logarithms + np.log(frailties)
+
+
 def draw_response(setting, predictor, generator):
     mean = np.exp(predictor)
     match setting.family:
@@ -200,7 +218,8 @@ def draw_response(setting, predictor, generator):
 
 
 def compute_truth(setting, population):
-    if setting.is_misspecified or setting.has_worker_effects or setting.has_strong_effects:
+    departures = (setting.is_misspecified, setting.has_worker_effects, setting.has_strong_effects)
+    if any(departures) or setting.tail_deviation:
         return None
     truth = population.compute_coefficients()
     if "exposure" not in FAMILY_OPTIONS[setting.family]:
@@ -209,7 +228,8 @@ def compute_truth(setting, population):
 
 
 def create_specification(setting):
-    options = {"formula": MAIN_FORMULA, "family": setting.family, **FAMILY_OPTIONS[setting.family]}
+    formula = MAIN_FORMULA + " + sum_insured" * bool(setting.tail_deviation)
+    options = {"formula": formula, "family": setting.family, **FAMILY_OPTIONS[setting.family]}
     return ModelSpecification(link=get_family(ModelSpecification(**options)).link, **options)
 
 

@@ -54,6 +54,9 @@ TUNING_SIZES = (
 )
 # Many small blocks and a poor anchor: here the local fits matter most.
 LARGE_TUNING_SETTING = (("rows", 800, 10_000), "strong effects")
+HEAVY_TAILED_SIZES = (("rows", 8, 150_000), ("rows", 40, 30_000), ("rows", 8, 500_000))
+HEAVY_TAILED_VARIANTS = ("base", "worker effects", "combined")
+TAIL_DEVIATIONS = (1.0, 1.5, 2.0)
 
 
 @dataclass(frozen=True)
@@ -69,10 +72,20 @@ class Setting:
     has_worker_effects: bool = False
     is_misspecified: bool = False
     has_strong_effects: bool = False
+    tail_deviation: float = 0.0  # of the logarithm of a raw sum insured; 0 omits that column
 
 
-def create_setting(size, claim_rate, variant="base", family="poisson"):
-    return Setting(*size, claim_rate, family, variant, **VARIANTS[variant])
+def create_setting(size, claim_rate, variant="base", family="poisson", tail_deviation=0.0):
+    options = VARIANTS[variant] | {"tail_deviation": tail_deviation}
+    return Setting(*size, claim_rate, family, variant, **options)
+
+
+def list_heavy_tailed_settings():
+    for variant, deviation in itertools.product(HEAVY_TAILED_VARIANTS, TAIL_DEVIATIONS):
+        for size, rate in itertools.product(HEAVY_TAILED_SIZES, CLAIM_RATES):
+            yield create_setting(size, rate, variant, tail_deviation=deviation)
+        for family in ("binomial", "gamma", "tweedie", "negative_binomial"):
+            yield create_setting(HEAVY_TAILED_SIZES[0], 0.1, variant, family, deviation)
 
 
 def list_tasks(setting, replicate_count, compared_count, tuning_count=0):
