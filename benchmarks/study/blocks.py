@@ -12,9 +12,8 @@ from fewround.passes.execution import run_request
 from fewround.passes.local_fits import PilotRequest
 from fewround.passes.round import RoundRequest
 from fewround.passes.row_cache import RowCache, get_encoding_key
-from fewround.passes.sampling import Sample, Sampler, SampleRequest, Subsample
-from fewround.passes.score import ScoreRequest
-from fewround.passes.summary import SummaryRequest
+from fewround.passes.sample_sums import SampleSumsRequest
+from fewround.passes.sampling import RowTotals, Sample, Sampler, SampleRequest, Subsample
 from fewround.protocol.aggregate import merge_aggregates, pack_result, unpack_result
 from fewround.protocol.codec import encode_value
 from fewround.protocol.rows import Column
@@ -40,12 +39,12 @@ class RowBlock(RowCache):
 
     def iterate_encoded_batches(self, source, design):
         self.read_row_count += self.row_count
-        return (((self.seed, index), batch) for index, batch in enumerate(self.batches))
+        return enumerate(self.batches, self.seed << 16)
 
     def draw_sample(self, design, sampling):
         sampler = Sampler(design, sampling, self.row_count)
-        for index, batch in enumerate(self.batches):
-            sampler.add_batch(batch, (self.seed, index))
+        for seed, batch in enumerate(self.batches, self.seed << 16):
+            sampler.add_batch(batch, seed)
         return sampler.create_sample()
 
     def compute(self, request):
@@ -61,7 +60,7 @@ class CellBlock(RowBlock):
     def __init__(self, distinct_rows, frequencies, seed):
         indices = np.flatnonzero(frequencies)
         super().__init__(distinct_rows, indices)
-        self.frequencies, self.seed = frequencies[indices], seed
+        self.frequencies, self.seed = frequencies[indices], int(seed)
         self.row_count = int(self.frequencies.sum())
         self.batches = [replace(self.batches[0], weights=Column("float", 1.0 * self.frequencies))]
         self.sampled_row_count = 0
@@ -84,8 +83,10 @@ class CellBlock(RowBlock):
             indices = np.flatnonzero(counts)
             weights = (counts * intervals)[indices]
             batch = replace(select_rows(rows, indices), weights=Column("float", weights))
-            leaves.append(Subsample(batch, weights) if len(indices) else None)
-        return Sample(leaves)
+            segments = np.zeros(len(indices), np.uint8)
+            leaves.append(Subsample(batch, weights, segments) if len(indices) else None)
+        totals = RowTotals(self.row_count, self.row_count, self.row_count)
+        return Sample(leaves, totals, sampler.minimum_interval)
 
     def compute(self, request):
         if not isinstance(request, SampleRequest):
@@ -99,8 +100,8 @@ class CellBlock(RowBlock):
             scale = self.sampled_row_count / max(result.sample_row_count, 1)
             result.sample_row_count *= scale
             result.evaluated_row_count *= scale
-        elif isinstance(request, SummaryRequest):
-            result.informative_row_count = self.row_count
+        elif isinstance(request, SampleSumsRequest):
+            result.sample_row_count = self.sampled_row_count
         return pack_result(result)
 
 
@@ -135,7 +136,7 @@ class Driver:
             block.sample_key = None
 
     def _compute_replies(self, request, cost):
-        if isinstance(request, SummaryRequest | PilotRequest | ScoreRequest):
+        if isinstance(request, SampleRequest):
             for block in self.blocks:
                 block.read_row_count = 0
             replies = [block.compute(request) for block in self.blocks]

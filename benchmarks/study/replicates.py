@@ -16,6 +16,7 @@ from fewround.passes.settings import Settings
 from fewround.programs.anchor import compute_anchor, compute_null_intercept
 from fewround.programs.context import create_fit_context
 from fewround.programs.fit import find_pilot
+from fewround.programs.pilot import adapt_settings
 from fewround.programs.rounds import run_rounds
 from fewround.programs.sampling_interval import choose_sampling
 
@@ -27,7 +28,7 @@ _PLAIN = structs.replace(DEFAULTS, compares_anchor=False, refinement_limit=0)
 PRODUCT_PILOTS = {
     "default": DEFAULTS,
     **{f"pairs {order}": structs.replace(_PLAIN, order=order) for order in range(3)},
-    "sample step": structs.replace(_PLAIN, order=0, pass_limit=1),
+    "sample step": structs.replace(_PLAIN, order=0, has_local_fits=False),
     **{f"order {order}": structs.replace(DEFAULTS, order=order) for order in (0, 2)},
     **{f"ridge {ridge}": structs.replace(_PLAIN, ridge=ridge) for ridge in (0, 2, 32, 128)},
     **{
@@ -50,9 +51,10 @@ class Replicate:
     def __init__(self, dataset):
         self.dataset, self.driver = dataset, dataset.driver
         self.summary_cost = Cost()
-        self.problem = self.create_fit_context(DEFAULTS, self.summary_cost)
+        defaults = adapt_settings(DEFAULTS, dataset.design, None)
+        self.problem = self.create_fit_context(defaults, self.summary_cost)
         self.anchor = compute_anchor(self.problem)
-        self.default_pilot = self.run_pilot(self.problem, DEFAULTS, self.get_summary_cost())
+        self.default_pilot = self.run_pilot(self.problem, defaults, self.get_summary_cost())
         program = run_rounds(self.problem, self.default_pilot[1], TIGHTEST_TOLERANCE)
         start = self.driver.run_program(program).rounds[-1].coefficients
         self.pooled, self.errors = fit_reference(
@@ -72,7 +74,7 @@ class Replicate:
         estimate, manifest = self.driver.run_program(program, cost)
         local_pass_count = manifest["evaluated_row_count"] / self.driver.pooled.row_count
         names = ("pairs", "sampling_interval", "local_fit_count", "unconverged_fit_count")
-        details = {"local_pass_count": local_pass_count} | {name: manifest[name] for name in names}
+        details = {"local_pass_count": local_pass_count} | {key: manifest.get(key) for key in names}
         return problem, estimate, cost, details
 
     @cached_property

@@ -128,7 +128,7 @@ class PairSums:
 
 @dataclass(slots=True)
 class PilotResult:
-    pairs: tuple[PairSums, ...]  # at the anchor and then, if there are local fits, extrapolated
+    pairs: tuple[PairSums, ...]  # at the anchor, then extrapolated
     fit_count: int = 0
     unconverged_fit_count: int = 0
     sample_row_count: int = 0
@@ -142,8 +142,8 @@ class PilotRequest(SampleRequest[PilotResult], frozen=True):
     reads_all_rows: ClassVar[bool] = False
 
     def create_result(self) -> PilotResult:
-        size, count = len(self.anchor), 2 if self.settings.pass_limit > 1 else 1
-        hessians = np.zeros((count, *get_triangle_shape(size)))
+        size = len(self.anchor)
+        hessians = np.zeros((2, *get_triangle_shape(size)))
         return PilotResult(tuple(PairSums(h, np.zeros(size), np.zeros(size)) for h in hessians))
 
     def add_sample(
@@ -164,11 +164,10 @@ class PilotRequest(SampleRequest[PilotResult], frozen=True):
         row_counts = np.array([leaf.batch.row_count if leaf else 0 for leaf in sample.leaves])
         result.sample_row_count = result.evaluated_row_count = int(row_counts.sum())
         result.pairs[0].add_fit(start, self.anchor)
-        if self.settings.pass_limit > 1:
-            weights = EXTRAPOLATION_WEIGHTS[self.settings.order]
-            for weight, fits in zip(weights, fitter.fit_tree(sample.leaves, start), strict=True):
-                for fit, counts in zip(fits, row_counts.reshape(len(fits), -1), strict=True):
-                    result.pairs[1].add_fit(fit, self.anchor, weight)
-                    result.fit_count += 1
-                    result.unconverged_fit_count += not fit.is_converged
-                    result.evaluated_row_count += int(counts.sum()) * (fit.pass_count - 1)
+        weights = EXTRAPOLATION_WEIGHTS[self.settings.order]
+        for weight, fits in zip(weights, fitter.fit_tree(sample.leaves, start), strict=True):
+            for fit, counts in zip(fits, row_counts.reshape(len(fits), -1), strict=True):
+                result.pairs[1].add_fit(fit, self.anchor, weight)
+                result.fit_count += 1
+                result.unconverged_fit_count += not fit.is_converged
+                result.evaluated_row_count += int(counts.sum()) * (fit.pass_count - 1)

@@ -18,6 +18,7 @@ from fewround.passes.local_fits import PilotRequest
 from fewround.passes.metrics import ColumnRangeRequest, EvaluationRequest, ScoreRangeRequest
 from fewround.passes.quantiles import DistinctValuesRequest, WindowCountsRequest
 from fewround.passes.round import RoundRequest
+from fewround.passes.sample_sums import SampleSumsRequest
 from fewround.passes.score import ScoreRequest
 from fewround.passes.score_products import ScoreProductsRequest
 from fewround.passes.separation import SeparationRequest
@@ -44,6 +45,7 @@ AnyRequest = (
     | MomentsRequest
     | PilotRequest
     | RoundRequest
+    | SampleSumsRequest
     | SchemaRequest
     | ScoreProductsRequest
     | ScoreRangeRequest

@@ -32,6 +32,7 @@ class SampledInputs:
         self._role_names = ["response", *(x for x in _ROLE_NAMES[1:] if getattr(roles, x))]
         items = [*design.variables, *(getattr(roles, name) for name in self._role_names)]
         keys = [compute_key(self.selection_key, item and item.expression) for item in items]
+        self.variable_keys = keys[: len(design.variables)]
         self.response_key = keys[len(design.variables)]
         gathers: list[Gather] = [
             partial(_gather_levels, index, np.min_scalar_type(len(factor.levels)))

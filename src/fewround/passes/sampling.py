@@ -13,16 +13,17 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from fewround.columns.operations import get_values
+from fewround.columns.operations import RowIndices, get_values
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.families import Family, get_family
 from fewround.passes import rare_levels
 from fewround.passes.contract import DesignRequest
-from fewround.passes.drawn_rows import AddedRows, DrawnRows, add_whole_rows, count_claims, draw_rows
+from fewround.passes.drawn_rows import DrawnRows, add_whole_rows, count_claims, draw_rows
 from fewround.passes.encoded_rows import count_informative_rows, sum_informative_weights
 from fewround.passes.sampled_inputs import SampledInputs
 from fewround.passes.shared_cache import BatchValues, SharedCache, compute_key
+from fewround.passes.tails import find_tail_rows, list_tails
 from fewround.protocol.aggregate import FloatArray, Result
 from fewround.protocol.rows import Column
 
@@ -124,6 +125,7 @@ class Sampler:
         self._family = get_family(design.specification)
         self._cache = cache or SharedCache(0)
         self._inputs = SampledInputs(design)
+        self._tails = list_tails(design, self.interval) if self.interval > 1 else []
         self._totals_key = compute_totals_key(design)
         self._leaf_count = sampling.leaf_count
         self._totals: list[RowTotals] = []
@@ -141,11 +143,14 @@ class Sampler:
         options = self.interval, claim_interval, self._leaf_count
         key = claim_key, options
         drawn = values.load_value(key, draw_rows, self._family, *options, seed)
-        if rare := self._find_rare_rows(values, key, drawn, totals.row_count):
-            rare_key, added = rare
+        row_sets = self._find_rare_rows(values, totals.row_count)
+        row_sets |= self._find_tail_rows(values, totals.row_count)
+        if row_sets:
+            added_key = key, tuple(row_sets)
+            added = values.load_value(added_key, add_whole_rows, drawn, [*row_sets.values()], seed)
             drawn = drawn._replace(intervals=drawn.intervals.copy())
             drawn.intervals[added.positions] = 1
-            self._add_part(values, rare_key, added.rows)
+            self._add_part(values, added_key, added.rows)
         self._add_part(values, key, drawn)
         self._totals.append(totals)
         self.seeds.append(seed)
@@ -169,23 +174,26 @@ class Sampler:
         self.claim_allowance -= claim_count // interval
         return interval
 
-    def _find_rare_rows(
-        self, values: BatchValues, key: Hashable, drawn: DrawnRows, row_count: int
-    ) -> tuple[Hashable, AddedRows] | None:
+    def _find_rare_rows(self, values: BatchValues, row_count: int) -> dict[Hashable, RowIndices]:
         interval, rows_by_factor = self.interval, {}
         if interval < rare_levels.MINIMUM_INTERVAL:
-            return None
+            return {}
         for index, factor_key in enumerate(self._inputs.factor_keys):
             level_count = len(self._design.factors[index].levels)
             rows_by_factor[factor_key] = values.load_value(
                 (factor_key, interval), rare_levels.find_rare_rows, index, level_count, interval
             )
-        if not (
-            factor_keys := rare_levels.choose_rare_factors(rows_by_factor, row_count, interval)
-        ):
-            return None
-        key, row_sets = (key, factor_keys), [rows_by_factor[item] for item in factor_keys]
-        return key, values.load_value(key, add_whole_rows, drawn, row_sets, values.seed)
+        factor_keys = rare_levels.choose_rare_factors(rows_by_factor, row_count, interval)
+        return {key: rows_by_factor[key] for key in factor_keys}
+
+    def _find_tail_rows(self, values: BatchValues, row_count: int) -> dict[Hashable, RowIndices]:
+        row_sets: dict[Hashable, RowIndices] = {}
+        for tail in self._tails:
+            # In sorted files all rows of a task can be in a tail, and they must fit in memory.
+            limit = row_count // (self.minimum_interval * len(self._tails))
+            key = self._inputs.variable_keys[tail.variable_index], tail[1:], limit
+            row_sets[key] = values.load_value(key, find_tail_rows, tail, limit)
+        return row_sets
 
     def _add_part(self, values: BatchValues, key: Hashable, rows: DrawnRows) -> None:
         if not len(rows.indices):

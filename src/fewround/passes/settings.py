@@ -8,6 +8,8 @@ from msgspec import Struct
 class Settings(Struct, frozen=True, kw_only=True):
     """The settings of the pilot. `manifest.pilot` records the values that a fit used."""
 
+    # Without local fits, the pilot is a sequence of Newton steps on the pooled sample.
+    has_local_fits: bool = True
     # The extrapolation uses the block (0), also its halves (1), and also its quarters (2).
     order: Literal[0, 1, 2] = 1
     # The penalty of a block's fit, in units of the information of one claim. A half has half of it.
@@ -23,5 +25,5 @@ class Settings(Struct, frozen=True, kw_only=True):
     compares_anchor: bool = True
     # On a dense sample they also do if their own bias is below this many standard errors.
     negligible_anchor_bias: float = 0.1
-    # The most Newton steps on the pooled sample that may follow a biased pilot.
-    refinement_limit: int = 2
+    # The most Newton steps on the pooled sample that may follow the pilot's first exchange.
+    refinement_limit: int = 6

@@ -23,7 +23,8 @@ from fewround.programs.metrics import evaluate_holdout
 from fewround.programs.penalized_pilot import find_penalized_pilot
 from fewround.programs.penalty_inference import apply_penalty_to_result
 from fewround.programs.penalty_path import select_alpha
-from fewround.programs.pilot import run_pilot
+from fewround.programs.pilot import adapt_settings, run_pilot
+from fewround.programs.refinement import SampleSolver
 from fewround.programs.rounds import Convergence, run_rounds
 from fewround.programs.sampling_interval import (
     choose_sampling,
@@ -77,10 +78,8 @@ def fit_design(
     settings: Settings | None = None,
 ) -> Steps[FitResult]:
     """Run all that follows the binding. A refit shares it, and so has every model option."""
-    specification, settings = bound.design.specification, settings or Settings()
-    if options.order is not None:
-        # The pairs of a requested order are used unless they are biased.
-        settings = structs.replace(settings, order=options.order, negligible_anchor_bias=0.0)
+    specification = bound.design.specification
+    settings = adapt_settings(settings or Settings(), bound.design, options.order)
     sampling = choose_sampling(settings, bound.selected_row_count)
     design = yield from check_cluster_column(bound.design)
     context = yield from create_fit_context(design, sampling)
@@ -88,9 +87,7 @@ def fit_design(
     if specification.has_path:
         context, validation = yield from select_alpha(context, options.tolerance)
     if start is None and context.penalty is not None:
-        context, estimate, pilot = yield from find_penalized_pilot(
-            context, context.penalty, settings
-        )
+        context, estimate, pilot = yield from find_penalized_pilot(context, context.penalty)
     elif start is None:
         estimate, pilot = yield from find_pilot(context, settings, options.tolerance)
     else:
@@ -174,17 +171,19 @@ def find_pilot(
     if settings.sampling_interval is None:
         interval = revise_interval(context, sampling.interval, tolerance)
         sampling = structs.replace(sampling, interval=interval)
-    pilot = yield from run_pilot(context, sampling, settings, compute_anchor(context))
+    solver = SampleSolver(
+        context.family,
+        context.bounds,
+        context.mean_response,
+        context.claim_information,
+        min(context.summary.side_counts),
+    )
+    start, row_count = compute_anchor(context), context.summary.informative_row_count
+    pilot = yield from run_pilot(solver, context.design, sampling, settings, start, row_count)
     return pilot.estimate, {
-        "method": "local_fits",
         **structs.asdict(settings),
-        "pairs": pilot.pairs,
+        **pilot.entry,
         "sampling_interval": sampling.interval,
-        "sample_row_count": pilot.sample_row_count,
-        "evaluated_row_count": pilot.evaluated_row_count,
-        "local_fit_count": pilot.local_fit_count,
-        "unconverged_fit_count": pilot.unconverged_fit_count,
-        "refinement_count": pilot.refinement_count,
         "is_first_hessian_sampled": not pilot.is_biased
         and should_sample_hessian(context, sampling.interval, pilot.estimate, tolerance),
     }

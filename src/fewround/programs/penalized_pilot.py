@@ -7,12 +7,10 @@ from dataclasses import replace
 from typing import Any
 
 import numpy as np
-from msgspec import structs
 
 from fewround.model.matrices import unpack_triangle
 from fewround.model.penalty import Penalty
-from fewround.passes.local_fits import PilotRequest
-from fewround.passes.settings import Settings
+from fewround.passes.sample_sums import SampleSumsRequest
 from fewround.programs.anchor import compute_anchor
 from fewround.programs.context import FitContext
 from fewround.programs.credibility import solve_with_credibility
@@ -30,23 +28,20 @@ _ANCHOR_RIDGE = 1.0
 
 
 def find_penalized_pilot(
-    context: FitContext, penalty: Penalty, settings: Settings
+    context: FitContext, penalty: Penalty
 ) -> Steps[tuple[FitContext, FloatArray, dict[str, Any]]]:
     """Return the context with the pilot's credibility, the estimate and its manifest entry."""
     estimate = _compute_shrunk_anchor(context, penalty)
-    settings = structs.replace(settings, pass_limit=1)
     # The dispersion is unknown before a round, but is about the information of one claim.
     dispersion = context.claim_information if context.has_estimated_dispersion else 1.0
     step_count = row_count = 0
     while context.family.curvature_rate and step_count < _STEP_COUNT_LIMIT:
-        request = PilotRequest(
-            context.design, context.sampling, settings, estimate, context.claim_information
-        )
+        request = SampleSumsRequest(context.design, context.sampling, estimate[None])
         name = "refinement" if step_count else "pilot"
         sums = yield from run_exchange(name, request, accepts_quorum=True)
         step_count, row_count = step_count + 1, sums.sample_row_count
-        gradient, hessian = sums.pairs[0].gradient, unpack_triangle(sums.pairs[0].hessian)
-        if not row_count:  # every worker's sums overflow
+        gradient, hessian = sums.gradients[0], unpack_triangle(sums.hessians[0])
+        if sums.overflow_counts[0]:
             break
         model = create_quadratic_model(penalty, estimate, gradient, hessian)
         if (step := solve_with_credibility(penalty, model, lambda _: dispersion)) is None:

@@ -4,24 +4,20 @@ import functools
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Literal
+from typing import Any, Literal
 
-import numpy as np
 from msgspec import structs
 
-from fewround.model.matrices import Decomposition, unpack_triangle
+from fewround.model.design import Design
+from fewround.model.matrices import unpack_triangle
 from fewround.passes.local_fits import PairSums, PilotRequest
 from fewround.passes.sampling import Sampling
 from fewround.passes.settings import Settings
-from fewround.programs.context import FitContext
-from fewround.programs.steps import adjust_step
+from fewround.passes.tails import list_heavy_variables
+from fewround.programs.refinement import BIAS_LIMIT, SampleSolver, refine_estimate
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
 
-# In claims: a parameter that the pilot's rows say nothing about stays at the anchor.
-_POOLED_RIDGE = 1e-6
-# A pilot whose bias is below this many standard errors is not replaced or refined.
-_BIAS_LIMIT = 1.0
 # A sample of at most this share of the rows is sparse: a refinement on it is worth an exchange.
 _SPARSE_SAMPLE_SHARE = 0.125
 
@@ -31,8 +27,8 @@ Pairs = Literal["extrapolated", "anchor"]
 @dataclass(frozen=True, slots=True)
 class PairSolution:
     estimate: FloatArray
-    # The error of the linear models at `estimate`, in standard errors of the overall level. For
-    # local fits it is large when the workers' rows follow different models.
+    # See `SampleSolver.estimate_bias`. For local fits it is large when the workers' rows follow
+    # different models.
     bias: float
 
 
@@ -40,84 +36,97 @@ class PairSolution:
 class Pilot:
     estimate: FloatArray
     is_biased: bool
-    pairs: Pairs  # which pairs it solves
-    local_fit_count: int
-    unconverged_fit_count: int
-    sample_row_count: int
-    evaluated_row_count: int  # sampled rows times the passes over them
-    refinement_count: int
+    entry: dict[str, Any]  # fields of `manifest.pilot`
+
+
+def adapt_settings(settings: Settings, design: Design, order: Literal[0, 1, 2] | None) -> Settings:
+    """Return the settings for `design`, and for the `order` that the user requested."""
+    if order is not None:  # its pairs are used unless they are biased
+        return structs.replace(settings, order=order, negligible_anchor_bias=0.0)
+    if list_heavy_variables(design):
+        # Each worker's own extreme rows would determine its local fit, so their pairs do not add
+        # up. Without local fits, a small task needs no denser sample.
+        return structs.replace(settings, has_local_fits=False, minimum_sample_row_count=1)
+    return settings
 
 
 def run_pilot(
-    context: FitContext, sampling: Sampling, settings: Settings, anchor: FloatArray
+    solver: SampleSolver,
+    design: Design,
+    sampling: Sampling,
+    settings: Settings,
+    initial_estimate: FloatArray,
+    informative_row_count: int,
 ) -> Steps[Pilot]:
     """Run the local fits, then Newton steps on the pooled sample while they can save a round."""
-    request = PilotRequest(context.design, sampling, settings, anchor, context.claim_information)
-    local = yield from run_exchange("pilot", request, accepts_quorum=True)
-    row_count, evaluated_count = local.sample_row_count, local.evaluated_row_count
-    is_sparse = row_count <= _SPARSE_SAMPLE_SHARE * context.summary.informative_row_count
-    pairs, solution = _select_pairs(context, settings, anchor, local.pairs, is_sparse)
+    names = ["refinement"] * settings.refinement_limit
+    if not settings.has_local_fits:
+        steps = yield from refine_estimate(
+            solver, design, sampling, initial_estimate, ["pilot", *names]
+        )
+        entry: dict[str, Any] = {
+            "method": "pooled_sample",
+            "order": None,
+            "sample_row_count": steps.sample_row_count,
+            "evaluated_row_count": steps.evaluated_row_count,
+            "refinement_count": steps.exchange_count - 1,
+        }
+        return Pilot(steps.estimate, steps.bias >= BIAS_LIMIT, entry)
 
-    request = structs.replace(request, settings=structs.replace(settings, pass_limit=1))
-    count = 0
-    while is_sparse and count < settings.refinement_limit and solution.bias >= _BIAS_LIMIT:
-        request = structs.replace(request, anchor=solution.estimate)
-        refined = yield from run_exchange("refinement", request, accepts_quorum=True)
-        solution, count = solve_pairs(context, request.anchor, refined.pairs[0]), count + 1
-        evaluated_count += refined.evaluated_row_count
-    return Pilot(
-        solution.estimate,
-        solution.bias >= _BIAS_LIMIT,
-        pairs,
-        local.fit_count,
-        local.unconverged_fit_count,
-        row_count,
-        evaluated_count,
-        count,
+    request = PilotRequest(design, sampling, settings, initial_estimate, solver.event_information)
+    local = yield from run_exchange("pilot", request, accepts_quorum=True)
+    is_sparse = local.sample_row_count <= _SPARSE_SAMPLE_SHARE * informative_row_count
+    pairs, solution = _select_pairs(solver, settings, initial_estimate, local.pairs, is_sparse)
+    is_refined = is_sparse and solution.bias >= BIAS_LIMIT
+    steps = yield from refine_estimate(
+        solver, design, sampling, solution.estimate, names if is_refined else []
     )
+    entry = {
+        "method": "local_fits",
+        "pairs": pairs,
+        "sample_row_count": local.sample_row_count,
+        "evaluated_row_count": local.evaluated_row_count + steps.evaluated_row_count,
+        "local_fit_count": local.fit_count,
+        "unconverged_fit_count": local.unconverged_fit_count,
+        "refinement_count": steps.exchange_count,
+    }
+    return Pilot(steps.estimate, min(solution.bias, steps.bias) >= BIAS_LIMIT, entry)
 
 
 def _select_pairs(
-    context: FitContext,
+    solver: SampleSolver,
     settings: Settings,
-    anchor: FloatArray,
+    initial_estimate: FloatArray,
     sums: Sequence[PairSums],
     is_sparse: bool,
 ) -> tuple[Pairs, PairSolution]:
-    """Solve the extrapolated pairs, unless those at the anchor give the better pilot.
+    """Solve the extrapolated pairs, unless those at `initial_estimate` give the better pilot.
 
     Extrapolation leaves noise of about 0.4 standard errors even where it leaves no bias. That
     matters only on a dense sample, since a sparse one adds more noise to either pilot.
     """
-    solve_at_anchor = functools.cache(lambda: solve_pairs(context, anchor, sums[0]))
-    prefers_anchor = settings.compares_anchor and not is_sparse
-    if prefers_anchor and solve_at_anchor().bias < settings.negligible_anchor_bias:
-        return "anchor", solve_at_anchor()
-    extrapolated = solve_pairs(context, anchor, sums[-1])
-    is_biased = extrapolated.bias >= (_BIAS_LIMIT if settings.compares_anchor else math.inf)
-    if is_biased and solve_at_anchor().bias < extrapolated.bias:
-        return "anchor", solve_at_anchor()
+    solve_initial = functools.cache(lambda: solve_pairs(solver, initial_estimate, sums[0]))
+    prefers_initial = settings.compares_anchor and not is_sparse
+    if prefers_initial and solve_initial().bias < settings.negligible_anchor_bias:
+        return "anchor", solve_initial()
+    extrapolated = solve_pairs(solver, initial_estimate, sums[1])
+    is_biased = extrapolated.bias >= (BIAS_LIMIT if settings.compares_anchor else math.inf)
+    if is_biased and solve_initial().bias < extrapolated.bias:
+        return "anchor", solve_initial()
     return "extrapolated", extrapolated
 
 
-def solve_pairs(context: FitContext, anchor: FloatArray, sums: PairSums) -> PairSolution:
+def solve_pairs(solver: SampleSolver, initial_estimate: FloatArray, sums: PairSums) -> PairSolution:
     """Solve Σ (g - H (θ - estimate)) = 0.
 
-    The result is the anchor, with an infinite bias, unless Σ H is positive definite.
+    The result is `initial_estimate`, with an infinite bias, unless Σ H is positive definite.
     """
     hessian = unpack_triangle(sums.hessian)
-    ridge = _POOLED_RIDGE * context.claim_information
-    decomposition = Decomposition(hessian + ridge * np.eye(len(anchor)))
+    decomposition = solver.decompose_hessian(hessian)
     if math.isinf(decomposition.condition_bound):
-        return PairSolution(anchor, math.inf)
-    moment = sums.moment
+        return PairSolution(initial_estimate, math.inf)
     # The information-weighted mean of the local estimates, then a Newton step from there.
-    step = decomposition.solve(sums.gradient)
-    step = adjust_step(context.family, context.mean_response, context.bounds, hessian, step)
-    displacement = decomposition.solve(moment) + step
-    # Σ (θ - estimate)'H(θ - estimate) / 2 is the second-order term of the score of the intercept.
-    spread = sums.spread + float(displacement @ (hessian @ displacement - 2 * moment))
-    unit = context.claim_information * math.sqrt(min(context.summary.side_counts))
-    return PairSolution(
-        anchor + displacement, context.family.curvature_rate * abs(spread) / (2 * unit)
-    )
+    step = solver.adjust_step(hessian, decomposition.solve(sums.gradient))
+    displacement = decomposition.solve(sums.moment) + step
+    spread = sums.spread + float(displacement @ (hessian @ displacement - 2 * sums.moment))
+    return PairSolution(initial_estimate + displacement, solver.estimate_bias(spread))
