@@ -1,6 +1,6 @@
 """Times penalized fits of the main job's rows, loaded, beside the plain fit and glum.
 
-A dense recomputation checks each model. glum runs the fewest iterations that bring it within 0.1
+A dense recomputation checks each model. glum runs the first settings that bring it within 0.1
 standard errors of that answer.
 """
 
@@ -25,8 +25,11 @@ from support import (
 from fewround import Client
 from fewround.synthetic.portfolio import COVARIATES, FACTORS
 
-GLUM_SETTINGS = [f"iterations={count}" for count in (4, 5, 6)] + [
-    f"dtype=float64,hessian_approx=0.1,iterations={count}" for count in (5, 8)
+# From the fastest. journal/penalties.md has the settings that were slower or too inaccurate.
+GLUM_SETTINGS = [
+    "iterations=4",
+    "dtype=float64,hessian_approx=0.1,iterations=5",
+    "dtype=float64,hessian_approx=0.1,iterations=5,tol=1e-6",
 ]
 
 
