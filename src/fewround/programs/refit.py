@@ -10,6 +10,8 @@ from fewround.programs.binding import bind_design
 from fewround.programs.fit import fit_design
 from fewround.programs.refit_changes import describe_changes
 from fewround.programs.refit_levels import add_default_levels, list_approved_levels, restore_levels
+from fewround.programs.stored_basis import supports_stored_sums
+from fewround.programs.stored_refit import StoredRefit
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Program
 from fewround.protocol.results import RefitEntry
@@ -22,14 +24,24 @@ def refit_model(
     """`new_blocks` are those that the snapshot of `previous` lacks; None if that is unknown."""
     design = load_model(previous)[0]
     frozen = restore_levels(design, previous.approved_levels)
-    bound = yield from bind_design(previous.model, frozen, follows_data=True)
     start = replace(previous, design=msgspec.to_builtins(add_default_levels(design)))
-    fit = yield from fit_design(bound, previous.options, start)
-    changes = yield from describe_changes(start, fit, new_blocks, max_rate_change, None)
+    binding = bind_design(previous.model, frozen, follows_data=True)
+    fit = basis = totals = None
+    if supports_stored_sums(replace(design, specification=previous.model)):
+        stored = StoredRefit(previous, start, new_blocks)
+        bound = yield from stored.bind_design(binding)
+        fit = yield from stored.fit_design(bound)
+        basis, totals = stored.basis, stored.totals
+    else:
+        bound = yield from binding
+    if fit is None:
+        fit = yield from fit_design(bound, previous.options, start)
+    changes = yield from describe_changes(start, fit, new_blocks, max_rate_change, totals)
     entry = RefitEntry(
         job_id=previous.job_id,
         dataset=previous.dataset,
         snapshot=previous.snapshot,
         approved_levels=list_approved_levels(frozen, bound.design),
+        basis=basis.save() if basis else None,
     )
     return replace(fit, changes=changes, manifest=replace(fit.manifest, refit=entry))

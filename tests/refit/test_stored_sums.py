@@ -1,0 +1,250 @@
+"""Refits from stored sums, without a cluster: their answer, and which blocks they read."""
+
+import json
+import shutil
+from collections import namedtuple
+
+import msgspec
+import numpy as np
+import pandas as pd
+import pytest
+
+from fewround import Fit, RefusalError
+from fewround.programs.refit import refit_model
+from fewround.protocol.datasets import Block
+from fewround.protocol.results import FitResult
+from fewround.protocol.saved_fits import extract_saved_fit
+from fewround.storage import block_results
+from tests.support.fits import complete_document, create_policies, fit_locally
+from tests.support.rows import create_source, run_program
+
+TERMS = "C(area) + fuel + age + C(year)"
+Night = namedtuple("Night", "document names read_ids")
+
+
+def create_block(seed, row_count=20_000, year=2030):
+    frame = create_policies(row_count, seed).assign(year=year)
+    frame.loc[frame.policy % 700 == 1, "area"] = "Rare"
+    return frame
+
+
+class Site:
+    """Blocks by id, with one store, and the latest result."""
+
+    def __init__(self, directory, terms=TERMS, blocks=(), **settings):
+        self.directory = directory
+        self.blocks = {f"old-{n}": create_block(n, year=2028 + n // 2) for n in range(6)}
+        self.blocks.update(blocks)
+        self.model = f"claims ~ {terms}", {"exposure": "exposure", **settings}
+        self.document = self.fit_rows(0.01)
+        self._known_ids = set(self.blocks)
+        self.first_night = self.refit()
+
+    def fit_rows(self, tolerance):
+        formula, settings = self.model
+        return fit_locally(self.pool_rows(self.blocks), formula, tolerance, **settings)
+
+    def pool_rows(self, block_ids):
+        return pd.concat([self.blocks[key] for key in block_ids], ignore_index=True)
+
+    def refit(self):
+        """Refit, and check the result against a fit from the rows."""
+        sources = [create_source(frame, key, 8192) for key, frame in self.blocks.items()]
+        for source in sources:
+            source.results_directory = self.directory
+        new_ids = sorted(self.blocks.keys() - self._known_ids)
+        new_blocks = [Block(key, key, len(self.blocks[key])) for key in new_ids]
+        previous = msgspec.json.decode(json.dumps(self.document), type=FitResult)
+        exchanges = []
+        program = refit_model(extract_saved_fit(previous), new_blocks)
+        self.document = complete_document(run_program(program, sources, exchanges))
+        self._known_ids = set(self.blocks)
+        self._check_result()
+        names = [exchange.details.get("name", exchange.name) for exchange in exchanges]
+        reads = [
+            item.details.get("read_blocks", item.block_ids or self.blocks) for item in exchanges
+        ]
+        return Night(self.document, names, set().union(*reads))
+
+    def _check_result(self):
+        document, reference = self.document, self.fit_rows(1e-5)
+        actual, expected = Fit(document), Fit(reference)
+        bounds = document["manifest"]["diagnostics"]
+        assert list(actual.params.index) == list(expected.params.index)
+        drift = np.abs((actual.params - expected.params) / expected.bse).max()
+        assert drift <= bounds["drift_bound"] + 1e-5 <= 0.01 + 1e-5
+        assert np.abs(actual.bse / expected.bse - 1).max() <= bounds["standard_error_bound"] + 1e-3
+        margin = bounds["deviance_error_bound"] + 1e-4
+        for name in ("deviance", "null_deviance", "log_likelihood"):
+            assert document[name] == pytest.approx(reference[name], abs=margin)
+        assert document["pearson_chi2"] == pytest.approx(reference["pearson_chi2"], rel=0.01)
+        for name in ("row_count", "observation_count", "merged_levels"):
+            assert document[name] == reference[name]
+
+    def list_entries(self):
+        return sorted(self.directory.glob("*/*-*"))
+
+
+@pytest.mark.parametrize(
+    ("terms", "settings"),
+    [
+        (TERMS, {}),
+        (TERMS, {"weights": "weight", "offset": "discount", "where": "age > 20"}),
+        (TERMS, {"dispersion": "pearson"}),
+        ("C(area, fallback='B') + C(channel, missing='none') + C(power)", {}),
+        ("C(area) + fuel * C(power) + fuel:age + cut(age, [0, 30, 60, inf])", {}),
+        ("C(year) + age * log(density) + I(age ** 2)", {}),
+        ("C(area) + bs(age, knots=[30, 50]) + C(code)", {}),
+        ("1", {}),
+    ],
+)
+def test_second_refit_reads_only_the_new_block(tmp_path, terms, settings):
+    site = Site(tmp_path, terms, **settings)
+    assert site.first_night.read_ids == site.blocks.keys()
+    assert site.refit().read_ids == set()
+    for seed in (10, 11):
+        site.blocks[f"new-{seed}"] = create_block(seed, 100)
+        assert site.refit().read_ids == {f"new-{seed}"}
+
+
+def test_one_exchange_has_the_rate_change_and_the_new_blocks_experience(tmp_path):
+    site = Site(tmp_path, "C(power) + fuel + age", weights="weight")
+    for seed in (10, 11, 12):  # from the second on, the previous fit is not at the basis
+        new = site.blocks[f"new-{seed}"] = create_block(seed, 100)
+        before, rows = Fit(site.document), site.pool_rows(site.blocks)
+        night = site.refit()
+        assert night.names == ["round"]
+        changes = night.document["changes"]
+        rate = (rows.weight @ rows.claims) / (rows.weight @ before.predict(rows))
+        assert changes["rate_change"] == pytest.approx(rate - 1, abs=1e-8)
+        assert changes["new_blocks"]["actual"] == new.weight @ new.claims
+        assert changes["new_blocks"]["expected"] == pytest.approx(new.weight @ before.predict(new))
+
+
+def test_time_levels_and_rare_levels_move_without_a_full_read(tmp_path):
+    site = Site(tmp_path)
+    new = site.blocks["new-year"] = create_block(10, 200, year=2031)
+    assert site.refit().read_ids == {"new-year"}
+    site.blocks["rare-claims"] = new[:4].assign(area="Rare", claims=2)
+    before, night = Fit(site.document), site.refit()
+    assert night.read_ids == {"rare-claims"}
+    assert (Fit(night.document).params - before.params)[
+        "C(area)[T.Rare]"
+    ] > 0.05  # the limit is 0.02
+
+
+def test_reference_period_leaves_without_a_full_read(tmp_path):
+    site = Site(tmp_path, blocks={"oldest": create_block(10, 200, year=2027)})
+    del site.blocks["oldest"]
+    assert site.refit().read_ids == set()
+
+
+def test_block_with_many_periods_is_divided_into_strata(tmp_path):
+    site = Site(tmp_path)
+    mixed = create_block(10, 300)
+    site.blocks["mixed"] = mixed.assign(year=2028 + mixed.policy % 5)
+    assert site.refit().read_ids == {"mixed"}
+
+
+def test_large_change_moves_the_basis(tmp_path):
+    site = Site(tmp_path)
+    new = create_block(10)
+    site.blocks["shock"] = new.assign(claims=new.claims * np.where(new.fuel == "diesel", 3, 1))
+    assert site.refit().read_ids == site.blocks.keys()
+    assert site.refit().read_ids == set()
+
+
+def test_rolled_back_block_is_taken_from_its_own_entry(tmp_path):
+    site = Site(tmp_path)
+    original = site.blocks["original"] = create_block(10, 100)
+    site.refit()
+    site.blocks["restated"] = site.blocks.pop("original").assign(claims=original.claims + 1)
+    assert "restated" in site.refit().read_ids
+    del site.blocks["restated"]
+    site.blocks["original"] = original
+    assert site.refit().read_ids == set()
+
+
+@pytest.mark.parametrize(
+    "damage", ["delete", "empty", "truncate", "flip", "zeros", "swap", "mkdir"]
+)
+def test_damaged_entry_costs_one_read(tmp_path, damage):
+    site = Site(tmp_path)
+    path, other = site.list_entries()[:2]
+    content = path.read_bytes()
+    path.unlink()
+    if damage == "mkdir":
+        path.mkdir()
+    elif damage != "delete":
+        variants = {
+            "empty": b"",
+            "truncate": content[:-1],
+            "flip": content[:-9] + bytes([content[-9] ^ 1]) + content[-8:],
+            "zeros": bytes(len(content)),
+            "swap": other.read_bytes(),
+        }
+        path.write_bytes(variants[damage])
+    assert site.refit().read_ids == {"old-0"}
+    assert site.refit().read_ids == ({"old-0"} if damage == "mkdir" else set())
+
+
+def test_entries_of_another_basis_are_not_used(tmp_path):
+    site = Site(tmp_path / "first")
+    other = Site(tmp_path / "second", offset="discount")
+    for path, replacement in zip(site.list_entries(), other.list_entries()[:6], strict=True):
+        shutil.copyfile(replacement, path)
+    assert site.refit().read_ids == site.blocks.keys()
+
+
+def test_other_code_reads_the_rows_again(tmp_path, monkeypatch):
+    site = Site(tmp_path)
+    monkeypatch.setattr(block_results, "compute_code_version", lambda: b"upgraded")
+    assert site.refit().read_ids == site.blocks.keys()
+    assert site.refit().read_ids == set()
+
+
+@pytest.mark.parametrize("damage", ["short", "far", "labels"])
+def test_damaged_basis_costs_reads(tmp_path, damage):
+    site = Site(tmp_path)
+    basis = site.document["manifest"]["refit"]["basis"]
+    if damage == "labels":
+        basis["common_levels"]["fuel"] = ["coal", None]
+    else:
+        basis["estimate"] = [900.0] * (len(basis["estimate"]) - (damage == "short"))
+    assert site.refit().read_ids == site.blocks.keys()
+
+
+@pytest.mark.parametrize(
+    ("change", "code"),
+    [
+        ({"exposure": -1.0}, "invalid_value"),
+        ({"age": "old"}, "invalid_value"),
+        ({"fuel": 1}, "invalid_value"),
+        ({"area": "Unknown"}, "invalid_value"),
+        ({"age": np.nan}, "null_value"),
+    ],
+)
+def test_invalid_new_block_is_refused_every_time(tmp_path, change, code):
+    site = Site(tmp_path)
+    site.blocks["invalid"] = create_block(10, 100).assign(**change)
+    for _ in range(2):
+        with pytest.raises(RefusalError) as raised:
+            site.refit()
+        assert raised.value.reason.code == code
+
+
+@pytest.mark.parametrize(
+    ("terms", "settings"),
+    [
+        (TERMS, {"family": "negative_binomial", "shape": 2.0}),
+        (TERMS, {"covariance": "robust"}),
+        (TERMS, {"alpha": 1e-4}),
+        ("C(area, credibility=10) + age", {}),
+        ("0 + C(area) + age", {}),
+    ],
+)
+def test_other_models_read_their_rows(tmp_path, monkeypatch, terms, settings):
+    monkeypatch.setattr(Site, "_check_result", lambda _: None)  # their own tests refit them
+    site = Site(tmp_path, terms, **settings)
+    assert site.refit().read_ids == site.blocks.keys()
+    assert site.list_entries() == []
