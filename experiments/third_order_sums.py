@@ -1,0 +1,188 @@
+"""Stored third-order sums T = Σ μ x⊗x⊗x, the second design of journal/stored-sums.md.
+
+`year` counts the full passes of both designs on benchmarks/nights/scenario.py, in NumPy, and checks
+every certified night against the pooled fit. `costs` times the kernel of T against the product's
+round, and the loading of one worker's entries. Run it with benchmarks/ on PYTHONPATH.
+"""
+
+import argparse
+import math
+import os
+import tempfile
+import time
+from pathlib import Path
+
+import numba
+import numpy as np
+from nights.scenario import COVARIATES, FACTORS, Scenario, fit_cells
+
+from fewround.node import limit_library_threads
+from fewround.storage.block_results import BlockResults
+
+TOLERANCE, MAXIMUM_LOG_ERROR = 0.01, math.log(1.01)
+RARE_LABELS = ("unemployed", "B10", "Islands", "electric")
+
+
+def list_names(scenario):
+    years = sorted({file.year for file in scenario.files.values()})
+    return [
+        "Intercept",
+        *(f"C({x.name})[T.{label}]" for x in FACTORS for label in list(x.effects)[1:]),
+        *(item.name for item in COVARIATES),
+        *(f"C(year)[T.{year}]" for year in years[1:]),
+    ]
+
+
+class Night:
+    """The cells of one snapshot, with centred covariates, and the product's bounds on a row."""
+
+    def __init__(self, scenario):
+        self.names = list_names(scenario)
+        self.matrix, self.exposure, self.claims = scenario.aggregate_cells(self.names)
+        for item in COVARIATES:
+            column = self.matrix[:, self.names.index(item.name)]
+            column[:] = (column - scenario.columns[item.name].mean()) / item.width
+        terms = np.array([name.partition("[")[0] for name in self.names])
+        self.groups = [np.flatnonzero(terms == term) for term in dict.fromkeys(terms)]
+        self.ranges = np.array([self.matrix.min(axis=0), self.matrix.max(axis=0)])
+        suffixes = tuple(f".{label}]" for label in RARE_LABELS)
+        self.is_free = np.array(
+            [x == "Intercept" or "year" in x or x.endswith(suffixes) for x in self.names]
+        )
+
+    def bound_change(self, step):
+        sides = (self.ranges * step, -self.ranges * step)
+        return max(sum(side[:, group].max() for group in self.groups) for side in sides)
+
+    def bound_norm(self, norms):
+        return sum(np.abs(self.ranges * norms)[:, group].max() for group in self.groups)
+
+    def weigh_matrix(self, weights):
+        return self.matrix.T @ (self.matrix * weights[:, None])
+
+    def certify_step(self, estimate, order):
+        """Return the step, and its drift bound and standard errors if it is certified."""
+        means = self.exposure * np.exp(self.matrix @ estimate)
+        gradient, hessian = (self.claims - means) @ self.matrix, self.weigh_matrix(means)
+        inverse = np.linalg.inv(hessian)
+        step, residual = inverse @ gradient, np.zeros(len(gradient))
+        if (change := self.bound_change(step)) > 0.5:
+            return step, None
+        for iteration in range(9 if order == 3 else 0):  # T[d, d] = X'(μ (Xd)²)
+            residual = gradient - (means * (self.matrix @ step) ** 2) @ self.matrix / 2
+            residual -= hessian @ step
+            step = step + inverse @ residual * (iteration < 8)
+        change = self.bound_change(step)
+        remainder = math.expm1(change) - change
+        score = (
+            math.sqrt(step @ hessian @ step) * (remainder - (order == 3) * change**2 / 2) / change
+        )
+        score += math.sqrt(residual @ inverse @ residual)
+        row_norm = self.bound_norm(np.sqrt(inverse.diagonal()))
+        if (contraction := math.exp(change) * row_norm * score) >= 1:
+            return step, None
+        rest = -math.log1p(-contraction)
+        log_error = (change + rest) / 2
+        if order == 3:
+            log_error = (rest - math.log1p(-remainder / (1 - change))) / 2
+            inverse = np.linalg.inv(hessian + self.weigh_matrix(means * (self.matrix @ step)))
+        drift = math.exp((change + rest) / 2) * rest / row_norm + 1e-6
+        is_certified = drift <= TOLERANCE and log_error <= MAXIMUM_LOG_ERROR
+        return step, (drift, np.sqrt(inverse.diagonal())) if is_certified else None
+
+    def solve_strata(self, estimate):
+        """Return `estimate` with the effects of strata that fit its core parameters."""
+        offset = self.exposure * np.exp(self.matrix[:, ~self.is_free] @ estimate[~self.is_free])
+        solved, free = estimate.copy(), self.matrix[:, self.is_free]
+        solved[self.is_free] = fit_cells(free, offset, self.claims, estimate[self.is_free])[0]
+        return solved
+
+
+def run_year(row_count, seed, order):
+    scenario, values = Scenario(row_count, seed, is_aggregated=True), {"Intercept": -5.0}
+    versions, shares = {}, []
+    for _ in range(365):
+        scenario.deliver_night()
+        night, files = Night(scenario), scenario.files
+        new_rows = sum(x.row_count for key, x in files.items() if versions.get(key) != x.version)
+        versions = {key: file.version for key, file in files.items()}
+        estimate = night.solve_strata(np.array([values.get(name, 0.0) for name in night.names]))
+        step, certificate = night.certify_step(estimate, order)
+        pooled, errors = fit_cells(night.matrix, night.exposure, night.claims, estimate)
+        if certificate:
+            assert np.abs((estimate + step - pooled) / errors).max() <= certificate[0]
+            assert np.abs(certificate[1] / errors - 1).max() <= 0.01
+        values = dict(zip(night.names, estimate if certificate else pooled, strict=True))
+        shares.append(new_rows / scenario.count_rows() + (certificate is None))
+    full_count = sum(share >= 1 for share in shares)
+    print(f"Order {order}: {full_count} full passes, {np.mean(shares):.1%} of the rows a night")
+
+
+@numba.njit(fastmath=True)
+def add_third_order(indices, values, means, sums):
+    """Add each row's products of three of its nonzero columns, in ascending order, to `sums`."""
+    for row in range(len(means)):
+        for first in range(indices.shape[1]):
+            i, outer = indices[row, first], means[row] * values[row, first]
+            for second in range(first + 1):
+                j, inner = indices[row, second], outer * values[row, second]
+                start = i * (i + 1) * (i + 2) // 6 + j * (j + 1) // 2
+                for third in range(second + 1):
+                    sums[start + indices[row, third]] += inner * values[row, third]
+
+
+def time_kernel(row_count=1_000_000):
+    generator, starts = np.random.default_rng(0), np.cumsum([1, *(len(x.effects) for x in FACTORS)])
+    levels = [
+        x + generator.integers(y - x, size=row_count)
+        for x, y in zip(starts, starts[1:], strict=False)
+    ]
+    dense = [np.full(row_count, x) for x in (0, *range(starts[-1], starts[-1] + len(COVARIATES)))]
+    indices = np.column_stack([dense[0], *levels, *dense[1:]]).astype(np.uint32)
+    values, means = generator.random(indices.shape), generator.random(row_count)
+    sums, times = np.zeros(math.comb(int(indices.max()) + 3, 3)), []
+    for _ in range(4):
+        started_at = time.process_time()
+        add_third_order(indices, values, means, sums)
+        times.append(time.process_time() - started_at)
+    print(f"T: {min(times[1:]) / row_count * 1e9:.0f} ns a row, beside the product's round")
+
+
+def time_entries(block_count, stratum_count, order, size=56):
+    """Load and add one worker's entries from the page cache. T is float32."""
+    byte_count = 8 * math.comb(size + 2, 2) + (order == 3) * 4 * math.comb(size + 2, 3)
+    content = np.ones(stratum_count * byte_count // 4, np.float32).tobytes()
+    with tempfile.TemporaryDirectory(dir=os.environ.get("TMPDIR")) as directory:
+        results = BlockResults(Path(directory), b"", lambda _: True)
+        ranges = [(str(index), 0, 1) for index in range(block_count)]
+        assert all(results.save_entry(row_range, content) for row_range in ranges)
+        started_at, total = time.process_time(), np.zeros(len(content) // 4)
+        for row_range in ranges:
+            total += np.frombuffer(results.load_entry(row_range), np.float32)
+        seconds = time.process_time() - started_at
+    mebibytes = block_count * len(content) / 2**20
+    print(
+        f"Order {order}, {block_count} blocks of {stratum_count} strata: {mebibytes:.0f} MiB,"
+        f" {seconds:.3f} s warm; a disk of 125 MiB/s needs {mebibytes / 125:.2f} s"
+    )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("part", choices=["year", "costs"])
+    parser.add_argument("--rows", type=float, default=40e9)
+    parser.add_argument("--seed", type=int, default=0)
+    arguments = parser.parse_args()
+    limit_library_threads()
+    for order in (2, 3):
+        if arguments.part == "year":
+            run_year(arguments.rows, arguments.seed, order)
+        else:
+            for block_count in (50, 100, 800):
+                time_entries(block_count, 3, order)
+    if arguments.part == "costs":
+        time_kernel()
+
+
+if __name__ == "__main__":
+    main()
