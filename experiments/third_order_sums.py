@@ -119,33 +119,50 @@ def run_year(row_count, seed, order):
 
 
 @numba.njit(fastmath=True)
-def add_third_order(indices, values, means, sums):
-    """Add each row's products of three of its nonzero columns, in ascending order, to `sums`."""
+def add_third_order(cells, variables, means, dense, singles, pairs, triples):
+    """Add each row to the tables from which T follows, as the product's kernel does for H.
+
+    The eleven factors are merged into five groups. The lanes are the constant and four variables.
+    """
+    lanes, squares = np.zeros(8), np.zeros(16)
     for row in range(len(means)):
-        for first in range(indices.shape[1]):
-            i, outer = indices[row, first], means[row] * values[row, first]
-            for second in range(first + 1):
-                j, inner = indices[row, second], outer * values[row, second]
-                start = i * (i + 1) * (i + 2) // 6 + j * (j + 1) // 2
-                for third in range(second + 1):
-                    sums[start + indices[row, third]] += inner * values[row, third]
+        index = 0
+        for i in range(5):
+            lanes[i] = means[row] * variables[row, i]
+            for j in range(i + 1):
+                squares[index] = lanes[i] * variables[row, j]
+                index += 1
+        for i in range(5):
+            value = variables[row, i]
+            for lane in range(16):
+                dense[i, lane] += value * squares[lane]
+        pair = triple = 0
+        for first in range(5):
+            a = cells[row, first]
+            for lane in range(16):
+                singles[first, a, lane] += squares[lane]
+            for second in range(first):
+                b = cells[row, second]
+                for lane in range(8):
+                    pairs[pair, a, b, lane] += lanes[lane]
+                pair += 1
+                for third in range(second):
+                    triples[triple, a, b, cells[row, third]] += lanes[0]
+                    triple += 1
 
 
-def time_kernel(row_count=1_000_000):
-    generator, starts = np.random.default_rng(0), np.cumsum([1, *(len(x.effects) for x in FACTORS)])
-    levels = [
-        x + generator.integers(y - x, size=row_count)
-        for x, y in zip(starts, starts[1:], strict=False)
-    ]
-    dense = [np.full(row_count, x) for x in (0, *range(starts[-1], starts[-1] + len(COVARIATES)))]
-    indices = np.column_stack([dense[0], *levels, *dense[1:]]).astype(np.uint32)
-    values, means = generator.random(indices.shape), generator.random(row_count)
-    sums, times = np.zeros(math.comb(int(indices.max()) + 3, 3)), []
+def time_kernel(row_count=1_000_000, size=24):
+    """Time the accumulation alone: no predictor, no exponential and no expansion of the tables."""
+    generator = np.random.default_rng(0)
+    cells = generator.integers(size, size=(row_count, 5), dtype=np.uint8)
+    rows = cells, generator.random((row_count, 5)), generator.random(row_count)
+    shapes = (5, 16), (5, size, 16), (10, size, size, 8), (10, size, size, size)
+    tables, times = [np.zeros(shape) for shape in shapes], []
     for _ in range(4):
         started_at = time.process_time()
-        add_third_order(indices, values, means, sums)
+        add_third_order(*rows, *tables)
         times.append(time.process_time() - started_at)
-    print(f"T: {min(times[1:]) / row_count * 1e9:.0f} ns a row, beside the product's round")
+    print(f"T: {min(times[1:]) / row_count * 1e9:.0f} ns a row, on top of the product's round")
 
 
 def time_entries(block_count, stratum_count, order, size=56):

@@ -158,7 +158,8 @@ class Scenario:
         pooled, errors = fit_cells(matrix, exposure, claims, estimate)
         drift = np.abs((estimate - pooled) / errors).max()
         error = np.abs(np.array([entry["standard_error"] for entry in entries]) / errors - 1).max()
-        if not (drift <= bounds["drift_bound"] <= 0.01 and error <= bounds["standard_error_bound"]):
+        error_bound = bounds["standard_error_bound"] + 1e-9  # for rounding
+        if not (drift <= bounds["drift_bound"] <= 0.01 and error <= error_bound):
             raise AssertionError(f"night {self.night}: drift {drift}, error {error}, {bounds}")
         return drift
 

@@ -196,3 +196,31 @@ def test_named_term_is_a_time_factor_by_its_column():
     previous = fit_locally(old, "claims ~ season", **settings)
     document = refit_locally(previous, old, old[:2000].assign(accident_month=3))
     assert list_level_changes(document) == [(3, "added")]
+
+
+@pytest.mark.parametrize("family", ["poisson", "tweedie", "binomial"])
+def test_new_period_counts_as_the_latest_until_its_first_claim(family):
+    old = create_policies().eval("year = 2029 + policy % 2")
+    new = create_policies(12, seed=1).assign(year=2031, claims=0, loss=0.0, has_claim=0)
+    document = fit_family(old, family, "C(year) + age")
+    expected = Fit(fit_family(pd.concat([old, new.assign(year=2030)]), family, "C(year) + age"))
+    for _ in range(2):
+        document = refit_locally(document, old, new)
+        merged = [(x["level"], x["fallback"], x["reason"]) for x in document["merged_levels"]]
+        assert merged == [(2031, 2030, "claim_free")]
+        assert np.abs((Fit(document).params - expected.params) / expected.bse).max() < 2e-4
+    assert np.allclose(Fit(document).predict(new), expected.predict(new.assign(year=2030)))
+    with pytest.raises(RefusalError, match="9999"):
+        refit_locally(document, old, new.assign(year=9999))
+    new.loc[0, ["claims", "loss", "has_claim"]] = 1
+    document = refit_locally(document, old, new)
+    assert (list_level_changes(document), document["merged_levels"]) == ([(2031, "added")], [])
+    assert document["design"]["factors"][0]["fallback_index"] is None
+
+
+def test_large_new_period_without_claims_is_refused():
+    old = create_policies().eval("year = 2029 + policy % 2")
+    new = create_policies(200, seed=1).assign(year=2031, claims=0)
+    with pytest.raises(RefusalError, match="2031") as raised:
+        refit_locally(fit_claims(old, "C(year)"), old, new)
+    assert raised.value.reason.code == "separation"

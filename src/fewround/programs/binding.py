@@ -62,17 +62,21 @@ def bind_design(
     frozen: Design | None = None,
     follows_data: bool = False,
     start: Design | None = None,
+    pending_periods: Sequence[MergedLevel] = (),
 ) -> Steps[BoundDesign]:
     """Validate the selected rows and fix the state of every term, or take it from `frozen`.
 
     With `follows_data`, the levels of `frozen` change as `refit_levels.follow_levels` allows.
+    `pending_periods` are merged although their factors name no fallback.
     The exchange "levels" always runs. "level_totals" follows for a fallback or `most_exposure`,
     "moments" for an orthogonal polynomial, and "ranges" for products and powers of numbers,
     and for an offset beside an exposure. "knots" finds the quantiles of splines that neither
     `frozen` nor `start` has.
     """
     model = parse_model(specification)
-    operands = yield from bind_operands(specification, model, frozen, follows_data, start)
+    operands = yield from bind_operands(
+        specification, model, frozen, follows_data, start, pending_periods
+    )
     coded_terms, parameter_names, plans = code_operands(model.terms, operands)
     design, statistics = operands.design, operands.statistics
     design = replace(design, parameter_names=tuple(parameter_names))
@@ -88,6 +92,7 @@ def bind_operands(
     frozen: Design | None,
     follows_data: bool = False,
     start: Design | None = None,
+    pending_periods: Sequence[MergedLevel] = (),
 ) -> Steps[BoundOperands]:
     """Run the part of `bind_design` that does not depend on how terms combine the operands."""
     components = {component.name: component for component in model.list_components()}
@@ -116,7 +121,7 @@ def bind_operands(
         for name, summary in statistics.factors.items()
     )
     factors, merged_levels = yield from choose_levels(
-        replace(design, factors=observed), components, frozen, follows_data
+        replace(design, factors=observed), components, frozen, follows_data, pending_periods
     )
     design, bases = yield from fit_bases(design, numeric, statistics, frozen, start)
     for basis in bases.values():

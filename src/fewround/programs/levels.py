@@ -51,7 +51,11 @@ def create_observed_factor(component: Component, summary: LabelSummary) -> Facto
 
 
 def choose_levels(
-    observed: Design, components: Mapping[str, Component], frozen: Design | None, follows_data: bool
+    observed: Design,
+    components: Mapping[str, Component],
+    frozen: Design | None,
+    follows_data: bool,
+    pending_periods: Sequence[MergedLevel] = (),
 ) -> Steps[tuple[tuple[Factor, ...], list[MergedLevel]]]:
     """Return the final factors of `observed`, and a record of each level merged into a fallback."""
     counted = tuple(
@@ -75,6 +79,9 @@ def choose_levels(
         if components[factor.name].fallback is None:
             yield from check_known_labels(observed, factor, choice.levels)
         merged_levels += choice.merge_levels(merges_claim_free, bool(observed.specification.alpha))
+        if pending := [item for item in pending_periods if item.factor == factor.name]:
+            choice.merge_periods(pending)
+            merged_levels += pending
         factors.append(choice.create_factor())
     return tuple(factors), merged_levels
 
@@ -124,6 +131,7 @@ class _LevelChoice:
         rows = np.zeros((len(observed.levels), 3)) if totals is None else totals.T
         self._totals = dict(zip(observed.levels, rows.tolist(), strict=True))
         self._merged: list[Label] = []
+        self._fallback = component.fallback
         check_label_types(observed, self.levels)
 
     def _find_level(self, role: str, label: Label) -> int:
@@ -175,6 +183,11 @@ class _LevelChoice:
         self.levels = [level for level in self.levels if level not in merged]
         return records
 
+    def merge_periods(self, records: Sequence[MergedLevel]) -> None:
+        self._merged += [record.level for record in records]
+        self.levels = [level for level in self.levels if level not in self._merged]
+        self._fallback = records[0].fallback
+
     def _check_presence(self) -> None:
         name = self._observed.name
         if absent := [level for level in self.levels if level not in self._totals]:
@@ -196,12 +209,12 @@ class _LevelChoice:
             return self.levels[0]
         exposures = {level: self._totals.get(level, (0, 0.0))[1] for level in self.levels}
         for label in self._merged:
-            exposures[self._component.fallback] += self._totals.get(label, (0, 0.0))[1]
+            exposures[self._fallback] += self._totals.get(label, (0, 0.0))[1]
         threshold = max(exposures.values()) * (1 - 1e-9)  # rounding must not decide a tie
         return next(level for level in self.levels if exposures[level] >= threshold)
 
     def create_factor(self) -> Factor:
-        fallback, reference = self._component.fallback, self._choose_reference()
+        fallback, reference = self._fallback, self._choose_reference()
         return replace(
             self._observed,
             levels=tuple(self.levels),

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fewround.model.saved import load_model
 from fewround.programs.binding import bind_design
 from fewround.programs.fit import fit_design
+from fewround.programs.pending_periods import find_pending_periods
 from fewround.programs.refit_changes import describe_changes
 from fewround.programs.refit_levels import add_default_levels, list_approved_levels, restore_levels
 from fewround.programs.stored_basis import supports_stored_sums
@@ -35,6 +36,8 @@ def refit_model(
     else:
         bound = yield from binding
     if fit is None:
+        if pending := (yield from find_pending_periods(bound.design, design)):
+            bound = yield from bind_design(previous.model, frozen, True, pending_periods=pending)
         fit = yield from fit_design(bound, previous.options, start)
     changes = yield from describe_changes(start, fit, new_blocks, max_rate_change, totals)
     entry = RefitEntry(

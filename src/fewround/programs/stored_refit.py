@@ -5,6 +5,7 @@ strata, and the usual certificate decides. A round that fails it is followed by 
 effects, which reads no row, or by one at a new basis, which reads all of them.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Any
@@ -34,9 +35,8 @@ from fewround.passes.stratum_sums import (
     NULL_MODEL,
     SATURATED_LOG_LIKELIHOOD,
 )
-from fewround.programs.anchor import compute_null_intercept
 from fewround.programs.binding import BoundDesign, bind_design
-from fewround.programs.context import FitContext, create_fit_context
+from fewround.programs.context import FitContext
 from fewround.programs.fit import describe_fit
 from fewround.programs.newton_step import NewtonStep, compute_newton_step
 from fewround.programs.null_model import NullFit, complete_null_fit, update_null_fit
@@ -47,7 +47,7 @@ from fewround.programs.sampling_interval import choose_sampling
 from fewround.programs.start import convert_start
 from fewround.programs.steps import adjust_step
 from fewround.programs.stored_basis import create_basis, keep_scalings, supports_stored_sums
-from fewround.programs.summary import Summary
+from fewround.programs.summary import Summary, summarize_rows
 from fewround.protocol.aggregate import FloatArray, pack_result
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Steps, run_exchange
@@ -135,7 +135,9 @@ class StoredRefit:
 
     def _converge(self, design: Design, row_count: int) -> Steps[Convergence | None]:
         tolerance = self._previous.options.tolerance
-        basis, mapping, entry = yield from self._start_rounds(design, row_count)
+        if (first := (yield from self._start_rounds(design, row_count))) is None:
+            return None
+        basis, mapping, entry = first
         outcomes: list[RoundOutcome] = []
         basis_count = small_shift_count = 0
         while not entry.result.failure_count:
@@ -147,7 +149,7 @@ class StoredRefit:
             if not newton.decomposition.is_well_conditioned:
                 break
             null_sums = NullSums(basis.null_intercept, *entry.result.totals[NULL_MODEL:].tolist())
-            null_fit = update_null_fit(context, NullFit(0.0, np.inf, False), null_sums)
+            null_fit = update_null_fit(context, NullFit(0.0, math.inf, False), null_sums)
             if newton.solution is not None and newton.solution.is_accurate(tolerance):
                 outcomes.append(RoundOutcome(newton.solution.coefficients, newton.drift_bound))
                 null_fit = yield from complete_null_fit(context, null_fit)
@@ -171,7 +173,7 @@ class StoredRefit:
 
     def _start_rounds(
         self, design: Design, row_count: int
-    ) -> Steps[tuple[SumsBasis, CoreMapping, _Round]]:
+    ) -> Steps[tuple[SumsBasis, CoreMapping, _Round] | None]:
         """Return the first round for `design`, which may be the one that validated the rows."""
         loaded = self._previous.basis and load_basis(design, self._previous.basis)
         if loaded and self._loaded and loaded[0].design == self._loaded[0].design:
@@ -180,9 +182,14 @@ class StoredRefit:
                 return basis, mapping, self._rounds[0]
             estimate = mapping.project_estimate(basis, convert_start(design, self._start))
         else:
-            context = yield from create_fit_context(design, choose_sampling(Settings(), row_count))
-            estimate, gram = convert_start(design, self._start), context.summary.claim_gram
-            basis, mapping = create_basis(design, estimate, gram, compute_null_intercept(context))
+            summary = yield from summarize_rows(design, choose_sampling(Settings(), row_count))
+            if not (summary.response_total > 0 and summary.weight_total > 0):
+                return None
+            rate = summary.response_total / summary.weight_total
+            estimate = convert_start(design, self._start)
+            basis, mapping = create_basis(
+                design, estimate, summary.claim_gram, math.log(rate) - summary.offset_center
+            )
         return basis, mapping, (yield from self._run_round(design, basis, mapping, estimate))
 
     def _run_round(
