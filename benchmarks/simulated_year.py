@@ -49,7 +49,9 @@ class Source:
     def select_blocks(self, block_ids):
         return Source(self._patterns, {key: self._files[key] for key in block_ids}, self._directory)
 
-    def select_range(self, row_range):
+    start_read = check_interrupt
+
+    def select_range(self, row_range, next_range):
         return self.select_blocks(row_range[:1])
 
     def open_results(self, key):

@@ -53,7 +53,9 @@ class TableSource:
     def check_interrupt(self):
         pass
 
-    def select_range(self, row_range):
+    start_read = check_interrupt
+
+    def select_range(self, row_range, next_range):
         assert [row_range] == self.ranges
         return self
 

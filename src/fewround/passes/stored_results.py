@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import pairwise
 from typing import Any, Generic, Protocol, TypeVar, cast
 
 from fewround.protocol.aggregate import Aggregate, Label, Result
@@ -26,7 +27,11 @@ class BlockSource(RowSource, Protocol):
     @property
     def ranges(self) -> Sequence[RowRange]: ...
 
-    def select_range(self, row_range: RowRange) -> RowSource: ...
+    def select_range(self, row_range: RowRange, next_range: RowRange | None) -> RowSource:
+        """`next_range` will be read afterwards, so it is worth prefetching."""
+
+    def start_read(self) -> None:
+        """Like `check_interrupt`, and start the timeout of a read from the store."""
 
     def open_results(self, key: bytes) -> BlockResults: ...
 
@@ -71,31 +76,32 @@ def split_ranges(ranges: Iterable[RowRange]) -> Iterator[RowRange]:
             start = end
 
 
-def run_block_request(request: BlockRequest[Any, Any], rows: RowSource) -> Aggregate:
-    source, read = cast(BlockSource, rows), ReadRows()
+def run_block_request(request: BlockRequest[Any, Any], all_rows: RowSource) -> Aggregate:
+    source, read = cast(BlockSource, all_rows), ReadRows()
     results = source.open_results(encode_value(request.get_key()))
     decode_entry = create_decoder(request.get_entry_type()).decode
     ranges = list(split_ranges(source.ranges))
 
     def iterate_entries() -> Iterator[tuple[str, Any]]:
-        results.prefetch_entries(ranges)
+        source.start_read()
+        next_ranges = dict(pairwise(results.prefetch_entries(ranges)))
         for row_range in ranges:
-            source.check_interrupt()
+            source.start_read()
             block_id, start, stop = row_range
             if (content := results.load_entry(row_range)) is not None:
                 yield block_id, decode_entry(content)
                 continue
             read.block_ids.add(block_id)
             read.row_count += stop - start
-            yield block_id, _create_entry(request, source, results, row_range)
+            rows = source.select_range(row_range, next_ranges.get(row_range))
+            yield block_id, _create_entry(request, rows, results, row_range)
 
     return request.combine_entries(iterate_entries(), read)
 
 
 def _create_entry(
-    request: BlockRequest[Any, Any], source: BlockSource, results: BlockResults, row_range: RowRange
+    request: BlockRequest[Any, Any], rows: RowSource, results: BlockResults, row_range: RowRange
 ) -> Any:
-    rows = source.select_range(row_range)
     entry, is_storable = request.compute_entry(rows)
     limit = max(_MAXIMUM_SMALL_ENTRY_BYTES, _MAXIMUM_ENTRY_BYTES_PER_ROW * rows.row_count)
     if is_storable and len(content := encode_value(entry)) <= limit:

@@ -20,12 +20,11 @@ import xxhash
 import fewround
 from fewround.protocol.datasets import RowRange
 
-DIRECTORY_NAME = "sums"
-
 _CAPACITY_BYTES = 2**30
 _MAXIMUM_DIRECTORY_COUNT = 64
 _MINIMUM_FREE_BYTES = 2**28  # the rest of the disk is for deliveries and other state
 _CHECKSUM_BYTES = 8
+_MAXIMUM_PREFETCH_BYTES = 2**27  # at a worker's start
 _ABANDONED_SECONDS = 3600.0  # of a temporary file
 _TEMPORARY_SUFFIX = ".tmp"
 
@@ -57,11 +56,9 @@ class BlockResults:
     def has_entry(self, row_range: RowRange) -> bool:
         return os.access(self._get_path(row_range), os.R_OK)
 
-    def prefetch_entries(self, ranges: Iterable[RowRange]) -> None:
-        """Queue all reads at once, which matters with an empty page cache."""
-        for row_range in ranges:
-            with suppress(OSError), open(self._get_path(row_range), "rb", buffering=0) as file:  # noqa: PTH123
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_WILLNEED)
+    def prefetch_entries(self, ranges: Iterable[RowRange]) -> list[RowRange]:
+        """Queue all reads at once, for an empty page cache. Return the ranges without an entry."""
+        return [rows for rows in ranges if not _prefetch_file(self._get_path(rows))]
 
     def load_entry(self, row_range: RowRange) -> memoryview | None:
         """Return None if the entry is absent or damaged, or if its rows are no longer held."""
@@ -127,6 +124,23 @@ class BlockResults:
             byte_count += _measure_directory(directory)
             if count > _MAXIMUM_DIRECTORY_COUNT or byte_count > _CAPACITY_BYTES // 2:
                 shutil.rmtree(directory, ignore_errors=True)
+
+
+def prefetch_store(root: Path) -> None:
+    """Have the kernel read the most recently used entries, so that the next refit need not wait."""
+    byte_count = 0
+    for directory in sorted(root.glob("*"), key=_get_age):
+        if (byte_count := byte_count + _measure_directory(directory)) > _MAXIMUM_PREFETCH_BYTES:
+            return
+        for path in directory.glob("*"):
+            _prefetch_file(path)
+
+
+def _prefetch_file(path: Path | str) -> bool:
+    with suppress(OSError), open(path, "rb", buffering=0) as file:  # noqa: PTH123
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_WILLNEED)
+        return True
+    return False
 
 
 def _get_age(path: Path) -> float:

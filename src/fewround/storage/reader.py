@@ -95,17 +95,30 @@ class BlockReader:
             except (FileChangedError, OSError, ValueError, pa.ArrowException) as error:
                 failures[file] = self._report_failure(dataset, file, error)
 
+    def create_uncached_reader(self) -> "BlockReader":
+        return BlockReader(self._scanner, 0)
+
+    def has_unchanged_rows(self, dataset: str, block_id: str, start: int, stop: int) -> bool:
+        """Return whether one file has these rows of a block, and is as it was scanned."""
+        return any(
+            file.start <= start and stop <= file.stop and self._is_unchanged(dataset, file)
+            for file in self._scanner.find_files(dataset, block_id)
+        )
+
+    def _is_unchanged(self, dataset: str, file: BlockFile) -> bool:
+        with suppress(OSError):
+            # A Path would cost three times as much as the system call.
+            path = f"{self._scanner.data_directory}/{dataset}/{file.path}"
+            return get_signature(os.stat(path)) == file.signature  # noqa: PTH116
+        return False
+
     def find_unchanged_file(
         self, dataset: str, block_id: str, start: int, stop: int
     ) -> BlockFile | None:
         """Return a file that has exactly these rows of a block, and is as it was scanned."""
         for file in self._scanner.find_files(dataset, block_id):
-            if (file.start, file.stop) == (start, stop):
-                with suppress(OSError):
-                    # A Path would cost three times as much as the system call.
-                    path = f"{self._scanner.data_directory}/{dataset}/{file.path}"
-                    if get_signature(os.stat(path)) == file.signature:  # noqa: PTH116
-                        return file
+            if (file.start, file.stop) == (start, stop) and self._is_unchanged(dataset, file):
+                return file
         return None
 
     def decode_files(

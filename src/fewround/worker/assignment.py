@@ -182,6 +182,20 @@ def group_segments(
     return groups
 
 
+def align_parts(parts: Sequence[Ranges], ranges: Iterable[RowRange]) -> list[Ranges]:
+    """Give each of `ranges`, uncut, to the child whose part has its middle row."""
+    intervals: dict[str, list[tuple[int, int, int]]] = {}
+    for child, part in enumerate(parts):
+        for block_id, low, high in part:
+            intervals.setdefault(block_id, []).append((low, high, child))
+    aligned: list[list[RowRange]] = [[] for _ in parts]
+    for block_id, start, stop in ranges:
+        middle = (start + stop) // 2
+        child = next(index for low, high, index in intervals[block_id] if low <= middle < high)
+        aligned[child].append((block_id, start, stop))
+    return list(map(tuple, aligned))
+
+
 def _clip_intervals(intervals: Iterable[_Interval], start: int, stop: int) -> Iterator[_Interval]:
     """Yield intervals that tile `start` to `stop`. The gaps of `intervals` have no child."""
     for low, high, child in intervals:

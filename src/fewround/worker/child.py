@@ -66,7 +66,7 @@ class _ParentFiles:
 
 class _ChildRunner(TaskRunner):
     def __init__(self, files: _ParentFiles, settings: EngineSettings) -> None:
-        super().__init__(BlockReader(files, settings.cache_bytes))
+        super().__init__(BlockReader(files, settings.cache_bytes), settings.results_directory)
         self.update_files = files.update_files
         self.sample_ranges = RangeSampler(files).sample_ranges
 

@@ -6,9 +6,12 @@ several, by calling the same methods of a `TaskRunner` in each child process.
 
 from collections.abc import Set
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Protocol
 
 from fewround.protocol.messages import Contribution, Task, TaskFailure
+
+PREPARATION_JOB_ID = "preparation"  # its tasks leave the column cache as it is
 
 
 @dataclass(frozen=True, slots=True)
@@ -17,6 +20,10 @@ class EngineSettings:
     data_directory: str
     state_directory: str
     cache_bytes: int
+
+    @property
+    def results_directory(self) -> Path:
+        return Path(self.state_directory, "sums")
 
 
 class Engine(Protocol):

@@ -13,11 +13,13 @@ from typing import Any
 import structlog
 from msgspec.structs import replace
 
+from fewround.passes.registry import is_block_request
+from fewround.passes.stored_results import split_ranges
 from fewround.protocol.aggregate import merge_aggregates
 from fewround.protocol.messages import Contribution, RowRange, SampleRequest, Task, TaskFailure
 from fewround.protocol.samples import RowSample, merge_samples
 from fewround.storage.scanner import Scanner
-from fewround.worker.assignment import RowAssignment, group_segments
+from fewround.worker.assignment import RowAssignment, align_parts, group_segments
 from fewround.worker.channel import Channel, ChannelClosedError
 from fewround.worker.child import ChildProcess, FilesByBlock, spawn_child
 from fewround.worker.engine import EngineSettings
@@ -108,6 +110,8 @@ class EnginePool:
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
         parts = self._get_assignment(task.dataset).divide_ranges(task.ranges)
+        if is_block_request(task.request):
+            parts = align_parts(parts, split_ranges(task.ranges))
         task = replace(task, packed_ranges=None)
         calls = [
             asyncio.create_task(self._run_part(index, replace(task, ranges=part)))

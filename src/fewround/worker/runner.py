@@ -2,13 +2,15 @@
 
 import asyncio
 import math
+import os
 import sys
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import structlog
@@ -20,9 +22,11 @@ from fewround.protocol.aggregate import Aggregate, Result
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
 from fewround.protocol.rows import Batch
+from fewround.storage.block_results import BlockResults
 from fewround.storage.merging import iterate_block_batches, iterate_merged_batches
 from fewround.storage.reader import BlockReader, BlockUnavailableError
 from fewround.storage.reservation import extend_reservation
+from fewround.worker.engine import PREPARATION_JOB_ID
 from fewround.worker.priority import CoreQueue, QueueEntry
 
 _READ_TIMEOUT_SECONDS = 120.0  # for one batch; heartbeats continue while a disk hangs
@@ -35,7 +39,7 @@ logger = structlog.get_logger()
 
 @dataclass(frozen=True, slots=True)
 class _TaskRows:
-    """The `RowSource` of one task."""
+    """The `BlockSource` of one task."""
 
     reader: BlockReader
     dataset: str
@@ -43,9 +47,28 @@ class _TaskRows:
     row_count: int
     entry: QueueEntry
     check_interrupt: Callable[[], None]
+    results_directory: Path
+    next_range: RowRange | None = None
+
+    def select_range(self, row_range: RowRange, next_range: RowRange | None) -> "_TaskRows":
+        row_count = count_rows([row_range])
+        return replace(self, ranges=(row_range,), row_count=row_count, next_range=next_range)
+
+    def open_results(self, key: bytes) -> BlockResults:
+        is_held = partial(self.reader.has_unchanged_rows, self.dataset)
+        return BlockResults(
+            self.results_directory, self.dataset.encode() + key, lambda x: is_held(*x)
+        )
+
+    def start_read(self) -> None:
+        self.entry.reading_since = math.inf
+        self.check_interrupt()
+        self.entry.reading_since = time.monotonic()
 
     def iterate_batches(self, column_names: Sequence[str], merges_blocks: bool) -> Iterator[Batch]:
         self.entry.reading_since = time.monotonic()
+        if self.next_range:
+            self.reader.prefetch_rows(self.dataset, *self.next_range, column_names)
         iterate = iterate_merged_batches if merges_blocks else iterate_block_batches
         for batch in iterate(self.reader, self.dataset, self.ranges, column_names):
             self.entry.reading_since = math.inf
@@ -56,7 +79,9 @@ class _TaskRows:
 
 
 class TaskRunner:
-    def __init__(self, reader: BlockReader) -> None:
+    def __init__(self, reader: BlockReader, results_directory: Path = Path(os.devnull)) -> None:
+        """The default `results_directory` stores nothing."""
+        self._results_directory = results_directory
         self._reader = reader
         self._queue = CoreQueue()
         # Paused tasks keep their threads, so with a limit the first entry could have none.
@@ -83,7 +108,8 @@ class TaskRunner:
             pass
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
-        self._activate_blocks(task)
+        if task.token.job_id != PREPARATION_JOB_ID:
+            self._activate_blocks(task)
         entry = self._queue.add_entry(task.rank)
         self._release_entries(self._reserved_entries.pop(task.token.job_id, []))
         start_time, aggregate = time.perf_counter(), None
@@ -121,13 +147,15 @@ class TaskRunner:
 
     def _start_thread(self, task: Task, entry: QueueEntry) -> asyncio.Future[Aggregate]:
         request, ranges = decode_request(task.request), task.ranges
+        is_cached = task.token.job_id != PREPARATION_JOB_ID
         rows = _TaskRows(
-            self._reader,
+            self._reader if is_cached else self._reader.create_uncached_reader(),
             task.dataset,
             ranges,
             count_rows(ranges),
             entry,
             partial(self._queue.wait_for_core, entry),
+            self._results_directory,
         )
         cache = self._row_caches[task.token.job_id].setdefault(ranges, RowCache())
         return asyncio.wrap_future(self._executor.submit(self._compute, request, rows, cache))

@@ -16,6 +16,7 @@ from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.node import configure_allocator, run_node, sleep_before_retry
 from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.messages import CONNECT_PATH, MAXIMUM_RECONNECT_SECONDS, PING_SECONDS
+from fewround.storage.block_results import compute_code_version
 from fewround.storage.cache import compute_default_capacity, read_memory_limit
 from fewround.storage.reader import BlockReader
 from fewround.storage.scanner import Scanner
@@ -26,6 +27,7 @@ from fewround.worker.engine import Engine, EngineSettings
 from fewround.worker.inventories import InventoryService
 from fewround.worker.pool import EnginePool
 from fewround.worker.precompilation import compile_kernels
+from fewround.worker.preparation import Preparation
 from fewround.worker.range_samples import RangeSampler
 from fewround.worker.runner import TaskRunner
 from fewround.worker.samples import SampleService
@@ -48,6 +50,7 @@ def run_worker(configuration: WorkerConfiguration) -> None:
     """Serve until SIGTERM. Compilation and hashing precede the first connection."""
     configure_allocator()
     compile_kernels()
+    compute_code_version()  # of the code that is loaded, before an upgrade can replace it
     state_directory = Path(configuration.state_directory)
     state_directory.mkdir(parents=True, exist_ok=True)
     core_count, settings = _divide_resources(configuration)
@@ -80,7 +83,9 @@ async def _serve(
     core_count = len(children) or 1
     logger.info("started", core_count=core_count, core_cache_bytes=settings.cache_bytes)
     pool = EnginePool(scanner, settings, children) if children else None
-    engine: Engine = pool or TaskRunner(BlockReader(scanner, settings.cache_bytes))
+    engine: Engine = pool or TaskRunner(
+        BlockReader(scanner, settings.cache_bytes), settings.results_directory
+    )
     inventories = InventoryService(scanner, engine)
     await inventories.reserve_memory(_RESERVATION_TIMEOUT_SECONDS)
     samples = SampleService(scanner, Path(settings.state_directory), pool or RangeSampler(scanner))
@@ -89,7 +94,8 @@ async def _serve(
     warm_up = WarmUp(engine, scanner, warm_up_path, core_count * settings.cache_bytes)
     warm_up.resume()
     tasks = TaskService(engine, core_count, warm_up, pool.balance_task if pool else lambda _: None)
-    worker = Worker(inventories, engine, revision_file, samples, tasks)
+    preparation = Preparation(scanner, engine, settings.results_directory)
+    worker = Worker(inventories, engine, revision_file, samples, tasks, preparation)
     uses_tls = any(url.startswith("https:") for url in configuration.coordinators)
     context = create_client_context(configuration.ca_file) if uses_tls else True
     query = {
@@ -103,10 +109,11 @@ async def _serve(
         timeout=_TIMEOUT,
     ) as client:
         await asyncio.gather(
+            preparation.run_forever(),
             *(
                 _maintain_connection(client, url.rstrip("/") + CONNECT_PATH, query, worker)
                 for url in configuration.coordinators
-            )
+            ),
         )
 
 

@@ -39,6 +39,7 @@ from fewround.protocol.packing import unpack_ranges
 from fewround.store.revision_file import RevisionFile
 from fewround.worker.engine import Engine
 from fewround.worker.inventories import InventoryService
+from fewround.worker.preparation import Preparation
 from fewround.worker.samples import SampleService
 from fewround.worker.tasks import TaskService
 
@@ -52,6 +53,7 @@ class Worker:
     revision_file: RevisionFile
     samples: SampleService
     tasks: TaskService
+    preparation: Preparation
     leader_session: "Session | None" = None
 
 
@@ -113,6 +115,7 @@ class Session:
             worker.leader_session.cancel_requests()
         worker.leader_session = self
         worker.engine.retain_jobs(announcement.active_job_ids)
+        worker.preparation.retain_jobs(announcement.active_job_ids)
         worker.inventories.retain_jobs(announcement.active_job_ids)
 
     async def _start_task(self, task: Task) -> None:
@@ -133,6 +136,7 @@ class Session:
         self._has_work.set()
 
     async def _run_task(self, task: Task) -> None:
+        self._worker.preparation.record_task(task)
         await self._send_message(await self._worker.tasks.run_task(task))
 
     async def _run_scan(self, scan: Scan) -> None:
