@@ -59,7 +59,7 @@ def assert_is_pooled_fit(fit, frame=POOLED):
     assert fit.verify() == []
 
 
-def test_refit_of_a_job_reads_only_new_blocks_for_their_experience(cluster, tmp_path):
+def test_refit_of_a_job_has_the_experience_of_the_new_blocks(cluster, tmp_path):
     first = fit_and_deliver(cluster, "by-job")
     words = ("refit", first.job_id, "--idempotency-key", "night", "--priority", 5)
     text = cluster.run_command(*words, "--output", tmp_path / "second.json").stdout
@@ -72,7 +72,7 @@ def test_refit_of_a_job_reads_only_new_blocks_for_their_experience(cluster, tmp_
     )
     assert (blocks.block_count, blocks.actual) == (1, NEW.claims.sum())
     assert blocks.expected == pytest.approx(first.predict(NEW).sum())
-    assert {entry.name: entry.row_count for entry in manifest.exchanges}["new_blocks"] == len(NEW)
+    assert not {"rate_change", "new_blocks"} & {entry.name for entry in manifest.exchanges}
     for part in ("Largest shifts", "Change in the mean rate", "1 new block (2,000 rows)"):
         assert part in text
     assert cluster.run_command("show", second.job_id).stdout == text

@@ -30,13 +30,12 @@ class Site:
 
     def __init__(self, cluster, dataset):
         self.cluster, self.dataset, self.frames = cluster, dataset, {}
-        for worker in WORKERS:
-            shutil.rmtree(self.get_store(worker), ignore_errors=True)
+        self._other_directories = {x for name in WORKERS for x in self.get_store(name).glob("*")}
         cluster.client.create_dataset(dataset, 2)
         self.deliver(OLD)
         self.fit = cluster.client.fit(dataset, f"claims ~ {TERMS}", exposure="exposure")
         assert self.refit() == set(OLD)
-        wait_until(lambda: all(len(self.list_entries(x)) == len(OLD) for x in WORKERS))
+        wait_until(lambda: all(len(self.list_entries(x)) == len(OLD) for x in WORKERS), 30)
 
     def get_store(self, worker):
         return self.cluster.get_node(worker).state_directory / "sums"
@@ -45,7 +44,8 @@ class Site:
         return self.cluster.data_root / worker / self.dataset / f"{name}.parquet"
 
     def list_entries(self, worker):
-        return list(self.get_store(worker).glob("*/*[0-9]"))
+        paths = self.get_store(worker).glob("*/*[0-9]")
+        return [path for path in paths if path.parent not in self._other_directories]
 
     def deliver(self, frames):
         self.frames |= frames
