@@ -240,8 +240,9 @@ def test_delay_reason_names_a_replaced_file_and_not_its_running_worker():
 def test_worker_with_a_stalled_scan_counts_as_silent():
     scenario = Scenario(first="abcd", second="")
     scenario.inventories["second"] = Inventory(stall_reason="a hung mount")
-    scenario.open_job()
-    assert scenario.outputs == [events.StartProgram("job", ["first"])]
+    scenario.start_exchange()
+    scenario.complete_task("first")
+    assert scenario.outputs[0].scanned_workers == ["first"]
 
 
 def test_later_job_reuses_the_assignment_until_the_block_locations_change():
@@ -261,8 +262,32 @@ def test_file_that_arrives_after_a_clean_scan_refuses_the_next_job():
     scenario = Scenario(only="abcd")
     scenario.open_job("1")
     scenario.inventories["only"] = create_inventory("abcdn")
+    scenario.hashing = {"only"}
     scenario.open_job("2")
-    assert scenario.outputs[-1].reason.terms == ("n.pq",)
+    assert scenario.outputs[-1] == events.StartProgram("2")  # with the holders of the first scan
+    scenario.start_exchange(job_id="2")
+    scenario.complete_task("only")
+    assert not scenario.outputs
+    scenario.hashing = set()
+    scenario.advance_time(11)  # the scan is requested again
+    [refusal] = scenario.outputs
+    assert refusal.reason.terms == ("n.pq",)
+
+
+def test_block_that_only_the_pending_scan_finds_does_not_refuse_the_job():
+    scenario = Scenario(only="abc")
+    scenario.open_job("1")
+    scenario.inventories["only"], scenario.hashing = create_inventory("abcd"), {"only"}
+    scenario.open_job("2", delay_timeout=0)
+    scenario.start_exchange(job_id="2")
+    scenario.complete_task("only")
+    scenario.advance_time(1)
+    scan_id = scenario.scans["only"][-1].scan_id
+    reply = ScanReply(scan_id, "claims", None, 100.0, "w", scenario.inventories["only"])
+    scenario.handle_event(events.MessageReceived("only", reply))
+    scenario.advance_time(0.3)
+    scenario.complete_task("only")
+    assert sorted(block_id for _, block_id, _, _ in scenario.get_coverage()) == list("abcd")
 
 
 def test_task_is_repeated_only_for_its_own_worker():

@@ -12,11 +12,13 @@ from fewround.coordinator import metrics
 from fewround.coordinator.core.events import ExchangeRequested, JobOpened
 from fewround.coordinator.documents import ROUND_NAME, ExchangeRecord, describe_exchanges
 from fewround.coordinator.driver import Driver
+from fewround.coordinator.levels_cache import LevelsCache
 from fewround.coordinator.programs import resume_program
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
+from fewround.passes.levels import LevelsRequest
 from fewround.passes.stored_results import BlockRequest
-from fewround.protocol.aggregate import NO_SUMS, pack_result
+from fewround.protocol.aggregate import NO_SUMS, Aggregate, merge_aggregates, pack_result
 from fewround.protocol.api import JobStatus, Progress
 from fewround.protocol.codec import encode_value
 from fewround.protocol.exchange import Exchange, Program
@@ -27,11 +29,19 @@ _MAXIMUM_TASK_REQUEST_BYTES = MAXIMUM_MESSAGE_BYTES * 7 // 8  # the rest is for 
 
 
 class Execution:
-    def __init__(self, driver: Driver, job: JobOpened, program: Program, members: Set[str]) -> None:
+    def __init__(
+        self,
+        driver: Driver,
+        job: JobOpened,
+        program: Program,
+        members: Set[str],
+        levels: LevelsCache,
+    ) -> None:
         self._driver = driver
         self._job = job
         self._program = program
         self._members = members
+        self._levels = levels
         self._phase = "holders"
         self._round_count = 0
 
@@ -64,7 +74,7 @@ class Execution:
         job, snapshot = self._job, self._job.snapshot
         started_at, start_time = time.time(), time.perf_counter()
         step = await asyncio.to_thread(resume_program, self._program, None, snapshot)
-        start = await self._driver.wait_for_start(job.job_id)
+        await self._driver.wait_for_start(job.job_id)
         scan_entry = ExchangeEntry(
             name="holders",
             seconds=time.perf_counter() - start_time,
@@ -74,13 +84,12 @@ class Execution:
             message = f"Snapshot {snapshot.id} has no rows. Deliver the data and commit it."
             raise RefusalError("invalid_value", message, [snapshot.dataset])
 
-        records = []
+        records: list[ExchangeRecord] = []
         while isinstance(step, Exchange):
-            records.append(await self._run_exchange(step))
-            aggregates = [entry.aggregate for entry in records[-1].result.contributions]
+            aggregates = await self._collect_replies(step, records)
             step = await asyncio.to_thread(resume_program, self._program, aggregates, snapshot)
-            for aggregate in aggregates:
-                aggregate.sums = NO_SUMS  # the records outlive the arrays, which can be large
+            for entry in records[-1].result.contributions if records else ():
+                entry.aggregate.sums = NO_SUMS  # the records outlive the arrays, which can be large
 
         exchanges, rounds = describe_exchanges(records, snapshot)
         network_bytes = self._driver.byte_counts[job.job_id]
@@ -94,12 +103,29 @@ class Execution:
             finished_at=time.time(),
             version=__version__,
             epoch=self._driver.core.epoch,
-            silent_workers=sorted(self._members - set(start.scanned_workers)),
+            silent_workers=sorted(self._members - set(records[-1].result.scanned_workers)),
             exchanges=[scan_entry, *exchanges],
             rounds=rounds,
             diagnostics=replace(step.manifest.diagnostics, network_bytes=network_bytes),
         )
         return replace(step, job_id=job.job_id, manifest=manifest)
+
+    async def _collect_replies(
+        self, exchange: Exchange, records: list[ExchangeRecord]
+    ) -> list[Aggregate]:
+        """Append to `records` unless earlier jobs have left the reply."""
+        request, snapshot = exchange.request, self._job.snapshot
+        levels = (
+            request if isinstance(request, LevelsRequest) and exchange.block_ids is None else None
+        )
+        if levels and (reply := self._levels.find_reply(snapshot, levels)):
+            return [reply]
+        records.append(await self._run_exchange(exchange))
+        aggregates = [entry.aggregate for entry in records[-1].result.contributions]
+        if levels:
+            aggregates = [await asyncio.to_thread(merge_aggregates, aggregates)]
+            self._levels.add_reply(snapshot, levels, aggregates[0])
+        return aggregates
 
     async def _run_exchange(self, exchange: Exchange) -> ExchangeRecord:
         job_id, snapshot = self._job.job_id, self._job.snapshot

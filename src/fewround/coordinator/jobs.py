@@ -17,6 +17,7 @@ from fewround.coordinator.documents import abbreviate_status, encode_unsuccessfu
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError, JobFailedError
 from fewround.coordinator.execution import Execution
+from fewround.coordinator.levels_cache import LevelsCache
 from fewround.coordinator.programs import create_program
 from fewround.errors import Reason, RefusalError
 from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
@@ -77,6 +78,7 @@ class JobService:
         self._repository = repository
         self._driver = driver
         self._create_task = create_task
+        self._levels = LevelsCache()
         self._submission_lock = asyncio.Lock()
         self._latest_result = ("", b"")  # a cache for the request that follows its job
         # The order of the jobs depends on the clocks of earlier leaders, so it only breaks ties.
@@ -229,7 +231,10 @@ class JobService:
             change_times=repository.datasets[status.dataset].change_times,
         )
         members = set(repository.datasets[status.dataset].members)
-        return Execution(self._driver, job, create_program(submission, fits, new_blocks), members)
+        program = create_program(submission, fits, new_blocks)
+        # Another kind of job may have no other exchange with which to cover its rows.
+        levels = self._levels if isinstance(submission, FitSubmission) else LevelsCache()
+        return Execution(self._driver, job, program, members, levels)
 
     async def _load_known_ids(self, snapshot: Snapshot) -> Container[str]:
         """Return the blocks of `snapshot` and the tombstones."""

@@ -103,10 +103,12 @@ class AcceptedContribution(Struct, frozen=True):
 
 
 class StartProgram(Struct, frozen=True):
-    """The holders are known and the job is admitted: its first exchange may be requested."""
+    """The job is admitted, and its first exchange may be requested.
+
+    The holders are known, perhaps from earlier scans. No exchange closes before the job's own.
+    """
 
     job_id: str
-    scanned_workers: list[str]
 
 
 class ResumeProgram(Struct, frozen=True):
@@ -117,6 +119,7 @@ class ResumeProgram(Struct, frozen=True):
     contributions: list[AcceptedContribution]
     row_count: int
     discarded: dict[str, int]
+    scanned_workers: list[str]  # those whose files were checked before the first exchange closed
 
 
 class RefuseJob(Struct, frozen=True):

@@ -59,6 +59,10 @@ class JobRun:
         self._opened_at = registry.now
         self._delayed_seconds = 0.0
         self._described_ranges: object = None
+        self._scanned_workers: list[str] | None = None  # once the job's scan has ended
+        self._can_start_early = bool(job.snapshot.row_count) and all(
+            name in locations.inventories for name in registry.list_workers(Liveness.READY)
+        )
         self._exchange_count = 0
         self._plan: Plan | None = None  # the assignment that closed the previous exchange
         self._covers_snapshot = True  # of the current exchange
@@ -142,17 +146,18 @@ class JobRun:
         if self.delay_reason and self._delayed_seconds > self.job.delay_timeout:
             return [RefuseJob(job_id, self.delay_reason)]
         if self._is_waiting_for_scans():
-            return []
+            return self._start_program() if self._can_start_early and is_admitted else []
         if self._uncommitted_paths:
             reason = describe_uncommitted_paths(self.job.snapshot, self._uncommitted_paths)
             return [RefuseJob(job_id, reason)]
         if not is_admitted:  # delayed jobs that resume together are admitted again in order
             return []
-        if not self.is_started:
-            self.is_started = True
+        if self._scanned_workers is None:
             inventories = self._locations.inventories
             scanned = [name for name in self.scan.answered if not inventories[name].stall_reason]
-            return [StartProgram(job_id, sorted(scanned))]
+            self._scanned_workers = sorted(scanned)
+        if not self.is_started:
+            return self._start_program()
         if not self.exchange:
             return []
         if self.exchange.coverage.is_complete() or self.exchange.has_quorum():
@@ -162,15 +167,20 @@ class JobRun:
     def cancel_tasks(self) -> list[Send]:
         return self.exchange.cancel_tasks(self.exchange.outstanding) if self.exchange else []
 
+    def _start_program(self) -> list[Instruction]:
+        was_started, self.is_started = self.is_started, True
+        return [] if was_started else [StartProgram(self.job.job_id)]
+
     def _is_waiting_for_scans(self) -> bool:
         """A responsive worker may be hashing the files that must refuse the job."""
-        is_required = self.job.committed_ids is not None or not self.is_started
+        is_required = self.job.committed_ids is not None or self._scanned_workers is None
         if self.job.committed_ids is None and self._registry.now - self._opened_at > LATE_SECONDS:
             is_required = False
         return is_required and self.scan.is_waiting_for(Liveness.READY)
 
     def _update_delay_reason(self) -> None:
-        if self.exchange and self.exchange.unreachable:
+        is_first_scan = self._scanned_workers is None and self._is_waiting_for_scans()
+        if self.exchange and self.exchange.unreachable and not is_first_scan:
             if self.exchange.unreachable is not self._described_ranges:
                 self._described_ranges = self.exchange.unreachable
                 self.delay_reason = describe_unreachable_rows(
@@ -207,6 +217,11 @@ class JobRun:
         return [
             *cancellations,
             ResumeProgram(
-                self.job.job_id, coverage.token, accepted, exchange.covered_row_count, discarded
+                self.job.job_id,
+                coverage.token,
+                accepted,
+                exchange.covered_row_count,
+                discarded,
+                self._scanned_workers or [],
             ),
         ]
