@@ -13,6 +13,7 @@ from pathlib import Path
 
 from fewround.cluster import launcher
 from fewround.cluster.state import LocalNode, load_cluster
+from fewround.coordinator.levels_cache import LevelsCache
 from fewround.store.sqlite import SqliteStore
 from fewround.worker import service
 from fewround.worker.runner import TaskRunner
@@ -56,6 +57,8 @@ async def open_socket_unless_blocked(client, url, query):
 service._open_socket = open_socket_unless_blocked
 TaskRunner.run_task, TaskRunner._compute = pause_and_run_task, spin_and_compute
 SqliteStore._create_reserve = create_reserve_unless_full
+# Faults are set by an exchange's index, so every fit must have all exchanges.
+LevelsCache.find_reply = lambda *_: None
 os.sched_getaffinity = lambda _: {0}  # a worker with one core
 launcher.launch_nodes(load_cluster(ROOT), [LocalNode(ROOT, *sys.argv[2:])])
 os._exit(0)

@@ -18,6 +18,7 @@ import structlog
 from fewround.passes.execution import run_request
 from fewround.passes.registry import decode_request
 from fewround.passes.row_cache import RowCache
+from fewround.passes.shared_cache import SharedCache
 from fewround.protocol.aggregate import Aggregate, Result
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
@@ -83,6 +84,7 @@ class TaskRunner:
         """The default `results_directory` stores nothing."""
         self._results_directory = results_directory
         self._reader = reader
+        self._shared_cache = SharedCache()
         self._queue = CoreQueue()
         # Paused tasks keep their threads, so with a limit the first entry could have none.
         self._executor = ThreadPoolExecutor(sys.maxsize)
@@ -157,7 +159,7 @@ class TaskRunner:
             partial(self._queue.wait_for_core, entry),
             self._results_directory,
         )
-        cache = self._row_caches[task.token.job_id].setdefault(ranges, RowCache())
+        cache = self._row_caches[task.token.job_id].setdefault(ranges, RowCache(self._shared_cache))
         return asyncio.wrap_future(self._executor.submit(self._compute, request, rows, cache))
 
     def _compute(self, request: Request[Any], rows: _TaskRows, cache: RowCache) -> Aggregate:
