@@ -41,6 +41,8 @@ class CoordinatorConfiguration(Struct, frozen=True, kw_only=True, forbid_unknown
     key_file: str | None = None
     etcd_certificate_file: str | None = None  # the client certificate; None: certificate_file
     etcd_key_file: str | None = None
+    # Processes for all the workers' sockets. None starts some only for a large cluster.
+    relay_count: Annotated[int, Meta(ge=0, le=64)] | None = None
 
     def __post_init__(self) -> None:
         if (self.certificate_file is None) != (self.key_file is None):

@@ -8,13 +8,26 @@ from typing import TYPE_CHECKING
 if TYPE_CHECKING:
     from fewround.configuration import CoordinatorConfiguration
 
+# A worker offers this application protocol, so that its first packet can be routed to a relay.
+WORKER_PROTOCOL_NAME = "fewround-worker"
+
 
 def create_server_context(configuration: CoordinatorConfiguration) -> ssl.SSLContext | None:
     """Return None without a certificate, which the configuration allows only on loopback."""
     if configuration.certificate_file is None:
         return None
+    return load_server_context(configuration.certificate_file, configuration.key_file)
+
+
+def load_server_context(certificate_file: str, key_file: str | None) -> ssl.SSLContext:
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    _load_certificate(context, configuration.certificate_file, configuration.key_file)
+    _load_certificate(context, certificate_file, key_file)
+    return context
+
+
+def create_worker_context(ca_file: str | None) -> ssl.SSLContext:
+    context = create_client_context(ca_file)
+    context.set_alpn_protocols(["http/1.1", WORKER_PROTOCOL_NAME])
     return context
 
 

@@ -1,14 +1,13 @@
-"""The coordinator's end of one worker's WebSocket."""
+"""A coordinator's connection to one worker, as typed messages."""
 
-import struct
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Callable
 
 import msgspec
 import structlog
-from aiohttp import WSMsgType, web
 
-from fewround.limits import MAXIMUM_MESSAGE_BYTES
+from fewround.coordinator.worker_socket import Credentials, WorkerSocket
 from fewround.protocol.codec import encode_value
 from fewround.protocol.inventory_deltas import InventoryDeltas
 from fewround.protocol.messages import (
@@ -18,72 +17,60 @@ from fewround.protocol.messages import (
     decode_worker_message,
 )
 
-# A worker that reconnects may get a task and a scan for every job at once.
-_MAXIMUM_BUFFERED_BYTES = 8 * MAXIMUM_MESSAGE_BYTES
+HandleMessage = Callable[[WorkerMessage, int], None]
 
 logger = structlog.get_logger()
 
 
-class WorkerConnection:
-    """Sending never blocks, so a paused worker cannot delay the others."""
-
-    def __init__(
-        self, name: str, instance_id: str, socket: web.WebSocketResponse, request: web.Request
-    ) -> None:
-        self.name = name
-        self.instance_id = instance_id  # differs between processes that use one name
+class WorkerConnection(ABC):
+    def __init__(self, credentials: Credentials) -> None:
+        self.name = credentials.name
+        self.instance_id = credentials.instance_id
         self.last_message_time = time.monotonic()
-        self._socket = socket
         self._deltas = InventoryDeltas()
-        self._transport = request.transport
+
+    @abstractmethod
+    def send_message(self, message: CoordinatorMessage) -> int:
+        """Buffer `message` and return its size in bytes."""
+
+    @abstractmethod
+    async def receive_messages(self, handle_message: HandleMessage) -> None:
+        """Pass on each message and its size, until the connection closes or one is malformed."""
+
+    @abstractmethod
+    def close(self) -> None: ...
+
+    def _dispatch_frame(self, content: bytes | memoryview, handle_message: HandleMessage) -> bool:
+        """Return False if `content` is malformed."""
+        self.last_message_time = time.monotonic()
+        try:
+            message = decode_worker_message(content)
+            if isinstance(message, ScanReply):
+                message = self._deltas.unpack_reply(message)
+        except (msgspec.DecodeError, ValueError, RecursionError) as error:
+            logger.warning("invalid_message", worker=self.name, error=str(error))
+            return False
+        handle_message(message, len(content))
+        return True
+
+
+class DirectConnection(WorkerConnection):
+    """A connection whose socket is in this process."""
+
+    def __init__(self, socket: WorkerSocket) -> None:
+        super().__init__(socket.credentials)
+        self._socket = socket
 
     def send_message(self, message: CoordinatorMessage) -> int:
-        """Buffer `message` and return its size in bytes.
-
-        The frame is written here, since aiohttp's coroutine would need a task and a queue.
-        """
-        content, transport = encode_value(message), self._transport
-        if transport and not transport.is_closing():
-            transport.write(_create_frame_header(len(content)) + content)
-            if transport.get_write_buffer_size() > _MAXIMUM_BUFFERED_BYTES:
-                self.close()
+        content = encode_value(message)
+        self._socket.send_frame(content)
         return len(content)
 
-    async def receive_messages(self, handle_message: Callable[[WorkerMessage, int], None]) -> None:
-        """Pass on each message and its size, until the connection closes or one is malformed."""
-        while True:
-            try:
-                frame = await self._socket.receive()
-            except ConnectionError:  # from the reply to a ping
+    async def receive_messages(self, handle_message: HandleMessage) -> None:
+        while (content := await self._socket.receive_frame()) is not None:
+            if not self._dispatch_frame(content, handle_message):
                 return
-            if frame.type is not WSMsgType.BINARY:
-                if frame.type in (WSMsgType.ERROR, WSMsgType.TEXT):
-                    cause = self._socket.exception() or frame.data
-                    is_lost = isinstance(cause, OSError)
-                    event = "connection_lost" if is_lost else "invalid_message"
-                    logger.warning(
-                        event, worker=self.name, error=f"{frame.type.name}: {cause!s:.200}"
-                    )
-                return
-            self.last_message_time = time.monotonic()
-            try:
-                message = decode_worker_message(frame.data)
-                if isinstance(message, ScanReply):
-                    message = self._deltas.unpack_reply(message)
-            except (msgspec.DecodeError, ValueError, RecursionError) as error:
-                logger.warning("invalid_message", worker=self.name, error=str(error))
-                return
-            handle_message(message, len(frame.data))
+            del content  # a large reply must not stay until the next one
 
     def close(self) -> None:
-        if self._transport:
-            self._transport.abort()
-
-
-def _create_frame_header(length: int) -> bytes:
-    """Return the header of a final, binary, unmasked frame (RFC 6455, section 5.2)."""
-    if length < 126:
-        return struct.pack("!BB", 0x82, length)
-    if length < 2**16:
-        return struct.pack("!BBH", 0x82, 126, length)
-    return struct.pack("!BBQ", 0x82, 127, length)
+        self._socket.close()

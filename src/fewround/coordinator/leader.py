@@ -73,7 +73,7 @@ class Leader:
         self._name = name
         self._connections = connections
         self._revision_file = revision_file
-        self._grace_deadline = listening_since + RECONNECT_GRACE_SECONDS
+        self.listening_since = listening_since
         self._admitted: dict[str, WorkerConnection] = {}
         self._newer_node: str | None = None  # a node that has seen a later state of the store
         self._has_later_revision = False  # either the store is old or this term has ended
@@ -226,7 +226,7 @@ class Leader:
         if members and members <= self._admitted.keys():
             return True
         has_all_replies = len(self._admitted) == len(self._connections)
-        return time.monotonic() > self._grace_deadline and (
+        return time.monotonic() > self.listening_since + RECONNECT_GRACE_SECONDS and (
             has_all_replies or self.driver.core.registry.now > LATE_SECONDS
         )
 

@@ -12,6 +12,7 @@ from aiohttp.typedefs import Handler
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Access, Leader
 from fewround.coordinator.service import Coordinator
+from fewround.coordinator.worker_socket import read_authorization
 from fewround.store.interface import ConflictError, StoreError, StoreFormatError, StoreFullError
 
 COORDINATOR = web.AppKey("coordinator", Coordinator)
@@ -33,8 +34,11 @@ def create_json_response(body: Any, status: int = 200) -> web.Response:
     return web.Response(body=content, status=status, content_type="application/json")
 
 
-def check_token(request: web.Request, tokens: Sequence[str], role: str) -> None:
-    presented = request.headers.get("Authorization", "").encode(errors="replace")
+def encode_error(error: ApiError) -> bytes:
+    return msgspec.json.encode({"error": {"code": error.code, "message": str(error)}})
+
+
+def check_token(presented: bytes, tokens: Sequence[str], role: str) -> None:
     if not any(hmac.compare_digest(presented, f"Bearer {token}".encode()) for token in tokens):
         raise ApiError("unauthorized", f"The request does not have a valid {role} token.")
 
@@ -44,7 +48,7 @@ def require_leader(handler: LeaderHandler, access: Access = Access.CURRENT) -> H
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
         coordinator = request.app[COORDINATOR]
-        check_token(request, coordinator.configuration.client_tokens, "client")
+        check_token(read_authorization(request), coordinator.configuration.client_tokens, "client")
         await request.read()  # a slow upload must not outlast the term that is chosen next
         leader = coordinator.get_leader(access)
         try:
@@ -72,5 +76,4 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
     except Exception as error:
         logger.exception("request_failed", path=request.path)
         failure = ApiError("internal_error", f"Internal error: {error!r}")
-    body = {"error": {"code": failure.code, "message": str(failure)}}
-    return create_json_response(body, failure.status_code)
+    return create_json_response(encode_error(failure), failure.status_code)

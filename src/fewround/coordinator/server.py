@@ -1,13 +1,14 @@
 """The coordinator process: its listener, the workers' endpoint, health checks and metrics."""
 
 from collections import Counter
+from functools import partial
 
 import prometheus_client
 from aiohttp import web
 
 from fewround.configuration import CoordinatorConfiguration
 from fewround.coordinator import metrics
-from fewround.coordinator.connection import WorkerConnection
+from fewround.coordinator.connection import DirectConnection
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.http_api import create_client_routes
 from fewround.coordinator.leader import Access
@@ -16,20 +17,25 @@ from fewround.coordinator.middleware import (
     check_token,
     convert_errors,
     create_json_response,
+    encode_error,
 )
+from fewround.coordinator.relays.listener import open_listener
 from fewround.coordinator.review_routes import create_review_routes
 from fewround.coordinator.service import Coordinator
-from fewround.limits import MAXIMUM_MESSAGE_BYTES, MAXIMUM_REQUEST_BYTES
+from fewround.coordinator.worker_socket import (
+    Credentials,
+    Rejection,
+    WorkerSocket,
+    read_authorization,
+    start_runner,
+)
+from fewround.limits import MAXIMUM_REQUEST_BYTES
 from fewround.model.formula import check_specification
 from fewround.node import run_node
 from fewround.passes.registry import PROTOCOL_VERSION
-from fewround.protocol.messages import CONNECT_PATH, PING_SECONDS
+from fewround.protocol.messages import CONNECT_PATH
 from fewround.protocol.specification import ModelSpecification
 from fewround.store.factory import open_store
-from fewround.tls import create_server_context
-
-_LISTEN_BACKLOG = 4096  # every worker reconnects at once after a restart
-_SHUTDOWN_SECONDS = 0.5
 
 
 def run_coordinator(configuration: CoordinatorConfiguration) -> None:
@@ -54,22 +60,10 @@ async def _serve(configuration: CoordinatorConfiguration) -> None:
             web.get("/metrics", _export_metrics),
         ]
     )
-    runner = web.AppRunner(
-        application,
-        access_log=None,
-        shutdown_timeout=_SHUTDOWN_SECONDS,
-        auto_decompress=False,  # aiohttp would inflate even the body of an unauthorized request
-    )
-    await runner.setup()
+    runner = await start_runner(application)
     try:
-        await web.TCPSite(
-            runner,
-            configuration.host,
-            configuration.port,
-            ssl_context=create_server_context(configuration),
-            backlog=_LISTEN_BACKLOG,
-        ).start()
-        await coordinator.run()
+        async with open_listener(coordinator, partial(_check_worker, coordinator), runner):
+            await coordinator.run()
     finally:
         await store.close()
         coordinator.close_connections()
@@ -77,28 +71,36 @@ async def _serve(configuration: CoordinatorConfiguration) -> None:
 
 
 async def _connect_worker(request: web.Request) -> web.StreamResponse:
-    coordinator = request.app[COORDINATOR]
-    check_token(request, coordinator.configuration.worker_tokens, "worker")
-    protocol = request.query.get("protocol")
+    coordinator, socket = request.app[COORDINATOR], WorkerSocket(request)
+    rejection = _check_worker(coordinator, socket.credentials)
+    if (response := await socket.answer_handshake(rejection)) is not None:
+        return response
+    await coordinator.serve_worker(DirectConnection(socket))
+    return socket.response
+
+
+def _check_worker(coordinator: Coordinator, credentials: Credentials) -> Rejection | None:
+    try:
+        _validate_credentials(coordinator, credentials)
+    except ApiError as error:
+        return Rejection(error.status_code, encode_error(error))
+    return None
+
+
+def _validate_credentials(coordinator: Coordinator, credentials: Credentials) -> None:
+    check_token(credentials.authorization, coordinator.configuration.worker_tokens, "worker")
+    protocol = credentials.protocol or None
     if protocol != PROTOCOL_VERSION:
         raise ApiError(
             "incompatible_protocol",
             f"The worker uses protocol version {protocol}, and the coordinator version "
             f"{PROTOCOL_VERSION}. Install the same release of fewround on both.",
         )
-    name, instance_id = request.query.get("name"), request.query.get("instance")
+    name, instance_id = credentials.name, credentials.instance_id
     if not name or not instance_id or ":" in name or not name.isprintable():
         message = "A worker needs an `instance` and a printable `name` without a colon."
         raise ApiError("invalid_request", message)
     coordinator.check_worker_name(name, instance_id)
-    socket = web.WebSocketResponse(
-        heartbeat=PING_SECONDS, max_msg_size=MAXIMUM_MESSAGE_BYTES, compress=False
-    )
-    if not socket.can_prepare(request):  # a rejected worker asks again to read the reason
-        return create_json_response({})
-    await socket.prepare(request)
-    await coordinator.serve_worker(WorkerConnection(name, instance_id, socket, request))
-    return socket
 
 
 async def _check_health(_: web.Request) -> web.Response:
@@ -112,7 +114,7 @@ async def _check_readiness(request: web.Request) -> web.Response:
 
 async def _export_metrics(request: web.Request) -> web.Response:
     coordinator = request.app[COORDINATOR]
-    check_token(request, coordinator.configuration.client_tokens, "client")
+    check_token(read_authorization(request), coordinator.configuration.client_tokens, "client")
     try:
         cluster = coordinator.get_leader(Access.STATUS).describe_cluster()
     except ApiError:

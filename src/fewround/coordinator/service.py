@@ -90,6 +90,12 @@ class Coordinator:
             self._drop_connection(connection)
         self._listening_since = time.monotonic()
 
+    def extend_reconnect_grace(self) -> None:
+        """Restart the time that workers have to report, because some cannot connect yet."""
+        self._listening_since = time.monotonic()
+        if self.leader:
+            self.leader.listening_since = self._listening_since
+
     async def _run_term(self, repository: Repository) -> None:
         name = self.configuration.name
         leader = Leader(

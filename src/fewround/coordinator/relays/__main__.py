@@ -1,0 +1,127 @@
+"""A relay's process. It ends when its channel to the coordinator closes."""
+
+import asyncio
+import itertools
+import socket
+import sys
+from contextlib import suppress
+
+import msgspec
+from aiohttp import web
+from msgspec import Raw
+from msgspec.structs import replace
+
+from fewround.coordinator.relays.channel import (
+    Admission,
+    Channel,
+    Closure,
+    CoordinatorRecord,
+    Delivery,
+    Handshake,
+    Opening,
+    Ready,
+    SharedRequest,
+    TaskDelivery,
+)
+from fewround.coordinator.worker_socket import Rejection, WorkerSocket, serve_socket, start_runner
+from fewround.node import run_node
+from fewround.protocol.codec import create_decoder, encode_value
+from fewround.protocol.messages import BUSY_HEARTBEAT_SECONDS, CONNECT_PATH, Heartbeat, Task
+from fewround.tls import load_server_context
+
+_BATCH_DELAY_SECONDS = 0.002
+_LARGE_MESSAGE_BYTES = 2**12
+_HEARTBEAT = memoryview(encode_value(Heartbeat()))
+
+_decode_task = create_decoder(Task).decode
+
+
+class Relay:
+    def __init__(self) -> None:
+        self.channel = Channel(CoordinatorRecord, self._handle_record, _BATCH_DELAY_SECONDS)
+        self._connection_ids = itertools.count()
+        self._admissions: dict[int, asyncio.Future[Rejection | None]] = {}
+        self._sockets: dict[int, WorkerSocket] = {}
+        self._request = Raw()
+        self._large_message_lock = asyncio.Lock()
+        self._waiting_ids: set[int] = set()  # their large messages wait for the coordinator
+
+    async def connect_worker(self, request: web.Request) -> web.StreamResponse:
+        worker, connection_id = WorkerSocket(request), next(self._connection_ids)
+        admission = self._admissions[connection_id] = asyncio.get_running_loop().create_future()
+        self.channel.send_record(Handshake(connection_id, worker.credentials))
+        if (response := await worker.answer_handshake(await admission)) is not None:
+            return response
+        self._sockets[connection_id] = worker
+        self.channel.send_record(Opening(connection_id, worker.credentials))
+        try:
+            while await self._forward_frame(connection_id, worker):
+                pass
+        finally:
+            self._sockets.pop(connection_id).close()
+            self.channel.send_record(Closure(connection_id))
+        return worker.response
+
+    async def report_liveness(self) -> None:
+        """A worker whose reply waits here must not look late."""
+        while not self.channel.closed.is_set():
+            self.channel.send_record(Ready())
+            for connection_id in self._waiting_ids:
+                self.channel.send_record(Delivery(connection_id, _HEARTBEAT))
+            await asyncio.sleep(BUSY_HEARTBEAT_SECONDS)
+            await self.channel.writable.wait()
+
+    async def _forward_frame(self, connection_id: int, worker: WorkerSocket) -> bool:
+        if (content := await worker.receive_frame()) is None:
+            return False
+        if len(content) < _LARGE_MESSAGE_BYTES:
+            await self.channel.writable.wait()
+        else:  # one at a time, so that small messages pass between them
+            self._waiting_ids.add(connection_id)
+            async with self._large_message_lock:
+                await self.channel.writable.wait()
+            self._waiting_ids.remove(connection_id)
+        self.channel.send_record(Delivery(connection_id, memoryview(content)), len(content))
+        return True
+
+    def _handle_record(self, record: CoordinatorRecord) -> None:
+        if isinstance(record, SharedRequest):
+            self._request = record.request
+        elif isinstance(record, Admission):
+            with suppress(asyncio.InvalidStateError):  # its handler was cancelled
+                self._admissions.pop(record.connection_id).set_result(record.rejection)
+        elif worker := self._sockets.get(record.connection_id):
+            if isinstance(record, TaskDelivery):
+                task = replace(_decode_task(record.content), request=self._request)
+                worker.send_frame(encode_value(task))
+            elif isinstance(record, Delivery):
+                worker.send_frame(record.content)
+            else:
+                worker.close()
+
+
+async def serve_workers(channel_descriptor: int, socket_descriptor: int, files: list[str]) -> None:
+    """`files` has the certificate and the key, unless the coordinator has no TLS."""
+    loop, relay = asyncio.get_running_loop(), Relay()
+    context = load_server_context(*files) if files else None
+    application = web.Application()
+    application.add_routes([web.get(CONNECT_PATH, relay.connect_worker)])
+    runner, source = await start_runner(application), socket.socket(fileno=socket_descriptor)
+    await loop.connect_accepted_socket(
+        lambda: relay.channel, socket.socket(fileno=channel_descriptor)
+    )
+    handshakes: set[asyncio.Task[None]] = set()
+
+    def receive_socket() -> None:
+        for descriptor in socket.recv_fds(source, 1, 1)[1]:
+            accepted = socket.socket(fileno=descriptor)
+            handshakes.add(task := loop.create_task(serve_socket(runner, context, accepted)))
+            task.add_done_callback(handshakes.discard)
+
+    loop.add_reader(source, receive_socket)
+    await relay.report_liveness()
+
+
+if __name__ == "__main__":
+    _name, *_arguments = msgspec.json.decode(sys.argv[1])
+    run_node(_name, serve_workers(*_arguments))

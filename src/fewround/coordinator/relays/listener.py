@@ -1,0 +1,131 @@
+"""The coordinator's port. It gives each accepted socket to the HTTP server or to a relay."""
+
+import asyncio
+import itertools
+import os
+import socket
+import ssl
+from collections.abc import AsyncIterator, Coroutine
+from contextlib import asynccontextmanager, suppress
+from typing import Any
+
+from aiohttp import web
+
+from fewround.coordinator.relays.process import CheckWorker, RelayProcess
+from fewround.coordinator.service import Coordinator
+from fewround.coordinator.worker_socket import serve_socket
+from fewround.protocol.messages import CONNECT_PATH
+from fewround.tls import WORKER_PROTOCOL_NAME, create_server_context
+
+_LISTEN_BACKLOG = 4096  # every worker reconnects at once after a restart
+_DIRECT_WORKER_COUNT = 32  # so a small cluster starts no relay; see journal/relays.md
+_MAXIMUM_DEFAULT_RELAY_COUNT = 4
+_PEEK_BYTES = 4096
+_PEEK_TIMEOUT_SECONDS = 10.0
+_RESTART_SECONDS = 5.0  # meanwhile the failed relay's workers go to the other processes
+
+
+class _Listener:
+    """The first bytes only select a process. The coordinator authenticates every worker."""
+
+    def __init__(
+        self,
+        coordinator: Coordinator,
+        check_worker: CheckWorker,
+        runner: web.AppRunner,
+        context: ssl.SSLContext | None,
+    ) -> None:
+        self.tasks: set[asyncio.Task[None]] = set()
+        self._coordinator, self._check_worker = coordinator, check_worker
+        self._runner, self._context = runner, context
+        self._marker = (WORKER_PROTOCOL_NAME if context else f"GET {CONNECT_PATH}?").encode()
+        relay_count, self._direct_limit = coordinator.configuration.relay_count, 0
+        if relay_count is None:
+            relay_count = min(len(os.sched_getaffinity(0)) - 1, _MAXIMUM_DEFAULT_RELAY_COUNT)
+            self._direct_limit = _DIRECT_WORKER_COUNT
+        self._relay_count = relay_count
+        self._relay_indices = itertools.cycle(range(relay_count))
+        self._relays: dict[int, RelayProcess] = {}
+        self._direct_sockets: list[socket.socket] = []
+
+    def accept_socket(self, accepted: socket.socket) -> None:
+        self._start_task(self._route_socket(accepted))
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        self.tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self.tasks.discard)
+
+    async def _route_socket(self, accepted: socket.socket) -> None:
+        if self._relay_count and self._marker in await _peek_socket(accepted):
+            self._direct_sockets = [each for each in self._direct_sockets if each.fileno() >= 0]
+            if len(self._direct_sockets) < self._direct_limit:
+                self._direct_sockets.append(accepted)
+            elif await self._transfer_socket(accepted):
+                accepted.close()
+                return
+        await serve_socket(self._runner, self._context, accepted)
+
+    async def _transfer_socket(self, accepted: socket.socket) -> bool:
+        first_index = next(self._relay_indices)
+        for offset in range(self._relay_count):
+            index = (first_index + offset) % self._relay_count
+            if index not in self._relays:
+                self._relays[index] = RelayProcess(self._coordinator, self._check_worker)
+                self._start_task(self._run_relay(index))
+            relay = self._relays[index]
+            await relay.started.wait()
+            if relay.transfer_socket(accepted):
+                return True
+        return False
+
+    async def _run_relay(self, index: int) -> None:
+        await self._relays[index].run()
+        await asyncio.sleep(_RESTART_SECONDS)
+        del self._relays[index]
+
+
+class _SocketDetacher(asyncio.Protocol):
+    """Takes an accepted socket from its transport before that reads a byte."""
+
+    def __init__(self, listener: _Listener) -> None:
+        self._listener = listener
+
+    def connection_made(self, transport: Any) -> None:
+        with suppress(OSError):
+            descriptor = os.dup(transport.get_extra_info("socket").fileno())
+            self._listener.accept_socket(socket.socket(fileno=descriptor))
+        transport.abort()
+
+
+@asynccontextmanager
+async def open_listener(
+    coordinator: Coordinator, check_worker: CheckWorker, runner: web.AppRunner
+) -> AsyncIterator[None]:
+    configuration = coordinator.configuration
+    listener = _Listener(coordinator, check_worker, runner, create_server_context(configuration))
+    server = await asyncio.get_running_loop().create_server(
+        lambda: _SocketDetacher(listener),
+        configuration.host,
+        configuration.port,
+        backlog=_LISTEN_BACKLOG,
+    )
+    try:
+        yield
+    finally:
+        server.close()
+        for task in listener.tasks:
+            task.cancel()
+
+
+async def _peek_socket(accepted: socket.socket) -> bytes:
+    """Return the first bytes that arrive, and leave them unread."""
+    loop, readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(accepted.fileno(), readable.set)
+    try:
+        async with asyncio.timeout(_PEEK_TIMEOUT_SECONDS):
+            await readable.wait()
+        return accepted.recv(_PEEK_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    except OSError:
+        return b""
+    finally:
+        loop.remove_reader(accepted.fileno())

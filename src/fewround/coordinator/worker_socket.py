@@ -1,0 +1,126 @@
+"""The server's end of a worker's WebSocket, in a coordinator or in one of its relays."""
+
+import asyncio
+import socket
+import ssl
+import struct
+from collections.abc import Callable
+from contextlib import suppress
+
+import structlog
+from aiohttp import WSMsgType, web
+from msgspec import Struct
+
+from fewround.limits import MAXIMUM_MESSAGE_BYTES
+from fewround.protocol.messages import PING_SECONDS
+
+# A worker that reconnects may get a task and a scan for every job at once.
+_MAXIMUM_BUFFERED_BYTES = 8 * MAXIMUM_MESSAGE_BYTES
+_SHUTDOWN_SECONDS = 0.5
+
+logger = structlog.get_logger()
+
+
+class Credentials(Struct, frozen=True):
+    """What a worker's handshake presents. A missing value is empty."""
+
+    authorization: bytes
+    protocol: str
+    name: str
+    instance_id: str  # differs between processes that use one name
+
+
+class Rejection(Struct, frozen=True):
+    """An HTTP response."""
+
+    status_code: int
+    body: bytes
+
+
+class WorkerSocket:
+    """Sending never blocks, so a paused worker cannot delay the others."""
+
+    def __init__(self, request: web.Request) -> None:
+        self.credentials = Credentials(
+            read_authorization(request),
+            *(request.query.get(key, "") for key in ("protocol", "name", "instance")),
+        )
+        self.response = web.WebSocketResponse(
+            heartbeat=PING_SECONDS, max_msg_size=MAXIMUM_MESSAGE_BYTES, compress=False
+        )
+        self._request = request
+        self._transport = request.transport
+
+    async def answer_handshake(self, rejection: Rejection | None) -> web.Response | None:
+        """Open the WebSocket, or return the response that the request gets instead."""
+        if rejection is None and self.response.can_prepare(self._request):
+            await self.response.prepare(self._request)
+            return None
+        reply = rejection or Rejection(200, b"{}")  # a rejected worker asks again for the reason
+        return web.Response(
+            body=reply.body, status=reply.status_code, content_type="application/json"
+        )
+
+    def send_frame(self, content: bytes | memoryview) -> None:
+        """The frame is written here, since aiohttp's coroutine would need a task and a queue."""
+        transport = self._transport
+        if transport and not transport.is_closing():
+            transport.write(_create_frame_header(len(content)) + content)
+            if transport.get_write_buffer_size() > _MAXIMUM_BUFFERED_BYTES:
+                self.close()
+
+    async def receive_frame(self) -> bytes | None:
+        """Return None when the connection closes or a frame is not binary."""
+        try:
+            frame = await self.response.receive()
+        except ConnectionError:  # from the reply to a ping
+            return None
+        if frame.type is WSMsgType.BINARY:
+            content: bytes = frame.data
+            return content
+        if frame.type in (WSMsgType.ERROR, WSMsgType.TEXT):
+            cause = self.response.exception() or frame.data
+            logger.warning(
+                "connection_lost" if isinstance(cause, OSError) else "invalid_message",
+                worker=self.credentials.name,
+                error=f"{frame.type.name}: {cause!s:.200}",
+            )
+        return None
+
+    def close(self) -> None:
+        if self._transport:
+            self._transport.abort()
+
+
+def read_authorization(request: web.Request) -> bytes:
+    return request.headers.get("Authorization", "").encode(errors="replace")
+
+
+async def start_runner(application: web.Application) -> web.AppRunner:
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        shutdown_timeout=_SHUTDOWN_SECONDS,
+        auto_decompress=False,  # aiohttp would inflate even the body of an unauthorized request
+    )
+    await runner.setup()
+    return runner
+
+
+async def serve_socket(
+    runner: web.AppRunner, context: ssl.SSLContext | None, accepted: socket.socket
+) -> None:
+    """Give an accepted socket to `runner`, and return after the TLS handshake."""
+    server: Callable[[], asyncio.Protocol] | None = runner.server
+    assert server is not None
+    with suppress(OSError):  # the transport has closed the socket
+        await asyncio.get_running_loop().connect_accepted_socket(server, accepted, ssl=context)
+
+
+def _create_frame_header(length: int) -> bytes:
+    """Return the header of a final, binary, unmasked frame (RFC 6455, section 5.2)."""
+    if length < 126:
+        return struct.pack("!BB", 0x82, length)
+    if length < 2**16:
+        return struct.pack("!BBH", 0x82, 126, length)
+    return struct.pack("!BBQ", 0x82, 127, length)
