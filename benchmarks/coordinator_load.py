@@ -100,7 +100,8 @@ def measure_cases(client, coordinator, formula, night, arguments):
     print_times(
         "loaded fit", [measure_call(coordinator, run_fit) for _ in range(arguments.repeats)]
     )
-    print(f"  {describe_exchanges(documents[-1])}")
+    megabytes = documents[-1]["manifest"]["diagnostics"]["network_bytes"] / 1e6
+    print(f"  {describe_exchanges(documents[-1])}; {megabytes:.0f} MB")
     commits, fits = [], []
     for _ in range(arguments.nights):
         night.value += 1
@@ -109,8 +110,11 @@ def measure_cases(client, coordinator, formula, night, arguments):
     if commits:
         print_times("night's commit", commits)
         print_times("night's fit", fits)
-    status = Path(f"/proc/{coordinator.pid}/status").read_text()
-    print("peak memory", status.partition("VmHWM:")[2].split()[0], "KiB")
+    statuses = (
+        Path(f"/proc/{each.pid}/status").read_text()
+        for each in (coordinator, *coordinator.children())
+    )
+    print("peak MiB", *(int(text.partition("VmHWM:")[2].split()[0]) >> 10 for text in statuses))
 
 
 def main():

@@ -43,6 +43,14 @@ class SharedState:
         self.ranges = tuple((file.block_id, 0, file.row_count) for file in files)
         self.runner = TaskRunner(BlockReader(scanner, 2**28))
         self.replies = {}
+        self.lock = asyncio.Lock()
+
+    async def wait_for_turn(self, reply):
+        """Large replies are sent one at a time, so that the other workers' heartbeats continue."""
+        await asyncio.gather(reply, asyncio.sleep(self.task_seconds))
+        if reply.result().aggregate.sums.nbytes > 2**17:
+            async with self.lock:
+                await asyncio.sleep(0.001)
 
     def compute_reply(self, task):
         if task.token not in self.replies:
@@ -112,16 +120,16 @@ class EmulatedWorker:
         if packed := task.packed_ranges:
             ranges = unpack_ranges(packed, self.get_inventory(packed.version))
         reply = self.state.compute_reply(task)
-        deadline = time.monotonic() + self.state.task_seconds
-        while not reply.done() or time.monotonic() < deadline:
-            interval = messages.BUSY_HEARTBEAT_SECONDS
-            if reply.done():
-                await asyncio.sleep(min(interval, deadline - time.monotonic()))
-            else:
-                await asyncio.wait([reply], timeout=interval)
-            if not reply.done() or time.monotonic() < deadline:
-                await self.send_message(messages.Heartbeat())
-        row_count = messages.count_rows(ranges)
+        row_count, start_time = messages.count_rows(ranges), time.monotonic()
+        finished = asyncio.create_task(self.state.wait_for_turn(reply))
+        while (await asyncio.wait([finished], timeout=messages.BUSY_HEARTBEAT_SECONDS))[1]:
+            seconds = time.monotonic() - start_time
+            rows = int(row_count * seconds / max(self.state.task_seconds, seconds))
+            token = task.token
+            progress = messages.TaskProgress(
+                token.job_id, token.exchange_index, task.index, seconds, rows
+            )
+            await self.send_message(messages.Heartbeat((progress,)))
         await self.send_message(replace(reply.result(), index=task.index, row_count=row_count))
 
     async def send_idle_heartbeats(self):

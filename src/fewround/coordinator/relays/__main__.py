@@ -23,6 +23,7 @@ from fewround.coordinator.relays.channel import (
     SharedRequest,
     TaskDelivery,
 )
+from fewround.coordinator.relays.uploads import UploadMeter, Uploads
 from fewround.coordinator.worker_socket import Rejection, WorkerSocket, serve_socket, start_runner
 from fewround.node import run_node
 from fewround.protocol.codec import create_decoder, encode_value
@@ -30,8 +31,10 @@ from fewround.protocol.messages import BUSY_HEARTBEAT_SECONDS, CONNECT_PATH, Hea
 from fewround.tls import load_server_context
 
 _BATCH_DELAY_SECONDS = 0.002
-_LARGE_MESSAGE_BYTES = 2**12
+_HEARTBEAT_DELAY_SECONDS = 0.02
+_SMALL_MESSAGE_BYTES = 2**12
 _HEARTBEAT = memoryview(encode_value(Heartbeat()))
+_HEARTBEAT_PREFIX = bytes(_HEARTBEAT[:-1])  # without its empty list of tasks
 
 _decode_task = create_decoder(Task).decode
 
@@ -43,6 +46,7 @@ class Relay:
         self._admissions: dict[int, asyncio.Future[Rejection | None]] = {}
         self._sockets: dict[int, WorkerSocket] = {}
         self._request = Raw()
+        self._uploads = Uploads()
         self._large_message_lock = asyncio.Lock()
         self._waiting_ids: set[int] = set()  # their large messages wait for the coordinator
 
@@ -52,36 +56,44 @@ class Relay:
         self.channel.send_record(Handshake(connection_id, worker.credentials))
         if (response := await worker.answer_handshake(await admission)) is not None:
             return response
+        if request.transport is None:  # the worker has disconnected
+            return worker.response
+        meter = UploadMeter(self._uploads, connection_id, request.transport)
         self._sockets[connection_id] = worker
         self.channel.send_record(Opening(connection_id, worker.credentials))
         try:
             while await self._forward_frame(connection_id, worker):
-                pass
+                meter.finish_message()
         finally:
             self._sockets.pop(connection_id).close()
             self.channel.send_record(Closure(connection_id))
         return worker.response
 
     async def report_liveness(self) -> None:
-        """A worker whose reply waits here must not look late."""
+        """A worker whose reply is arriving or waits here must not look late."""
         while not self.channel.closed.is_set():
             self.channel.send_record(Ready())
-            for connection_id in self._waiting_ids:
+            uploads = self._uploads
+            for connection_id in self._waiting_ids | uploads.paused_ids | uploads.active_ids:
                 self.channel.send_record(Delivery(connection_id, _HEARTBEAT))
+            uploads.active_ids.clear()
             await asyncio.sleep(BUSY_HEARTBEAT_SECONDS)
             await self.channel.writable.wait()
 
     async def _forward_frame(self, connection_id: int, worker: WorkerSocket) -> bool:
         if (content := await worker.receive_frame()) is None:
             return False
-        if len(content) < _LARGE_MESSAGE_BYTES:
+        if len(content) < _SMALL_MESSAGE_BYTES:
             await self.channel.writable.wait()
         else:  # one at a time, so that small messages pass between them
             self._waiting_ids.add(connection_id)
             async with self._large_message_lock:
                 await self.channel.writable.wait()
             self._waiting_ids.remove(connection_id)
-        self.channel.send_record(Delivery(connection_id, memoryview(content)), len(content))
+        delay_seconds = _HEARTBEAT_DELAY_SECONDS if content.startswith(_HEARTBEAT_PREFIX) else None
+        self.channel.send_record(
+            Delivery(connection_id, memoryview(content)), len(content), delay_seconds
+        )
         return True
 
     def _handle_record(self, record: CoordinatorRecord) -> None:

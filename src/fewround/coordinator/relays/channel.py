@@ -1,6 +1,7 @@
 """The records between a coordinator and one of its relays, sent in batches on a socket pair."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from typing import Any, cast
 
@@ -12,7 +13,7 @@ from fewround.protocol.codec import encode_value
 
 _LENGTH_BYTES = 8
 _MAXIMUM_BATCH_BYTES = 2**18
-_MAXIMUM_BATCH_RECORDS = 32  # so that a relay sends while its coordinator still encodes
+_MAXIMUM_BATCH_RECORDS = 64  # so that a relay sends while its coordinator still encodes
 _WRITE_BUFFER_BYTES = 2**22
 
 
@@ -77,19 +78,26 @@ class Channel(asyncio.BufferedProtocol):
     def __init__(
         self, record_type: Any, handle_record: Callable[[Any], None], delay_seconds: float
     ) -> None:
-        """A record waits at most `delay_seconds` for others."""
+        """By default, a record waits at most `delay_seconds` for others."""
         self.closed, self.writable = asyncio.Event(), asyncio.Event()
         self._decode_batch = msgspec.msgpack.Decoder(list[record_type]).decode
         self._handle_record = handle_record
         self._delay_seconds = delay_seconds
         self._batch: list[_Record] = []
         self._batch_bytes = 0
+        self._timer: asyncio.Handle | None = None
+        self._timer_seconds = math.inf
         self._unfilled = self._buffer = memoryview(bytearray(_LENGTH_BYTES))
         self._is_reading_length = True
 
-    def send_record(self, record: _Record, byte_count: int = 0) -> None:
-        if not self._batch:
-            asyncio.get_running_loop().call_later(self._delay_seconds, self._send_batch)
+    def send_record(
+        self, record: _Record, byte_count: int = 0, delay_seconds: float | None = None
+    ) -> None:
+        delay_seconds = delay_seconds or self._delay_seconds
+        if delay_seconds < self._timer_seconds:
+            self._cancel_timer()
+            self._timer = asyncio.get_running_loop().call_later(delay_seconds, self._send_batch)
+            self._timer_seconds = delay_seconds
         self._batch.append(record)
         self._batch_bytes += byte_count
         if self._batch_bytes > _MAXIMUM_BATCH_BYTES or len(self._batch) >= _MAXIMUM_BATCH_RECORDS:
@@ -127,7 +135,13 @@ class Channel(asyncio.BufferedProtocol):
         for record in () if is_length else self._decode_batch(content):
             self._handle_record(record)
 
+    def _cancel_timer(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer, self._timer_seconds = None, math.inf
+
     def _send_batch(self) -> None:
+        self._cancel_timer()
         batch, self._batch, self._batch_bytes = self._batch, [], 0
         if batch and not self._transport.is_closing():
             content = encode_value(batch)

@@ -34,6 +34,7 @@ from fewround.protocol.messages import CoordinatorMessage, Task
 _POLL_SECONDS = 0.25
 _START_TIMEOUT_SECONDS = 15.0
 _SILENCE_TIMEOUT_SECONDS = SILENT_SECONDS
+_SOCKET_BUFFER_BYTES = 2**22
 _NO_REQUEST = Raw(encode_value(None))
 
 CheckWorker = Callable[[Credentials], Rejection | None]
@@ -87,6 +88,7 @@ class RelayProcess:
         loop, configuration = asyncio.get_running_loop(), self._coordinator.configuration
         files = list(filter(None, (configuration.certificate_file, configuration.key_file)))
         channel, child_channel = socket.socketpair()
+        child_channel.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SOCKET_BUFFER_BYTES)
         sink, child_source = socket.socketpair(type=socket.SOCK_DGRAM)
         with sink:
             with child_channel, child_source:
