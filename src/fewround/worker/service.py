@@ -21,7 +21,7 @@ from fewround.storage.cache import compute_default_capacity, read_memory_limit
 from fewround.storage.reader import BlockReader
 from fewround.storage.scanner import Scanner
 from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
-from fewround.tls import create_client_context
+from fewround.tls import create_worker_context
 from fewround.worker.child import ChildProcess, fork_child
 from fewround.worker.engine import Engine, EngineSettings
 from fewround.worker.inventories import InventoryService
@@ -97,7 +97,7 @@ async def _serve(
     preparation = Preparation(scanner, engine, settings.results_directory)
     worker = Worker(inventories, engine, revision_file, samples, tasks, preparation)
     uses_tls = any(url.startswith("https:") for url in configuration.coordinators)
-    context = create_client_context(configuration.ca_file) if uses_tls else True
+    context = create_worker_context(configuration.ca_file) if uses_tls else True
     query = {
         "protocol": PROTOCOL_VERSION,
         "name": configuration.name,
