@@ -123,14 +123,15 @@ class EmulatedWorker:
         row_count, start_time = messages.count_rows(ranges), time.monotonic()
         finished = asyncio.create_task(self.state.wait_for_turn(reply))
         while (await asyncio.wait([finished], timeout=messages.BUSY_HEARTBEAT_SECONDS))[1]:
-            seconds = time.monotonic() - start_time
-            rows = int(row_count * seconds / max(self.state.task_seconds, seconds))
+            seconds = min(time.monotonic() - start_time, self.state.task_seconds)
+            rows = int(row_count * seconds / (self.state.task_seconds or 1))
             token = task.token
             progress = messages.TaskProgress(
                 token.job_id, token.exchange_index, task.index, seconds, rows
             )
             await self.send_message(messages.Heartbeat((progress,)))
-        await self.send_message(replace(reply.result(), index=task.index, row_count=row_count))
+        fields = {"index": task.index, "row_count": row_count, "seconds": self.state.task_seconds}
+        await self.send_message(replace(reply.result(), **fields))
 
     async def send_idle_heartbeats(self):
         await asyncio.sleep(self.index / self.state.worker_count)
