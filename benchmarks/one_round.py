@@ -7,35 +7,37 @@ worker's claims. Other outcomes are drawn by resampling the workers.
 
 import argparse
 import multiprocessing
-from dataclasses import dataclass, field, replace
+from dataclasses import replace
 
 import numpy as np
 from msgspec import structs
 from threadpoolctl import threadpool_limits
 
-from fewround.columns.construction import convert_column
+from benchmarks.study.blocks import RowBlock
 from fewround.kernels.predictor import compute_predictor
 from fewround.kernels.selection import concatenate_batches, select_rows
 from fewround.kernels.sums import compute_sums
 from fewround.model.design import get_coefficient_transform
-from fewround.model.encoding import iterate_encoded_batches
 from fewround.model.matrices import Decomposition
 from fewround.passes.encoded_rows import compute_column_sums
 from fewround.passes.local_fits import PilotRequest
+from fewround.passes.row_cache import RowCache
 from fewround.passes.settings import Settings
 from fewround.programs.accuracy import MAXIMUM_LOG_ERROR
 from fewround.programs.anchor import compute_anchor
 from fewround.programs.binding import bind_design
 from fewround.programs.certificate import certify_step
 from fewround.programs.context import create_fit_context
+from fewround.programs.fit import create_sample_solver
 from fewround.programs.pilot import solve_pairs
 from fewround.programs.sampling_interval import choose_sampling, revise_interval
-from fewround.protocol.aggregate import merge_aggregates
-from fewround.protocol.rows import Batch, Column
+from fewround.protocol.aggregate import Aggregate, merge_aggregates, unpack_result
+from fewround.protocol.rows import Column
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from fewround.synthetic import settings as synthetic_settings
 from fewround.synthetic.generator import Population
 from fewround.synthetic.portfolio import MAIN_FORMULA
+from tests.support.rows import create_source, iterate_encoded_batches, run_program
 
 FILE_ROW_COUNT = 1_000_000
 SUMMARY_WORKER_COUNT = 8  # their summary is scaled to all workers
@@ -45,21 +47,14 @@ TOLERANCE = FitOptions().tolerance
 shared = {}  # inherited by forked processes
 
 
-@dataclass
-class FileSource:
-    files: list
-    row_count: int  # it also seeds the sample
-    memo: dict = field(default_factory=dict)
-
-    def iterate_batches(self, _column_names):
-        for index, columns in enumerate(self.files):
-            yield Batch(str(index), 0, FILE_ROW_COUNT, columns, list(columns))
-
-    def check_interrupt(self):
-        pass
+class WorkerRows(RowBlock):
+    def __init__(self, batches, seed):
+        RowCache.__init__(self)
+        self.batches, self.seed, self.read_row_count = batches, seed, 0
+        self.row_count = len(batches) * FILE_ROW_COUNT
 
 
-def run_program(program, compute_aggregate):
+def drive_program(program, compute_aggregate):
     aggregate = None
     try:
         while True:
@@ -74,66 +69,66 @@ class Simulation:
         population = Population(
             synthetic_settings.Settings(row_count=worker_count * self.row_count)
         )
-        self.files = []
-        for first_row in range(0, self.row_count, FILE_ROW_COUNT):
-            table = population.generate_rows(first_row, FILE_ROW_COUNT)
-            self.files.append({name: convert_column(table[name]) for name in table.column_names})
-        source = FileSource(self.files, self.row_count)
+        sources = [
+            create_source(
+                population.generate_rows(first_row, FILE_ROW_COUNT), str(first_row), FILE_ROW_COUNT
+            )
+            for first_row in range(0, self.row_count, FILE_ROW_COUNT)
+        ]
         specification = ModelSpecification(formula=MAIN_FORMULA, exposure="exposure", link="log")
-        program = bind_design(specification, None)
-        self.design = run_program(program, lambda request: request.compute(source)).design
+        self.design = run_program(bind_design(specification, None), sources).design
         coefficients = population.compute_coefficients()
         self.truth = np.linalg.solve(
             get_coefficient_transform(self.design),
             [coefficients[name] for name in self.design.parameter_names],
         )
-        self.batches = list(iterate_encoded_batches(self.design, source))
+        self.batches = [
+            x for source in sources for x in iterate_encoded_batches(self.design, source)
+        ]
         self.cumulative_means = [
             np.exp(compute_predictor(self.design, self.truth, batch)).cumsum()
             for batch in self.batches
         ]
 
     def create_worker(self, index):
-        """Return the worker's source, and X'y of its claims."""
-        generator, files, claims = np.random.default_rng(index), [], []
-        for columns, batch, means in zip(
-            self.files, self.batches, self.cumulative_means, strict=True
-        ):
+        """Return the worker's rows, and X'y of its claims."""
+        generator, batches, claims = np.random.default_rng(index), [], []
+        for batch, means in zip(self.batches, self.cumulative_means, strict=True):
             positions = np.sort(generator.uniform(0, means[-1], generator.poisson(means[-1])))
             rows, counts = means.searchsorted(positions), np.zeros(FILE_ROW_COUNT, np.uint8)
             np.add.at(counts, rows, np.uint8(1))
-            files.append(columns | {"claim_count": Column("integer", counts)})
+            batches.append(replace(batch, response=Column("integer", counts)))
             claims.append(select_rows(batch, rows))
         batch = concatenate_batches(claims)
         response_sums = compute_column_sums(self.design, batch, np.ones(batch.row_count))
-        return FileSource(files, self.row_count + index), response_sums
+        return WorkerRows(batches, index), response_sums
 
     def compute_summary(self, request):
-        sources = (self.create_worker(index)[0] for index in range(SUMMARY_WORKER_COUNT))
-        aggregate = merge_aggregates(list(map(request.compute, sources)))
+        workers = (self.create_worker(index)[0] for index in range(SUMMARY_WORKER_COUNT))
+        aggregate = merge_aggregates([worker.compute(request) for worker in workers])
         scale = self.worker_count / SUMMARY_WORKER_COUNT
-        sums = {name: scale * array for name, array in aggregate.sums.items()}
-        return structs.replace(aggregate, sums=sums)
+        return structs.replace(aggregate, sums=scale * aggregate.sums)
 
 
 def simulate_worker(index):
-    source, response_sums = shared["simulation"].create_worker(index)
-    return shared["request"].compute(source).sums | {"response_sums": response_sums}
+    rows, response_sums = shared["simulation"].create_worker(index)
+    return rows.compute(shared["request"]).sums, response_sums
 
 
-def compute_bounds(simulation, problem, anchor, replies):
+def compute_bounds(simulation, problem, request, replies):
     """Return the drift bound of the simulated fit, then those of resampled workers."""
     no_claims = Column("integer", np.zeros(FILE_ROW_COUNT, np.uint8))
     batches = [replace(batch, response=no_claims) for batch in simulation.batches]
     policies = compute_sums(problem.design, problem.family, simulation.truth, batches)
     count, constant = len(replies), problem.bounds.constant
     hessian, decomposition = count * policies.hessian, Decomposition(count * policies.hessian)
-    stacks = {name: np.array([reply[name] for reply in replies]) for name in replies[0]}
+    pilot_sums, response_sums = map(np.array, zip(*replies, strict=True))
+    solver = create_sample_solver(problem)
 
     def compute_step(worker_weights):
-        sums = {name: np.tensordot(worker_weights, stack, 1) for name, stack in stacks.items()}
-        gradient = sums["response_sums"] + count * policies.gradient
-        pilot = solve_pairs(problem, anchor, sums, -1).estimate
+        sums = unpack_result(Aggregate(sums=worker_weights @ pilot_sums), request.create_result())
+        gradient = worker_weights @ response_sums + count * policies.gradient
+        pilot = solve_pairs(solver, request.anchor, sums.pairs[1]).estimate
         step = simulation.truth + decomposition.solve(gradient) - pilot
         # A round moves its sums to the best intercept first.
         return step - constant * (constant @ hessian @ step) / (constant @ hessian @ constant)
@@ -163,7 +158,7 @@ def main():
     simulation = Simulation(arguments.workers, arguments.files)
     settings = Settings(sampling_interval=arguments.interval)
     sampling = choose_sampling(settings, arguments.workers * simulation.row_count)
-    problem = run_program(
+    problem = drive_program(
         create_fit_context(simulation.design, sampling), simulation.compute_summary
     )
     revised = revise_interval(problem, sampling.interval, TOLERANCE)
@@ -173,7 +168,7 @@ def main():
     shared.update(simulation=simulation, request=request)
     with multiprocessing.get_context("fork").Pool(arguments.processes) as pool:
         replies = pool.map(simulate_worker, range(arguments.workers))
-    bounds = compute_bounds(simulation, problem, anchor, replies)
+    bounds = compute_bounds(simulation, problem, request, replies)
     median, tail = np.quantile(bounds[1:], [0.5, 0.99], method="nearest")
     print(f"bound after one round {bounds[0]:.4f}; resampled: median {median:.4f}, 99% {tail:.4f}")
     print(f"one round is enough in {(bounds[1:] <= TOLERANCE).mean():.1%} of {OUTCOME_COUNT} fits")

@@ -2,10 +2,12 @@
 
 import numpy as np
 import pytest
+from scipy.optimize import brentq
 
 from fewround.errors import RefusalError
 from fewround.passes.settings import Settings
 from fewround.protocol.specification import FitOptions
+from tests.support.heavy_tails import compute_derivatives
 from tests.support.oracle import fit_dense
 from tests.support.portfolios import (
     BOUNDARY_FAMILIES,
@@ -94,9 +96,26 @@ def test_interaction_cell_without_claims_or_rows(cell, name):
 
 
 @pytest.mark.parametrize("family", BOUNDARY_FAMILIES)
-@pytest.mark.parametrize("formula", [FORMULA, "y ~ 0 + x"])
+@pytest.mark.parametrize("formula", [FORMULA, "y ~ 0 + abs(x)", "y ~ 0 + z + abs(x)"])
 def test_response_that_is_always_zero(family, formula):
     assert get_reason(create_frame(family).assign(y=0.0), formula, family).code == "separation"
+
+
+@pytest.mark.parametrize(
+    ("family", "response"), [*((family, 0.0) for family in BOUNDARY_FAMILIES), ("binomial", 1.0)]
+)
+def test_constant_response_has_an_estimate_if_the_only_column_has_both_signs(family, response):
+    frame = create_frame(family).assign(y=response)
+    frame["x"] += 0.5
+    result = fit_blocks([frame], "y ~ 0 + x", family)
+
+    def compute_score(slope):
+        return compute_derivatives(family, frame.y, slope * frame.x)[0] @ frame.x
+
+    (coefficient,) = result["coefficients"]
+    error = coefficient["estimate"] - brentq(compute_score, -5, 5)
+    assert abs(error) < 0.01 * coefficient["standard_error"]
+    assert result["null_deviance"] == 0
 
 
 @pytest.mark.parametrize("family", BOUNDARY_FAMILIES)

@@ -9,6 +9,7 @@ from fewround.passes.contract import ColumnRequest, DesignRequest
 from fewround.passes.row_cache import RowCache
 from fewround.passes.sampling import SampleRequest
 from fewround.passes.stored_results import BlockRequest, run_block_request
+from fewround.passes.tails import list_heavy_variables
 from fewround.protocol.aggregate import Aggregate, DataError, pack_result
 from fewround.protocol.exchange import Request
 from fewround.protocol.rows import MERGED_ID_PREFIX, RowSource
@@ -63,7 +64,9 @@ def _read_encoded_rows(
 ) -> Aggregate:
     result, design = request.create_result(), request.design
     if not isinstance(request, SampleRequest):
-        cache.discard_sample()  # a pass without a sample ends the need for the last one
+        # Only a heavy-tailed fit reads its sample again after a pass without one.
+        if cache.sample and not list_heavy_variables(design):
+            cache.discard_sample()
         with request.accumulate(result, source.row_count) as add_batch:
             for _, batch in cache.iterate_encoded_batches(source, design):
                 add_batch(batch)

@@ -21,8 +21,6 @@ from fewround.model.families import get_family
 
 # In standard deviations from the centre: a heavy-tailed column has a value beyond this.
 _HEAVY_TAIL_EXTENT = 20.0
-# By Chebyshev's inequality, a column has at most this many tail rows per sampled row.
-_TAIL_ROW_RATIO = 4.0
 # In standard deviations. It keeps the tails of a dense sample below a quarter of the rows.
 _MINIMUM_THRESHOLD = 2.0
 
@@ -52,8 +50,11 @@ def list_heavy_variables(design: Design) -> list[int]:
 
 
 def list_tails(design: Design, interval: int) -> list[Tail]:
-    """Return the tails that a sample of one row in `interval` keeps whole."""
-    threshold = max(math.sqrt(interval / _TAIL_ROW_RATIO), _MINIMUM_THRESHOLD)
+    """Return the tails that a sample of one row in `interval` keeps whole.
+
+    By Chebyshev's inequality, each has at most as many rows as that sample.
+    """
+    threshold = max(math.sqrt(interval), _MINIMUM_THRESHOLD)
     return [
         Tail(index, design.variables[index].center, threshold * design.variables[index].scale)
         for index in list_heavy_variables(design)

@@ -41,7 +41,8 @@ def compute_anchor(context: FitContext) -> FloatArray:
     anchor = _limit_variables(context, anchor)
     anchor -= bounds.constant * (anchor @ column_weights / summary.weight_total)
     if context.family.link == "log":
-        anchor -= bounds.constant * _compute_log_mean_ratio(context, anchor, cell_weights)
+        # log E[exp(x'θ)] is half the variance of a normal predictor whose mean is zero.
+        anchor -= bounds.constant * (anchor @ summary.gram @ anchor / (2 * summary.weight_total))
     return anchor + bounds.constant * compute_null_intercept(context)
 
 
@@ -87,20 +88,3 @@ def _limit_variables(context: FitContext, anchor: FloatArray) -> FloatArray:
     part = _get_variable_part(context, anchor)
     extent = context.bounds.bound_above(part)
     return anchor - part * (1 - _VARIABLE_LIMIT / extent) if extent > _VARIABLE_LIMIT else anchor
-
-
-def _compute_log_mean_ratio(
-    context: FitContext, anchor: FloatArray, cell_weights: FloatArray
-) -> float:
-    """Approximate log E[exp(x'anchor)] for a predictor whose mean is zero.
-
-    Half the variance is exact for a normal predictor. Each factor's own higher cumulants are
-    added, because a few levels with strong effects are far from normal.
-    """
-    bounds, total = context.bounds, context.summary.weight_total
-    effects = bounds.center_cells(bounds.gather_cells(anchor), cell_weights)
-    effects = np.clip(effects * bounds.is_indicator, -100.0, 100.0)
-    shares = cell_weights / total
-    excess = np.add.reduceat(shares * np.expm1(effects), bounds.term_starts)
-    higher_cumulants = np.log1p(np.maximum(excess, 0.0)).sum() - shares @ effects**2 / 2
-    return max(float(anchor @ context.summary.gram @ anchor / (2 * total) + higher_cumulants), 0.0)

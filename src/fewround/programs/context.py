@@ -59,16 +59,29 @@ class FitContext:
         return has_two_boundaries or not self.claim_decomposition.is_well_conditioned
 
     @property
+    def has_events(self) -> bool:
+        """False if every response is at one boundary."""
+        return min(self.summary.side_counts) > 0
+
+    @property
+    def event_count(self) -> float:
+        """The number of rows of the rarer response class, and at least 1."""
+        return max(min(self.summary.side_counts), 1.0)
+
+    @property
     def mean_response(self) -> float:
-        """The weighted mean of the response, not divided by exposure."""
-        return self.summary.response_total / self.summary.prior_weight_total
+        """The weighted mean of the response, not divided by exposure, off its boundaries."""
+        mean = self.summary.response_total / self.summary.prior_weight_total
+        if not self.has_events:  # possible without an intercept, or with a penalty
+            return abs(mean - 1 / (1 + self.summary.informative_row_count))
+        return mean
 
     @property
     def claim_information(self) -> float:
         """The information per row of the rarer side: about 1 for Poisson claims of unit weight."""
         predictor = self.family.apply_link(self.mean_response)
         information = self.family.evaluate_rows(self.mean_response, predictor)[2]
-        return float(information * self.summary.prior_weight_total / min(self.summary.side_counts))
+        return float(information * self.summary.prior_weight_total / self.event_count)
 
 
 def create_fit_context(
@@ -100,7 +113,7 @@ def create_fit_context(
     is_deferred = has_singular_gram and family.lower_boundary is None and sampling.interval > 1
     if has_singular_gram and not is_deferred:
         yield from diagnose_design(free_design)
-    if min(summary.side_counts) == 0:
+    if summary.prior_weight_total == 0:
         raise RefusalError(
             "limit_exceeded",
             "So few rows have a positive weight that the largest sample has none of them. Select"

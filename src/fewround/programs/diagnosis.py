@@ -54,6 +54,8 @@ def diagnose_design(design: Design) -> Steps[None]:
 def _check_sides(design: Design, cell_counts: list[FloatArray], totals: FloatArray) -> None:
     family = get_family(design.specification)
     boundaries = "0" if family.upper_boundary is None else "0, or every response is 1,"
+    if not list_indicator_terms(design):  # numeric columns separate only along a checked direction
+        return
     if not totals.all():
         raise RefusalError(
             "separation",

@@ -8,6 +8,7 @@ from msgspec import structs
 
 from fewround.model.families import get_family
 from fewround.model.saved import load_model
+from fewround.passes.sampling import Sampling
 from fewround.passes.settings import Settings
 from fewround.programs.anchor import compute_anchor
 from fewround.programs.binding import BoundDesign, bind_design
@@ -94,16 +95,14 @@ def fit_design(
         estimate = convert_start(context.design, start)
         pilot = {"method": "start", "order": None, "start": start.job_id}
     pilot["estimate"] = (context.transform @ estimate).tolist()
-    hessian_sampling = None
-    if pilot.get("is_first_hessian_sampled"):
-        hessian_sampling = structs.replace(context.sampling, interval=pilot["sampling_interval"])
     shape_estimate = None
     if specification.shape == "auto":
         convergence, shape_estimate = yield from estimate_shape(
             context, estimate, options.tolerance
         )
     else:
-        convergence = yield from run_rounds(context, estimate, options.tolerance, hessian_sampling)
+        samplings = select_round_samplings(context.sampling, pilot)
+        convergence = yield from run_rounds(context, estimate, options.tolerance, *samplings)
     return (yield from describe_fit(bound, convergence, pilot, options, shape_estimate, validation))
 
 
@@ -171,13 +170,7 @@ def find_pilot(
     if settings.sampling_interval is None:
         interval = revise_interval(context, sampling.interval, tolerance)
         sampling = structs.replace(sampling, interval=interval)
-    solver = SampleSolver(
-        context.family,
-        context.bounds,
-        context.mean_response,
-        context.claim_information,
-        min(context.summary.side_counts),
-    )
+    solver = create_sample_solver(context)
     start, row_count = compute_anchor(context), context.summary.informative_row_count
     pilot = yield from run_pilot(solver, context.design, sampling, settings, start, row_count)
     return pilot.estimate, {
@@ -187,6 +180,23 @@ def find_pilot(
         "is_first_hessian_sampled": not pilot.is_biased
         and should_sample_hessian(context, sampling.interval, pilot.estimate, tolerance),
     }
+
+
+def create_sample_solver(context: FitContext) -> SampleSolver:
+    information, count = context.claim_information, context.event_count
+    return SampleSolver(context.family, context.bounds, context.mean_response, information, count)
+
+
+def select_round_samplings(
+    sampling: Sampling, pilot: dict[str, Any]
+) -> tuple[Sampling | None, Sampling | None]:
+    """Return the `sampling` and `tail_sampling` of `run_rounds`, given `manifest.pilot`."""
+    sampling = structs.replace(sampling, interval=pilot.get("sampling_interval", 1))
+    corrects_step = pilot["method"] == "pooled_sample" and sampling.interval > 1
+    return (
+        sampling if pilot.get("is_first_hessian_sampled") else None,
+        sampling if corrects_step else None,
+    )
 
 
 def _describe_diagnostics(convergence: Convergence, tolerance: float) -> FitDiagnostics:

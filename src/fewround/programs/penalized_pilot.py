@@ -75,7 +75,7 @@ def _compute_shrunk_anchor(context: FitContext, penalty: Penalty) -> FloatArray:
     """Return the penalized minimum of a quadratic that is centred on a finite anchor."""
     summary = context.summary
     # The information at the null model is about `scale` times the cross products.
-    scale = context.claim_information * min(summary.side_counts) / summary.weight_total
+    scale = context.claim_information * context.event_count / summary.weight_total
     ridge = np.diag(penalty.is_restricted * (_ANCHOR_RIDGE * context.claim_information / scale))
     anchor = compute_anchor(replace(context, summary=replace(summary, gram=summary.gram + ridge)))
     model = create_quadratic_model(penalty, anchor, np.zeros(len(anchor)), scale * summary.gram)

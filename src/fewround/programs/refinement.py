@@ -17,6 +17,7 @@ from fewround.model.predictor_bounds import PredictorBounds
 from fewround.passes.sample_sums import SampleSumsRequest
 from fewround.passes.sampling import Sampling
 from fewround.passes.tails import list_heavy_variables
+from fewround.programs.round_sums import RoundSums
 from fewround.programs.steps import adjust_step
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
@@ -121,6 +122,24 @@ def refine_estimate(
         # A Newton step lowers a dominant row's predictor by only 1, so it is also doubled.
         candidates = _list_candidates(solver, origin, tail_step, row_count, (2.0,))
     return Refinement(estimate, bias, exchange_count, sample_row_count, evaluated_count)
+
+
+def correct_step(
+    design: Design, sampling: Sampling, sums: RoundSums, estimate: FloatArray
+) -> Steps[FloatArray]:
+    """Return `estimate`, which a round's step reached, less the step's error of second order.
+
+    The round's sums give the linear part of the score at `estimate`, and the sample the remainder.
+    """
+    request = SampleSumsRequest(design, sampling, np.array([sums.estimate, estimate]))
+    sample = yield from run_exchange("refinement", request, accepts_quorum=True)
+    before, after = map(unpack_triangle, sample.hessians)
+    decomposition = Decomposition(sums.hessian + after - before)
+    if sample.overflow_counts.any() or not decomposition.is_well_conditioned:
+        return estimate
+    step = estimate - sums.estimate
+    remainder = sample.gradients[1] - sample.gradients[0] + before @ step
+    return estimate + decomposition.solve(sums.gradient - sums.hessian @ step + remainder)
 
 
 def _mark_tail_parameters(design: Design) -> NDArray[np.bool_]:

@@ -24,6 +24,7 @@ from fewround.programs.diagnosis import create_conditioning_refusal, diagnose_de
 from fewround.programs.line_search import SAFE_CHANGE, search_line
 from fewround.programs.newton_step import NewtonStep, compute_newton_step
 from fewround.programs.null_model import NullFit, complete_null_fit, update_null_fit
+from fewround.programs.refinement import correct_step
 from fewround.programs.round_sums import RoundSums, correct_intercept, evaluate_estimate
 from fewround.programs.score_round import run_score_round
 from fewround.programs.separation import check_separation
@@ -35,6 +36,8 @@ from fewround.protocol.exchange import Steps
 _START_DEVIANCE_RATIO = 1.5
 # A round is slow if it leaves more than this share of the predicted decrease of the deviance.
 _SLOW_DECREASE_RATIO = 0.1
+# A step that changes a predictor by more than this can leave too large an error for a certificate.
+_CORRECTED_CHANGE = 0.5
 # A separating step reaches at least this length in a line search.
 _SEPARATION_LENGTH = 2.0
 # The change of a predictor from which its row is presumed separated: by a step, and since the
@@ -64,13 +67,20 @@ class Convergence:
 
 
 def run_rounds(
-    context: FitContext, estimate: FloatArray, tolerance: float, sampling: Sampling | None = None
+    context: FitContext,
+    estimate: FloatArray,
+    tolerance: float,
+    sampling: Sampling | None = None,
+    tail_sampling: Sampling | None = None,
 ) -> Steps[Convergence]:
     """Iterate from any `estimate`, in working parameters, to a certified solution.
 
-    With `sampling`, the first round takes its Hessian from that sample.
+    With `sampling`, the first round takes its Hessian from that sample. With
+    `tail_sampling`, that sample corrects a long step of the first round.
     """
     null_fit = NullFit(compute_null_intercept(context), math.inf, is_accurate=False)
+    if not context.has_events and not context.bounds.has_constant:
+        null_fit = replace(null_fit, deviance=0.0, is_accurate=True)  # its infimum
     newton: NewtonStep | None = None  # of the last round that did not raise the deviance
     rounds: list[RoundOutcome] = []
     stalled_count, is_trial = 0, True  # a trial estimate may have raised the deviance
@@ -108,6 +118,9 @@ def run_rounds(
         is_trial = newton.decrease < slow_decrease
         if is_trial:
             estimate = _take_trial_step(newton)
+            change = context.family.curvature_rate * context.bounds.bound_magnitude(newton.step)
+            if tail_sampling is not None and not rounds and change > _CORRECTED_CHANGE:
+                estimate = yield from correct_step(context.design, tail_sampling, sums, estimate)
         else:
             estimate = yield from _search_step(newton)
         stalled_count = stalled_count + 1 if _is_stalled(newton) else 0

@@ -12,7 +12,7 @@ from fewround.model.penalty import Penalty
 from fewround.model.predictor_bounds import PredictorBounds
 from fewround.protocol.aggregate import FloatArray
 
-# Limits on the change of the predictor: its mean in any cell, and its root mean square.
+# Limits on the change of the predictor: the exact shift of a cell, and the root mean square.
 _CELL_STEP_LIMIT = 5.0
 _MEAN_STEP_LIMIT = 2.0
 _MINIMUM_RATIO = 1e-11
@@ -62,11 +62,7 @@ def adjust_step(
     weights = bounds.sum_cells(column_weights)
     weights = np.where(weights > 1e-12 * total, weights, 0.0)
     step = step + _correct_cells(bounds, step, hessian @ step, weights, lower_share, exact_limit)
-    scores = hessian @ step
-    size = max(
-        float(np.abs(_compute_cell_means(bounds, scores, weights)).max()) / _CELL_STEP_LIMIT,
-        math.sqrt(max(float(step @ scores), 0.0) / total) / _MEAN_STEP_LIMIT,
-    )
+    size = math.sqrt(max(float(step @ hessian @ step), 0.0) / total) / _MEAN_STEP_LIMIT
     return np.asarray(step / max(size, 1.0) + shift * bounds.constant)
 
 
@@ -97,12 +93,6 @@ def _get_shift_model(family: Family, mean: float) -> tuple[float, float]:
     return mean if family.name == "binomial" else mean / (mean + family.parameter), 0.5
 
 
-def _compute_cell_means(
-    bounds: PredictorBounds, sums: FloatArray, weights: FloatArray
-) -> FloatArray:
-    return bounds.sum_cells(sums) / np.where(weights > 0, weights, np.inf)
-
-
 def _correct_cells(
     bounds: PredictorBounds,
     step: FloatArray,
@@ -115,7 +105,7 @@ def _correct_cells(
 
     The error of a Newton step is mostly in rare levels, where this removes its leading term.
     """
-    shifts = _compute_cell_means(bounds, scores, weights)
+    shifts = bounds.sum_cells(scores) / np.where(weights > 0, weights, np.inf)
     modelled = np.clip(shifts, -exact_limit, exact_limit)
     exact = np.clip(solve_shift(modelled, lower_share), -_CELL_STEP_LIMIT, _CELL_STEP_LIMIT)
     own_shifts = bounds.center_cells(bounds.gather_cells(step), weights)
