@@ -25,7 +25,10 @@ def _format_path(fit: FitResult, validation: CrossValidation) -> str:
         for point in validation.path
     ]
     header = ["", "Alpha", "Non-zero coefficients", "Deviance", "Cross-validated deviance"]
-    return format_table(header, rows) + "\n" if rows else ""
+    if not rows:
+        return ""
+    hint = "The smallest alpha was chosen, so a smaller one may be better.\n" if rows[-1][0] else ""
+    return f"{format_table(header, rows)}\n{hint}"
 
 
 def _describe_folds(validation: CrossValidation) -> str:
