@@ -142,8 +142,7 @@ scenario that needs `--key`). The first version of the four rules had 68 expecte
 second month of policy-months that have neither an identifier nor a month column. Now all 69 are as
 expected. The thirty Spark nights pass with no new option.
 
-Still accepted: a repeated file whose key is text in one file and an integer in the other; a complete file
-under a visible temporary name, such as `._COPYING_`; and `--expect-rows 0` when every file is gone.
+Three more cases were still accepted then; `repeated-rows.md` has their rules.
 
 ## Real data
 
@@ -166,4 +165,19 @@ files. *Start* and *end* are an overwrite in another order with one file written
 The files of a cluster are up to 99% shared, but at most 13% of those files' rows are in exactly two files. The
 highest share of a file that does pair up is 82%. I first required 100% for a file that is spread over many
 others. That missed the end for n = 68 to 300, because 1/n of the last old file belongs in the file that is
-not yet written. At n = 3,000, four files of 226 rows are wholly shared, and may need `--allow-repeats`.
+not yet written. `repeated-rows.md` continues with smaller files.
+
+## Independent review of the changes since 0.2.0
+
+The reviewer wrote neither the product's changes nor those of the tests, and read the difference of
+`tests/history`, `tests/simulation` and `tests/coordinator` from 0.2.0 for these four changes.
+
+| Change | Was the old test wrong? | As strict? | Action |
+|---|---|---|---|
+| Separation comes from a `where` filter, not from `C(claims == 0 and age == 18)` | Yes: that formula is now refused earlier, as documented | Yes. The level has the same rows and no claim. The old formula stays and must give `invalid_model`, and a complete job of either is a violation | Accepted |
+| A fit may be refused for a tombstone that was written again | Yes: the file has arrived and no commit has seen it | No. It excused every path outside the snapshot that had changed in any way: the new pieces of a committed block, and an old tombstone that was only deleted | Replaced. The path must have been written since the scan, with a block that the snapshot lacks. An edited history, `piece_as_uncommitted`, shows the difference |
+| Faults that remove a whole file skip an uncommitted batch | Not applicable: 0.2.0 had no batches | Yes. Every file that 0.2.0 could draw is still drawn, and emptied or old disks still hit a batch | Accepted. With all copies of one file gone and the temporary file deleted, the disks equal those of a finished append of the other |
+| Verification's test skips the deletion of a `model` key that has its default value | Yes: a result of 0.2.0 lacks every newer key | No: it asserted nothing for those keys, although edits of them were still tested | Replaced. Such a deletion must decode to an equal result |
+
+The product need not refuse a fit for a redelivered tombstone in any check; `tests/coordinator` has that
+direction.

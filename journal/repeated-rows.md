@@ -82,3 +82,23 @@ of a file in such data, which the pair test had found among a million equally li
 Simulated correct deliveries (12 kinds of data in `tests/support/repeats.py`, 12 shapes, 12 seeds) are
 refused only for policy-months of 30 or 50 rows, in which whole months are equal. With 100 or fewer
 distinct rows, only exact copies and compactions are found, and with fewer than 16 nothing is.
+
+## Cases that an independent check closed
+
+| Case | Options | Chosen, and its cost |
+|---|---|---|
+| A small file whole inside a larger new one | Read the old files again; keep all hashes of small files; probes | Each file with fewer than 64 expected entries lends its 4 lowest hashes, and workers look for them in every new row. Small new files are read twice, in one more exchange. A small *new* file inside a committed one would need the old files, and stays with the sample's probability |
+| A key as text and as an integer | Only canonical digits, as before; any decimal spelling | Signs, leading zeros, 19 digits and `.0` count. The distinct text keys `042` and `42` are now refused as a repeat. That is loud, while a padded key that a CSV round trip made an integer doubled rows silently |
+| `NAME.tmp`, `NAME._COPYING_` | Skip them in the scan; refuse them in the rule | The rule, since a snapshot of 0.2.0 may have such a path. A truncated one refuses a stated total too, because it can be half of a restatement |
+| `.NAME.parquet`, `_NAME.parquet` | Both; neither | Only the first is a delivery. The messages tell users to begin a name with `_` to set a file aside |
+| `--expect-rows 0` | Make 0 invalid; require `--remove` | `--remove`, for any stated result without rows, so a list of empty files is covered too |
+
+Small files of freMTPL2 without `IDpol` were refused because a file with no row of its own counted as a copy,
+even if its rows were spread over a cluster of files. The table has the refused files of a first commit,
+for two salts.
+
+| A file without rows of its own is a copy | 1,500 files | 3,000 | 6,000 |
+|---|---|---|---|
+| Always | 39, 26 | 77, 65 | 8, 2 |
+| If two files cover it | 0, 0 | 0, 12 | 0, 0 |
+| If one file covers it, or most files have no rows of their own (chosen) | FRE |

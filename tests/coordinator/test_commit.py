@@ -154,10 +154,8 @@ def test_empty_files_may_have_equal_bytes(dataset):
     dataset.create_and_commit({"a": [first, second, X]})
     dataset.expect_blocks(first, second, X)
     dataset.expect_refusal("fewer_rows", {"a": [first, emptied]})
-    assert list_changes(dataset.commit({"a": [first, emptied]}, expect_rows=0)) == [
-        ("removed", "e2"),
-        ("replaced", "x"),
-    ]
+    outcome = dataset.commit({"a": [first, emptied]}, expect_rows=0, remove=("x",))
+    assert list_changes(outcome) == [("removed", "e2"), ("replaced", "x")]
     dataset.commit({"a": [first, RESTATED_X]})
     dataset.expect_refusal("tombstoned_versions", {"a": [first, emptied]})
 
@@ -280,6 +278,31 @@ def test_temporary_file_refuses_unless_all_hashes_are_listed(dataset, options):
     obstacle = dataset.expect_refusal("temporary_files", disks, **options)
     assert (obstacle.paths, obstacle.workers) == (("month=1/_temporary",), ("a",))
     dataset.commit(disks, files={"x": X.block_id, "y": Y.block_id})
+
+
+@pytest.mark.parametrize(
+    "path", ["y.parquet._COPYING_", "y.tmp", "y.tmp.parquet", "month=1.tmp/y", "y.filepart"]
+)
+def test_visible_temporary_name_refuses_until_its_hash_is_listed(dataset, path):
+    dataset.create_and_commit({"a": [X]})
+    file = create_file(path)
+    for options in ({}, {"expect_rows": 1 + file.row_count}, {"files": ["x"]}):
+        assert dataset.expect_refusal("temporary_files", {"a": [X, file]}, **options).paths == (
+            path,
+        )
+    dataset.expect_refusal("temporary_files", {"a": [X, FileProblem(path, "")]}, expect_rows=1)
+    dataset.commit({"a": [X, file]}, files={"x": X.block_id, path: file.block_id})
+    dataset.commit({"a": [X, Y, file]})
+
+
+@pytest.mark.parametrize(
+    ("files", "options"),
+    [([], {"expect_rows": 0}), ([create_file("empty", row_count=0)], {"files": ["empty"]})],
+)
+def test_snapshot_without_rows_needs_remove(dataset, files, options):
+    dataset.create_and_commit({"a": [X, Y]})
+    assert dataset.expect_refusal("no_rows", {"a": files}, **options).paths == ("x", "y")
+    assert dataset.commit({"a": files}, remove=("*",), **options).row_count == 0
 
 
 def test_worker_that_has_reported_new_files_is_awaited(dataset):

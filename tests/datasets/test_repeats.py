@@ -1,8 +1,10 @@
 """The statistical tests for repeated rows, on seeded deliveries."""
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
+from fewround.columns.hashing import create_digest_column
 from fewround.datasets.sample_index import SampleIndex, compute_maximum_hash
 from fewround.protocol.samples import HASH_LIMIT, RowSample
 from tests.support.repeats import CORRECT_DELIVERIES, draw_distinct, find_repeated_files
@@ -65,11 +67,12 @@ def test_overwrite_of_many_files_is_found_at_its_start_and_its_end(written_count
     assert find_repeated_files(files[written_count:], new, 0, dropped=files[:written_count])
 
 
-def test_cluster_of_files_with_common_values_is_accepted():
+@pytest.mark.parametrize("common_count", [985, 1000])
+def test_cluster_of_files_with_common_values_is_accepted(common_count):
     generator = np.random.default_rng(0)
     files = CORRECT_DELIVERIES["adjacent_twins"](generator, 200, 1000)
     for file in files[:10]:
-        file[:985] = -generator.permutation(1500)[:985]
+        file[:common_count] = -generator.permutation(1500)[:common_count]
     assert find_repeated_files([], files, 0) == []
 
 
@@ -124,3 +127,12 @@ def test_merge_drops_removed_blocks_and_takes_the_lower_rate():
     ]
     assert index.hashes.tolist() == [2, 3, 4, 4] and index.digests.keys() == {"b", "c"}
     assert (index.statistics.value_counts[2], index.statistics.shared_counts.sum()) == (1, 2)
+
+
+def test_text_has_the_digest_of_its_integer_and_of_no_other():
+    numbers = [0, 7, -7, 10**18, 2**63 - 1, -(2**63)]
+    for template in ("{}", "{:025}", "{}.0"):
+        column = create_digest_column(pa.array(map(template.format, numbers)))
+        assert column.values.view(np.int64).tolist() == numbers
+    texts = ["", "-", ".0", "-.0", "7.1", "7.", "7a", " 7", "7-", str(2**64 + 7), "7", "0"]
+    assert len(set(create_digest_column(pa.array(texts)).values.tolist())) == len(texts)

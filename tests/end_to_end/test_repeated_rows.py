@@ -157,10 +157,10 @@ def test_key_ignores_the_load_timestamp_and_can_be_set_later(site):
 def test_key_as_text_equals_the_same_integers(site, use_dictionary):
     site.commit_tables(POLICIES, key="policy_id")
     identifiers = POLICIES[1]["policy_id"].to_pylist()
-    for prefix in ("", "0"):
-        table = pa.table({"policy_id": [f"{prefix}{number}" for number in identifiers]})
+    for template in ("{}", "{:022}", "{}.0", "-{}"):
+        table = pa.table({"policy_id": list(map(template.format, identifiers))})
         site.write_file("text", table, use_dictionary=use_dictionary)
-        if not prefix:
+        if template != "-{}":
             assert site.expect_refusal()["paths"] == ["part-1", "text"]
     assert site.commit() == 5 * ROW_COUNT
 

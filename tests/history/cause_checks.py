@@ -1,5 +1,7 @@
 """Checks that each refusal, cancellation and error had a true cause, and each cause its refusal."""
 
+import itertools
+
 from tests.history.history import covers_rows
 from tests.history.oracle import REFUSAL_CODES
 from tests.history.workload import TRANSIENT_ERRORS
@@ -31,7 +33,7 @@ def list_uncommitted_paths(history, snapshot, files):
 
 
 def list_redelivered_paths(history, job, snapshot, worker):
-    """Return the paths, outside `snapshot`, that were written since a commit scanned `worker`."""
+    """Return where blocks that `snapshot` lacks were written since a commit scanned `worker`."""
     scan_times = [
         call["start"]
         for call, outcome in history.list_responses("commit_dataset")
@@ -40,9 +42,20 @@ def list_redelivered_paths(history, job, snapshot, worker):
         and worker not in outcome["silent_workers"]
         and "idempotency_key" not in call["request"]  # a repeated commit needs no scan
     ]
-    earlier = history.get_constant_files(worker, max(scan_times, default=0), job.finished_at)
-    paths = set().union(*history.list_disk_states(worker, job.submitted_at, job.finished_at))
-    return paths - earlier.keys() - {block["path"] for block in history.get_descriptions(snapshot)}
+    states = history.list_disk_states(worker, max(scan_times, default=0), job.finished_at)
+    ids = {block["id"] for block in history.get_descriptions(snapshot)}
+    written = {
+        (path, rows[0])
+        for earlier, later in itertools.pairwise(states)
+        for path, rows in later.items()
+        if rows and rows[0] not in ids and earlier.get(path) != rows
+    }
+    return {
+        path
+        for files in history.list_disk_states(worker, job.submitted_at, job.finished_at)
+        for path, rows in files.items()
+        if rows and (path, rows[0]) in written
+    } - {block["path"] for block in history.get_descriptions(snapshot)}
 
 
 def has_damaged_or_changing_copy(history, job, path):

@@ -153,6 +153,14 @@ def refuse_damaged_copy(editor):
     editor.refuse_job("uncommitted_changes", [editor.blocks[0].path])
 
 
+def refuse_new_piece(editor):
+    first = editor.history.events["disk"][0]
+    files = first["files"] | {"piece.parquet": [editor.blocks[0].id, 0, 1]}
+    times = dict.fromkeys(("start", "end"), editor.job.submitted_at)
+    editor.events.insert(editor.events.index(first) + 1, first | times | {"files": files})
+    editor.refuse_job("uncommitted_changes", ["piece.parquet"])
+
+
 def refuse_despite_intact_copy(editor):
     damage_copies(editor, worker_count=1)
     editor.refuse_job("unreadable_block", [editor.blocks[0].path], delay_timeout=0)
@@ -259,6 +267,7 @@ EDITS = {
         ),
         "committed_file": lambda e: e.refuse_job("uncommitted_changes", [e.blocks[0].path]),
         "damaged_copy_as_uncommitted": refuse_damaged_copy,
+        "piece_as_uncommitted": refuse_new_piece,
         "intact_copy_as_unreadable": refuse_despite_intact_copy,
         "absent_as_unreadable": refuse_absent_block_as_unreadable,
         "unrequested_cancellation": lambda e: e.end_job("cancelled"),

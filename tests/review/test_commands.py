@@ -128,7 +128,9 @@ def test_every_edit_or_deletion_of_a_checked_value_fails_verification(deployment
         for parent in parents:
             container = container[parent]
         if is_deletion and parents == ["model"] and container[key] == defaults.get(key):
-            continue  # the model is unchanged, as in a result of a release without that option
+            del container[key]  # as in a result of a release without that option
+            assert Fit(edited).result == first.result, key
+            continue
         if is_deletion:
             del container[key]
         else:

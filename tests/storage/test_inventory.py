@@ -65,6 +65,7 @@ def test_hidden_names_are_skipped_and_empty_files_are_blocks(data):
 
 def test_temporary_files_of_writers_are_reported(data):
     temporary = [
+        ".a.parquet",
         ".a.parquet.Xa81Zq",
         ".a.parquet.abcdef",
         ".a.parquet.tmp",
@@ -73,7 +74,8 @@ def test_temporary_files_of_writers_are_reported(data):
         ".~tmp~/a",
         "month=1/_temporary/0/a",
     ]
-    for path in (*temporary, "_SUCCESS", "._SUCCESS.crc", ".DS_Store", ".a.backup", "_a.parquet"):
+    skipped = ["_SUCCESS", "._SUCCESS.crc", ".DS_Store", ".a.backup", "_a.parquet", "._a.parquet"]
+    for path in (*temporary, *skipped, ".a.parquet.crc"):
         data.write_file(path, ROWS)
     reported = scan_directory(data.directory).temporary_paths
     assert reported == tuple(re.sub("(/0)?/a$", "", path) for path in temporary)

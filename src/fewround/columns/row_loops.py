@@ -174,14 +174,21 @@ def _digest_texts(offsets: NDArray[Any], content: NDArray[Any], digests: NDArray
     for row in range(len(digests)):
         text = content[offsets[row] : offsets[row + 1]]
         state, number = np.uint64(0x9E3779B97F4A7C15), np.uint64(0)
-        is_number = 0 < len(text) <= 18 and (len(text) == 1 or text[0] != ord("0"))
         for byte in text:
             state = (state ^ np.uint64(byte)) * np.uint64(0xBF58476D1CE4E5B9)
             state ^= state >> np.uint64(29)
+        # Text such as "42", "-42", "0042" or "42.0" gets the digest of its integer.
+        start = int(len(text) > 1 and text[0] == ord("-"))
+        has_fraction = len(text) > start + 2 and text[-2] == ord(".") and text[-1] == ord("0")
+        digits = text[start : len(text) - 2 * has_fraction]
+        is_number = len(digits) > 0
+        for byte in digits:
             digit = np.uint64(byte) - np.uint64(ord("0"))
-            is_number &= digit < np.uint64(10)
+            is_number = bool(digit < np.uint64(10) and number < np.uint64(10**18))
+            if not is_number:
+                break
             number = np.uint64(10) * number + digit
-        digests[row] = number if is_number else state
+        digests[row] = (np.uint64(0) - number if start else number) if is_number else state
 
 
 @define_kernel

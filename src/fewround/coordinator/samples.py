@@ -19,6 +19,7 @@ from fewround.coordinator.datasets import RowComparison
 from fewround.coordinator.errors import ApiError
 from fewround.datasets.difference import Difference
 from fewround.datasets.obstacles import create_file_obstacle
+from fewround.datasets.probes import list_probes, list_small_ids
 from fewround.datasets.repeats import check_repeated_rows
 from fewround.datasets.sample_index import EMPTY_INDEX, SampleIndex, compute_maximum_hash
 from fewround.protocol.commit import Obstacle
@@ -81,11 +82,8 @@ class SampleCollector:
             index = await asyncio.shield(known[1])
         if index.maximum_hash < maximum_hash:
             index = EMPTY_INDEX
-        unsampled = (blocks[key] for key in sorted(blocks.keys() - index.digests.keys()))
         template = SampleRequest(0, dataset.name, settings, maximum_hash, (), True)
-        samples, failures = await self._collect_samples(
-            template, [block for block in unsampled if block.row_count], difference.added
-        )
+        samples, failures = await self._collect_missing_samples(template, difference, index)
         if failures:
             files = [(blocks[key].path, worker, problem) for key, worker, problem in failures]
             obstacle = create_file_obstacle("comparison_failed", files)
@@ -121,6 +119,25 @@ class SampleCollector:
         future = asyncio.get_running_loop().run_in_executor(None, merge_indexes)
         self._indexes[request.dataset] = request.settings, future
         return future
+
+    async def _collect_missing_samples(
+        self, template: SampleRequest, difference: Difference, index: SampleIndex
+    ) -> tuple[dict[str, RowSample], list[tuple[str, str, str]]]:
+        """Small blocks come first, because the requests for new blocks need their probes."""
+        blocks, new_ids = difference.blocks, difference.added
+        small_ids = list_small_ids(blocks, template.maximum_hash)
+        missing = [blocks[key] for key in sorted(blocks.keys() - index.digests.keys())]
+        missing = [block for block in missing if block.row_count]
+        first = [block for block in missing if block.id in small_ids or block.id not in new_ids]
+        samples, failures = await self._collect_samples(template, first, new_ids)
+        if failures:
+            return samples, failures
+        probes = list_probes([samples.get(key) or index.digests[key] for key in small_ids])
+        new = [block for block in missing if block.id in new_ids]
+        probed, failures = await self._collect_samples(
+            replace(template, probes=probes), new, new_ids
+        )
+        return samples | probed, failures
 
     async def _collect_samples(
         self, template: SampleRequest, blocks: list[HeldBlock], new_ids: Set[str]

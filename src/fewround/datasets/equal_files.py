@@ -31,9 +31,9 @@ def find_equal_files(
         digests[key].digest for key in new_ids if has_key or _has_distinct_rows([digests[key]])
     }
     equal_ids: defaultdict[int, list[str]] = defaultdict(list)
-    for key, (digest, _, _) in digests.items():
-        if digest in new_digests and key in blocks:
-            equal_ids[digest].append(key)
+    for key, entry in digests.items():
+        if entry.digest in new_digests and key in blocks:
+            equal_ids[entry.digest].append(key)
     for key in new_ids:
         copies = equal_ids[digests[key].digest][:_MAXIMUM_NAMED_COPIES]
         yield from ((key, other) for other in copies if other != key)

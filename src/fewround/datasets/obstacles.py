@@ -90,6 +90,11 @@ _MESSAGES: dict[ObstacleCode, str] = {
         "{examples}. Deliver them again, or confirm the loss with the producer's --expect-rows N, "
         f"or {_HASH_LIST}."
     ),
+    "no_rows": (
+        "The snapshot would have no rows, as after an export that failed and counted its own empty "
+        "output. It would lose these files: {examples}. Deliver them again, or confirm their "
+        "removal with --remove GLOB."
+    ),
     "older_versions": (
         "These files were modified before their committed versions, as on a restored disk: "
         "{examples}. Restore the current versions. If the producer means these ones, add "
@@ -103,7 +108,7 @@ _MESSAGES: dict[ObstacleCode, str] = {
     "temporary_files": (
         "A writer's temporary files exist, so a delivery is running or has failed: {examples}. "
         "Wait for the writer. If it has failed, repeat the delivery to its end, and then delete "
-        "what remains of these."
+        f"what remains of these. If they are finished, rename them, or add {_HASH_LIST}."
     ),
     "incomplete_pieces": (
         "These pieces from `fewround block split` cover only part of a file that is not "

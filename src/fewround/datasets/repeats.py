@@ -24,6 +24,7 @@ from fewround.datasets.independence import (
     measure_underdispersion,
 )
 from fewround.datasets.obstacles import create_obstacle
+from fewround.datasets.probes import find_probed_files
 from fewround.datasets.sample_index import BlockDigest, SampleIndex, expand_ranges, number_values
 from fewround.errors import abbreviate_names
 from fewround.protocol.commit import Obstacle
@@ -35,6 +36,7 @@ _MAXIMUM_EXPANDED_ENTRIES = 8  # of one hash in the committed index
 _COPIED_SHARE = 0.97  # of a file's rows; a rewrite may have corrected the others
 _RECURRING_SHARE = 0.75  # of all rows, if the dataset is two periods of one portfolio
 _DOUBLED_SHARE = 0.9  # of a file's distinct rows, if it has been written twice into itself
+_RARE_SHARE = 0.01  # of all rows; if fewer are in two files, a small file's are not by chance
 _MINIMUM_CONTAINED_SIZE = 100  # entries; fewer can all be in one other file by chance
 _MINIMUM_REFERENCE_SIZE = 1000  # committed entries that show that rows are distinct
 
@@ -119,12 +121,14 @@ def find_repeats(
     """Return the blocks of `new` that repeat rows of other `blocks`."""
     digests = {**committed.digests, **new.digests}
     pairs = list(find_equal_files(blocks, digests, new.block_ids, has_key))
-    is_unique = False
+    is_unique = bool((new.counts == 1).all()) and not committed.statistics.value_counts.any()
+    shared_share = 0.0
     if len(new.hashes):
-        is_unique = new.counts.max() == 1 and not committed.statistics.value_counts.any()
         pairs += _find_doubled_files(committed, new, has_key)
         matches = _match_samples(blocks, committed, new)
         if (matches.block_counts > 1).any():
+            shared_share = matches.count_entries(matches.block_counts > 1).sum()
+            shared_share /= matches.all_sizes.sum()
             shared_pairs = list(_list_partners(matches, _test_blocks(matches, has_key, is_unique)))
             if not has_key:
                 shared_pairs += find_overlapping_files(blocks, committed, new)
@@ -132,7 +136,11 @@ def find_repeats(
                     shared_pairs = _select_copies(matches, shared_pairs, is_unique)
                 pairs += _find_contained_files(matches)
             pairs += shared_pairs
-    if new.block_ids and not is_unique:
+    if has_key or (is_unique and shared_share < _RARE_SHARE):
+        is_identified = has_key or _has_identifier(digests.values())
+        minimum_count = 1 if is_identified else _MINIMUM_MATCH_COUNT
+        pairs += find_probed_files(blocks, digests, new.block_ids, minimum_count)
+    if new.block_ids and not (is_unique and len(new.hashes)):
         pairs += find_compactions(blocks, digests, new.block_ids)
     partners: Partners = defaultdict(set)
     for key, other in pairs:
@@ -183,11 +191,30 @@ def _select_copies(
     if is_unique:
         return pairs
     block_ids = new.block_ids + committed.block_ids
-    # Rows that many other files have too are common values, unless the file has no others.
+    # Rows that many other files have too are common values, unless one file has all of them.
     is_copied = 2 * matches.count_entries(matches.block_counts == 2) > all_sizes
-    is_copied = (is_copied & (all_counts >= _COPIED_SHARE * all_sizes)) | (all_counts == all_sizes)
+    is_copied &= all_counts >= _COPIED_SHARE * all_sizes
     copied = {block_ids[index] for index in np.flatnonzero(is_copied)}
+    shared = {block_ids[index] for index in np.flatnonzero(all_counts == all_sizes)}
+    if 2 * len(shared) > len(block_ids):  # all values are common, so an overlap is the only sign
+        copied |= shared
+    copied.update(_find_covered_files(matches, pairs, shared - copied))
     return [pair for pair in pairs if not copied.isdisjoint(pair)]
+
+
+def _find_covered_files(
+    matches: _Matches, pairs: list[tuple[str, str]], candidates: set[str]
+) -> Iterator[str]:
+    """Yield the `candidates` whose rows are all in one of the files paired with them."""
+    partners: Partners = defaultdict(set)
+    for key, other in (*pairs, *(pair[::-1] for pair in pairs)):
+        if key in candidates:
+            partners[key].add(other)
+    keys, limit = set(partners).union(*partners.values()), matches.new.maximum_hash
+    hashes = matches.committed.group_hashes(keys, limit) | matches.new.group_hashes(keys, limit)
+    for key, others in partners.items():
+        if any(hashes[key] <= hashes[other] for other in others):
+            yield key
 
 
 def _find_contained_files(matches: _Matches) -> BlockPairs:

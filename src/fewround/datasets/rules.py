@@ -4,7 +4,9 @@
 alternatives.
 """
 
+import itertools
 import math
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from posixpath import dirname
@@ -14,6 +16,11 @@ from fewround.datasets.obstacles import create_block_obstacle, create_file_obsta
 from fewround.protocol.commit import Obstacle, ObstacleCode
 from fewround.protocol.datasets import Snapshot
 from fewround.store.records import HeldBlock
+
+# Names of unfinished files and directories that do not begin with "." or "_", so scans read them.
+_TEMPORARY_PATH = re.compile(
+    r"\.(tmp|_COPYING_|inprogress)(/|$)|\.(temp|part|partial|filepart|crdownload|tmp\.parquet)$"
+)
 
 
 def find_obstacles(difference: Difference) -> list[Obstacle]:
@@ -90,6 +97,10 @@ def check_stated_loss(difference: Difference) -> Iterator[Obstacle]:
     yield from _check_replacements(difference)
     if not difference.is_result_stated:
         yield from _check_omitted_files(difference)
+    elif not difference.row_count:  # a failed export states this result too
+        lost = (key for key in difference.dropped if not difference.matches_remove(key))
+        blocks = (difference.previous[key] for key in lost)
+        yield from _report_blocks("no_rows", (block for block in blocks if block.row_count))
     if entries := difference.unmatched_entries:
         examples = (_describe_entry(difference, name) for name in entries)
         yield create_obstacle("missing_listed_files", paths=entries, examples=examples)
@@ -103,11 +114,7 @@ def check_finished_delivery(difference: Difference) -> Iterator[Obstacle]:
     # A row count cannot show that a restatement has finished, but the hashes of all files do.
     files = difference.request.files
     if not (files and difference.is_list_exact and all(files.values())) and (
-        temporary_files := [
-            (path, worker, "")
-            for worker, inventory in replicas.inventories.items()
-            for path in inventory.temporary_paths
-        ]
+        temporary_files := [(*file, "") for file in _list_temporary_files(difference)]
     ):
         yield create_file_obstacle("temporary_files", temporary_files)
     if not difference.is_result_stated:
@@ -125,6 +132,19 @@ def check_finished_delivery(difference: Difference) -> Iterator[Obstacle]:
             workers=(name for blocks in conflicts.values() for b in blocks for name in b.holders),
             examples=(f"{path} ({_describe_versions(b)})" for path, b in conflicts.items()),
         )
+
+
+def _list_temporary_files(difference: Difference) -> Iterator[tuple[str, str]]:
+    """Yield each path and worker. A file that was once committed is finished, whatever its name."""
+    replicas = difference.replicas
+    for worker, inventory in replicas.inventories.items():
+        yield from ((path, worker) for path in inventory.temporary_paths)
+    visible = [(file.path, file.worker) for file in replicas.unreadable]
+    once_committed = {*difference.previous, *difference.tombstones, *difference.reinstated}
+    for key in (difference.held - once_committed) & replicas.whole.keys():
+        block = replicas.whole[key]
+        visible += itertools.product(replicas.list_paths(block), block.holders)
+    yield from (file for file in visible if _TEMPORARY_PATH.search(file[0]))
 
 
 def _report_blocks(code: ObstacleCode, blocks: Iterable[HeldBlock]) -> Iterator[Obstacle]:

@@ -28,6 +28,8 @@ class BlockDigest(NamedTuple):
     digest: int
     residue_mask: int
     has_identifier: bool
+    lowest_hashes: tuple[int, ...]
+    found_probes: tuple[int, ...]
 
 
 class RepeatStatistics(NamedTuple):
@@ -60,7 +62,9 @@ class SampleIndex:
         block_indices = np.repeat(np.arange(len(parts), dtype=np.int32), sizes)
         order = np.argsort(hashes, kind="stable")  # merges the sorted runs
         digests = {
-            key: BlockDigest(s.digest, s.residue_mask, s.has_identifier)
+            key: BlockDigest(
+                s.digest, s.residue_mask, s.has_identifier, s.lowest_hashes, s.found_probes
+            )
             for key, s in samples.items()
         }
         return cls(
@@ -89,6 +93,18 @@ class SampleIndex:
 
     def count_entries(self, maximum_hash: int) -> int:
         return int(self.hashes.searchsorted(np.uint64(maximum_hash), "right"))
+
+    def group_hashes(self, block_ids: Set[str], maximum_hash: int) -> dict[str, set[int]]:
+        """Return the hashes up to `maximum_hash` of each of `block_ids` that the index has."""
+        groups: dict[str, set[int]] = {key: set() for key in block_ids & self.digests.keys()}
+        if groups:
+            is_named = np.array([key in groups for key in self.block_ids], np.bool_)
+            indices = self.block_indices[: self.count_entries(maximum_hash)]
+            entries = np.flatnonzero(is_named[indices])
+            hashes = self.hashes[entries].tolist()
+            for index, value in zip(indices[entries].tolist(), hashes, strict=True):
+                groups[self.block_ids[index]].add(value)
+        return groups
 
     def find_hashes(self, hashes: Hashes) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
         """Return the indices of the ascending `hashes` that occur, and their first entries."""

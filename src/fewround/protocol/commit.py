@@ -17,6 +17,7 @@ ObstacleCode = Literal[
     # No unstated loss
     "missing_blocks",
     "fewer_rows",
+    "no_rows",
     "older_versions",
     "tombstoned_versions",
     "omitted_files",

@@ -97,6 +97,7 @@ class SampleRequest(_Message, frozen=True):
     maximum_hash: Hash
     ranges: tuple[RowRange, ...]
     reads_files: bool  # False asks only for saved samples
+    probes: tuple[Hash, ...] = ()  # hashes to look for in all rows, sampled or not
 
 
 class Registration(_Message, frozen=True):

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 HASH_LIMIT = 2**63  # row hashes are uniform below it
 MAXIMUM_COUNT = 255
+PROBE_COUNT = 4  # of each file that is too small to have sampled rows
 
 Hash = Annotated[int, Meta(ge=0, le=HASH_LIMIT - 1)]
 Hashes = NDArray[np.uint64]
@@ -30,6 +31,9 @@ class RowSample(Struct, frozen=True, array_like=True, gc=False):
     digest: Hash  # the sum of the hashes of all rows, modulo `HASH_LIMIT`
     residue_mask: Hash  # has bit `hash % 63` of some rows: a lower bound of the distinct rows
     has_identifier: bool = False  # an integer or text column differs in all of many examined rows
+    lowest_hashes: tuple[Hash, ...] = ()  # up to `PROBE_COUNT`, whatever `maximum_hash` is
+    found_probes: tuple[Hash, ...] = ()  # the request's probes that are hashes of these rows
+    probe_digest: Hash = 0  # identifies those probes
 
     def __post_init__(self) -> None:
         if len(self.packed_hashes) != 8 * len(self.packed_counts):
@@ -68,6 +72,9 @@ def merge_samples(samples: list[RowSample]) -> RowSample:
         sum(sample.digest for sample in samples) % HASH_LIMIT,
         int(np.bitwise_or.reduce([sample.residue_mask for sample in samples])),
         any(sample.has_identifier for sample in samples),
+        tuple(sorted({x for sample in samples for x in sample.lowest_hashes})[:PROBE_COUNT]),
+        tuple(sorted({x for sample in samples for x in sample.found_probes})),
+        samples[0].probe_digest,
     )
 
 

@@ -22,7 +22,8 @@ _TEMPORARY_NAME = re.compile(
     | __magic.* | \.distcp\.tmp.*                     # Hadoop and the engines on it
     | \.~tmp~ | \.rsync-partial                       # rsync --delay-updates and --partial-dir
     | \..+\.(?![a-z]{6}$)[A-Za-z0-9]{6} | \..+\.parquet\.[a-z]{6}   # rsync's random suffix
-    | .+\.(te?mp|part|partial|inprogress(\.[^.]+)?)
+    | .+\.(te?mp|part|partial|inprogress(\.[^.]+)?|_COPYING_)
+    | \.(?!_).+\.(parquet|parq|pq)                    # "._NAME" is macOS metadata
     """,
     re.VERBOSE,
 )
