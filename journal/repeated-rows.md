@@ -101,4 +101,4 @@ for two salts.
 |---|---|---|---|
 | Always | 39, 26 | 77, 65 | 8, 2 |
 | If two files cover it | 0, 0 | 0, 12 | 0, 0 |
-| If one file covers it, or most files have no rows of their own (chosen) | FRE |
+| If one file covers it, or most files have no rows of their own (chosen) | 0, 0 | 0, 0 | 0, 0 |
