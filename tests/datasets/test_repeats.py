@@ -103,6 +103,23 @@ def test_stated_row_count_is_found(has_key, new_count, row_count):
         assert repeated == [new_count - 1]
 
 
+@pytest.mark.parametrize(("has_key", "row_count"), [(True, 1), (False, 3), (False, 40)])
+@pytest.mark.parametrize("kept_count", [0, 3])
+def test_small_file_is_found_inside_a_large_new_one(has_key, row_count, kept_count):
+    """One row in 15 is sampled."""
+    files = draw_distinct(np.random.default_rng(0), 3, 1_300_000)
+    files = [files[0], files[1], files[2][:row_count], files[2]]
+    for salt in range(3):
+        repeated = find_repeated_files(files[:kept_count], files[kept_count:], salt, has_key)
+        assert 3 - kept_count in repeated
+
+
+@pytest.mark.parametrize("kind", CORRECT_DELIVERIES)
+def test_small_files_of_recurring_rows_are_accepted(kind):
+    files = CORRECT_DELIVERIES[kind](np.random.default_rng(0), 12, 2000)
+    assert find_repeated_files([files[0][:5], *files[1:6]], files[6:], 0) == []
+
+
 @pytest.mark.parametrize("row_count", [1, 10**4, 10**7, 4 * 10**10, 2**53])
 def test_sample_has_ten_of_the_rows_that_move_an_estimate(row_count):
     rate = (compute_maximum_hash(row_count) + 1) / HASH_LIMIT

@@ -7,6 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from fewround.client.errors import CommitRefusedError
+from fewround.errors import RefusalError
 from tests.support.cluster import run_cluster
 
 ROW_COUNT = 2000
@@ -163,6 +164,24 @@ def test_key_as_text_equals_the_same_integers(site, use_dictionary):
         if template != "-{}":
             assert site.expect_refusal()["paths"] == ["part-1", "text"]
     assert site.commit() == 5 * ROW_COUNT
+
+
+def test_single_row_file_is_found_inside_a_file_that_an_earlier_commit_sampled(site):
+    identifiers = pa.table({"policy_id": np.arange(4_000_000)})
+    site.commit_tables([pa.table({"policy_id": [-1]}), POLICIES[0].slice(0, 0)], key="policy_id")
+    site.write_file("large", identifiers)
+    assert site.commit(dry_run=True) == 4_000_001
+    site.write_file("small", identifiers.slice(123, 1), "w1")
+    assert site.expect_refusal()["paths"] == ["large", "small"]
+
+
+def test_removed_file_that_is_delivered_again_refuses_a_fit(site):
+    site.commit_tables(POLICIES)
+    site.get_path("part-0").unlink()
+    site.commit(remove=["part-0"])
+    site.write_file("part-0", POLICIES[0])
+    with pytest.raises(RefusalError, match="not committed: part-0"):
+        site.cluster.client.fit(site.name, "claims ~ 1")
 
 
 def test_compaction_of_common_values_is_refused_until_its_input_is_deleted(site):

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from fewround.datasets.probes import list_probes, list_small_ids
 from fewround.datasets.repeats import find_repeats
 from fewround.datasets.sample_index import SampleIndex, compute_maximum_hash
 from fewround.protocol.rows import Batch, Column
@@ -19,10 +20,15 @@ def find_repeated_files(kept, new, salt, has_key=False, *, dropped=(), kind="flo
     files |= {str(index): values for index, values in enumerate(new)}
     maximum_hash = compute_maximum_hash(sum(map(len, files.values())))
     indexes = [{}, {}]
-    for name, values in (files | {f"old-{n}": values for n, values in enumerate(dropped)}).items():
-        batch = Batch(name, 0, len(values), {"value": Column(kind, values)}, ["value"])
-        indexes[name.isdecimal()][name] = sample_batch(batch, HashSettings(salt, ()), maximum_hash)
     blocks = {name: HeldBlock(name, name, len(values), ()) for name, values in files.items()}
+
+    def sample_file(values, probes=()):
+        batch = Batch("", 0, len(values), {"value": Column(kind, values)}, ["value"])
+        return sample_batch(batch, HashSettings(salt, ()), maximum_hash, probes)
+
+    probes = list_probes([sample_file(files[key]) for key in list_small_ids(blocks, maximum_hash)])
+    for name, values in (files | {f"old-{n}": values for n, values in enumerate(dropped)}).items():
+        indexes[name.isdecimal()][name] = sample_file(values, probes * name.isdecimal())
     indexes = [SampleIndex.from_samples(samples, maximum_hash) for samples in indexes]
     return sorted(map(int, find_repeats(blocks, *indexes, has_key)))
 

@@ -15,6 +15,8 @@ from fewround.protocol.messages import SampleRequest
 from fewround.protocol.rows import Batch
 from fewround.protocol.samples import (
     HASH_LIMIT,
+    PROBE_COUNT,
+    Hashes,
     HashSettings,
     RowSample,
     merge_samples,
@@ -26,6 +28,7 @@ from fewround.storage.reader import BlockReader, BlockUnavailableError
 _READ_TIMEOUT_SECONDS = 120.0  # for one batch; heartbeats continue while a disk hangs
 _EXAMINED_ROW_COUNT = 4096  # of each batch, for the residue mask and for an identifier
 _MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
+_PROBE_MASK = 2**20 - 1
 _PANDAS_INDEX_PREFIX = "__index_level_"  # a rewrite adds such a column, or renumbers it
 
 logger = structlog.get_logger()
@@ -68,7 +71,9 @@ class RangeSampler:
         try:
             samples = []
             for batch in self._reader.iterate_batches(request.dataset, *rows, names):
-                samples.append(sample_batch(batch, request.settings, request.maximum_hash))
+                samples.append(
+                    sample_batch(batch, request.settings, request.maximum_hash, request.probes)
+                )
                 on_progress()
         except (BlockUnavailableError, _KeyColumnError) as error:
             return str(error)
@@ -79,7 +84,9 @@ class RangeSampler:
         return merge_samples(samples)
 
 
-def sample_batch(batch: Batch, settings: HashSettings, maximum_hash: int) -> RowSample:
+def sample_batch(
+    batch: Batch, settings: HashSettings, maximum_hash: int, probes: tuple[int, ...] = ()
+) -> RowSample:
     columns = {name: c for name, c in batch.columns.items() if c.kind != "unsupported"}
     for name in settings.key_columns:
         if name not in columns:
@@ -102,6 +109,23 @@ def sample_batch(batch: Batch, settings: HashSettings, maximum_hash: int) -> Row
     )
     residue_mask = int(np.bitwise_or.reduce(np.uint64(1) << residues))
     digest = int(hashes.sum()) % HASH_LIMIT
+    lowest = sampled if len(sampled) >= PROBE_COUNT else np.unique(hashes)
     return RowSample(
-        maximum_hash, sampled.tobytes(), pack_counts(counts), digest, residue_mask, has_identifier
+        maximum_hash,
+        sampled.tobytes(),
+        pack_counts(counts),
+        digest,
+        residue_mask,
+        has_identifier,
+        tuple(lowest[:PROBE_COUNT].tolist()),
+        _find_probes(hashes, np.array(probes, np.uint64)) if probes else (),
+        sum(probes) % HASH_LIMIT,
     )
+
+
+def _find_probes(hashes: Hashes, probes: Hashes) -> tuple[int, ...]:
+    """A table of the probes' low bits spares sorting all but a few of the `hashes`."""
+    is_candidate = np.zeros(_PROBE_MASK + 1, np.bool_)
+    is_candidate[probes.view(np.int64) & _PROBE_MASK] = True
+    candidates = hashes[is_candidate[hashes.view(np.int64) & _PROBE_MASK]]
+    return tuple(np.intersect1d(candidates, probes).tolist())

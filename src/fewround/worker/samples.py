@@ -14,7 +14,7 @@ from fewround.storage.scanner import Scanner
 from fewround.storage.state_files import load_state, save_state
 from fewround.worker.range_samples import Sampler
 
-_SAMPLE_FORMAT = 3  # must change with the hash of a row
+_SAMPLE_FORMAT = 4  # must change with the hash of a row
 _RATE_MARGIN = 1.25  # a sample stays dense enough until the dataset has lost a third of its rows
 
 
@@ -58,10 +58,12 @@ class SampleService:
         self, request: SampleRequest, maximum_hash: int
     ) -> dict[RowRange, RowSample | str]:
         samples = self._load_samples(request.dataset, request.settings)
+        probe_digest = sum(request.probes) % HASH_LIMIT
         return {
             rows: sample.truncate(maximum_hash)
             for rows in request.ranges
             if (sample := samples.get(rows)) and sample.maximum_hash >= request.maximum_hash
+            if not request.probes or sample.probe_digest == probe_digest
         }
 
     def _save_samples(
