@@ -30,3 +30,23 @@ estimate from the first pass, with steps in log(shape) where the likelihood is c
 coordinator iterate without passes; it was not built.
 
 On freMTPL2 the shape is 1.013948 against 1.013943 from `glm.nb`, with a standard error of 0.0456.
+
+## Derivation of the curvature rates
+
+The rates were first only checked on a grid. Each bounds the derivative of the logarithm of a row's
+information, observed or expected. A fractional response mixes a success and a failure, so it keeps their bound.
+
+**Cloglog.** Let t = exp(η), s = t / (eᵗ − 1) and e = s + t − 1. From 1 − t/2 ≤ s ≤ 1, t/2 ≤ e ≤ t.
+A failure has the information t, whose rate is 1. A success has s e, with the rate t/e − (2s + t − 1).
+The first part is in [1, 2] and the second in [1, 1 + t], so the rate is in [−t, 1]. The expected
+information t s has the rate 1 − e. All are at most max(1, t) in magnitude.
+
+**Probit.** Let λ = φ(η) / Φ(η), and let d = λ + η and v be the mean and the variance of N(η, 1) truncated to
+positive values. Both rise with η, v < d², d(0) = 0.798 and v(0) = 0.363. A success has the information
+w = λ d = 1 − v, which falls at the rate r = d − v/d > 0. A failure is its mirror image.
+
+- For η ≥ 0, r = η + (2w − 1) / d. The last term is at most its value at 0, which is 0.343.
+- For η < 0, v' = w r ≤ d(0), so v ≥ v(0) − d(0) abs(η), and r ≤ d(0) − v / d(0) ≤ 0.343 + abs(η).
+- The expected information λ(η) λ(−η) is even, and for η > 0 falls at the rate
+  d(η) − d(−η) = η + λ(η) − d(−η). From 0.85 on, λ(η) < 0.35. Below it, d' = v gives
+  λ(η) − d(−η) ≤ v(0) η < 0.31.

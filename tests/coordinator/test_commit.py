@@ -305,6 +305,12 @@ def test_snapshot_without_rows_needs_remove(dataset, files, options):
     assert dataset.commit({"a": files}, remove=("*",), **options).row_count == 0
 
 
+def test_change_time_does_not_decrease_when_the_newest_file_is_deleted(dataset):
+    dataset.create_and_commit({"a": [replace(X, changed_at=1.0), replace(Y, changed_at=2.0)]})
+    dataset.commit({"a": [replace(X, changed_at=1.0)]}, remove=("y",))
+    assert dataset.open_repository().datasets["claims"].change_times == {"a": 2.0}
+
+
 def test_worker_that_has_reported_new_files_is_awaited(dataset):
     dataset.create_and_commit({"a": [X]})
     dataset.commit({"a": [X, Y], "b": [Z]}, "dry_run", dry_run=True)

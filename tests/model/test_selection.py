@@ -290,3 +290,20 @@ def test_condition_is_evaluated_once_per_source(monkeypatch):
     monkeypatch.delattr("fewround.model.selection.Selection._evaluate_condition")
     assert list_responses(even.design) == list(range(2, 22, 2))
     assert list_responses(odd.design) == list(range(1, 22, 2))
+
+
+@pytest.mark.parametrize("stored", ["\u00e9", "e\u0301"])
+@pytest.mark.parametrize("written", ["\u00e9", "e\u0301"])
+@pytest.mark.parametrize(
+    "template",
+    [
+        "name == '{}'",
+        "not name != '{}'",
+        "name in ['{}']",
+        "group(name, {{'g': ['{}']}}) == 'g'",
+        "lookup(name, {{'{}': 1}}, default=0) > 0",
+    ],
+)
+def test_accent_matches_in_either_unicode_form(stored, written, template):
+    table = create_table(y=[0, 1, 2], name=["e", stored, "\u00e8"])
+    assert list(select_rows(template.format(written), table)) == [1]

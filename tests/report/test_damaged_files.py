@@ -1,6 +1,5 @@
 """A damaged result file gives a message, whichever value is wrong."""
 
-import copy
 import json
 import random
 
@@ -9,6 +8,7 @@ import pytest
 from fewround import ClientError, Fit, RefusalError
 from fewround.cli.main import main
 from tests.support.fits import create_policies, fit_locally
+from tests.support.fuzzing import damage_document, list_paths
 
 FORMULA = (
     "claims ~ C(group(area, {'X': ['A', 'B']}), fallback='X') + cut(age, [0, 40, inf])"
@@ -22,26 +22,6 @@ EDIT_COUNT = 300
 @pytest.fixture(scope="module")
 def document():
     return fit_locally(create_policies(), FORMULA, exposure="exposure", where="age > 20")
-
-
-def list_paths(value, path=()):
-    keys = value if isinstance(value, dict) else range(len(value) * isinstance(value, list))
-    for key in keys:
-        yield (*path, key)
-        if isinstance(value[key], dict | list):
-            yield from list_paths(value[key], (*path, key))
-
-
-def damage_document(document, path, replacement):
-    """An ellipsis deletes the value."""
-    container = damaged = copy.deepcopy(document)
-    for key in path[:-1]:
-        container = container[key]
-    if replacement is ...:
-        del container[path[-1]]
-    else:
-        container[path[-1]] = replacement
-    return damaged
 
 
 def test_no_edit_raises_an_unexpected_exception(document, tmp_path):
@@ -66,3 +46,15 @@ def test_command_names_the_damaged_field(document, tmp_path, capsys, command):
     path.write_text(json.dumps(damage_document(document, ("coefficients", 1, "lower"), ...)))
     assert main([command, *[str(path)] * (1 + (command == "compare"))]) == 2
     assert "`lower` - at `$.coefficients[1]`" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("command", ["tables", "compare", "predict"])
+def test_command_rejects_an_edited_coefficient(document, tmp_path, capsys, command):
+    path, rows, output = (str(tmp_path / name) for name in ("fit.json", "rows.parquet", "out.csv"))
+    Fit(damage_document(document, ("coefficients", 1, "estimate"), 0.5)).save(path)
+    create_policies(20).to_parquet(rows)
+    options = {"tables": [], "compare": [path], "predict": [rows, "--output", output]}
+    assert main([command, path, *options[command]]) == 1
+    captured = capsys.readouterr()
+    assert "FAILED verification" in captured.err and not captured.out
+    assert not (tmp_path / "out.csv").exists()

@@ -35,6 +35,12 @@ def test_rows_outside_the_fitted_range_are_counted(fit, tmp_path, capsys):
     assert "age: 3 rows outside the fitted range." in capsys.readouterr().out
 
 
+def test_python_warns_of_rows_outside_the_fitted_range(fit, caplog):
+    fit.predict(POLICIES)
+    fit.predict(POLICIES[:2].assign(age=[50, 120]))
+    assert caplog.messages == ["age: 1 row outside the fitted range."]
+
+
 def test_fitted_rows_are_within_the_range(fit, tmp_path, capsys):
     run_predict(fit, POLICIES.astype({"density": "float32"}), tmp_path, "--json")
     assert json.loads(capsys.readouterr().out)["extrapolated_row_count"] == 0

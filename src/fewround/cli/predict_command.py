@@ -13,11 +13,9 @@ from msgspec.structs import replace
 from fewround.cli.arguments import UsageError
 from fewround.cli.csv_arguments import add_csv_arguments, create_csv_format
 from fewround.cli.output import check_output_path, print_document
-from fewround.cli.result_arguments import add_result_arguments, load_result
-from fewround.client.text import format_count
+from fewround.cli.result_arguments import add_result_arguments, load_verified_fit
 from fewround.errors import RefusalError
 from fewround.files import stream_atomically
-from fewround.protocol.results import FitResult
 from fewround.results.csv_output import format_csv
 from fewround.results.scoring import Scorer
 from fewround.storage.partitions import parse_partitions
@@ -43,7 +41,7 @@ def add_predict_arguments(parser: ArgumentParser) -> None:
 
 def run_predict(arguments: Namespace) -> int:
     check_output_path(arguments.output)
-    scorer = Scorer(load_result(arguments.fit, arguments, FitResult))
+    scorer = Scorer(load_verified_fit(arguments.fit, arguments))
     path = Path(arguments.input)
     if not path.is_file():
         raise UsageError(f"{path} is not a file. Pass one Parquet or CSV file.")
@@ -79,15 +77,7 @@ def print_summary(arguments: Namespace, row_count: int, scorer: Scorer) -> None:
     fallback_row_counts, extrapolation = dict(scorer.fallback_row_counts), scorer.extrapolation
     path = arguments.output
     lines = [f"Wrote {row_count:,} rows with the column {arguments.column!r} to {path}."]
-    lines += [
-        f"{name}: {format_count(count, 'row')} with an unknown level used the fallback."
-        for name, count in fallback_row_counts.items()
-        if count
-    ]
-    lines += [
-        f"{name}: {format_count(count, 'row')} outside the fitted range."
-        for name, count in extrapolation.row_counts.items()
-    ]
+    lines += scorer.list_notices()
     document = {
         "path": path,
         "row_count": row_count,

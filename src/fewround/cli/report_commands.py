@@ -16,7 +16,7 @@ from fewround.cli.output import (
     print_notice,
     write_output,
 )
-from fewround.cli.result_arguments import add_result_arguments, load_result
+from fewround.cli.result_arguments import add_result_arguments, load_result, load_verified_fit
 from fewround.cli.review_commands import (
     SELECTION_KEYS,
     add_selection_arguments,
@@ -100,7 +100,7 @@ def run_tables(arguments: Namespace) -> int:
     from fewround.results.rating_tables import list_rating_rows
 
     check_output_path(arguments.output)
-    fit, evaluation = load_result(arguments.fit, arguments, FitResult), None
+    fit, evaluation = load_verified_fit(arguments.fit, arguments), None
     if arguments.evaluation:
         evaluation = load_result(arguments.evaluation, arguments, EvaluationResult)
     elif arguments.per_value and not is_file_name(arguments.fit):

@@ -6,8 +6,10 @@ from fewround.cli.arguments import add_client_arguments, create_client
 from fewround.cli.input_files import read_result_file
 from fewround.cli.progress import wait_with_progress
 from fewround.client.documents import decode_result, require_complete_result
+from fewround.client.errors import ClientError
+from fewround.client.review_text import format_verification
 from fewround.client.submissions import is_file_name
-from fewround.protocol.results import ResultType
+from fewround.protocol.results import FitResult, ResultType
 
 RESULT_HELP = "a job id, or a result file of `fewround fit --output`"
 
@@ -23,3 +25,14 @@ def load_result(reference: str, arguments: Namespace, result_type: type[ResultTy
         return read_result_file(reference, result_type)
     content = wait_with_progress(create_client(arguments), reference)
     return decode_result(require_complete_result(content), result_type)
+
+
+def load_verified_fit(reference: str, arguments: Namespace) -> FitResult:
+    """Like `load_result`, for a command whose output would not show that a file is damaged."""
+    from fewround.results.verification import verify_figures
+
+    fit = load_result(reference, arguments, FitResult)
+    if problems := verify_figures(fit):
+        remedy = f"`fewround show {fit.job_id} --output FILE` writes the original again."
+        raise ClientError("unverified", f"{format_verification(fit, problems, None)}\n{remedy}")
+    return fit

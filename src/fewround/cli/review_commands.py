@@ -11,7 +11,12 @@ from fewround.cli.output import (
     print_notice,
 )
 from fewround.cli.progress import wait_with_progress
-from fewround.cli.result_arguments import RESULT_HELP, add_result_arguments, load_result
+from fewround.cli.result_arguments import (
+    RESULT_HELP,
+    add_result_arguments,
+    load_result,
+    load_verified_fit,
+)
 from fewround.cli.results import print_result
 from fewround.client.client import Client
 from fewround.client.documents import decode_result, require_complete_result
@@ -67,9 +72,7 @@ def add_compare_arguments(parser: ArgumentParser) -> None:
 def run_compare(arguments: Namespace) -> int:
     from fewround.results.comparison import compare_fits
 
-    first, second = (
-        load_result(x, arguments, FitResult) for x in (arguments.first, arguments.second)
-    )
+    first, second = (load_verified_fit(x, arguments) for x in (arguments.first, arguments.second))
     comparison = compare_fits(first, second)
     print_document(comparison, format_comparison(comparison), arguments.json)
     return 0

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import logging
 import os
 from functools import cached_property
 from typing import TYPE_CHECKING, Any
@@ -125,14 +126,19 @@ class Fit:
 
         `frame` is a pandas frame, whose index the result keeps, a Polars frame, an Arrow table,
         a dictionary of columns, or one row. An unknown level without a fallback raises
-        `RefusalError`.
+        `RefusalError`. The logger `fewround` warns of rows outside the fitted range, and of rows
+        that use a fallback.
         """
         import pandas as pd
 
         from fewround.results.scoring import Scorer
 
         index = frame.index if isinstance(frame, pd.DataFrame) else None
-        return pd.Series(Scorer(self.result).predict_frame(frame), index=index, dtype=float)
+        scorer = Scorer(self.result)
+        means = scorer.predict_frame(frame)
+        for notice in scorer.list_notices():
+            logging.getLogger("fewround").warning(notice)
+        return pd.Series(means, index=index, dtype=float)
 
     def get_rating_tables(
         self, evaluation: Document | None = None, *, per_value: bool = False

@@ -49,11 +49,14 @@ def list_next_members(difference: Difference) -> set[str]:
 
 
 def compute_change_times(difference: Difference) -> Mapping[str, float]:
-    """Return `DatasetRecord.change_times` for the next snapshot."""
+    """Return `DatasetRecord.change_times` for the next snapshot.
+
+    No time decreases when files are deleted, since a resumed job compares an earlier scan with it.
+    """
     inventories, get_time = difference.replicas.inventories, attrgetter("changed_at")
     times = dict(difference.dataset.change_times)
     for worker in sorted(difference.replicas.workers):
-        times[worker] = max(map(get_time, inventories[worker].files), default=0.0)
+        times[worker] = max([times.get(worker, 0.0), *map(get_time, inventories[worker].files)])
     return times
 
 

@@ -1,5 +1,6 @@
 """Operators that map each distinct value of one operand to a label, a number or a flag."""
 
+import unicodedata
 from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
@@ -31,6 +32,11 @@ from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import Column
 
 
+def compose_accents(label: Label) -> Label:
+    """Return the form in which text is matched: macOS, for one, stores accents separately."""
+    return unicodedata.normalize("NFC", label) if isinstance(label, str) else label
+
+
 def _convert_keys(expression: Expression, column: Column, keys: Sequence[Label]) -> list[Label]:
     """Return `keys` as labels of `column`, if they have its type."""
     is_numeric = column.kind in NUMERIC_KINDS
@@ -41,7 +47,7 @@ def _convert_keys(expression: Expression, column: Column, keys: Sequence[Label])
         )
         raise EvaluationError(problem, expression)
     if column.kind not in TIME_KINDS:
-        return list(keys)
+        return list(map(compose_accents, keys))
     texts = (Column("string", np.array(key, object)) for key in keys)
     times = (convert_to_timestamps(expression, text, column.time_zone) for text in texts)
     local_times = [convert_to_local_times(expression, time).values for time in times]
@@ -58,7 +64,9 @@ def check_membership(expression: Expression, operands: list[Column]) -> Column:
     column = index_column(convert_to_local_times(expression, column))
     labels = convert_to_labels(column.kind, get_entries(column))
     return apply_function(
-        "boolean", lambda _: np.array([label in members for label in labels]), [column]
+        "boolean",
+        lambda _: np.array([compose_accents(label) in members for label in labels]),
+        [column],
     )
 
 
@@ -70,9 +78,11 @@ def map_labels(expression: Expression, operands: list[Column]) -> Column:
     column = index_column(convert_to_local_times(expression, column))
     labels = convert_to_labels(column.kind, get_entries(column))
     if expression.operator == "group":
-        groups = [mapping.get(label, label if default is None else default) for label in labels]
+        groups = [
+            mapping.get(compose_accents(x), x if default is None else default) for x in labels
+        ]
         return apply_function("string", lambda _: np.array(groups, object), [column])
-    numbers = np.array([mapping.get(label, default) for label in labels], np.float64)
+    numbers = np.array([mapping.get(compose_accents(x), default) for x in labels], np.float64)
     if row_count := count_rows(column, np.isnan(numbers)):
         problem = "a value is not a key of lookup(); add it, or pass default="
         raise EvaluationError(problem, expression, row_count)

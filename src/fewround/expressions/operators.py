@@ -40,6 +40,8 @@ from fewround.expressions.times import (
 )
 from fewround.protocol.rows import Column, ColumnKind
 
+_LAST_ASCII_CODE = 127
+
 
 class Operator(NamedTuple):
     evaluate: Callable[[Expression, list[Column]], Column]
@@ -134,9 +136,7 @@ def _compare(
         problem = "text is compared with a number; quote a value only if its column is text"
         raise EvaluationError(problem, expression)
     elif operands[0].kind == "string":  # a group can also have numbers as labels
-        return apply_function(
-            "boolean", lambda *arrays: function(*(a.astype(str) for a in arrays)), operands
-        )
+        return apply_function("boolean", partial(_compare_texts, function), operands)
 
     def compare(*arrays: Array) -> Array:
         if any(array.dtype.kind == "f" for array in arrays):
@@ -144,6 +144,14 @@ def _compare(
         return function(*(array if array.ndim else array.item() for array in arrays))
 
     return apply_function("boolean", compare, [mark_nan_as_null(operand) for operand in operands])
+
+
+def _compare_texts(function: Callable[..., Array], *arrays: Array) -> Array:
+    """An accent is the same whether it is composed with its letter or not."""
+    texts = [array.astype(str) for array in arrays]
+    if all(array.reshape(-1).view(np.uint32).max(initial=0) > _LAST_ASCII_CODE for array in texts):
+        texts = [np.vectorize(label_operators.compose_accents, [str])(array) for array in texts]
+    return function(*texts)
 
 
 def _orders_dates(expression: Expression, operands: list[Column]) -> bool:

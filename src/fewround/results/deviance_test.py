@@ -60,6 +60,8 @@ def compute_deviance_test(
 
 def _is_maximum_likelihood(fit: FitResult) -> bool:
     settings = {name for name, value in structs.asdict(fit.model).items() if value}
+    if fit.model.covariance == "model":
+        settings.remove("covariance")
     return fit.penalty is None and settings <= _LIKELIHOOD_SETTINGS | _ROW_SETTINGS
 
 

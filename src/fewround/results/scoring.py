@@ -88,6 +88,19 @@ class Scorer:
 
         return self.predict_table(convert_frame(frame, self.column_names))
 
+    def list_notices(self) -> list[str]:
+        """Return a sentence for each column with rows so far that the fit does not cover."""
+        causes = {
+            "with an unknown level used the fallback": self.fallback_row_counts,
+            "outside the fitted range": self.extrapolation.row_counts,
+        }
+        return [
+            f"{name}: {count:,} {'row' if count == 1 else 'rows'} {cause}."
+            for cause, row_counts in causes.items()
+            for name, count in row_counts.items()
+            if count
+        ]
+
     def list_text_columns(self) -> set[str]:
         """Return the input columns that must be text."""
         design = self._design

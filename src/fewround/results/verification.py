@@ -24,17 +24,23 @@ DEVIANCE_ABSOLUTE_TOLERANCE = 0.02
 
 def verify_result(result: FitResult, recomputation: RecomputationResult | None = None) -> list[str]:
     """Return a sentence for each problem of a complete fit, and of its `recomputation`."""
-    problems = [*_check_totals(result), *_check_coefficients(result)]
+    problems = [*_check_totals(result), *verify_figures(result)]
+    for number, entry in enumerate(result.manifest.rounds, 1):
+        problems += [f"Round {number}: {problem}" for problem in _check_round(result, entry)]
+    if recomputation is not None:
+        problems += _check_recomputation(result, recomputation)
+    return problems
+
+
+def verify_figures(result: FitResult) -> list[str]:
+    """Return the problems of the coefficients and the model, from which rates are computed."""
+    problems = list(_check_coefficients(result))
     try:
         if result.model != load_model(result)[0].specification:
             problems.append("The model is not that of the design.")
         problems += check_stored_sums(result)
     except RefusalError as error:
         problems.append(str(error))
-    for number, entry in enumerate(result.manifest.rounds, 1):
-        problems += [f"Round {number}: {problem}" for problem in _check_round(result, entry)]
-    if recomputation is not None:
-        problems += _check_recomputation(result, recomputation)
     return problems
 
 

@@ -87,7 +87,7 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     worker_local_paths: bool
     key_columns: tuple[str, ...] = ()  # empty stands for all columns
     members: tuple[str, ...] = ()
-    # By worker, the latest status change time of its files at the last commit that it answered.
+    # By worker, the latest status change time of its files in any commit that it answered.
     change_times: dict[str, float] = {}
     latest_snapshot: str | None = None
     snapshots: dict[str, SnapshotRecord] = {}  # by id, oldest first
