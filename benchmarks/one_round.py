@@ -30,7 +30,7 @@ from fewround.programs.certificate import certify_step
 from fewround.programs.context import create_fit_context
 from fewround.programs.fit import create_sample_solver
 from fewround.programs.pilot import solve_pairs
-from fewround.programs.sampling_interval import choose_sampling, revise_interval
+from fewround.programs.sampling_interval import choose_sampling, choose_score_share
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, unpack_result
 from fewround.protocol.rows import Column
 from fewround.protocol.specification import FitOptions, ModelSpecification
@@ -161,9 +161,9 @@ def main():
     problem = drive_program(
         create_fit_context(simulation.design, sampling), simulation.compute_summary
     )
-    revised = revise_interval(problem, sampling.interval, TOLERANCE)
-    print(f"interval {sampling.interval}; the coordinator would revise it to {revised}", flush=True)
     anchor = compute_anchor(problem)
+    share = choose_score_share(problem, anchor, TOLERANCE)
+    print(f"interval {sampling.interval}; share of the rows in a partial score {share:.3f}")
     request = PilotRequest(problem.design, sampling, settings, anchor, problem.claim_information)
     shared.update(simulation=simulation, request=request)
     with multiprocessing.get_context("fork").Pool(arguments.processes) as pool:

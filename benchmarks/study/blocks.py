@@ -86,7 +86,7 @@ class CellBlock(RowBlock):
             segments = np.zeros(len(indices), np.uint8)
             leaves.append(Subsample(batch, weights, segments) if len(indices) else None)
         totals = RowTotals(self.row_count, self.row_count, self.row_count)
-        return Sample(leaves, totals, sampler.minimum_interval)
+        return Sample(leaves, totals)
 
     def compute(self, request):
         if not isinstance(request, SampleRequest):

@@ -99,7 +99,8 @@ def test_sorted_or_numerous_levels_do_not_enlarge_the_sample(shares):
     assert weights.sum() == pytest.approx(len(frame), rel=0.01)
 
 
-def test_fit_with_a_sampled_first_hessian_is_certified_in_two_rounds():
+def test_fit_with_a_sampled_first_hessian_is_certified_in_two_rounds(monkeypatch):
+    monkeypatch.setattr("fewround.programs.partial_score._MAXIMUM_SHARE", 0)
     frame, exchanges = create_claims([2, 600, 398]), []
     result = fit_claims(frame, exchanges)
     check_against_oracle(result, fit_dense(frame, CLAIMS_FORMULA))

@@ -16,6 +16,7 @@ from fewround.passes.levels import LevelsRequest, LevelTotalsRequest, MomentsReq
 from fewround.passes.likelihood import LikelihoodRequest
 from fewround.passes.local_fits import PilotRequest
 from fewround.passes.metrics import ColumnRangeRequest, EvaluationRequest, ScoreRangeRequest
+from fewround.passes.partial_score import PartialScoreRequest
 from fewround.passes.quantiles import DistinctValuesRequest, WindowCountsRequest
 from fewround.passes.round import RoundRequest
 from fewround.passes.sample_sums import SampleSumsRequest
@@ -43,6 +44,7 @@ AnyRequest = (
     | LevelsRequest
     | LikelihoodRequest
     | MomentsRequest
+    | PartialScoreRequest
     | PilotRequest
     | RoundRequest
     | SampleSumsRequest

@@ -6,7 +6,7 @@ The sample only selects the starting point of the rounds, so it never affects th
 import math
 from collections.abc import Callable, Hashable
 from contextlib import AbstractContextManager
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from typing import Any, ClassVar, NamedTuple
 
 import numpy as np
@@ -57,14 +57,13 @@ class Subsample:
 
     batch: EncodedBatch  # its weights are already multiplied by `intervals`
     intervals: FloatArray  # the number of rows that each sampled row stands for
-    segments: NDArray[np.uint8] | None = None  # see `drawn_rows.list_segment_ranges`
+    segments: NDArray[np.uint8]  # see `drawn_rows.list_segment_ranges`
 
 
 @dataclass(frozen=True, slots=True)
 class Sample:
     leaves: list[Subsample | None]  # None for a leaf without rows
-    totals: RowTotals = field(default_factory=RowTotals)
-    minimum_interval: int = 1  # of the densest sample that would fit in memory
+    totals: RowTotals
 
 
 class SampleRequest(DesignRequest[Result], frozen=True):
@@ -92,6 +91,12 @@ def compute_minimum_interval(design: Design, sampling: Sampling, row_count: int)
     row_bytes = 2 * len(design.factors) + 8 * (len(design.variables) + 4)
     row_count = min(row_count, sampling.pooled_row_count)
     return max(math.ceil(row_count * row_bytes / MAXIMUM_SAMPLE_BYTES), 1)
+
+
+def compute_whole_claim_share(sampling: Sampling) -> float:
+    """Return the share of claims among the rows up to which a sample keeps all of them."""
+    pooled_share = min(_POOLED_CLAIM_COUNT / sampling.pooled_row_count, _CLAIM_SHARE)
+    return max(pooled_share, _CLAIM_QUOTA / sampling.interval)
 
 
 def compute_totals_key(design: Design) -> bytes:
@@ -163,7 +168,7 @@ class Sampler:
             for index, arrays in enumerate(leaves):
                 arrays.append(np.concatenate([x[at[index] : at[index + 1]] for x, at in pairs]))
         totals = RowTotals(*map(sum, zip(*self._totals, strict=True)))
-        return Sample(list(map(self._create_leaf, leaves)), totals, self.minimum_interval)
+        return Sample(list(map(self._create_leaf, leaves)), totals)
 
     def _choose_claim_interval(self, values: BatchValues, key: Hashable, row_count: int) -> int:
         if self.interval == 1:

@@ -45,7 +45,6 @@ class SummaryResult:
     offset_total: float = 0.0
     prior_weight_total: float = 0.0
     offsets: Range = field(default_factory=Range)  # of the sample, with a log link
-    minimum_intervals: Range = field(default_factory=Range)  # of the tasks
 
 
 class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
@@ -66,7 +65,6 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
         result.informative_row_count = sample.totals.informative_row_count
         result.exact_weight_total = sample.totals.weight_total
         result.saturated_log_likelihood = sample.totals.saturated_log_likelihood
-        result.minimum_intervals.extend(sample.minimum_interval, sample.minimum_interval)
         for leaf in filter(None, sample.leaves):
             check_interrupt()
             self._add_responses(result, family, leaf)

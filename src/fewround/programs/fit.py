@@ -21,6 +21,7 @@ from fewround.programs.inference import (
 )
 from fewround.programs.likelihood import assess_fit
 from fewround.programs.metrics import evaluate_holdout
+from fewround.programs.partial_score import correct_pilot
 from fewround.programs.penalized_pilot import find_penalized_pilot
 from fewround.programs.penalty_inference import apply_penalty_to_result
 from fewround.programs.penalty_path import select_alpha
@@ -29,8 +30,7 @@ from fewround.programs.refinement import SampleSolver
 from fewround.programs.rounds import Convergence, run_rounds
 from fewround.programs.sampling_interval import (
     choose_sampling,
-    revise_interval,
-    should_sample_hessian,
+    choose_score_share,
 )
 from fewround.programs.sandwich import (
     adjust_term_tests,
@@ -91,6 +91,8 @@ def fit_design(
         context, estimate, pilot = yield from find_penalized_pilot(context, context.penalty)
     elif start is None:
         estimate, pilot = yield from find_pilot(context, settings, options.tolerance)
+        if specification.shape != "auto":
+            estimate = yield from correct_pilot(context, estimate, pilot, options.tolerance)
     else:
         estimate = convert_start(context.design, start)
         pilot = {"method": "start", "order": None, "start": start.job_id}
@@ -166,19 +168,16 @@ def find_pilot(
     context: FitContext, settings: Settings, tolerance: float
 ) -> Steps[tuple[FloatArray, dict[str, Any]]]:
     """Return the pilot estimate and its manifest entry."""
-    sampling = context.sampling
-    if settings.sampling_interval is None:
-        interval = revise_interval(context, sampling.interval, tolerance)
-        sampling = structs.replace(sampling, interval=interval)
-    solver = create_sample_solver(context)
+    sampling, solver = context.sampling, create_sample_solver(context)
     start, row_count = compute_anchor(context), context.summary.informative_row_count
     pilot = yield from run_pilot(solver, context.design, sampling, settings, start, row_count)
+    share = 0.0 if pilot.is_biased else choose_score_share(context, pilot.estimate, tolerance)
     return pilot.estimate, {
         **structs.asdict(settings),
         **pilot.entry,
         "sampling_interval": sampling.interval,
-        "is_first_hessian_sampled": not pilot.is_biased
-        and should_sample_hessian(context, sampling.interval, pilot.estimate, tolerance),
+        "score_share": share,
+        "is_first_hessian_sampled": share > 0,
     }
 
 
@@ -191,7 +190,6 @@ def select_round_samplings(
     sampling: Sampling, pilot: dict[str, Any]
 ) -> tuple[Sampling | None, Sampling | None]:
     """Return the `sampling` and `tail_sampling` of `run_rounds`, given `manifest.pilot`."""
-    sampling = structs.replace(sampling, interval=pilot.get("sampling_interval", 1))
     corrects_step = pilot["method"] == "pooled_sample" and sampling.interval > 1
     return (
         sampling if pilot.get("is_first_hessian_sampled") else None,

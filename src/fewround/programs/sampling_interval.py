@@ -1,10 +1,10 @@
-"""The choice of the sampling interval: the cheapest sample for the number of rounds it buys."""
+"""The choice of cheapest sample and score for the rounds that they save."""
 
 import math
 
 import numpy as np
 
-from fewround.passes.sampling import Sampling
+from fewround.passes.sampling import Sampling, compute_whole_claim_share
 from fewround.passes.settings import Settings
 from fewround.programs.accuracy import MAXIMUM_LOG_ERROR
 from fewround.programs.certificate import certify_step
@@ -27,6 +27,8 @@ _SAFETY_FACTOR = 0.8
 # A third round costs several times what a sampled Hessian saves, so its error needs a margin.
 _HESSIAN_ERROR_MARGIN = 2.0
 _CELL_ERROR_DEVIATIONS = 1.5
+_PARTIAL_ERROR_MARGIN = 1.1
+_TRIAL_VARIANCE = 0.01  # of the steps from which the largest certified one is extrapolated
 _DRAW_COUNT = 3
 
 
@@ -44,7 +46,7 @@ def _choose_initial_interval(row_count: int) -> int:
     """Aim at one round if that is likely to be affordable, and otherwise at two.
 
     The bound after one round is proportional to interval / sqrt(row_count). The constant is that
-    of a typical frequency model, for which `revise_interval` then keeps the summary's sample.
+    of a typical frequency model, whose pilot then needs no correction by a partial score.
     """
     one_round_interval = math.sqrt(row_count) / 4500
     if one_round_interval >= 2 * _BREAK_EVEN_INTERVAL:
@@ -52,67 +54,60 @@ def _choose_initial_interval(row_count: int) -> int:
     return min(max(row_count // _TWO_ROUND_SAMPLE_ROW_COUNT, 1), _MAXIMUM_INTERVAL)
 
 
-def revise_interval(context: FitContext, interval: int, tolerance: float) -> int:
-    """Return the largest interval up to `interval` that is expected to need only one round.
+def choose_score_share(context: FitContext, estimate: FloatArray, tolerance: float) -> float:
+    """Return the share of the rows whose score should correct the pilot's `estimate`.
 
-    Return `interval` if no affordable one is.
+    That step uses the sample's Hessian, and lets the next round earn a certificate. The share is 0
+    if the round is expected to earn one without it, or not to earn one even with it.
     """
-    smallest = max(_BREAK_EVEN_INTERVAL, context.summary.minimum_interval)
-    if not _is_predictable(context):
-        return interval
-    if interval <= smallest or not _predict_one_round(context, smallest, tolerance):
-        return interval
-    while interval > smallest and not _predict_one_round(context, interval, tolerance):
-        interval = max(int(interval * 0.75), smallest)
-    return interval
-
-
-def _predict_one_round(context: FitContext, interval: int, tolerance: float) -> bool:
-    """Certify random steps of the size that the sampling error of the pilot would have."""
+    summary, bounds, interval = context.summary, context.bounds, context.sampling.interval
+    if interval < _BREAK_EVEN_INTERVAL or not _is_predictable(context) or not bounds.has_constant:
+        return 0.0
     errors = _SamplingErrors(context, interval, _INFORMATION_SPREAD)
     steps = (errors.draw_first_step(_PILOT_VARIANCE) for _ in range(_DRAW_COUNT))
-    return all(_is_certified(context, step, tolerance) for step in steps)
-
-
-def should_sample_hessian(
-    context: FitContext, interval: int, estimate: FloatArray, tolerance: float
-) -> bool:
-    """Return whether the first round, at the pilot's `estimate`, should sum the score alone.
-
-    It should if it is not expected to earn a certificate, and if the step that it takes with the
-    sample's Hessian is expected to be accurate enough for the second round to earn one.
-    """
-    summary, bounds = context.summary, context.bounds
-    if interval < _BREAK_EVEN_INTERVAL or not _is_predictable(context) or not bounds.has_constant:
-        return False
+    if all(predict_certificate(context, step, tolerance) for step in steps):
+        return 0.0
     scores = summary.gram @ estimate / summary.weight_total
     predictor_variance = float(estimate @ scores - (bounds.constant @ scores) ** 2)
     spread = _INFORMATION_SPREAD * math.exp(min(predictor_variance, 20.0))
     errors = _SamplingErrors(context, interval, spread)
-    for _ in range(_DRAW_COUNT):
-        step = errors.draw_second_step()
-        if not _is_certified(context, _HESSIAN_ERROR_MARGIN * step, tolerance):
-            return False
-    errors = _SamplingErrors(context, interval, _INFORMATION_SPREAD)
-    return not _is_certified(context, errors.draw_first_step(0.0), 2 * tolerance)
+    steps = (_HESSIAN_ERROR_MARGIN * errors.draw_second_step() for _ in range(_DRAW_COUNT))
+    if not all(predict_certificate(context, step, tolerance) for step in steps):
+        return 0.0
+    steps = (errors.draw_sampled_step(_TRIAL_VARIANCE) for _ in range(_DRAW_COUNT))
+    scale = min(_compute_largest_scale(context, step, tolerance) for step in steps)
+    variance = _TRIAL_VARIANCE * (scale / _PARTIAL_ERROR_MARGIN) ** 2
+    # One in k rows gives the step the variance (k - 1) * row_variance, in squared standard errors.
+    claim_share = min(summary.side_counts) / summary.informative_row_count
+    has_whole_claims = claim_share < _SAFETY_FACTOR * compute_whole_claim_share(context.sampling)
+    row_variance = min(spread * claim_share, 1.0) if has_whole_claims else 1.0
+    return row_variance / (row_variance + variance)
 
 
 def _is_predictable(context: FitContext) -> bool:
     return context.family.curvature_rate != 0 and context.claim_decomposition.is_well_conditioned
 
 
-def _is_certified(context: FitContext, step: FloatArray, tolerance: float) -> bool:
-    """Certify `step` against the claims' cross products, which stand for the information."""
+def predict_certificate(context: FitContext, step: FloatArray, tolerance: float) -> bool:
+    """Return whether a round that takes `step` is expected to be the last."""
+    return _compute_largest_scale(context, step, tolerance) >= 1
+
+
+def _compute_largest_scale(context: FitContext, step: FloatArray, tolerance: float) -> float:
+    """Estimate the largest multiple of `step` that earns a certificate.
+
+    The claims' cross products stand for the information.
+    """
     bounds, curvature_rate = context.bounds, context.family.curvature_rate
-    if curvature_rate * bounds.bound_magnitude(step) / 2 > MAXIMUM_LOG_ERROR:
-        return False
     root = context.claim_decomposition.inverse_root
     certificate = certify_step(bounds, curvature_rate, context.summary.claim_gram, root, step)
-    return (
-        certificate is not None
-        and certificate.distance <= _SAFETY_FACTOR * tolerance
-        and certificate.log_weight_change / 2 <= MAXIMUM_LOG_ERROR
+    if certificate is None:
+        return 0.0
+    excess = max(
+        math.sqrt(certificate.distance / (_SAFETY_FACTOR * tolerance)),
+        certificate.log_weight_change / (2 * MAXIMUM_LOG_ERROR),
     )
+    return 1 / excess if excess else math.inf
 
 
 class _SamplingErrors:
@@ -135,7 +130,7 @@ class _SamplingErrors:
 
     def draw_first_step(self, pilot_variance: float) -> FloatArray:
         """Return the error of a pilot, which has `pilot_variance` even without sampling."""
-        return self._draw_step(pilot_variance) + self._draw_sampled_step(self._score_variance)
+        return self._draw_step(pilot_variance) + self.draw_sampled_step(self._score_variance)
 
     def draw_second_step(self) -> FloatArray:
         """Return the error that remains if the first step is taken with the sample's Hessian.
@@ -149,14 +144,14 @@ class _SamplingErrors:
         deviations = np.sqrt(variance / (claim_counts * self._cell_shares))
         signs = np.sign(self._generator.standard_normal(len(deviations)))
         cell_errors = _CELL_ERROR_DEVIATIONS * signs * self._cell_scales * deviations
-        step = self._draw_sampled_step(len(gram) * variance)
+        step = self.draw_sampled_step(len(gram) * variance)
         return step + bounds.combine_cells(bounds.center_cells(cell_errors, self._cell_shares))
 
     def _draw_step(self, variance: float) -> FloatArray:
         root = self._context.claim_decomposition.inverse_root
         return root @ self._generator.normal(0.0, math.sqrt(max(variance, 0.0)), len(root))
 
-    def _draw_sampled_step(self, variance: float) -> FloatArray:
+    def draw_sampled_step(self, variance: float) -> FloatArray:
         step = self._draw_step(variance)
         bounds = self._context.bounds
         shifts = bounds.center_cells(bounds.gather_cells(step), self._cell_shares)

@@ -264,7 +264,6 @@ def _create_context(design: Design, result: StoredRoundResult, row_count: int) -
         prior_weight_total=0.0,
         side_grams=(matrix,),
         side_counts=(0.0,),
-        minimum_interval=1,
     )
     return FitContext(
         design,

@@ -35,7 +35,6 @@ class Summary:
     # Unweighted X'X and row count for each side of `find_sides`; for Poisson, of the claims.
     side_grams: tuple[FloatArray, ...]
     side_counts: tuple[float, ...]
-    minimum_interval: int  # the densest sample that fits in every worker's memory
 
     @property
     def claim_gram(self) -> FloatArray:
@@ -64,5 +63,4 @@ def summarize_rows(design: Design, sampling: Sampling) -> Steps[Summary]:
         prior_weight_total=sums.prior_weight_total,
         side_grams=tuple(map(unpack_triangle, sums.side_grams)),
         side_counts=tuple(sums.side_counts.tolist()),
-        minimum_interval=round(sums.minimum_intervals.maximum),
     )

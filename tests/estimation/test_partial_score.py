@@ -1,0 +1,89 @@
+"""The score of a part of the rows replaces the first of two rounds."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from fewround.passes.drawn_rows import SEGMENT_COUNT, list_segment_ranges
+from fewround.passes.partial_score import RUN_DISTANCE, PartialScoreRequest
+from fewround.passes.row_cache import RowCache
+from fewround.passes.score import ScoreRequest
+from fewround.passes.settings import Settings
+from fewround.programs.fit import fit_model
+from fewround.programs.sampling_interval import choose_sampling
+from fewround.protocol.aggregate import unpack_result
+from fewround.protocol.specification import FitOptions, ModelSpecification
+from tests.support.designs import bind_tables
+from tests.support.oracle import fit_dense
+from tests.support.portfolios import check_against_oracle, split_rows
+from tests.support.rows import compute_reply, create_source, run_program
+
+FORMULA = "y ~ C(a) + x"
+SPARSE = Settings(sampling_interval=40, minimum_sample_row_count=1)
+
+
+def create_claims(row_count, shares=(0.002, 0.6, 0.398)):
+    generator = np.random.default_rng(0)
+    levels = generator.choice(len(shares), row_count, p=shares)
+    x = generator.random(row_count)
+    counts = generator.poisson(0.02 * np.exp(0.2 * (levels % 3) + 0.4 * x))
+    return pd.DataFrame({"a": levels, "x": x, "y": counts})
+
+
+def compute_result(request, source):
+    return unpack_result(compute_reply(request, source), request.create_result())
+
+
+def fit_claims(frame):
+    """Return the checked result and the names of the exchanges after the pilot."""
+    exchanges, sources = [], [create_source(block) for block in split_rows(frame, [1, 2])]
+    program = fit_model(ModelSpecification(formula=FORMULA), FitOptions(), settings=SPARSE)
+    result = run_program(program, sources, exchanges)
+    check_against_oracle(result, fit_dense(frame, FORMULA))
+    names = [exchange.name for exchange in exchanges]
+    return result, names[names.index("pilot") + 1 :]
+
+
+@pytest.mark.parametrize("row_count", [1, 255, 256, 1001])
+@pytest.mark.parametrize("first_segment", [0, 100, 255])
+def test_segments_cover_each_row_once(row_count, first_segment):
+    ranges = list_segment_ranges(row_count, first_segment, 0, 200)
+    ranges += list_segment_ranges(row_count, first_segment, 200, SEGMENT_COUNT)
+    assert sorted(row for rows in ranges for row in range(*rows)) == list(range(row_count))
+
+
+@pytest.mark.parametrize(
+    ("formula", "fields"), [(FORMULA, {}), ("y ~ bs(x, df=4)", {"where": "a > 0", "weights": "x"})]
+)
+def test_runs_estimate_the_score_and_count_the_claims_exactly(formula, fields):
+    frame = create_claims(60_000)
+    design = bind_tables(formula, frame, **fields).design
+    source, size = create_source(frame, batch_row_count=25_001), len(design.parameter_names)
+    sampling = choose_sampling(SPARSE, len(frame))
+
+    def compute_scores(intercept, run_length):
+        estimate = np.append(intercept, np.zeros(size - 1))
+        request = PartialScoreRequest(design, sampling, estimate, run_length)
+        source.cache = RowCache()
+        exact = compute_result(ScoreRequest(design, sampling, estimate), source).gradient
+        return compute_result(request, source).gradients, exact
+
+    gradients, exact = compute_scores(-3.0, RUN_DISTANCE)
+    assert gradients.mean(axis=0) == pytest.approx(exact)
+    gradients, exact = compute_scores(-60.0, 7)  # only the claims have a score
+    assert gradients == pytest.approx(np.array([exact, exact]))
+    gradients, exact = compute_scores(0.0, 16)
+    assert gradients[:, 0] == pytest.approx(exact[0], rel=0.02)
+
+
+def test_corrected_pilot_is_certified_in_one_round():
+    result, names = fit_claims(create_claims(600_000, [0.6, 0.4]))
+    assert names == ["partial_score", "round"]
+    assert 0 < result["manifest"]["pilot"]["score_share"] < 0.6
+
+
+def test_sorted_rows_are_detected_and_get_a_score_round():
+    result, names = fit_claims(create_claims(600_000, [0.6, 0.4]).sort_values("a", kind="stable"))
+    assert names == ["partial_score", "round", "round"]
+    assert result["manifest"]["pilot"]["is_first_hessian_sampled"]
+    assert result["manifest"]["pilot"]["score_share"] == 1
