@@ -6,14 +6,18 @@ from formulaic import model_matrix
 
 from fewround import Fit, RefusalError
 from fewround.columns.row_loops import compute_hashes
+from fewround.programs.fit import fit_model
 from fewround.programs.folds import FOLD_SEED
+from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.support.fits import (
     MODELS,
     create_policies,
     create_statsmodels_family,
     fit_locally,
     fit_statsmodels,
+    split_frame,
 )
+from tests.support.rows import run_program
 
 POLICIES = create_policies().sort_values(["area", "age"], ignore_index=True)
 POLICIES["fold"] = POLICIES.policy % 5
@@ -78,6 +82,22 @@ def test_penalized_folds_match_separate_fits(terms, options):
         settings = {"exposure": "exposure", "holdout": f"fold == {fold}", **options}
         separate = Fit(fit_locally(POLICIES, f"claims ~ {terms}", **settings)).result.holdout
         assert entry["deviance"] == pytest.approx(separate.deviance, abs=0.05)
+
+
+def test_a_round_of_scores_certifies_short_steps():
+    frame, exchanges = create_policies(100_000).eval("fold = policy % 5"), []
+    model = ModelSpecification(
+        formula=f"claims ~ {TERMS}", exposure="exposure", folds=5, fold_by="fold"
+    )
+    fit = run_program(fit_model(model, FitOptions(tolerance=1e-3)), split_frame(frame), exchanges)
+    first, second = (item.request.score_count for item in exchanges if item.name == "folds")
+    assert first == 0 < second
+    for fold, entry in enumerate(fit["cross_validation"]["folds"]):
+        separate = fit_locally(
+            frame, model.formula, 1e-5, exposure="exposure", holdout=f"fold == {fold}"
+        )
+        error = abs(entry["deviance"] - separate["holdout"]["deviance"])
+        assert error <= entry["deviance_error_bound"] + 1e-4
 
 
 def test_splines_in_batches_that_are_summed_as_factors():

@@ -8,9 +8,11 @@ import numpy as np
 
 from fewround.columns.operations import expand_entries, get_entries
 from fewround.kernels.partition import partition_rows
+from fewround.kernels.sums import SumsAccumulator
 from fewround.model.design import EncodedBatch
+from fewround.model.families import get_family
 from fewround.passes.contract import DesignRequest
-from fewround.passes.encoded_rows import sum_informative_weights
+from fewround.passes.encoded_rows import are_finite, sum_informative_weights
 from fewround.passes.round import RoundRequest, RoundResult
 from fewround.protocol.aggregate import FloatArray
 
@@ -28,6 +30,7 @@ class SharedRoundsRequest(DesignRequest[SharedRoundsResult], frozen=True):
     estimates: FloatArray  # a row for each round
     folds: tuple[tuple[int, ...], ...]  # for each round, the folds that it sums
     fold_count: int
+    score_count: int = 0  # so many first rounds sum only the gradient, in half the time
 
     def _list_rounds(self) -> list[RoundRequest]:
         return [RoundRequest(self.design, estimate, None) for estimate in self.estimates]
@@ -43,9 +46,12 @@ class SharedRoundsRequest(DesignRequest[SharedRoundsResult], frozen=True):
         with ExitStack() as stack:
             adders: list[list[Callable[[EncodedBatch], None]]] = [[] for _ in result.row_counts]
             rounds = zip(self._list_rounds(), result.rounds, self.folds, strict=True)
-            for request, sums, folds in rounds:
+            for index, (request, sums, folds) in enumerate(rounds):
                 expected_count = row_count * len(folds) // self.fold_count
-                add_rows = stack.enter_context(request.accumulate(sums, expected_count))
+                accumulate = (
+                    _accumulate_score if index < self.score_count else RoundRequest.accumulate
+                )
+                add_rows = stack.enter_context(accumulate(request, sums, expected_count))
                 for fold in folds:
                     adders[fold].append(add_rows)
 
@@ -67,3 +73,16 @@ class SharedRoundsRequest(DesignRequest[SharedRoundsResult], frozen=True):
         folds = expand_entries(levels, (get_entries(levels) % self.fold_count).astype(np.uint8))
         parts = partition_rows(batch, folds, self.fold_count)
         yield from ((fold, rows) for fold, rows in enumerate(parts) if rows.row_count)
+
+
+@contextmanager
+def _accumulate_score(
+    request: RoundRequest, result: RoundResult, row_count: int
+) -> Iterator[Callable[[EncodedBatch], None]]:
+    design, family = request.design, get_family(request.design.specification)
+    sums = SumsAccumulator(design, family, request.estimate, row_count, with_hessian=False)
+    yield sums.add_batch
+    if are_finite([gradient := sums.compute_gradient()]):
+        result.gradient = gradient
+    else:
+        result.overflow_count = 1

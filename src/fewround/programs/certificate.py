@@ -51,7 +51,20 @@ def certify_step(
     if is_level_wise and bounds.has_constant:
         level_wise_norm = _bound_score_by_level(bounds, curvature_rate, hessian, step, decrement)
         score_norm = min(score_norm, level_wise_norm)
-    score_norm += solver_error
+    return certify_score(bounds, curvature_rate, inverse_root, change, score_norm + solver_error)
+
+
+def certify_score(
+    bounds: PredictorBounds,
+    curvature_rate: float,
+    inverse_root: FloatArray,
+    change: float,
+    score_norm: float,
+) -> Certificate | None:
+    """Return the certificate of an estimate whose score has at most `score_norm`, or None.
+
+    `change` bounds |log| of each row's information there over that in `inverse_root`.
+    """
     row_norm = curvature_rate * bounds.bound_norm(np.linalg.norm(inverse_root, axis=1))
     contraction = math.exp(change) * row_norm * score_norm
     if not contraction < 1:

@@ -1,7 +1,8 @@
 """Cross-validation: the fit without each fold, and its deviance in that fold.
 
 The first pass sums each fold separately at a common estimate, which gives every training set a
-round at the cost of one. Only a fit that is not yet certified gets rounds of its own.
+round at the cost of one. Only a fit that is not yet certified gets rounds of its own: one of
+scores if it has no penalty, and then full ones.
 """
 
 import itertools
@@ -23,6 +24,7 @@ from fewround.programs.submodels import (
     ROUND_LIMIT,
     Descent,
     SubmodelStep,
+    correct_step,
     create_descent,
     run_shared_rounds,
     share_estimates,
@@ -35,6 +37,8 @@ from fewround.protocol.results import CrossValidation, FoldFigures
 DRIFT_FACTOR = 10.0
 # In units of the dispersion: a step of a smaller squared length cannot gain a certificate.
 _STATIONARY_DECREASE = 1e-10
+# After a step that changes no row's log information by more, a round of scores usually suffices.
+_SHORT_CHANGE = 0.6
 
 
 @dataclass(frozen=True, slots=True)
@@ -114,6 +118,8 @@ def fit_folds(
             total = _add_sums([sums[member] for member in training])
             _update_fit(design, fits[-1], total, total if fold is None else sums[fold], tolerance)
         results.append(fits)
+    if context.penalty is None and context.family.rate_function is None:
+        yield from _run_score_round(context, design, results[0], tolerance)
     while pending := [x for fits in zip(*results, strict=True) for x in fits if x.step is None]:
         groups = itertools.groupby(pending, lambda fit: fit.fold)
         estimates = [x for _, fits in groups for x in share_estimates([y.descent for y in fits])]
@@ -128,6 +134,33 @@ def fit_folds(
             scored = total if fit.fold is None else next(held_out_sums)
             _update_fit(design, fit, total, scored, tolerance)
     return results
+
+
+def _run_score_round(
+    context: FitContext, design: Design, fits: Sequence[FoldFit], tolerance: float
+) -> Steps[None]:
+    """Finish the fits whose first step is short, without summing their Hessians again."""
+    folds, short = range(len(fits)), []
+    for fold, fit in enumerate(fits):
+        step = fit.descent.step
+        if fit.step is None and step and step.certificate:
+            short += [(fold, step)] if step.certificate.log_weight_change < _SHORT_CHANGE else []
+    if not short:
+        return
+    subsets = [_list_training_folds(folds, fold) for fold, _ in short]
+    subsets += [(fold,) for fold, _ in short]
+    estimates = [step.estimate for _, step in short * 2]
+    shared = yield from run_shared_rounds(
+        "folds", design, estimates, subsets, len(folds), len(short)
+    )
+    for (fold, step), training, scored in zip(
+        short, shared.rounds, shared.rounds[len(short) :], strict=False
+    ):
+        fits[fold].round_count += 1
+        if training and scored:
+            _accept_step(
+                fits[fold], correct_step(context, step, training.gradient), scored, tolerance
+            )
 
 
 def _list_training_folds(folds: range, held_out: int | None) -> tuple[int, ...]:
@@ -163,17 +196,24 @@ def _update_fit(
     """Take one round of `fit`. `scored` has the sums of the rows whose deviance it reports."""
     fit.round_count += 1
     step, dispersion = fit.descent.add_sums(training), max(fit.setting.dispersion, 1e-300)
-    if step and step.certificate and scored:
-        deviance, error = step.predict_deviance(scored)
-        drift = step.certificate.distance / math.sqrt(dispersion)
-        is_accurate = error <= get_deviance_tolerance(deviance, dispersion)
-        if drift <= DRIFT_FACTOR * tolerance and is_accurate:
-            fit.step, fit.drift_bound = step, drift
-            fit.deviance, fit.deviance_error_bound = deviance, error
-            return
+    if step and scored and _accept_step(fit, step, scored, tolerance):
+        return
     is_stalled = step and step.compute_squared_length() < _STATIONARY_DECREASE * dispersion
     if is_stalled or fit.round_count >= ROUND_LIMIT:
         raise _explain_failure(design, fit, scored is None)
+
+
+def _accept_step(fit: FoldFit, step: SubmodelStep, scored: RoundSums, tolerance: float) -> bool:
+    """Make `step` the result of `fit` if it is accurate enough, and return whether it is."""
+    if step.certificate is None:
+        return False
+    deviance, error = step.predict_deviance(scored)
+    dispersion = max(fit.setting.dispersion, 1e-300)
+    drift = step.certificate.distance / math.sqrt(dispersion)
+    if drift <= DRIFT_FACTOR * tolerance and error <= get_deviance_tolerance(deviance, dispersion):
+        fit.step, fit.drift_bound = step, drift
+        fit.deviance, fit.deviance_error_bound = deviance, error
+    return fit.step is not None
 
 
 def _explain_failure(design: Design, fit: FoldFit, is_overflow: bool) -> RefusalError:

@@ -15,7 +15,7 @@ from fewround.model.design import Design
 from fewround.model.matrices import Decomposition
 from fewround.model.penalty import Penalty
 from fewround.passes.shared_rounds import SharedRoundsRequest
-from fewround.programs.certificate import Certificate
+from fewround.programs.certificate import Certificate, certify_score
 from fewround.programs.context import FitContext
 from fewround.programs.curvature import certify_within_range
 from fewround.programs.line_search import SAFE_CHANGE
@@ -125,6 +125,23 @@ def solve_in_subspace(context: FitContext, basis: FloatArray, sums: RoundSums) -
     return SubmodelStep(sums, origin + step, root, certificate)
 
 
+def correct_step(context: FitContext, step: SubmodelStep, score: FloatArray) -> SubmodelStep:
+    """Return an unpenalized `step`, corrected by the exact `score` at its end and its Hessian.
+
+    Along the correction each row's information is within a factor exp(`change`) of that in the
+    Hessian, so the remaining score is at most the correction's norm times exp(`change`) - 1.
+    """
+    root, rate = step.inverse_root, context.family.curvature_rate
+    correction, first = root @ (score @ root), step.estimate - step.sums.estimate
+    parts = (first, correction, first + correction)
+    change = min(rate * max(map(context.bounds.bound_magnitude, parts)), 50.0)
+    score_norm = float(np.linalg.norm(score @ root)) * math.expm1(change)
+    certificate = (
+        certify_score(context.bounds, rate, root, change, score_norm) if change < 50 else None
+    )
+    return SubmodelStep(step.sums, step.estimate + correction, root, certificate)
+
+
 def _solve_with_penalty(context: FitContext, penalty: Penalty, sums: RoundSums) -> SubmodelStep:
     model = create_quadratic_model(penalty, sums.estimate, sums.gradient, sums.hessian)
     step = solve_penalized_step(penalty, model)
@@ -171,10 +188,12 @@ def run_shared_rounds(
     estimates: Sequence[FloatArray],
     folds: Sequence[tuple[int, ...]] | None = None,
     fold_count: int = 1,
+    score_count: int = 0,
 ) -> Steps[SharedSums]:
     """Return the sums at each estimate, over its entry of `folds` or else over all rows.
 
     An estimate that is repeated as the same object, with the same folds, is computed once.
+    The first `score_count` are distinct, and of their sums only the gradient is valid.
     """
     keys = list(zip(map(id, estimates), folds or [(0,)] * len(estimates), strict=True))
     distinct = list(dict(zip(keys, estimates, strict=True)).items())
@@ -183,7 +202,9 @@ def run_shared_rounds(
     for start in range(0, len(distinct), size):
         part, points = zip(*distinct[start : start + size], strict=True)
         members = tuple(subset for _, subset in part)
-        request = SharedRoundsRequest(design, np.array(points), members, fold_count)
+        request = SharedRoundsRequest(
+            design, np.array(points), members, fold_count, score_count - start
+        )
         result = yield from run_exchange(name, request)
         sums.update(zip(part, map(convert_round, points, result.rounds), strict=True))
     return SharedSums([sums[key] for key in keys], result.row_counts, result.weight_totals)
