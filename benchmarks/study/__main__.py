@@ -23,6 +23,7 @@ def parse_arguments(words):
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--quick", action="store_true", help="run a few small settings")
     parser.add_argument("--processes", type=int, default=os.cpu_count(), help="3 GiB each")
+    parser.add_argument("--replicates", type=int, default=20, help="the most of any setting")
     parser.add_argument(
         "--steps",
         nargs="*",
@@ -40,6 +41,7 @@ def main(words=None):
     grid_path, timing_path = directory / "grid.jsonl", directory / "timing.json"
     if "grid" in arguments.steps:
         tasks = plan_quick_grid() if arguments.quick else plan_full_grid()
+        tasks = [task for task in tasks if task[1] < arguments.replicates]
         run_tasks(tasks, grid_path, arguments.processes)
     if "timing" in arguments.steps:
         clusters = QUICK_CLUSTERS if arguments.quick else FULL_CLUSTERS
