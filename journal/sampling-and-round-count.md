@@ -85,7 +85,7 @@ certificate. The limit that binds there is the 1% on standard errors, and the ma
 | ... if three random errors, doubled, are certified | One third round in 168 fits. A level's error is a product of two normal errors, and three draws miss its tail |
 | ... with that error fixed at 1.5 deviations (chosen) | See below |
 
-`python -m benchmarks.study.sampled_hessian` covers the study's eight variants at 4 to 20 million
+`benchmarks.study.sampled_hessian`, since replaced by `whole_fits`, covered the study's eight variants at 4 to 20 million
 rows. Of 240 Poisson fits, 165 sampled the Hessian, and all of those took two rounds. Of 64 fits of
 four other families, 42 did, and one negative binomial fit took a third round that it would not have
 needed. The first round of the main job takes 26 ms against 47 for the second.
@@ -94,3 +94,10 @@ needed. The first round of the main job takes 26 ms against 47 for the second.
 
 No guarantee rests on it. The certificate proves that the estimate exists, and a singular sample
 only triggers the `diagnosis` exchange over all rows, which alone may refuse.
+
+## Periodic rows
+
+With `month = row % 12`, tasks of equal size once drew the same sample. On 16 blocks of 1.2 million
+rows at interval 96, five seeds, the pilot's largest error is 16 to 26 standard errors if the blocks
+share a seed, and 3.7 to 10.6 (median 4.0) with a seed for each block. Sampling alone gives each
+coefficient a deviation of about 3.5 there. All ten fits took two rounds.
