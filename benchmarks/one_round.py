@@ -24,11 +24,11 @@ from fewround.passes.local_fits import PilotRequest
 from fewround.passes.row_cache import RowCache
 from fewround.passes.settings import Settings
 from fewround.programs.accuracy import MAXIMUM_LOG_ERROR
-from fewround.programs.anchor import compute_anchor
 from fewround.programs.binding import bind_design
 from fewround.programs.certificate import certify_step
 from fewround.programs.context import create_fit_context
 from fewround.programs.fit import create_sample_solver
+from fewround.programs.initial_estimate import compute_initial_estimate
 from fewround.programs.pilot import solve_pairs
 from fewround.programs.sampling_interval import choose_sampling, choose_score_share
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, unpack_result
@@ -128,7 +128,7 @@ def compute_bounds(simulation, problem, request, replies):
     def compute_step(worker_weights):
         sums = unpack_result(Aggregate(sums=worker_weights @ pilot_sums), request.create_result())
         gradient = worker_weights @ response_sums + count * policies.gradient
-        pilot = solve_pairs(solver, request.anchor, sums.pairs[1]).estimate
+        pilot = solve_pairs(solver, request.initial_estimate, sums.pairs[1]).estimate
         step = simulation.truth + decomposition.solve(gradient) - pilot
         # A round moves its sums to the best intercept first.
         return step - constant * (constant @ hessian @ step) / (constant @ hessian @ constant)
@@ -161,10 +161,12 @@ def main():
     problem = drive_program(
         create_fit_context(simulation.design, sampling), simulation.compute_summary
     )
-    anchor = compute_anchor(problem)
+    anchor = compute_initial_estimate(
+        problem.design, problem.family, problem.bounds, problem.summary
+    )
     share = choose_score_share(problem, anchor, TOLERANCE)
     print(f"interval {sampling.interval}; share of the rows in a partial score {share:.3f}")
-    request = PilotRequest(problem.design, sampling, settings, anchor, problem.claim_information)
+    request = PilotRequest(problem.design, sampling, settings, anchor, problem.event_information)
     shared.update(simulation=simulation, request=request)
     with multiprocessing.get_context("fork").Pool(arguments.processes) as pool:
         replies = pool.map(simulate_worker, range(arguments.workers))

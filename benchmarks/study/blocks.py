@@ -71,7 +71,7 @@ class CellBlock(RowBlock):
         interval = sampler.interval
         is_claim = get_values(rows.response) > 0
         claim_count, claim_interval = self.frequencies @ is_claim, 1
-        if claim_count > max(sampler.claim_allowance, sampler.claim_share * self.row_count):
+        if claim_count > max(sampler.event_allowance, sampler.event_share * self.row_count):
             claim_interval = math.ceil(claim_count * interval / self.row_count)
         intervals = np.where(is_claim, float(claim_interval), float(interval))
         remaining = generator.binomial(self.frequencies, 1 / intervals)

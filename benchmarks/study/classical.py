@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec import structs
 
-from fewround.passes.encoded_rows import compute_cross_products, find_sides
+from fewround.passes.encoded_rows import compute_cross_products, find_response_classes
 from fewround.passes.local_fits import EXTRAPOLATION_WEIGHTS, LocalFitter
 from fewround.passes.settings import Settings
 
@@ -32,7 +32,7 @@ def compute_averages(problem, anchor, blocks):
         problem.bounds,
         anchor,
         LOCAL_SETTINGS,
-        problem.claim_information,
+        problem.event_information,
         lambda: None,
     )
     row_count = sum(block.row_count for block in blocks)
@@ -54,10 +54,10 @@ def compute_averages(problem, anchor, blocks):
 
 def complete_fit(fitter, fit, depth):
     """Take the last Newton step, which a pair does not need but a coefficient does."""
-    penalty = LOCAL_SETTINGS.ridge / 2**depth * fitter.claim_information
+    penalty = LOCAL_SETTINGS.ridge / 2**depth * fitter.event_information
     if fitter.family.curvature_rate == 0:
         penalty *= 1e-3
-    gradient = fit.gradients.sum(axis=0) - penalty * (fit.estimate - fitter.anchor)
+    gradient = fit.gradients.sum(axis=0) - penalty * (fit.estimate - fitter.initial_estimate)
     hessian = fit.hessians.sum(axis=0) + penalty * np.eye(len(gradient))
     return fit.estimate + (np.linalg.solve(hessian, gradient) if fit.is_converged else 0.0)
 
@@ -67,6 +67,6 @@ def count_level_rows(problem, leaf):
     is_indicator = problem.bounds.is_indicator
     if leaf is None:
         return np.zeros(is_indicator.sum())
-    is_claim = 1.0 * find_sides(problem.family, leaf.batch)[0]
+    is_claim = 1.0 * find_response_classes(problem.family, leaf.batch)[0]
     sums = compute_cross_products(problem.design, leaf.batch, leaf.intervals, is_claim)
     return problem.bounds.sum_cells(sums.gradient)[is_indicator]

@@ -13,9 +13,9 @@ from benchmarks.study.datasets import create_dataset
 from benchmarks.study.reference import fit_reference, has_finite_estimate
 from fewround.errors import RefusalError
 from fewround.passes.settings import Settings
-from fewround.programs.anchor import compute_anchor, compute_null_intercept
 from fewround.programs.context import create_fit_context
 from fewround.programs.fit import find_pilot
+from fewround.programs.initial_estimate import compute_initial_estimate, compute_null_intercept
 from fewround.programs.pilot import adapt_settings
 from fewround.programs.rounds import run_rounds
 from fewround.programs.sampling_interval import choose_sampling
@@ -53,7 +53,9 @@ class Replicate:
         self.summary_cost = Cost()
         defaults = adapt_settings(DEFAULTS, dataset.design, None)
         self.problem = self.create_fit_context(defaults, self.summary_cost)
-        self.anchor = compute_anchor(self.problem)
+        self.anchor = compute_initial_estimate(
+            self.problem.design, self.problem.family, self.problem.bounds, self.problem.summary
+        )
         self.default_pilot = self.run_pilot(self.problem, defaults, self.get_summary_cost())
         program = run_rounds(self.problem, self.default_pilot[1], TIGHTEST_TOLERANCE)
         start = self.driver.run_program(program).rounds[-1].coefficients
@@ -101,7 +103,12 @@ class Replicate:
         if name == "anchor":
             return problem, self.anchor, cost, {}
         if name == "intercept":
-            return problem, problem.bounds.constant * compute_null_intercept(problem), cost, {}
+            return (
+                problem,
+                problem.bounds.constant * compute_null_intercept(problem.family, problem.summary),
+                cost,
+                {},
+            )
         assert name == "last night"
         program = run_rounds(problem, self.default_pilot[1], min(TOLERANCES))
         earlier = self.dataset.last_night.run_program(program).rounds[-1].coefficients

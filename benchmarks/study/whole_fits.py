@@ -24,6 +24,7 @@ from fewround.protocol.specification import FitOptions
 
 SIZES = (("rows", 8, 500_000), ("rows", 8, 1_000_000))
 OTHER_FAMILIES = ("binomial", "gamma", "tweedie", "negative_binomial")
+READING_EXCHANGES = ("round", "partial_score", "line_search", "separation")
 OPTIONS = FitOptions()
 
 
@@ -42,9 +43,9 @@ def measure_fit(setting, replicate):
         if setting.tail_deviation
         else "light tails",
         "family": "poisson" if setting.family == "poisson" else "others",
-        "read_count": counts["round"] + counts["line_search"] + counts["separation"],
+        "read_count": sum(counts[name] for name in READING_EXCHANGES),
         "sample_exchange_count": counts["pilot"] + counts["refinement"],
-        "is_hessian_sampled": pilot["is_first_hessian_sampled"],
+        "is_hessian_sampled": pilot["score_share"] > 0,
         "pilot_drift": np.abs((pilot["estimate"] - pooled) / errors).max(),
         "drift": np.abs((estimates - pooled) / errors).max(),
         "seconds": seconds,
@@ -61,7 +62,7 @@ def describe_fits(name, fits):
     return {
         "Design": name,
         "Fits": len(fits),
-        "Rounds and searches, mean / worst": format_rounds(fits.read_count),
+        "Reads, mean / worst": format_rounds(fits.read_count),
         "Over two (95% interval)": format_rate(fits.read_count > 2),
         "Exchanges on the sample": f"{fits.sample_exchange_count.mean():.2f}",
         "Sampled Hessian": fits.is_hessian_sampled.sum(),

@@ -64,7 +64,7 @@ def test_compressed_form_has_the_sums_and_the_sample_of_its_rows():
         for block in blocks
     )
     assert actual.informative_row_count == expected.informative_row_count
-    assert actual.side_grams[0] == pytest.approx(expected.side_grams[0], abs=1e-6)
+    assert actual.class_grams[0] == pytest.approx(expected.class_grams[0], abs=1e-6)
     assert actual.weight_total == pytest.approx(expected.weight_total, rel=0.03)
     sampled_row_count = sum(
         leaf.batch.row_count for leaf in blocks[0].draw_sample(design, sampling).leaves

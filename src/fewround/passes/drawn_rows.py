@@ -30,31 +30,31 @@ class AddedRows(NamedTuple):
     positions: RowIndices  # of those that it has, which then stand only for themselves
 
 
-def count_claims(batch: EncodedBatch, family: Family) -> int:
-    return int(np.count_nonzero(_mark_claims(family, batch)))
+def count_events(batch: EncodedBatch, family: Family) -> int:
+    return int(np.count_nonzero(_mark_events(family, batch)))
 
 
 def draw_rows(
     batch: EncodedBatch,
     family: Family,
     interval: int,
-    claim_interval: int,
+    event_interval: int,
     leaf_count: int,
     seed: int,
 ) -> DrawnRows:
-    """Draw one in `claim_interval` claims, and one in `interval` other rows."""
+    """Draw one in `event_interval` events, and one in `interval` other rows."""
     generator = np.random.default_rng(seed)
     indices = _draw_indices(batch.row_count, interval, generator)
-    claims = indices[:0]
+    events = indices[:0]
     if interval > 1:
-        is_claim = _mark_claims(family, batch)
-        indices = gather_entries(indices, find_true_indices(~gather_entries(is_claim, indices)))
-        claims = find_true_indices(is_claim)
-    if claim_interval > 1:
-        claims = claims[_draw_indices(len(claims), claim_interval, generator)]
-    intervals = np.array([interval, claim_interval], np.min_scalar_type(interval))
-    intervals = intervals.repeat([len(indices), len(claims)])
-    indices = np.concatenate([indices, claims])
+        is_event = _mark_events(family, batch)
+        indices = gather_entries(indices, find_true_indices(~gather_entries(is_event, indices)))
+        events = find_true_indices(is_event)
+    if event_interval > 1:
+        events = events[_draw_indices(len(events), event_interval, generator)]
+    intervals = np.array([interval, event_interval], np.min_scalar_type(interval))
+    intervals = intervals.repeat([len(indices), len(events)])
+    indices = np.concatenate([indices, events])
     return _assign_leaves(indices, intervals, leaf_count, batch.row_count, seed)
 
 
@@ -102,14 +102,14 @@ def _draw_indices(count: int, interval: int, generator: np.random.Generator) -> 
     return indices if indices[-1] < count else indices[:-1]
 
 
-def _mark_claims(family: Family, batch: EncodedBatch) -> NDArray[np.bool_]:
-    """Where most binomial responses are not 0, the rows below 1 take the role of the claims."""
+def _mark_events(family: Family, batch: EncodedBatch) -> NDArray[np.bool_]:
+    """Where most binomial responses are not 0, the rows below 1 take the role of the events."""
     if family.lower_boundary is None:
         return np.zeros(batch.row_count, np.bool_)
-    is_claim = mark_other_rows(batch.response, 0)
-    if family.upper_boundary is not None and 2 * np.count_nonzero(is_claim) > batch.row_count:
+    is_event = mark_other_rows(batch.response, 0)
+    if family.upper_boundary is not None and 2 * np.count_nonzero(is_event) > batch.row_count:
         return mark_other_rows(batch.response, family.upper_boundary)
-    return is_claim
+    return is_event
 
 
 def _assign_leaves(

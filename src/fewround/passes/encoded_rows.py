@@ -51,20 +51,20 @@ def sum_informative_weights(batch: EncodedBatch) -> float:
     )
 
 
-def count_sides(family: Family) -> int:
+def count_response_classes(family: Family) -> int:
     return 1 if family.upper_boundary is None else 2
 
 
-def find_sides(family: Family, batch: EncodedBatch) -> list[NDArray[np.bool_]]:
+def find_response_classes(family: Family, batch: EncodedBatch) -> list[NDArray[np.bool_]]:
     """Return which rows are above the lower boundary and, if there is one, below the upper.
 
-    Rows on the first side stop a coefficient from falling without limit, and rows on the second
-    stop it from rising. Without a lower boundary, the first side has every informative row.
+    Rows in the first class stop a coefficient from falling without limit, and rows in the second
+    stop it from rising. Without a lower boundary, the first class has every informative row.
     """
     is_informative, response = find_informative_rows(batch), get_values(batch.response)
     lower, upper = family.lower_boundary, family.upper_boundary
-    sides = [is_informative if lower is None else is_informative & (response > lower)]
-    return sides if upper is None else [*sides, is_informative & (response < upper)]
+    classes = [is_informative if lower is None else is_informative & (response > lower)]
+    return classes if upper is None else [*classes, is_informative & (response < upper)]
 
 
 def compute_cross_products(

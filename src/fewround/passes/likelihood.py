@@ -10,7 +10,7 @@ from fewround.model.design import EncodedBatch
 from fewround.model.dispersion_grid import sum_on_grid
 from fewround.model.families import Family, get_family
 from fewround.passes.contract import DesignRequest
-from fewround.passes.encoded_rows import find_sides
+from fewround.passes.encoded_rows import find_response_classes
 from fewround.protocol.aggregate import FloatArray
 
 # An outlier's mean can overflow at the estimate; actual over expected is then zero to rounding.
@@ -48,7 +48,7 @@ class LikelihoodRequest(DesignRequest[LikelihoodResult], frozen=True):
                 result.expected += float((weights * means).sum())
         if self.grid_length:
             # A response at the lower boundary has probability 1 in the saturated model.
-            is_counted = find_sides(family, batch)[0]
+            is_counted = find_response_classes(family, batch)[0]
             if not is_counted.all():
                 rows = np.flatnonzero(is_counted)
                 response, weights = response[rows], None if weights is None else weights[rows]

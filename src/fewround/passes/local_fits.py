@@ -21,7 +21,7 @@ from fewround.protocol.aggregate import FloatArray
 # They add up to 1, and cancel errors that grow as the number of fits (order 1) and its square (2).
 EXTRAPOLATION_WEIGHTS = ((1.0,), (2.0, -1.0), (8 / 3, -2.0, 1 / 3))
 _PREDICTOR_STEP_LIMIT = 2.0
-_MINIMUM_RIDGE = 1e-8  # keeps a level that the rows lack at the anchor
+_MINIMUM_RIDGE = 1e-8  # keeps a level that the rows lack at the initial estimate
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,15 +40,15 @@ class LocalFitter:
     design: Design
     family: Family
     bounds: PredictorBounds
-    anchor: FloatArray
+    initial_estimate: FloatArray
     settings: Settings
-    claim_information: float  # the unit of the ridge and of the decrement limit
+    event_information: float  # the unit of the ridge and of the decrement limit
     check_interrupt: Callable[[], None]
 
     def fit_tree(self, leaves: Sequence[Subsample | None], start: LocalFit) -> list[list[LocalFit]]:
         """Return the fit of the block, then those of its halves and quarters, up to the order.
 
-        `start` is the evaluation at the anchor.
+        `start` is the evaluation at the initial estimate.
         """
         tree = [[self._fit(leaves, start, self.settings.ridge)]]
         for depth in range(1, self.settings.order + 1):
@@ -79,13 +79,13 @@ class LocalFitter:
         )
 
     def _fit(self, leaves: Sequence[Subsample | None], fit: LocalFit, ridge: float) -> LocalFit:
-        """Take Newton steps on the log-likelihood minus ridge / 2 * |estimate - anchor|²."""
-        penalty = max(ridge, _MINIMUM_RIDGE) * self.claim_information
+        """Maximize the log-likelihood minus ridge / 2 * |estimate - initial_estimate|²."""
+        penalty = max(ridge, _MINIMUM_RIDGE) * self.event_information
         # A Gaussian score is linear, so its pair is exact at any point.
         is_converged, pass_count = self.family.curvature_rate == 0, 1
-        limit, factor = self.settings.decrement_limit * self.claim_information, None
+        limit, factor = self.settings.decrement_limit * self.event_information, None
         while not is_converged and pass_count < self.settings.pass_limit:
-            gradient = fit.gradients.sum(axis=0) - penalty * (fit.estimate - self.anchor)
+            gradient = fit.gradients.sum(axis=0) - penalty * (fit.estimate - self.initial_estimate)
             # The last step's factor is accurate enough to show that a further step is small.
             if factor is not None and gradient @ dpotrs(factor, gradient, lower=True)[0] < limit:
                 is_converged = True
@@ -115,11 +115,11 @@ class PairSums:
 
     hessian: FloatArray  # Σ H, as a packed triangle
     gradient: FloatArray  # Σ g
-    moment: FloatArray  # Σ H d, where d is a fit's estimate minus the anchor
+    moment: FloatArray  # Σ H d, where d is a fit's estimate minus the initial estimate
     spread: float = 0.0  # Σ d'H d
 
-    def add_fit(self, fit: LocalFit, anchor: FloatArray, weight: float = 1.0) -> None:
-        hessian, displacement = weight * fit.hessians.sum(axis=0), fit.estimate - anchor
+    def add_fit(self, fit: LocalFit, initial_estimate: FloatArray, weight: float = 1.0) -> None:
+        hessian, displacement = weight * fit.hessians.sum(axis=0), fit.estimate - initial_estimate
         self.hessian += pack_triangle(hessian)
         self.gradient += weight * fit.gradients.sum(axis=0)
         self.moment += hessian @ displacement
@@ -128,7 +128,7 @@ class PairSums:
 
 @dataclass(slots=True)
 class PilotResult:
-    pairs: tuple[PairSums, ...]  # at the anchor, then extrapolated
+    pairs: tuple[PairSums, ...]  # at the initial estimate, then extrapolated
     fit_count: int = 0
     unconverged_fit_count: int = 0
     sample_row_count: int = 0
@@ -137,12 +137,12 @@ class PilotResult:
 
 class PilotRequest(SampleRequest[PilotResult], frozen=True):
     settings: Settings
-    anchor: FloatArray
-    claim_information: float
+    initial_estimate: FloatArray
+    event_information: float
     reads_all_rows: ClassVar[bool] = False
 
     def create_result(self) -> PilotResult:
-        size = len(self.anchor)
+        size = len(self.initial_estimate)
         hessians = np.zeros((2, *get_triangle_shape(size)))
         return PilotResult(tuple(PairSums(h, np.zeros(size), np.zeros(size)) for h in hessians))
 
@@ -153,21 +153,21 @@ class PilotRequest(SampleRequest[PilotResult], frozen=True):
             self.design,
             get_family(self.design.specification),
             create_predictor_bounds(self.design),
-            self.anchor,
+            self.initial_estimate,
             self.settings,
-            self.claim_information,
+            self.event_information,
             check_interrupt,
         )
-        start = fitter.evaluate_leaves(sample.leaves, self.anchor)
+        start = fitter.evaluate_leaves(sample.leaves, self.initial_estimate)
         if start is None:
             return
         row_counts = np.array([leaf.batch.row_count if leaf else 0 for leaf in sample.leaves])
         result.sample_row_count = result.evaluated_row_count = int(row_counts.sum())
-        result.pairs[0].add_fit(start, self.anchor)
+        result.pairs[0].add_fit(start, self.initial_estimate)
         weights = EXTRAPOLATION_WEIGHTS[self.settings.order]
         for weight, fits in zip(weights, fitter.fit_tree(sample.leaves, start), strict=True):
             for fit, counts in zip(fits, row_counts.reshape(len(fits), -1), strict=True):
-                result.pairs[1].add_fit(fit, self.anchor, weight)
+                result.pairs[1].add_fit(fit, self.initial_estimate, weight)
                 result.fit_count += 1
                 result.unconverged_fit_count += not fit.is_converged
                 result.evaluated_row_count += int(counts.sum()) * (fit.pass_count - 1)

@@ -19,7 +19,7 @@ from fewround.model.design import Design, EncodedBatch
 from fewround.model.families import Family, get_family
 from fewround.passes import rare_levels
 from fewround.passes.contract import DesignRequest
-from fewround.passes.drawn_rows import DrawnRows, add_whole_rows, count_claims, draw_rows
+from fewround.passes.drawn_rows import DrawnRows, add_whole_rows, count_events, draw_rows
 from fewround.passes.encoded_rows import count_informative_rows, sum_informative_weights
 from fewround.passes.sampled_inputs import SampledInputs
 from fewround.passes.shared_cache import BatchValues, SharedCache, compute_key
@@ -28,11 +28,11 @@ from fewround.protocol.aggregate import FloatArray, Result
 from fewround.protocol.rows import Column
 
 MAXIMUM_SAMPLE_BYTES = 160 * 2**20
-# Claims are all kept up to this pooled count and share, because a rare level has few of them.
-_POOLED_CLAIM_COUNT = 2_000_000
-_CLAIM_SHARE = 0.1
-# A task also keeps this many claims per sampled row, for files in which the claims are adjacent.
-_CLAIM_QUOTA = 2
+# Events are all kept up to this pooled count and share, because a rare level has few of them.
+_POOLED_EVENT_COUNT = 2_000_000
+_EVENT_SHARE = 0.1
+# A task also keeps this many events per sampled row, for files in which the events are adjacent.
+_EVENT_QUOTA = 2
 
 
 class Sampling(Struct, frozen=True, kw_only=True):
@@ -93,10 +93,10 @@ def compute_minimum_interval(design: Design, sampling: Sampling, row_count: int)
     return max(math.ceil(row_count * row_bytes / MAXIMUM_SAMPLE_BYTES), 1)
 
 
-def compute_whole_claim_share(sampling: Sampling) -> float:
-    """Return the share of claims among the rows up to which a sample keeps all of them."""
-    pooled_share = min(_POOLED_CLAIM_COUNT / sampling.pooled_row_count, _CLAIM_SHARE)
-    return max(pooled_share, _CLAIM_QUOTA / sampling.interval)
+def compute_whole_event_share(sampling: Sampling) -> float:
+    """Return the share of events among the rows up to which a sample keeps all of them."""
+    pooled_share = min(_POOLED_EVENT_COUNT / sampling.pooled_row_count, _EVENT_SHARE)
+    return max(pooled_share, _EVENT_QUOTA / sampling.interval)
 
 
 def compute_totals_key(design: Design) -> bytes:
@@ -120,11 +120,11 @@ class Sampler:
         self.minimum_interval = compute_minimum_interval(design, sampling, row_count)
         interval = min(sampling.interval, row_count // sampling.minimum_row_count)
         self.interval = max(interval, self.minimum_interval)
-        # The share of a batch, and the count in the task, up to which all claims are kept.
-        self.claim_share = min(
-            _POOLED_CLAIM_COUNT / sampling.pooled_row_count, _CLAIM_SHARE, 1 / self.minimum_interval
+        # The share of a batch, and the count in the task, up to which all events are kept.
+        self.event_share = min(
+            _POOLED_EVENT_COUNT / sampling.pooled_row_count, _EVENT_SHARE, 1 / self.minimum_interval
         )
-        self.claim_allowance = _CLAIM_QUOTA * row_count // self.interval
+        self.event_allowance = _EVENT_QUOTA * row_count // self.interval
         self.seeds: list[int] = []  # of the batches so far
         self._design = design
         self._family = get_family(design.specification)
@@ -143,10 +143,10 @@ class Sampler:
         values = BatchValues(self._cache, seed, batch)
         has_alpha = self._design.specification.alpha is not None
         totals = values.load_value(self._totals_key, _compute_totals, self._family, has_alpha)
-        claim_key = self._inputs.response_key, self._family.name
-        claim_interval = self._choose_claim_interval(values, claim_key, totals.row_count)
-        options = self.interval, claim_interval, self._leaf_count
-        key = claim_key, options
+        event_key = self._inputs.response_key, self._family.name
+        event_interval = self._choose_event_interval(values, event_key, totals.row_count)
+        options = self.interval, event_interval, self._leaf_count
+        key = event_key, options
         drawn = values.load_value(key, draw_rows, self._family, *options, seed)
         row_sets = self._find_rare_rows(values, totals.row_count)
         row_sets |= self._find_tail_rows(values, totals.row_count)
@@ -170,13 +170,13 @@ class Sampler:
         totals = RowTotals(*map(sum, zip(*self._totals, strict=True)))
         return Sample(list(map(self._create_leaf, leaves)), totals)
 
-    def _choose_claim_interval(self, values: BatchValues, key: Hashable, row_count: int) -> int:
+    def _choose_event_interval(self, values: BatchValues, key: Hashable, row_count: int) -> int:
         if self.interval == 1:
             return 1
-        claim_count, interval = values.load_value(key, count_claims, self._family), 1
-        if claim_count > max(self.claim_allowance, int(self.claim_share * row_count)):
-            interval = math.ceil(claim_count * self.interval / row_count)
-        self.claim_allowance -= claim_count // interval
+        event_count, interval = values.load_value(key, count_events, self._family), 1
+        if event_count > max(self.event_allowance, int(self.event_share * row_count)):
+            interval = math.ceil(event_count * self.interval / row_count)
+        self.event_allowance -= event_count // interval
         return interval
 
     def _find_rare_rows(self, values: BatchValues, row_count: int) -> dict[Hashable, RowIndices]:

@@ -12,7 +12,7 @@ from fewround.passes.contract import DesignRequest
 from fewround.passes.encoded_rows import (
     compute_cross_products,
     find_informative_rows,
-    find_sides,
+    find_response_classes,
 )
 from fewround.protocol.aggregate import FloatArray
 
@@ -36,9 +36,9 @@ class SeparationRequest(DesignRequest[SeparationResult], frozen=True):
 
     def add_batch(self, result: SeparationResult, batch: EncodedBatch) -> None:
         changes, is_informative = self._compute_changes(batch), find_informative_rows(batch)
-        sides = find_sides(get_family(self.design.specification), batch)
-        is_below_upper = sides[1] if len(sides) > 1 else is_informative
-        is_opposed = ((changes < 0) & sides[0]) | ((changes > 0) & is_below_upper)
+        classes = find_response_classes(get_family(self.design.specification), batch)
+        is_below_upper = classes[1] if len(classes) > 1 else is_informative
+        is_opposed = ((changes < 0) & classes[0]) | ((changes > 0) & is_below_upper)
         is_separated = is_informative & ~is_opposed & (changes != 0)
         result.separated_count += int(np.count_nonzero(is_separated))
         result.opposed_count += int(np.count_nonzero(is_opposed))

@@ -12,12 +12,12 @@ class Settings(Struct, frozen=True, kw_only=True):
     has_local_fits: bool = True
     # The extrapolation uses the block (0), also its halves (1), and also its quarters (2).
     order: Literal[0, 1, 2] = 1
-    # The penalty of a block's fit, in units of the information of one claim. A half has half of it.
+    # The penalty of a block's fit, in units of the information of one event. A half has half of it.
     ridge: float = 8.0
     # A local fit stops at this squared Newton decrement, in the same units, or at the pass limit.
     decrement_limit: float = 0.01
     pass_limit: int = 10
-    # The pilot keeps one in this many rows without a claim. None selects it from the data.
+    # The pilot keeps one in this many rows without an event. None selects it from the data.
     sampling_interval: int | None = None
     # A task with at most this many rows is not sampled; a larger one keeps at least this many.
     minimum_sample_row_count: int = 16_384

@@ -13,8 +13,8 @@ from fewround.model.matrices import get_triangle_shape, pack_triangle
 from fewround.passes.encoded_rows import (
     compute_column_sums,
     compute_cross_products,
-    count_sides,
-    find_sides,
+    count_response_classes,
+    find_response_classes,
 )
 from fewround.passes.sampling import (
     Sample,
@@ -35,8 +35,8 @@ class SummaryResult:
     response_sums: FloatArray
     offset_sums: FloatArray
     interval_sums: FloatArray
-    side_grams: FloatArray
-    side_counts: FloatArray
+    class_grams: FloatArray
+    class_counts: FloatArray
     informative_row_count: int = 0
     exact_weight_total: float = 0.0
     saturated_log_likelihood: float = 0.0
@@ -52,10 +52,10 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
 
     def create_result(self) -> SummaryResult:
         size = len(self.design.parameter_names)
-        side_count = count_sides(get_family(self.design.specification))
-        grams, vectors = np.zeros((1 + side_count, *get_triangle_shape(size))), np.zeros((3, size))
+        class_count = count_response_classes(get_family(self.design.specification))
+        grams, vectors = np.zeros((1 + class_count, *get_triangle_shape(size))), np.zeros((3, size))
         return SummaryResult(
-            grams[0], vectors[0], vectors[1], vectors[2], grams[1:], np.zeros(side_count)
+            grams[0], vectors[0], vectors[1], vectors[2], grams[1:], np.zeros(class_count)
         )
 
     def add_sample(
@@ -68,7 +68,7 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
         for leaf in filter(None, sample.leaves):
             check_interrupt()
             self._add_responses(result, family, leaf)
-            self._add_sides(result, family, leaf)
+            self._add_classes(result, family, leaf)
 
     def _add_responses(self, result: SummaryResult, family: Family, leaf: Subsample) -> None:
         batch = leaf.batch
@@ -101,10 +101,10 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
             result.offset_sums += compute_column_sums(self.design, batch, weights * offset)
             result.offset_total += float(weights @ offset)
 
-    def _add_sides(self, result: SummaryResult, family: Family, leaf: Subsample) -> None:
-        for side, is_on_side in enumerate(find_sides(family, leaf.batch)):
-            indices = find_true_indices(is_on_side)
+    def _add_classes(self, result: SummaryResult, family: Family, leaf: Subsample) -> None:
+        for index, is_in_class in enumerate(find_response_classes(family, leaf.batch)):
+            indices = find_true_indices(is_in_class)
             rows, weights = select_rows(leaf.batch, indices), leaf.intervals[indices]
-            sums = compute_cross_products(self.design, rows, weights, weights, len(is_on_side))
-            result.side_grams[side] += pack_triangle(sums.hessian)
-            result.side_counts[side] += weights.sum()
+            sums = compute_cross_products(self.design, rows, weights, weights, len(is_in_class))
+            result.class_grams[index] += pack_triangle(sums.hessian)
+            result.class_counts[index] += weights.sum()

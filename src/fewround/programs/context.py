@@ -19,7 +19,7 @@ from fewround.programs.summary import Summary, summarize_rows
 from fewround.protocol.aggregate import Aggregate, FloatArray
 from fewround.protocol.exchange import Exchange
 
-# In claims: the start of the search for an estimated credibility.
+# In events: the start of the search for an estimated credibility.
 _INITIAL_CREDIBILITY = 30.0
 
 
@@ -31,8 +31,8 @@ class FitContext:
     transform: FloatArray  # coefficients = transform @ working parameters
     sampling: Sampling
     summary: Summary
-    # Of X'X over the rows of the rarer side: the information, roughly, in standard error units.
-    claim_decomposition: Decomposition
+    # Of X'X over the rows of the rarer class: the information, roughly, in standard error units.
+    event_decomposition: Decomposition
     is_diagnosis_deferred: bool
     penalty: Penalty | None = None
 
@@ -56,17 +56,17 @@ class FitContext:
         if self.family.lower_boundary is None:
             return False
         has_two_boundaries = self.family.upper_boundary is not None
-        return has_two_boundaries or not self.claim_decomposition.is_well_conditioned
+        return has_two_boundaries or not self.event_decomposition.is_well_conditioned
 
     @property
     def has_events(self) -> bool:
         """False if every response is at one boundary."""
-        return min(self.summary.side_counts) > 0
+        return min(self.summary.class_counts) > 0
 
     @property
     def event_count(self) -> float:
         """The number of rows of the rarer response class, and at least 1."""
-        return max(min(self.summary.side_counts), 1.0)
+        return max(min(self.summary.class_counts), 1.0)
 
     @property
     def mean_response(self) -> float:
@@ -77,8 +77,8 @@ class FitContext:
         return mean
 
     @property
-    def claim_information(self) -> float:
-        """The information per row of the rarer side: about 1 for Poisson claims of unit weight."""
+    def event_information(self) -> float:
+        """The information per row of the rarer class: about 1 for Poisson claims of unit weight."""
         predictor = self.family.apply_link(self.mean_response)
         information = self.family.evaluate_rows(self.mean_response, predictor)[2]
         return float(information * self.summary.prior_weight_total / self.event_count)
@@ -95,17 +95,17 @@ def create_fit_context(
             "Every selected row has zero exposure or zero weight, so there is nothing to fit."
             " Check the exposure and weights columns and the row filter.",
         )
-    if min(summary.side_counts) == 0 and sampling.interval > 1:
+    if min(summary.class_counts) == 0 and sampling.interval > 1:
         sampling = structs.replace(sampling, interval=1)
         summary = yield from summarize_rows(design, sampling)
-    decompositions = [Decomposition(gram) for gram in summary.side_grams]
+    decompositions = [Decomposition(gram) for gram in summary.class_grams]
     family = yield from bind_offset_range(design, get_family(design.specification))
     free_design, free_indices = select_free_terms(design)
     free_decompositions = decompositions
     if free_design is not design:
         selection = np.ix_(free_indices, free_indices)
         free_decompositions = [
-            Decomposition(x[selection]) for x in summary.side_grams if free_indices
+            Decomposition(x[selection]) for x in summary.class_grams if free_indices
         ]
     has_singular_gram = not all(item.is_well_conditioned for item in free_decompositions)
     # A uniform sample often lacks a rare level. Without a boundary there is no separation, and
@@ -126,11 +126,11 @@ def create_fit_context(
         get_coefficient_transform(design),
         sampling,
         summary,
-        decompositions[summary.side_counts.index(min(summary.side_counts))],
+        decompositions[summary.class_counts.index(min(summary.class_counts))],
         is_deferred,
     )
     if is_penalized(design):
-        strength = _INITIAL_CREDIBILITY * context.claim_information
+        strength = _INITIAL_CREDIBILITY * context.event_information
         penalty = create_penalty(design, context.transform, summary.exact_weight_total, strength)
         context = replace(context, penalty=penalty)
     has_residuals = summary.informative_row_count > len(free_indices)

@@ -27,7 +27,7 @@ from fewround.protocol.exchange import Steps, run_exchange
 def diagnose_design(design: Design) -> Steps[None]:
     """Refuse the design if all rows confirm aliasing, a separated cell or ill-conditioning."""
     sums = yield from run_exchange("diagnosis", DiagnosisRequest(design))
-    row_counts, *side_counts = sums.cell_counts
+    row_counts, *class_counts = sums.cell_counts
     if not row_counts.all():
         names = _name_cells(design, np.flatnonzero(row_counts == 0))
         raise RefusalError(
@@ -46,12 +46,12 @@ def diagnose_design(design: Design) -> Steps[None]:
             f" {abbreviate_names(names)}. Remove one of the terms, or group their levels.",
             names,
         )
-    _check_sides(design, side_counts, sums.side_counts)
+    _check_classes(design, class_counts, sums.class_counts)
     if not decomposition.is_well_conditioned:
         raise create_conditioning_refusal(design, decomposition)
 
 
-def _check_sides(design: Design, cell_counts: list[FloatArray], totals: FloatArray) -> None:
+def _check_classes(design: Design, cell_counts: list[FloatArray], totals: FloatArray) -> None:
     family = get_family(design.specification)
     boundaries = "0" if family.upper_boundary is None else "0, or every response is 1,"
     if not list_indicator_terms(design):  # numeric columns separate only along a checked direction

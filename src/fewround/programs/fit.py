@@ -10,7 +10,6 @@ from fewround.model.families import get_family
 from fewround.model.saved import load_model
 from fewround.passes.sampling import Sampling
 from fewround.passes.settings import Settings
-from fewround.programs.anchor import compute_anchor
 from fewround.programs.binding import BoundDesign, bind_design
 from fewround.programs.context import FitContext, create_fit_context
 from fewround.programs.cross_validation import cross_validate
@@ -19,6 +18,7 @@ from fewround.programs.inference import (
     compute_term_tests,
     describe_coefficients,
 )
+from fewround.programs.initial_estimate import compute_initial_estimate
 from fewround.programs.likelihood import assess_fit
 from fewround.programs.metrics import evaluate_holdout
 from fewround.programs.partial_score import correct_pilot
@@ -169,7 +169,10 @@ def find_pilot(
 ) -> Steps[tuple[FloatArray, dict[str, Any]]]:
     """Return the pilot estimate and its manifest entry."""
     sampling, solver = context.sampling, create_sample_solver(context)
-    start, row_count = compute_anchor(context), context.summary.informative_row_count
+    start, row_count = (
+        compute_initial_estimate(context.design, context.family, context.bounds, context.summary),
+        context.summary.informative_row_count,
+    )
     pilot = yield from run_pilot(solver, context.design, sampling, settings, start, row_count)
     share = 0.0 if pilot.is_biased else choose_score_share(context, pilot.estimate, tolerance)
     return pilot.estimate, {
@@ -182,7 +185,7 @@ def find_pilot(
 
 
 def create_sample_solver(context: FitContext) -> SampleSolver:
-    information, count = context.claim_information, context.event_count
+    information, count = context.event_information, context.event_count
     return SampleSolver(context.family, context.bounds, context.mean_response, information, count)
 
 

@@ -60,7 +60,7 @@ def _choose_grid(context: FitContext, solution: Solution) -> range:
     if solution.is_exact_fit or not solution.deviance > 0:
         return range(0)
     spacing = grid.get_grid_spacing(family)
-    center = round(math.log(solution.deviance / max(context.summary.side_counts[0], 1)) / spacing)
+    center = round(math.log(solution.deviance / max(context.summary.class_counts[0], 1)) / spacing)
     radius = math.ceil(_SEARCH_RADIUS / spacing)
     return range(center - radius, center + radius + 1)
 

@@ -11,9 +11,9 @@ import numpy as np
 from fewround.model.matrices import unpack_triangle
 from fewround.model.penalty import Penalty
 from fewround.passes.sample_sums import SampleSumsRequest
-from fewround.programs.anchor import compute_anchor
 from fewround.programs.context import FitContext
 from fewround.programs.credibility import solve_with_credibility
+from fewround.programs.initial_estimate import compute_initial_estimate
 from fewround.programs.penalized_step import create_quadratic_model, solve_penalized_step
 from fewround.programs.steps import adjust_penalized_step
 from fewround.protocol.aggregate import FloatArray
@@ -23,17 +23,17 @@ _STEP_COUNT_LIMIT = 6
 # The pilot ends with a step that changes no predictor by more than this. Its error is about half
 # the square, which one round reduces to the certificate's limit.
 _FINAL_CHANGE = 0.5
-# In claims: the ridge that keeps the anchor's penalized coefficients finite under a lasso.
-_ANCHOR_RIDGE = 1.0
+# In events: the ridge that keeps the initial penalized coefficients finite under a lasso.
+_INITIAL_RIDGE = 1.0
 
 
 def find_penalized_pilot(
     context: FitContext, penalty: Penalty
 ) -> Steps[tuple[FitContext, FloatArray, dict[str, Any]]]:
     """Return the context with the pilot's credibility, the estimate and its manifest entry."""
-    estimate = _compute_shrunk_anchor(context, penalty)
-    # The dispersion is unknown before a round, but is about the information of one claim.
-    dispersion = context.claim_information if context.has_estimated_dispersion else 1.0
+    estimate = _compute_shrunk_estimate(context, penalty)
+    # The dispersion is unknown before a round, but is about the information of one event.
+    dispersion = context.event_information if context.has_estimated_dispersion else 1.0
     step_count = row_count = 0
     while context.family.curvature_rate and step_count < _STEP_COUNT_LIMIT:
         request = SampleSumsRequest(context.design, context.sampling, estimate[None])
@@ -71,13 +71,19 @@ def find_penalized_pilot(
     return replace(context, penalty=penalty), estimate, entry
 
 
-def _compute_shrunk_anchor(context: FitContext, penalty: Penalty) -> FloatArray:
-    """Return the penalized minimum of a quadratic that is centred on a finite anchor."""
+def _compute_shrunk_estimate(context: FitContext, penalty: Penalty) -> FloatArray:
+    """Return the penalized minimum of a quadratic that is centred on a finite initial estimate."""
     summary = context.summary
     # The information at the null model is about `scale` times the cross products.
-    scale = context.claim_information * context.event_count / summary.weight_total
-    ridge = np.diag(penalty.is_restricted * (_ANCHOR_RIDGE * context.claim_information / scale))
-    anchor = compute_anchor(replace(context, summary=replace(summary, gram=summary.gram + ridge)))
-    model = create_quadratic_model(penalty, anchor, np.zeros(len(anchor)), scale * summary.gram)
+    scale = context.event_information * context.event_count / summary.weight_total
+    ridge = np.diag(penalty.is_restricted * (_INITIAL_RIDGE * context.event_information / scale))
+    initial_estimate = compute_initial_estimate(
+        context.design, context.family, context.bounds, replace(summary, gram=summary.gram + ridge)
+    )
+    model = create_quadratic_model(
+        penalty, initial_estimate, np.zeros(len(initial_estimate)), scale * summary.gram
+    )
     step = solve_penalized_step(penalty, model)
-    return penalty.project_estimate(anchor) if step is None else anchor + step.step
+    return (
+        penalty.project_estimate(initial_estimate) if step is None else initial_estimate + step.step
+    )

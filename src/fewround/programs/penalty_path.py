@@ -9,10 +9,10 @@ from msgspec import structs
 
 from fewround.errors import RefusalError
 from fewround.model.penalty import Penalty
-from fewround.programs.anchor import compute_null_intercept
 from fewround.programs.context import FitContext
 from fewround.programs.cross_validation import FoldFit, Setting, describe_folds, fit_folds
 from fewround.programs.folds import add_fold_factor
+from fewround.programs.initial_estimate import compute_null_intercept
 from fewround.programs.round_sums import RoundSums
 from fewround.programs.submodels import (
     ROUND_LIMIT,
@@ -58,7 +58,7 @@ def select_alpha(
 
 def _fit_unpenalized_terms(context: FitContext, penalty: Penalty) -> Steps[SubmodelStep]:
     """Return the last step of the fit in which every coefficient of the elastic net is zero."""
-    estimate = context.bounds.constant * compute_null_intercept(context)
+    estimate = context.bounds.constant * compute_null_intercept(context.family, context.summary)
     unbounded = replace(penalty, alpha=_UNBOUNDED_ALPHA, l1_ratio=1.0)
     descent = create_descent(context, unbounded, estimate * context.has_free_constant)
     descent.compute_penalty = replace(penalty, alpha=0.0).compute_value

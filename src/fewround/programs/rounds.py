@@ -17,10 +17,10 @@ from fewround.model.penalty import select_free_terms
 from fewround.model.predictor_bounds import create_predictor_bounds
 from fewround.passes.sampling import Sampling
 from fewround.programs.accuracy import Solution
-from fewround.programs.anchor import compute_null_intercept
 from fewround.programs.centering import recenter_design
 from fewround.programs.context import FitContext
 from fewround.programs.diagnosis import create_conditioning_refusal, diagnose_design
+from fewround.programs.initial_estimate import compute_null_intercept
 from fewround.programs.line_search import SAFE_CHANGE, search_line
 from fewround.programs.newton_step import NewtonStep, compute_newton_step
 from fewround.programs.null_model import NullFit, complete_null_fit, update_null_fit
@@ -44,7 +44,7 @@ _SEPARATION_LENGTH = 2.0
 # null model.
 _STEP_MARGIN = 0.01
 _SATURATION_MARGIN = 10.0
-# In claims: a predicted decrease below which the estimate has stopped changing, and one below
+# In events: a predicted decrease below which the estimate has stopped changing, and one below
 # which the score is rounding error.
 _STATIONARY_DECREASE = 1e-3
 _ROUNDING_DECREASE = 1e-22
@@ -78,7 +78,9 @@ def run_rounds(
     With `sampling`, the first round takes its Hessian from that sample. With
     `tail_sampling`, that sample corrects a long step of the first round.
     """
-    null_fit = NullFit(compute_null_intercept(context), math.inf, is_accurate=False)
+    null_fit = NullFit(
+        compute_null_intercept(context.family, context.summary), math.inf, is_accurate=False
+    )
     if not context.has_events and not context.bounds.has_constant:
         null_fit = replace(null_fit, deviance=0.0, is_accurate=True)  # its infimum
     newton: NewtonStep | None = None  # of the last round that did not raise the deviance
@@ -154,7 +156,7 @@ def _is_overshoot(
 
 def _is_stalled(newton: NewtonStep) -> bool:
     """Return whether only rounding or conditioning can be what prevents an accurate solution."""
-    decrease = newton.decrease / newton.context.claim_information
+    decrease = newton.decrease / newton.context.event_information
     if newton.solution is None and newton.decomposition.is_well_conditioned:
         return decrease < _ROUNDING_DECREASE
     return newton.context.family.curvature_rate == 0 or decrease < _STATIONARY_DECREASE
@@ -198,7 +200,9 @@ def _check_separation(newton: NewtonStep) -> Steps[None]:
             context.design, context.bounds, newton.step, _STEP_MARGIN, context.penalty
         )
         if not newton.decomposition.is_well_conditioned:
-            null_estimate = context.bounds.constant * compute_null_intercept(context)
+            null_estimate = context.bounds.constant * compute_null_intercept(
+                context.family, context.summary
+            )
             displacement = newton.sums.estimate - null_estimate
             yield from check_separation(
                 context.design, context.bounds, displacement, _SATURATION_MARGIN, context.penalty

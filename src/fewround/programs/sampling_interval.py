@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from fewround.passes.sampling import Sampling, compute_whole_claim_share
+from fewround.passes.sampling import Sampling, compute_whole_event_share
 from fewround.passes.settings import Settings
 from fewround.programs.accuracy import MAXIMUM_LOG_ERROR
 from fewround.programs.certificate import certify_step
@@ -19,7 +19,7 @@ _MAXIMUM_INTERVAL = 128
 _TWO_ROUND_SAMPLE_ROW_COUNT = 200_000
 # The variance of an unsampled pilot around the pooled estimate, in squared standard errors.
 _PILOT_VARIANCE = 0.02
-# Its value if every worker has few claims per parameter.
+# Its value if every worker has few events per parameter.
 _LARGEST_PILOT_VARIANCE = 0.2
 # The mean square of a row's information over its squared mean, in a typical frequency model.
 _INFORMATION_SPREAD = 1.3
@@ -78,14 +78,14 @@ def choose_score_share(context: FitContext, estimate: FloatArray, tolerance: flo
     scale = min(_compute_largest_scale(context, step, tolerance) for step in steps)
     variance = _TRIAL_VARIANCE * (scale / _PARTIAL_ERROR_MARGIN) ** 2
     # One in k rows gives the step the variance (k - 1) * row_variance, in squared standard errors.
-    claim_share = min(summary.side_counts) / summary.informative_row_count
-    has_whole_claims = claim_share < _SAFETY_FACTOR * compute_whole_claim_share(context.sampling)
-    row_variance = min(spread * claim_share, 1.0) if has_whole_claims else 1.0
+    event_share = min(summary.class_counts) / summary.informative_row_count
+    has_whole_events = event_share < _SAFETY_FACTOR * compute_whole_event_share(context.sampling)
+    row_variance = min(spread * event_share, 1.0) if has_whole_events else 1.0
     return row_variance / (row_variance + variance)
 
 
 def _is_predictable(context: FitContext) -> bool:
-    return context.family.curvature_rate != 0 and context.claim_decomposition.is_well_conditioned
+    return context.family.curvature_rate != 0 and context.event_decomposition.is_well_conditioned
 
 
 def predict_certificate(context: FitContext, step: FloatArray, tolerance: float) -> bool:
@@ -96,11 +96,11 @@ def predict_certificate(context: FitContext, step: FloatArray, tolerance: float)
 def _compute_largest_scale(context: FitContext, step: FloatArray, tolerance: float) -> float:
     """Estimate the largest multiple of `step` that earns a certificate.
 
-    The claims' cross products stand for the information.
+    The events' cross products stand for the information.
     """
     bounds, curvature_rate = context.bounds, context.family.curvature_rate
-    root = context.claim_decomposition.inverse_root
-    certificate = certify_step(bounds, curvature_rate, context.summary.claim_gram, root, step)
+    root = context.event_decomposition.inverse_root
+    certificate = certify_step(bounds, curvature_rate, context.summary.event_gram, root, step)
     if certificate is None:
         return 0.0
     excess = max(
@@ -117,8 +117,8 @@ class _SamplingErrors:
         summary, bounds = context.summary, context.bounds
         self._context = context
         self._generator = np.random.default_rng(0)
-        claim_share = min(summary.side_counts) / summary.informative_row_count
-        self._score_variance = (interval - 1) * min(information_spread * claim_share, 1.0)
+        event_share = min(summary.class_counts) / summary.informative_row_count
+        self._score_variance = (interval - 1) * min(information_spread * event_share, 1.0)
         # The relative variance of the sample's total information.
         self._total_variance = (interval - 1) * information_spread / summary.informative_row_count
         weights = bounds.sum_cells(summary.gram @ bounds.constant) / summary.weight_total
@@ -138,17 +138,17 @@ class _SamplingErrors:
         A cell's own error is its first step times the relative error of its information. That
         product has a long tail, which few draws would miss, so only its sign is random.
         """
-        bounds, gram = self._context.bounds, self._context.summary.claim_gram
-        claim_counts = np.maximum(bounds.sum_cells(gram @ bounds.constant), 1.0)
+        bounds, gram = self._context.bounds, self._context.summary.event_gram
+        event_counts = np.maximum(bounds.sum_cells(gram @ bounds.constant), 1.0)
         variance = (_LARGEST_PILOT_VARIANCE + self._score_variance) * self._total_variance
-        deviations = np.sqrt(variance / (claim_counts * self._cell_shares))
+        deviations = np.sqrt(variance / (event_counts * self._cell_shares))
         signs = np.sign(self._generator.standard_normal(len(deviations)))
         cell_errors = _CELL_ERROR_DEVIATIONS * signs * self._cell_scales * deviations
         step = self.draw_sampled_step(len(gram) * variance)
         return step + bounds.combine_cells(bounds.center_cells(cell_errors, self._cell_shares))
 
     def _draw_step(self, variance: float) -> FloatArray:
-        root = self._context.claim_decomposition.inverse_root
+        root = self._context.event_decomposition.inverse_root
         return root @ self._generator.normal(0.0, math.sqrt(max(variance, 0.0)), len(root))
 
     def draw_sampled_step(self, variance: float) -> FloatArray:

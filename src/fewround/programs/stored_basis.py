@@ -58,12 +58,12 @@ def keep_scalings(design: Design, previous: Design) -> Design:
 
 
 def create_basis(
-    design: Design, estimate: FloatArray, claim_gram: FloatArray, null_intercept: float
+    design: Design, estimate: FloatArray, event_gram: FloatArray, null_intercept: float
 ) -> tuple[SumsBasis, CoreMapping]:
-    """Return the basis at `estimate`. `claim_gram` is X'X over the claims, or an estimate of it."""
+    """Return the basis at `estimate`. `event_gram` is X'X over the claims, or an estimate of it."""
     intercept, stratified = find_intercept(design), list_stratified_factors(design)
     assert intercept is not None
-    claims = claim_gram[intercept.parameter_indices[0]]
+    claims = event_gram[intercept.parameter_indices[0]]
     shares = np.append(claims / claims[intercept.parameter_indices[0]], 0.0)
     common: dict[str, list[Label]] = {}
     candidates: list[tuple[float, str, int]] = []

@@ -188,7 +188,7 @@ class StoredRefit:
             rate = summary.response_total / summary.weight_total
             estimate = convert_start(design, self._start)
             basis, mapping = create_basis(
-                design, estimate, summary.claim_gram, math.log(rate) - summary.offset_center
+                design, estimate, summary.event_gram, math.log(rate) - summary.offset_center
             )
         return basis, mapping, (yield from self._run_round(design, basis, mapping, estimate))
 
@@ -262,8 +262,8 @@ def _create_context(design: Design, result: StoredRoundResult, row_count: int) -
         response_total=0.0,
         offset_total=0.0,
         prior_weight_total=0.0,
-        side_grams=(matrix,),
-        side_counts=(0.0,),
+        class_grams=(matrix,),
+        class_counts=(0.0,),
     )
     return FitContext(
         design,

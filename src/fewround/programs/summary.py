@@ -32,14 +32,14 @@ class Summary:
     response_total: float
     offset_total: float
     prior_weight_total: float  # without the base
-    # Unweighted X'X and row count for each side of `find_sides`; for Poisson, of the claims.
-    side_grams: tuple[FloatArray, ...]
-    side_counts: tuple[float, ...]
+    # Unweighted X'X and row count for each of `find_response_classes`; for Poisson, of the claims.
+    class_grams: tuple[FloatArray, ...]
+    class_counts: tuple[float, ...]
 
     @property
-    def claim_gram(self) -> FloatArray:
-        """The entry of `side_grams` for the side with fewer rows."""
-        return self.side_grams[self.side_counts.index(min(self.side_counts))]
+    def event_gram(self) -> FloatArray:
+        """The entry of `class_grams` for the class with fewer rows."""
+        return self.class_grams[self.class_counts.index(min(self.class_counts))]
 
 
 def summarize_rows(design: Design, sampling: Sampling) -> Steps[Summary]:
@@ -61,6 +61,6 @@ def summarize_rows(design: Design, sampling: Sampling) -> Steps[Summary]:
         response_total=sums.response_total,
         offset_total=sums.offset_total,
         prior_weight_total=sums.prior_weight_total,
-        side_grams=tuple(map(unpack_triangle, sums.side_grams)),
-        side_counts=tuple(sums.side_counts.tolist()),
+        class_grams=tuple(map(unpack_triangle, sums.class_grams)),
+        class_counts=tuple(sums.class_counts.tolist()),
     )

@@ -14,9 +14,9 @@ from fewround.model.formula import parse_model
 from fewround.model.penalty import is_penalized
 from fewround.model.saved import convert_to_working, load_model
 from fewround.passes.settings import Settings
-from fewround.programs.anchor import compute_null_intercept
 from fewround.programs.binding import rebind_design
 from fewround.programs.context import FitContext, create_fit_context
+from fewround.programs.initial_estimate import compute_null_intercept
 from fewround.programs.round_sums import RoundSums, correct_intercept
 from fewround.programs.sampling_interval import choose_sampling
 from fewround.programs.score_tests import bind_candidates, compute_scores
@@ -167,7 +167,9 @@ def _fit_subspaces(
     """Start each submodel from the full model's quadratic, and iterate all in shared passes."""
     pending: dict[str, Descent] = {}
     steps: dict[str, SubmodelStep] = {}
-    null_estimate = context.bounds.constant * compute_null_intercept(context)
+    null_estimate = context.bounds.constant * compute_null_intercept(
+        context.family, context.summary
+    )
     for name, basis in bases.items():
         solve = partial(_solve_with_shift, context, basis)
         pending[name] = Descent(context, solve, solve(full.sums).estimate)
