@@ -40,9 +40,21 @@ first seemed to gain nothing (20 ns per row for gathers and for scatters): the t
 which the worker's allocator settings avoid. With those settings the scatters take 9 ns. The gathers
 were not timed under them, and end to end the folds did not get faster.
 
-Five folds miss their target at this size. One round does not certify them, since a level with 100
-claims moves by 5%, and the second costs five passes. The untried remedy is a second round of scores
-alone, at half the cost, with the first round's Hessian: its residual is at most ‖d‖(eᵃ − 1).
+One round does not certify five folds at this size, since a level with 100 claims moves by 5%, and a
+second full round costs five passes. An unpenalized fold now gets a round of scores alone, with the
+first round's Hessian: after the correction d, the score is at most ‖d‖(eᵃ − 1). The two passes over
+the folds fell from 0.56–0.59 s to 0.38 s, at another load and not in alternating runs; the plain fit
+fell from 0.23 to 0.17 s between the same runs, so part of that gain is not this change's.
+
+Five folds then cost 2.5 fits as a command, but 3.5 in Python, which misses the target. Still open:
+summing the fit's own last round by fold would save a pass, each pass partitions the rows again, and
+penalized folds could use the round of scores too.
+
+glum took 77.5 s for the path on 1 million rows, against 1.17 s, with the same alphas and held-out
+deviances within 1.2 of 285,000. On 20 million rows it was stopped after 11 minutes and 45 minutes of
+CPU time, against 7.6 to 9.4 s. It had a dense float64 matrix and a gradient tolerance of 1e-4. Runs
+with a categorical or a float32 matrix did not finish 1 million rows in 70 s, though their threads
+spun while waiting on a busy machine.
 
 ## Failures
 
