@@ -50,3 +50,36 @@ reached it.
 
 At 500 parameters, five eigendecompositions take about 0.11 s of coordinator time per fit. A Cholesky
 factor with a lazily computed condition number should remove most of that; it was not tried.
+
+## Each heuristic removed alone
+
+Reads are rounds plus line searches. The grid part has 270 fits of the study's sizes, variants and
+families, with 1.667 reads on average and 2 fits above two. The hard part has 179 problems of
+`tests/support/heavy_tails.py`, with 6.11 reads; it ran before heavy tails had their own pilot. Each
+cell counts the fits with more / fewer reads than with every heuristic.
+
+| Removed | Grid | Grid: above two | Hard | Decision |
+|---|---|---|---|---|
+| `_correct_cells` | 17 / 0 | 16 | 0 / 1 | Kept |
+| The overall shift of a step, and with it the cells' correction | 21 / 0 | 17 | 7 / 6 | Kept |
+| The limit on a cell's mean step (without `_correct_cells`) | as `_correct_cells` | 16 | 0 / 0 | **Removed** |
+| ... and that on its root mean square | as `_correct_cells` | 16 | 3 / 2 | Kept: one line, and it bounds a step |
+| Initial estimate: higher cumulants | 0 / 0 | 2 | 0 / 0 | **Removed** |
+| ... and half the variance | 76 / 2 | 1 | 6 / 2 | Kept |
+| ... marginal effects, for linearised ones | 78 / 0 | 6 | 0 / 0 | Kept |
+| ... the limit on numeric columns | 0 / 0 | 2 | 23 / 6 | Kept |
+| The one-sided limit of local Poisson steps | 1 / 1 | 3 | 6 / 0 | Kept |
+| The pairs at the anchor | 92 / 0 | 7 | 21 / 19 | Kept |
+| ... only their preference on a dense sample | 70 / 0 | 2 | 12 / 5 | Kept |
+| Refinement | 1 / 0 | 3 | 0 / 0 | Kept: heavy tails use the same code |
+| The exact shift of a round's sums | 0 / 0 | 2 | 9 / 6 | Kept: refits and term tests use it, and were not measured |
+| The certificate's level-wise bound | 0 / 0 | 2 | 0 / 0 | Kept; see below |
+
+We expected `_correct_cells` to gain nothing. It saves a round in 22 of 40 further fits with about 40
+claims, and in 5 of 32 with three more interactions. On those 72 fits and 48 of 4 to 40 billion rows,
+neither removed heuristic saved a round; the cumulants cost one.
+
+The level-wise bound changed no round count in any of these, but it is the margin of the main job.
+In `benchmarks/one_round.py`, the first round's bound has a median of 0.0046 and a 99th percentile of
+0.0074 with it, and 0.0057 and 0.0101 without: one round in 100% of fits against 98.6%. The exact
+shift changes neither figure there.
