@@ -45,7 +45,7 @@ def run_night(cluster, paths, result_path):
     print(
         f"commit {times[0]}, refit {times[1]}, job"
         f" {manifest['finished_at'] - manifest['submitted_at']:.2f} s"
-        f" ({describe_exchanges(document)}); {len(manifest['rounds'][-1]['read_blocks']):,} blocks"
+        f" ({describe_exchanges(document)}); {sum(len(x['read_blocks']) for x in manifest['rounds']):,} blocks"
         f" read, {manifest['diagnostics']['network_bytes'] / 1e6:.1f} MB",
         flush=True,
     )
@@ -55,9 +55,9 @@ def run_night(cluster, paths, result_path):
 def restart_cluster(cluster, data_root):
     state = cluster.config.parent
     run_command("cluster", "down", "--state-dir", state)
+    os.sync()  # dirty pages cannot be evicted
     for path in state.glob("**/sums/*/*"):
         with path.open("rb") as file:
-            os.fdatasync(file.fileno())
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
     run_command("cluster", "up", data_root, "--state-dir", state)
 
