@@ -42,10 +42,11 @@ def run_night(cluster, paths, result_path):
             f"{seconds:.2f} s (coordinator {sum(coordinator.cpu_times()[:2]) - before:.2f})"
         )
     manifest = document["manifest"]
+    read_count = sum(len(entry["read_blocks"]) for entry in manifest["rounds"])
     print(
         f"commit {times[0]}, refit {times[1]}, job"
         f" {manifest['finished_at'] - manifest['submitted_at']:.2f} s"
-        f" ({describe_exchanges(document)}); {sum(len(x['read_blocks']) for x in manifest['rounds']):,} blocks"
+        f" ({describe_exchanges(document)}); {read_count:,} blocks"
         f" read, {manifest['diagnostics']['network_bytes'] / 1e6:.1f} MB",
         flush=True,
     )
