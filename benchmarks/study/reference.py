@@ -10,9 +10,11 @@ def compute_moments(specification, predictor):
     """Return the mean, its derivative and the variance function."""
     if specification.family == "gaussian":
         return predictor, np.ones(len(predictor)), np.ones(len(predictor))
+    # A row beyond these limits has the same score and information as at them, to rounding.
+    predictor = np.clip(predictor, -300, 300)
     if specification.family == "binomial":
-        mean = special.expit(predictor)
-        return mean, mean * (1 - mean), mean * (1 - mean)
+        mean, complement = special.expit(predictor), special.expit(-predictor)
+        return mean, mean * complement, mean * complement
     mean = np.exp(predictor)
     if specification.family == "negative_binomial":
         return mean, mean, mean + mean**2 / specification.shape

@@ -87,7 +87,7 @@ def main():
         describe_fits(", ".join(key), fits) for key, fits in frame.groupby(["design", "family"])
     ]
     print(format_table("Whole fits", [*rows, describe_fits("all", frame)]))
-    return int(frame.drift.max() > OPTIONS.tolerance)
+    return int(not (frame.drift <= OPTIONS.tolerance).all())
 
 
 if __name__ == "__main__":

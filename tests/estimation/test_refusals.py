@@ -6,7 +6,8 @@ from scipy.optimize import brentq
 
 from fewround.errors import RefusalError
 from fewround.passes.settings import Settings
-from fewround.protocol.specification import FitOptions
+from fewround.programs.fit import fit_model
+from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.support.heavy_tails import compute_derivatives
 from tests.support.oracle import fit_dense
 from tests.support.portfolios import (
@@ -18,6 +19,7 @@ from tests.support.portfolios import (
     fit_blocks,
     split_rows,
 )
+from tests.support.rows import create_source, run_program
 
 SAMPLED = Settings(sampling_interval=30, minimum_sample_row_count=1)
 
@@ -116,6 +118,15 @@ def test_constant_response_has_an_estimate_if_the_only_column_has_both_signs(fam
     error = coefficient["estimate"] - brentq(compute_score, -5, 5)
     assert abs(error) < 0.01 * coefficient["standard_error"]
     assert result["null_deviance"] == 0
+
+
+def test_shape_has_no_estimate_without_events():
+    frame = create_frame("poisson").assign(y=0.0)
+    specification = ModelSpecification(
+        formula="y ~ 0 + x", family="negative_binomial", shape="auto"
+    )
+    with pytest.raises(RefusalError, match="the shape has no estimate"):
+        run_program(fit_model(specification, FitOptions()), [create_source(frame)])
 
 
 @pytest.mark.parametrize("family", BOUNDARY_FAMILIES)

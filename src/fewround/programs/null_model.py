@@ -14,6 +14,8 @@ from fewround.programs.steps import get_variance_power, solve_shift
 from fewround.protocol.exchange import Steps, run_exchange
 
 _RELATIVE_ERROR = 1e-7
+# Per unit of weight. Below it, all rows confirm a sample whose responses are at one boundary.
+_NEGLIGIBLE_DEVIANCE = 1e-12
 _EXCHANGE_LIMIT = 60
 
 
@@ -29,6 +31,11 @@ class NullFit:
 
 def update_null_fit(context: FitContext, fit: NullFit, sums: NullSums) -> NullFit:
     """Return the fit after a step from `sums`, which were evaluated at `fit.intercept`."""
+    if (
+        not context.has_events
+        and sums.deviance < _NEGLIGIBLE_DEVIANCE * context.summary.prior_weight_total
+    ):
+        return NullFit(sums.intercept, 0.0, is_accurate=True)  # the limit at an infinite intercept
     family, power = context.family, get_variance_power(context.family)
     lower_limit = sums.intercept if sums.gradient > 0 else fit.lower_limit
     upper_limit = sums.intercept if sums.gradient < 0 else fit.upper_limit

@@ -81,8 +81,6 @@ def run_rounds(
     null_fit = NullFit(
         compute_null_intercept(context.family, context.summary), math.inf, is_accurate=False
     )
-    if not context.has_events and not context.bounds.has_constant:
-        null_fit = replace(null_fit, deviance=0.0, is_accurate=True)  # its infimum
     newton: NewtonStep | None = None  # of the last round that did not raise the deviance
     rounds: list[RoundOutcome] = []
     stalled_count, is_trial = 0, True  # a trial estimate may have raised the deviance

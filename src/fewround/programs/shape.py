@@ -29,6 +29,9 @@ def estimate_shape(
     context: FitContext, estimate: FloatArray, tolerance: float
 ) -> Steps[tuple[Convergence, ShapeEstimate]]:
     """Iterate from `estimate` and the shape of `context`. The result's design has the shape."""
+    if not context.has_events:
+        message = "Every response is 0, so the shape has no estimate. Give the shape as a number."
+        raise RefusalError("not_converged", message, ["shape"])
     rounds: list[RoundOutcome] = []
     convergence = None
     for _ in range(_ALTERNATION_LIMIT):
