@@ -13,6 +13,7 @@ import json
 import random
 import statistics
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -138,6 +139,21 @@ def describe_fits(fits):
     return describe_seconds([fit.seconds for fit in fits])
 
 
+def describe_worker_seconds(fits):
+    """Return a worker's mean time per fit in each exchange. Release 0.2.0 does not record it."""
+    totals, round_count = Counter(), 0
+    for fit in fits:
+        manifest = json.loads(fit.content)["manifest"]
+        worker_count = len({entry["worker"] for entry in manifest["rounds"][-1]["contributions"]})
+        round_count += len(manifest["rounds"])
+        for entry in manifest["exchanges"] + manifest["rounds"]:
+            seconds = entry.get("worker_seconds") or 0.0
+            totals[entry.get("name", "round")] += seconds / worker_count / len(fits)
+    parts = ", ".join(f"{name} {seconds:.3f}" for name, seconds in (+totals).items())
+    times = f"; worker time {totals.total():.3f} s ({parts})" if parts else ""
+    return f"{round_count / len(fits):.2f} rounds per fit{times}"
+
+
 def measure_workload(workload, arguments):
     (first,) = workload.run_serial_fits([MAIN_MODEL])
     print(f"first fit: {first.seconds:.3f} s ({describe_exchanges(json.loads(first.content))})")
@@ -154,6 +170,7 @@ def measure_workload(workload, arguments):
     fit_count = len(fits) + len(urgent)
     rate = 3600 * fit_count / (max(fit.finish_time for fit in fits + urgent) - start_time)
     print(f"{arguments.clients} clients: {rate:,.0f} fits per hour, {describe_fits(fits)}")
+    print(f"  {describe_worker_seconds(fits)}")
     if not arguments.config:
         cpu_seconds = measure_cpu_seconds(workload.config) - cpu_seconds
         print(f"  CPU time of the cluster: {cpu_seconds / fit_count:.3f} s per fit")

@@ -1,7 +1,6 @@
 """What the jobs of one process reuse about batches of immutable blocks.
 
-Every value is a function of its key, so the cache's content changes the time of a job and never
-its result.
+Every value is a function of its key, so a job that finds none computes the same ones.
 """
 
 import threading
