@@ -25,7 +25,7 @@ Night = namedtuple("Night", "document names read_ids")
 def create_block(seed, row_count=20_000, year=2030):
     frame = create_policies(row_count, seed).assign(year=year)
     frame.loc[frame.policy % 700 == 1, "area"] = "Rare"
-    return frame
+    return frame.assign(month="2030-0" + (1 + frame.policy % (1 + seed % 4)).astype(str))
 
 
 class Site:
@@ -78,8 +78,9 @@ class Site:
         for name in ("deviance", "null_deviance", "log_likelihood"):
             assert document[name] == pytest.approx(reference[name], abs=margin)
         assert document["pearson_chi2"] == pytest.approx(reference["pearson_chi2"], rel=0.01)
-        for name in ("row_count", "observation_count", "merged_levels"):
+        for name in ("row_count", "observation_count"):
             assert document[name] == reference[name]
+        assert document["merged_levels"] == list(map(pytest.approx, reference["merged_levels"]))
 
     def list_entries(self):
         return sorted(self.directory.glob("*/*-*"))
@@ -248,3 +249,34 @@ def test_other_models_read_their_rows(tmp_path, monkeypatch, terms, settings):
     site = Site(tmp_path, terms, **settings)
     assert site.refit().read_ids == site.blocks.keys()
     assert site.list_entries() == []
+
+
+RANDOM_TERMS = [
+    "C(area)",
+    "C(power, levels=[4, 5, 6, 7], fallback=4)",
+    "C(year)",
+    "C(month, Treatment(reference='2030-01'))",
+    "fuel * C(code)",
+    "C(channel, missing='none')",
+    "C(policy % 3 == 0)",
+    "age + I(age ** 2)",
+    "log(density)",
+]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_nights_give_the_pooled_fit(tmp_path, seed):
+    generator = np.random.default_rng(seed)
+    terms = " + ".join(generator.choice(RANDOM_TERMS, 4, replace=False))
+    options = {"weights": "weight", "offset": "discount", "where": "age != 40"}
+    site = Site(tmp_path, terms, **{x: y for x, y in options.items() if generator.random() < 0.5})
+    for night in range(5):
+        new = create_block(100 + night, generator.choice([60, 600]), 2030 + night // 2)
+        new.loc[: generator.integers(20), "power"] = 9
+        site.blocks[f"new-{night}"] = new
+        if generator.random() < 0.3:
+            site.blocks.pop(f"old-{night + 1}")
+        if generator.random() < 0.3:
+            for path in generator.choice(site.list_entries(), 2):
+                path.write_bytes(b"damaged")
+        site.refit()

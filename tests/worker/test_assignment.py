@@ -2,8 +2,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fewround.passes.stored_results import ENTRY_ROW_COUNT, split_ranges
 from fewround.protocol.messages import count_rows
-from fewround.worker.assignment import RowAssignment
+from fewround.worker.assignment import RowAssignment, align_parts
 
 MILLION = 10**6
 
@@ -102,3 +103,13 @@ def test_small_tasks_use_one_child_each_and_fill_the_caches_evenly():
     assignment = create_assignment(4)
     divisions = [assignment.divide_ranges(create_ranges(name, 1000)) for name in "abcd"]
     assert [list(map(len, parts)).index(1) for parts in divisions] == [0, 1, 2, 3]
+
+
+def test_entries_of_stored_results_are_never_cut():
+    ranges = (("large", 5, 2 * ENTRY_ROW_COUNT + 9), ("small", 0, 3_000_000))
+    entries = list(split_ranges(ranges))
+    assert [start for _, start, _ in entries] == [5, ENTRY_ROW_COUNT, 2 * ENTRY_ROW_COUNT, 0]
+    for child_count in (2, 3, 8):
+        parts = align_parts(RowAssignment(child_count, lambda _: ()).divide_ranges(ranges), entries)
+        assert sorted(rows for part in parts for rows in part) == entries
+        assert sum(map(bool, parts)) > 1
