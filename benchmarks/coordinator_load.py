@@ -135,7 +135,7 @@ def main():
             start_coordinator(directory, arguments) as coordinator,
             start_workers(directory, data_root / "worker-000", night, arguments),
         ):
-            client = Client(directory / "cluster.json")
+            client = Client(directory / "cluster.json", timeout=60)
             while len(client.get_status()["workers"]) < arguments.workers:
                 time.sleep(0.2)
             measure_cases(client, coordinator, truth["formula"], night, arguments)
