@@ -10,6 +10,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from pathlib import Path
 
@@ -21,6 +22,7 @@ from fewround import Client
 from fewround.cluster.deployment import Server, create_deployment, load_deployment
 
 PROCESS_COUNT = 4
+COMMAND_START_SECONDS = 0.15  # between a night's two commands, and part of neither time
 
 
 @contextlib.contextmanager
@@ -35,12 +37,11 @@ def start_coordinator(directory, arguments):
         process = psutil.Popen(command, stderr=log, stdin=subprocess.DEVNULL)
     try:
         yield process
-    except BaseException:
-        print((directory / "log").read_text()[-3000:], file=sys.stderr)
-        raise
     finally:
         process.terminate()
         process.wait()
+        lines = (directory / "log").read_text().splitlines()
+        print(*[line for line in lines if '"level": "info"' not in line][:20], sep="\n", end="")
 
 
 @contextlib.contextmanager
@@ -49,13 +50,7 @@ def start_workers(directory, data_directory, night, arguments):
     address = deployment.coordinator_urls[0], deployment.worker_tokens[0], directory / "ca.pem"
     with contextlib.ExitStack() as stack:
         for first in range(PROCESS_COUNT):
-            state = (
-                data_directory,
-                directory / f"state-{first}",
-                count,
-                night,
-                arguments.task_seconds,
-            )
+            state = data_directory, directory / f"state-{first}", night, arguments
             indices = range(first, count, PROCESS_COUNT)
             process = multiprocessing.Process(target=run_workers, args=(*address, indices, *state))
             process.start()
@@ -74,13 +69,38 @@ def measure_call(coordinator, function):
     return seconds, max(used), sum(used)
 
 
+@contextlib.contextmanager
+def report_longest_stall(client):
+    """Ask for the list of datasets throughout, which needs only the event loop and the store."""
+    finished, durations = threading.Event(), []
+
+    def send_requests():
+        while not finished.wait(0.1):
+            start_time = time.perf_counter()
+            client.list_datasets()
+            durations.append(time.perf_counter() - start_time)
+
+    thread = threading.Thread(target=send_requests)
+    thread.start()
+    try:
+        yield
+    finally:
+        finished.set()
+        thread.join()
+    print(f"  slowest concurrent request {max(durations, default=0):.2f} s")
+
+
 def print_times(label, rows):
     columns = zip(("wall", "busiest", "all"), zip(*rows, strict=True), strict=True)
     texts = [f"{name} {statistics.median(row):.2f} (worst {max(row):.2f})" for name, row in columns]
     print(f"{label:<15}", ", ".join(texts), flush=True)
 
 
-def measure_cases(client, coordinator, formula, night, arguments):
+def get_job_seconds(document):
+    return document["manifest"]["finished_at"] - document["manifest"]["started_at"]
+
+
+def measure_cases(client, probe_client, coordinator, formula, night, arguments):
     documents = []
 
     def run_fit():
@@ -94,8 +114,10 @@ def measure_cases(client, coordinator, formula, night, arguments):
             raise RuntimeError(outcome)
 
     client.create_dataset(DATASET, arguments.workers, 2)
-    print_times("first commit", [measure_call(coordinator, run_commit)])
-    run_fit()
+    with report_longest_stall(probe_client):
+        print_times("first commit", [measure_call(coordinator, run_commit)])
+    with report_longest_stall(probe_client):
+        print_times("first fit", [measure_call(coordinator, run_fit)])
     print(f"coordinator pid {coordinator.pid}", flush=True)
     print_times(
         "loaded fit", [measure_call(coordinator, run_fit) for _ in range(arguments.repeats)]
@@ -106,10 +128,12 @@ def measure_cases(client, coordinator, formula, night, arguments):
     for _ in range(arguments.nights):
         night.value += 1
         commits.append(measure_call(coordinator, run_commit))
+        time.sleep(COMMAND_START_SECONDS)
         fits.append(measure_call(coordinator, run_fit))
     if commits:
         print_times("night's commit", commits)
         print_times("night's fit", fits)
+    print(f"  slowest: {describe_exchanges(max(documents[1:], key=get_job_seconds))}")
     statuses = (
         Path(f"/proc/{each.pid}/status").read_text()
         for each in (coordinator, *coordinator.children())
@@ -122,6 +146,7 @@ def main():
     parser.set_defaults(workers=1000, repeats=8)
     parser.add_argument("--nights", type=int, default=4)
     parser.add_argument("--task-seconds", type=float, default=0.0, help="with heartbeats")
+    parser.add_argument("--file-rows", type=int, default=FILE_ROWS, help="as workers report them")
     parser.add_argument("--cluster", help="a column, for clustered errors")
     parser.add_argument("--port", type=int, default=17431)
     parser.add_argument("--relays", type=int, help="the coordinator's relay_count")
@@ -138,7 +163,14 @@ def main():
             client = Client(directory / "cluster.json", timeout=60)
             while len(client.get_status()["workers"]) < arguments.workers:
                 time.sleep(0.2)
-            measure_cases(client, coordinator, truth["formula"], night, arguments)
+            measure_cases(
+                client,
+                Client(directory / "cluster.json"),
+                coordinator,
+                truth["formula"],
+                night,
+                arguments,
+            )
 
 
 if __name__ == "__main__":

@@ -29,14 +29,15 @@ from fewround.tls import create_worker_context
 from fewround.worker.runner import TaskRunner
 
 FILE_COUNT = 40
-FILE_ROWS = 500
+FILE_ROWS = 500  # of the real dataset
 
 
 class SharedState:
     """What the emulated workers of one process share."""
 
-    def __init__(self, data_directory, state_directory, worker_count, night, task_seconds):
-        self.worker_count, self.night, self.task_seconds = worker_count, night, task_seconds
+    def __init__(self, data_directory, state_directory, night, arguments):
+        self.night, self.task_seconds = night, arguments.task_seconds
+        self.worker_count, self.file_rows = arguments.workers, arguments.file_rows
         Path(state_directory).mkdir()
         scanner = Scanner(data_directory, Path(state_directory))
         files = scanner.scan("claims").files
@@ -60,26 +61,27 @@ class SharedState:
 
 
 @functools.cache
-def create_file(owner, index, night):
+def create_file(owner, index, night, row_count):
     """Each night restates the first file of each worker."""
     block_id = xxhash.xxh3_128_hexdigest(f"{owner}/{index}/{night}".encode())
     changed_at = time.time() - 3600 + night
     path = f"part-{owner:04}-{index:03}.parquet"
-    return FileEntry(path, block_id, FILE_ROWS, changed_at, None, 1e9 + night)
+    return FileEntry(path, block_id, row_count, changed_at, None, 1e9 + night)
 
 
 @functools.cache
-def create_inventory(index, worker_count, night):
+def create_inventory(index, worker_count, night, file_rows):
     owners = sorted({index, (index + 1) % worker_count})
-    files = (create_file(o, i, 0 if i else night) for o in owners for i in range(FILE_COUNT))
+    files = (
+        create_file(o, i, 0 if i else night, file_rows) for o in owners for i in range(FILE_COUNT)
+    )
     return Inventory(tuple(files))
 
 
-def create_sample(block_id, maximum_hash):
-    seed = int(block_id[:15], 16)
-    hashes = np.sort(np.random.default_rng(seed).integers(HASH_LIMIT, size=FILE_ROWS, dtype="u8"))
-    sample = RowSample(HASH_LIMIT - 1, hashes.tobytes(), b"\1" * FILE_ROWS, seed, 2**63 - 1, True)
-    return sample.truncate(maximum_hash)
+def create_sample(row_range, maximum_hash):
+    seed, count = int(row_range[0][:15], 16), row_range[2] * maximum_hash // HASH_LIMIT
+    hashes = np.sort(np.random.default_rng(seed).integers(maximum_hash, size=count, dtype="u8"))
+    return RowSample(maximum_hash, hashes.tobytes(), b"\1" * count, seed, HASH_LIMIT - 1, True)
 
 
 class EmulatedWorker:
@@ -107,13 +109,15 @@ class EmulatedWorker:
                 )
                 await self.send_message(self.deltas.pack_reply(reply))
             case messages.SampleRequest():
-                samples = [create_sample(rows[0], message.maximum_hash) for rows in message.ranges]
+                samples = [create_sample(rows, message.maximum_hash) for rows in message.ranges]
                 await self.send_message(messages.SampleReply(message.request_id, samples))
             case messages.Task():
                 self.tasks.create_task(self.run_task(message))
 
     def get_inventory(self, version):
-        return create_inventory(self.index, self.state.worker_count, int(version))
+        return create_inventory(
+            self.index, self.state.worker_count, int(version), self.state.file_rows
+        )
 
     async def run_task(self, task):
         ranges = task.ranges

@@ -98,7 +98,7 @@ def test_second_worker_with_a_name_in_use_logs_the_reason(cluster, tmp_path):
     options = ["--config", path, "--data-dir", tmp_path, "--state-dir", tmp_path / "state"]
     with cluster.start_command("worker", "--name", "w0", *options) as process:
         try:
-            line = process.stderr.readline()
+            line = next(line for line in process.stderr if "not_connected" in line)
         finally:
             process.terminate()
     assert "Another worker named 'w0' is connected" in line

@@ -14,6 +14,7 @@ from fewround import __version__
 from fewround.coordinator.connection import WorkerConnection
 from fewround.coordinator.core.events import (
     MessageReceived,
+    SnapshotCommitted,
     TimeElapsed,
     WorkerConnected,
     WorkerDisconnected,
@@ -41,6 +42,7 @@ _TICK_SECONDS = 0.025
 # does not mistake its own delay for the silence of its workers.
 _MAXIMUM_TICK_SECONDS = 0.1
 _ANNOUNCEMENT_BATCH_SIZE = 32
+_PREPARATION_DELAY_SECONDS = 0.01  # the commit's response is sent first
 RECONNECT_GRACE_SECONDS = 2 * MAXIMUM_RECONNECT_SECONDS
 
 logger = structlog.get_logger()
@@ -150,6 +152,18 @@ class Leader:
         if announcement := self._update_announcement():
             for _ in range(min(len(self._uninformed), _ANNOUNCEMENT_BATCH_SIZE)):
                 self._admitted[self._uninformed.pop()].send_message(announcement)
+
+    def prepare_snapshot(self, dataset: str, snapshot_id: str) -> None:
+        """Start to assign a new snapshot's blocks, while the client submits the job for it."""
+
+        async def prepare_plan() -> None:
+            await asyncio.sleep(_PREPARATION_DELAY_SECONDS)
+            if not self.jobs.active:  # they would wait for it
+                snapshot = await self.repository.load_snapshot(dataset, snapshot_id)
+                self.driver.handle_event(SnapshotCommitted(snapshot))
+
+        if not self._is_ended:
+            self._tasks.create_task(prepare_plan())
 
     def describe_cluster(self) -> ClusterStatus:
         core = self.driver.core

@@ -76,6 +76,12 @@ class InventoriesRequested(Struct, frozen=True):
     dataset: str
 
 
+class SnapshotCommitted(Struct, frozen=True):
+    """A hint that a job on `snapshot` is likely to follow."""
+
+    snapshot: Snapshot
+
+
 Event = (
     WorkerConnected
     | WorkerDisconnected
@@ -85,6 +91,7 @@ Event = (
     | ExchangeRequested
     | JobClosed
     | InventoriesRequested
+    | SnapshotCommitted
 )
 
 

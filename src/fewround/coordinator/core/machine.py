@@ -15,6 +15,7 @@ from fewround.coordinator.core.events import (
     MessageReceived,
     RefuseJob,
     ReportInventories,
+    SnapshotCommitted,
     TimeElapsed,
     WorkerConnected,
     WorkerDisconnected,
@@ -96,6 +97,8 @@ class Core:
             case InventoriesRequested(request_id, dataset):
                 self._scans[request_id] = self._create_scan(dataset, None)
                 instructions += self._scans[request_id].request_all_scans()
+            case SnapshotCommitted(snapshot):
+                self._planner.prepare_plan(snapshot, self._locations[snapshot.dataset])
         return instructions + self._update_jobs() + self._report_complete_scans()
 
     def get_locations(self, dataset: str) -> BlockLocations:

@@ -63,6 +63,14 @@ class Planner:
         self._schedules[snapshot.dataset] = saved
         return Plan(parts, saved.unassigned_rows)
 
+    def prepare_plan(self, snapshot: Snapshot, locations: BlockLocations) -> None:
+        """Do the next job's work for each block, unless it would move an absent worker's rows."""
+        if locations.copies.keys() <= set(self._registry.list_workers(Liveness.READY)):
+            for name, part in self.create_plan(snapshot, locations).parts:
+                part.pack_ranges(locations.inventories[name], locations.versions[name])
+                part.compute_coverage(snapshot)
+                locations.has_only_blocks_of(name, snapshot)
+
     def prune_owners(self, dropped_ids: set[str]) -> None:
         """Empty `dropped_ids` once it is large enough to pay for a pass over the owners."""
         if 4 * len(dropped_ids) > len(self.owners):

@@ -32,6 +32,7 @@ from fewround.tls import load_server_context
 
 _BATCH_DELAY_SECONDS = 0.002
 _HEARTBEAT_DELAY_SECONDS = 0.02
+_BUFFER_BYTES = 2**22
 _SMALL_MESSAGE_BYTES = 2**12
 _HEARTBEAT = memoryview(encode_value(Heartbeat()))
 _HEARTBEAT_PREFIX = bytes(_HEARTBEAT[:-1])  # without its empty list of tasks
@@ -41,7 +42,9 @@ _decode_task = create_decoder(Task).decode
 
 class Relay:
     def __init__(self) -> None:
-        self.channel = Channel(CoordinatorRecord, self._handle_record, _BATCH_DELAY_SECONDS)
+        self.channel = Channel(
+            CoordinatorRecord, self._handle_record, _BATCH_DELAY_SECONDS, _BUFFER_BYTES
+        )
         self._connection_ids = itertools.count()
         self._admissions: dict[int, asyncio.Future[Rejection | None]] = {}
         self._sockets: dict[int, WorkerSocket] = {}

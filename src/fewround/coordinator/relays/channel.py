@@ -14,7 +14,6 @@ from fewround.protocol.codec import encode_value
 _LENGTH_BYTES = 8
 _MAXIMUM_BATCH_BYTES = 2**18
 _MAXIMUM_BATCH_RECORDS = 64  # so that a relay sends while its coordinator still encodes
-_WRITE_BUFFER_BYTES = 2**22
 
 
 class _Record(Struct, array_like=True, tag=True, gc=False):
@@ -76,9 +75,18 @@ class Channel(asyncio.BufferedProtocol):
     """Keeps the order of records. A batch is read into its own buffer, without another copy."""
 
     def __init__(
-        self, record_type: Any, handle_record: Callable[[Any], None], delay_seconds: float
+        self,
+        record_type: Any,
+        handle_record: Callable[[Any], None],
+        delay_seconds: float,
+        buffer_bytes: int,
     ) -> None:
-        """By default, a record waits at most `delay_seconds` for others."""
+        """By default, a record waits at most `delay_seconds` for others.
+
+        `writable` is clear while more than `buffer_bytes` are unsent. Below that size, uvloop also
+        postpones a write until the running callbacks end.
+        """
+        self._buffer_bytes = buffer_bytes
         self.closed, self.writable = asyncio.Event(), asyncio.Event()
         self._decode_batch = msgspec.msgpack.Decoder(list[record_type]).decode
         self._handle_record = handle_record
@@ -105,7 +113,7 @@ class Channel(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._transport.set_write_buffer_limits(_WRITE_BUFFER_BYTES)
+        self._transport.set_write_buffer_limits(self._buffer_bytes)
         self.writable.set()
 
     def connection_lost(self, exc: Exception | None) -> None:

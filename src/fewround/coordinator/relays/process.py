@@ -48,7 +48,7 @@ class RelayProcess:
     def __init__(self, coordinator: Coordinator, check_worker: CheckWorker) -> None:
         self.started = asyncio.Event()  # also set if the start fails
         self.connections: dict[int, _RelayedConnection] = {}
-        self.channel = Channel(RelayRecord, self._handle_record, 0.0)
+        self.channel = Channel(RelayRecord, self._handle_record, 0.0, 1)
         self._coordinator = coordinator
         self._check_worker = check_worker
         self._socket_sink: socket.socket | None = None
