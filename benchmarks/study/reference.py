@@ -5,6 +5,8 @@ from scipy import linalg, optimize, special
 
 from fewround.synthetic.pooled import fit_pooled, parse_columns
 
+CHUNK_ROW_COUNT = 20_000
+
 
 def compute_moments(specification, predictor):
     """Return the mean, its derivative and the variance function."""
@@ -34,15 +36,49 @@ def fit_reference(dataset, start, has_dispersion):
     return np.array(list(fit.estimates.values())), np.array(list(fit.standard_errors.values()))
 
 
-def has_finite_estimate(dataset):
-    """Search, with a linear program, for a direction in which the likelihood never falls."""
-    columns = parse_columns(dataset.table, dataset.design.parameter_names)
-    matrix = np.ones((len(columns), len(dataset.table)))
+def create_matrix(columns, row_count, rows):
+    """Return the transposed design matrix of the slice `rows`."""
+    matrix = np.ones((len(columns), len(range(row_count)[rows])))
     for column, multipliers in zip(matrix, columns, strict=True):
         for values, code in multipliers:
-            column *= values if code is None else values == code
+            column *= values[rows] if code is None else values[rows] == code
+    return matrix
+
+
+def step_to_reference(dataset, estimates):
+    """Return the coefficients after a dense Newton step from `estimates`, which must be close.
+
+    The Fisher scoring of `fit_reference` can diverge if a few rows have a high leverage.
+    """
+    table, specification = dataset.table, dataset.design.specification
+    columns = parse_columns(table, dataset.design.parameter_names)
+    responses = table["claim_count"].to_numpy()
+    exposures = table["exposure"].to_numpy() if specification.exposure else np.ones(len(table))
+    gradient, hessian = 0.0, 0.0
+    for start in range(0, len(table), CHUNK_ROW_COUNT):
+        rows = slice(start, start + CHUNK_ROW_COUNT)
+        matrix = create_matrix(columns, len(table), rows)
+        predictor = estimates @ matrix + np.log(exposures[rows], dtype=float)
+        below, scores, above = (
+            (responses[rows] - mean) * derivative / variance
+            for mean, derivative, variance in (
+                compute_moments(specification, predictor + shift) for shift in (-1e-4, 0, 1e-4)
+            )
+        )
+        gradient += matrix @ scores
+        hessian += (matrix * (below - above) / 2e-4) @ matrix.T
+    return estimates + np.linalg.solve(hessian, gradient)
+
+
+def has_finite_estimate(dataset):
+    """Search, with a linear program, for a direction in which the likelihood never falls."""
+    matrix = create_matrix(
+        parse_columns(dataset.table, dataset.design.parameter_names),
+        len(dataset.table),
+        slice(None),
+    )
     matrix = matrix.T / np.abs(matrix).max(axis=1)
-    if np.linalg.matrix_rank(matrix.T @ matrix) < len(columns):
+    if np.linalg.matrix_rank(matrix.T @ matrix) < matrix.shape[1]:
         return False
     is_claim = dataset.table["claim_count"].to_numpy() > 0
     if dataset.design.specification.family == "binomial":

@@ -16,7 +16,7 @@ from threadpoolctl import threadpool_limits
 from benchmarks.study.blocks import Cost
 from benchmarks.study.datasets import create_dataset
 from benchmarks.study.grid import CLAIM_RATES, VARIANTS, create_setting, list_heavy_tailed_settings
-from benchmarks.study.reference import fit_reference
+from benchmarks.study.reference import step_to_reference
 from benchmarks.study.tables import format_range, format_rate, format_rounds, format_table
 from fewround.programs.binding import BoundDesign
 from fewround.programs.fit import fit_design
@@ -36,7 +36,8 @@ def measure_fit(setting, replicate):
         result = dataset.driver.run_program(fit_design(bound, OPTIONS), cost)
         seconds = time.process_time() - start_time
         estimates = np.array([item.estimate for item in result.coefficients])
-        pooled, errors = fit_reference(dataset, estimates, result.dispersion != 1)
+        errors = np.array([item.standard_error for item in result.coefficients])
+        pooled = step_to_reference(dataset, estimates)
     counts, pilot = cost.exchange_counts, result.manifest.pilot
     return {
         "design": f"log-normal, deviation {setting.tail_deviation:g}"
