@@ -68,3 +68,18 @@ def test_updated_plan_gives_each_row_to_one_ready_holder(seed):
         check_plan(plan, snapshot, files_by_worker)
         subset = Snapshot("claims", f"subset-{step}", snapshot.blocks[::3])
         check_plan(plan.select_blocks(frozenset(subset.block_indices)), subset, files_by_worker)
+
+
+def test_prepared_plan_moves_no_block_of_an_absent_worker():
+    registry, locations = WorkerRegistry(), BlockLocations()
+    planner, snapshot = Planner(registry), Snapshot("claims", "first", tuple(BLOCKS))
+    inventory = Inventory(tuple(FileEntry(b.path, b.id, ROW_COUNT) for b in BLOCKS))
+    for worker in "vw":
+        registry.add_worker(worker)
+        locations.record_scan(worker, ScanReply(1, "claims", None, 0, "1", inventory))
+    planner.prepare_plan(snapshot, locations)
+    owners = dict(planner.owners)
+    assert set(owners.values()) == {"v", "w"}
+    registry.remove_worker("w")
+    planner.prepare_plan(snapshot, locations)
+    assert planner.owners == owners

@@ -84,6 +84,8 @@ def test_small_cluster_has_no_relay_and_relays_change_no_bit(deployment):
     assert [len(relay.net_connections("tcp")) for relay in relays] == [1, 1]
     restart_coordinator(deployment, None)
     assert run_checked_fit(deployment)["coefficients"] == relayed["coefficients"]
+    for _ in range(40):  # closed connections do not count as a large cluster
+        read_rejection(deployment, "wrong")
     assert not list_relays(deployment)
     wait_until(lambda: all(map(has_ended, relays)))  # their coordinator was killed
 
@@ -101,24 +103,24 @@ def test_failed_relays_cost_no_answer(deployment, signal_number):
     wait_until(lambda: all(map(has_ended, relays)))
 
 
+def read_rejection(deployment, token, protocol=PROTOCOL_VERSION, name="other"):
+    url = load_deployment(deployment.files).coordinator_urls[0] + CONNECT_PATH
+    request = urllib.request.Request(
+        f"{url}?protocol={protocol}&name={name}&instance=1",
+        headers={"Authorization": f"Bearer {token}"},
+    )
+    context = create_worker_context(deployment.files / "ca.pem")
+    with pytest.raises(urllib.error.HTTPError) as raised:
+        urllib.request.urlopen(request, context=context, timeout=60)
+    with raised.value as response:
+        return response.code, json.load(response)["error"]["code"]
+
+
 def test_relay_rejects_what_the_coordinator_rejects(deployment):
     record = load_deployment(deployment.files)
-
-    def read_rejection(token, protocol=PROTOCOL_VERSION, name="other"):
-        query = f"?protocol={protocol}&name={name}&instance=1"
-        request = urllib.request.Request(
-            record.coordinator_urls[0] + CONNECT_PATH + query,
-            headers={"Authorization": f"Bearer {token}"},
-        )
-        context = create_worker_context(deployment.files / "ca.pem")
-        with pytest.raises(urllib.error.HTTPError) as raised:
-            urllib.request.urlopen(request, context=context, timeout=60)
-        with raised.value as response:
-            return response.code, json.load(response)["error"]["code"]
-
     token = record.worker_tokens[0]
-    assert read_rejection("wrong") == (401, "unauthorized")
-    assert read_rejection(record.client_tokens[0]) == (401, "unauthorized")
-    assert read_rejection(token, protocol="0") == (426, "incompatible_protocol")
-    assert read_rejection(token, name="a:b") == (400, "invalid_request")
-    assert read_rejection(token, name=WORKERS[0]) == (409, "conflict")
+    assert read_rejection(deployment, "wrong") == (401, "unauthorized")
+    assert read_rejection(deployment, record.client_tokens[0]) == (401, "unauthorized")
+    assert read_rejection(deployment, token, protocol="0") == (426, "incompatible_protocol")
+    assert read_rejection(deployment, token, name="a:b") == (400, "invalid_request")
+    assert read_rejection(deployment, token, name=WORKERS[0]) == (409, "conflict")
