@@ -9,12 +9,17 @@ import numpy as np
 import pytest
 
 from fewround.passes.registry import decode_request
+from fewround.programs.fit import fit_model
 from fewround.protocol import messages
 from fewround.protocol.aggregate import Aggregate, DataError
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileEntry, Inventory
+from fewround.protocol.samples import HashSettings, RowSample
+from fewround.protocol.specification import FitOptions, ModelSpecification
+from tests.support.combinations import RICH_MODELS, create_rows
 from tests.support.fuzzing import scale_count
 from tests.support.portfolios import create_frame, fit_blocks
+from tests.support.rows import create_source, run_program
 
 TOKEN = messages.Token(1, "job", 2, "digest")
 
@@ -40,6 +45,14 @@ def samples():
     exchanges = []
     formula = "y ~ C(a, fallback=1) + cut(x, [-inf, 0, inf]) + poly(z, 2)"
     fit_blocks([create_frame("gamma")], formula, "gamma", where="w > 1", exchanges=exchanges)
+    requests = {}  # one of each kind
+    for formula, options in RICH_MODELS:
+        model = msgspec.convert({"formula": formula, **options}, ModelSpecification)
+        run_program(fit_model(model, FitOptions()), [create_source(create_rows(600))], exchanges)
+    for exchange in exchanges:
+        requests.setdefault(type(exchange.request), exchange.request)
+    sample = RowSample(9, bytes(8), b"\1", 1, 1, True, (1, 2), (2,), 3)
+    ranges = (("0" * 32, 0, 5),)
     aggregate = Aggregate(
         sums=np.ones(6),
         maxima=[1.0],
@@ -53,13 +66,18 @@ def samples():
             messages.Contribution(TOKEN, 0, 10, 0.1, aggregate),
             messages.ScanReply(1, "claims", None, 0.0, "version", inventory),
             messages.TaskFailure(TOKEN, 0, None, "cause"),
+            messages.Heartbeat((messages.TaskProgress("job", 1, 0, 0.5, 3),)),
+            messages.Release(TOKEN, 0, ranges),
+            messages.SampleReply(1, [sample, "cause"]),
         ],
         "coordinator": [
             messages.Scan(1, "claims", None, "job"),
             messages.Task(TOKEN, 0, (0, 1.0), "claims", (("0" * 32, 0, 5),), msgspec.Raw(b"\x80")),
             messages.Cancellation(TOKEN, 0),
+            messages.ReleaseRequest(TOKEN, 0, ranges),
+            messages.SampleRequest(1, "claims", HashSettings(1, ("a",)), 9, ranges, True, (2,)),
         ],
-        "request": [exchange.request for exchange in exchanges],
+        "request": list(requests.values()),
     }
 
 

@@ -9,9 +9,10 @@ from fewround.notebook.execution import run_on_frame
 from fewround.notebook.frame_rows import Frame
 from fewround.programs.recomputation import recompute_fit
 from fewround.programs.refit import refit_model
-from fewround.protocol.results import convert_to_document, encode_json
+from fewround.protocol.results import convert_to_document
 from fewround.protocol.saved_fits import extract_saved_fit
-from tests.support.fits import create_policies
+from tests.support.fits import complete_document, create_policies
+from tests.support.rows import run_program
 
 # Each has a formula and options. Together they give a result every optional field.
 RICH_MODELS = [
@@ -47,6 +48,7 @@ def verify_on_frame(fit, frame):
     return fit.verify(convert_to_document(run_on_frame(program, Frame(frame))))
 
 
-def refit_on_frame(fit, frame):
+def refit_on_sources(fit, sources):
+    """A source keeps its stored sums for the next refit."""
     program = refit_model(extract_saved_fit(fit.result), None)
-    return Fit(encode_json(run_on_frame(program, Frame(frame))))
+    return Fit(complete_document(run_program(program, sources)))

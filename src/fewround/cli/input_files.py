@@ -15,7 +15,7 @@ if TYPE_CHECKING:  # `fit --model` imports msgspec only after its submission
 
 MAXIMUM_FILE_LENGTH = 2**25
 _CSV_PUNCTUATION = ' \t,;"'  # around the fields of a list that a spreadsheet saved
-_SEPARATOR = r'"?\s*[\s,;]\s*"?'
+_SEPARATOR = r'(?<!\s)"?(?:\s*+[,;]|\s)\s*+"?'  # never backtracks over a run of spaces
 _HASH = r"(?P<hash>[0-9a-fA-F]{32,})"
 # tomllib needs memory in the square of the number of parts of a dotted key.
 _DEEP_KEY = r"""(?m)^[ \t[]*+(?:(?:[\w-]++|"(?:\\.|[^"\n])*+"|'[^'\n]*+')[ \t]*\.[ \t]*){32}"""

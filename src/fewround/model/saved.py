@@ -16,6 +16,8 @@ from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FitResult
 from fewround.protocol.saved_fits import SavedCoefficient, SavedFit
 
+_MAXIMUM_EXPONENT = 100  # far above that of any formula
+
 
 class _Model(msgspec.Struct):
     design: Design
@@ -85,7 +87,7 @@ def _has_valid_expressions(design: Design) -> bool:
         and all(item.operator == "spline" for spline in splines for item in spline.columns)
         and all(map(is_well_formed, expressions))
         and all(variable.scale for variable in design.variables)
-        and all(power.exponent > 0 for power in powers)
+        and all(0 < power.exponent <= _MAXIMUM_EXPONENT for power in powers)
         and all(map(_is_polynomial_basis, design.polynomials.values()))
     )
 

@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 from msgspec import structs
 
+from fewround.model.design import Design
 from fewround.model.families import get_family
 from fewround.model.saved import load_model
 from fewround.passes.sampling import Sampling
@@ -66,10 +67,19 @@ def fit_model(
     specification = resolve_covariance(structs.replace(specification, link=link))
     if start is not None:
         check_start(link, start)
-    frozen = None if design_from is None else load_model(design_from)[0]
+    frozen = None if design_from is None else _load_frozen_design(design_from, specification)
     start_design = None if start is None else load_model(start)[0]
     bound = yield from bind_design(specification, frozen, start=start_design)
     return (yield from fit_design(bound, options, start, settings))
+
+
+def _load_frozen_design(fit: SavedFit, specification: ModelSpecification) -> Design:
+    """Factors are matched by name, so one whose name has another definition now must lose it."""
+    design = load_model(fit)[0]
+    earlier, current = (model.terms or {} for model in (design.specification, specification))
+    names = {name for name in earlier | current if earlier.get(name) != current.get(name)}
+    factors = (structs.replace(x, name="") if x.name in names else x for x in design.factors)
+    return structs.replace(design, factors=tuple(factors))
 
 
 def fit_design(

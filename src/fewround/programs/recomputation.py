@@ -30,6 +30,7 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
     """Return the pooled estimate, standard errors and deviance, and the drift of `fit`."""
     design, reported = load_model(fit)
     check_family_is_supported(design.specification)
+    reported_estimate = convert_to_working(design, reported)  # refuses a singular transform
     transform = get_coefficient_transform(design)
     estimate, penalty = reported, load_penalty(fit, design, transform)
     for _ in range(MAXIMUM_PASS_COUNT):
@@ -45,7 +46,7 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
             working_step, variances, parameter_count = recompute_penalized_step(
                 penalty,
                 transform,
-                convert_to_working(design, reported),
+                reported_estimate,
                 request.estimate,
                 sums.score,
                 sums.observed,

@@ -11,6 +11,7 @@ from msgspec import Meta, Struct, field
 
 from fewround.errors import Reason
 from fewround.protocol.specification import ModelSpecification
+from fewround.protocol.spline_notes import describe_splines
 
 FORMAT_VERSION = 1
 
@@ -292,10 +293,13 @@ class FitResult(Result, kw_only=True, tag="fit"):
     def __post_init__(self) -> None:
         names = [entry.name for entry in self.coefficients]
         sizes = {len(entry.estimate) for entry in self.manifest.rounds}
+        if self.cross_validation:
+            sizes |= {len(point.coefficients) for point in self.cross_validation.path}
         if self.covariance is not None:
             sizes |= {len(self.covariance), *map(len, self.covariance)}
         if self.design.get("parameter_names") not in (names, tuple(names)) or sizes - {len(names)}:
             raise ValueError("the coefficients, covariance and rounds do not all match the design")
+        describe_splines(self.design)  # a summary reads them without `load_model`
         fields = (x for c in self.coefficients for x in (c.standard_error, c.lower, c.upper))
         if {value is None for value in fields} != {self.covariance is None} or (
             self.covariance is None and self.penalty is None
@@ -303,6 +307,14 @@ class FitResult(Result, kw_only=True, tag="fit"):
             raise ValueError("a standard error, an interval or the covariance is missing")
         if self.model.link is None:
             raise ValueError("the model has no link")
+        if (
+            self.model.has_path
+            or self.model.shape == "auto"
+            or (self.shape_estimate and not self.model.shape)
+        ):
+            raise ValueError("the model lacks its chosen alpha or its estimated shape")
+        if not self.row_count or (self.holdout and not self.holdout.row_count):
+            raise ValueError("the fit or its holdout has no rows")
 
 
 class Group(Record, kw_only=True):

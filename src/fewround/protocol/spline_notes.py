@@ -1,23 +1,52 @@
 """What a summary or a report says about the splines of a saved design."""
 
 from collections.abc import Mapping
-from typing import Any
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct, convert
 
 _EXTRAPOLATIONS = {"clip": "constant", "extend": "extrapolated"}
 
 
-def describe_splines(design: Mapping[str, Any]) -> list[str]:
-    """Return each spline's knots, and the range of the fitted rows if it exceeds them."""
-    notes = []
-    for name, spline in design.get("splines", {}).items():
-        knots = spline["knots"]
+class _Options(Struct):
+    extrapolation: Literal["clip", "extend"]
+
+
+class _Spline(Struct):
+    argument: Any
+    knots: Annotated[list[float], Meta(min_length=1)]
+    options: _Options
+
+
+class _Variable(Struct):
+    expression: Any
+    minimum: float
+    maximum: float
+
+
+class _Design(Struct):
+    """The fields that this module reads. `model.design` would import NumPy into every command."""
+
+    variables: list[_Variable]
+    splines: dict[str, _Spline] = {}
+
+
+def describe_splines(document: Mapping[str, Any]) -> list[str]:
+    """Return each spline's knots, and the range of the fitted rows if it exceeds them.
+
+    A damaged `document` raises `ValueError`.
+    """
+    design, notes = convert(document, _Design), []
+    for name, spline in design.splines.items():
+        knots = spline.knots
         note = f"{name} has the knots {', '.join(f'{knot:.6g}' for knot in knots)}."
-        argument = next(x for x in design["variables"] if x["expression"] == spline["argument"])
-        if argument["minimum"] < knots[0] or argument["maximum"] > knots[-1]:
-            behaviour = _EXTRAPOLATIONS[spline["options"]["extrapolation"]]
+        argument = next((x for x in design.variables if x.expression == spline.argument), None)
+        if argument is None:
+            raise ValueError(f"the argument of the spline {name} is not a variable of the design")
+        if argument.minimum < knots[0] or argument.maximum > knots[-1]:
             note += (
-                f" The rows range from {argument['minimum']:.6g} to {argument['maximum']:.6g};"
-                f" beyond the knots the curve is {behaviour}."
+                f" The rows range from {argument.minimum:.6g} to {argument.maximum:.6g};"
+                f" beyond the knots the curve is {_EXTRAPOLATIONS[spline.options.extrapolation]}."
             )
         notes.append(note)
     return notes

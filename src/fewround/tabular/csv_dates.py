@@ -1,5 +1,6 @@
 """Dates and times in CSV cells, as ISO 8601 and the US, UK, France and Germany write them."""
 
+import re
 from collections.abc import Sequence
 from datetime import datetime
 from typing import Any
@@ -114,6 +115,8 @@ def parse_formatted_times(values: pa.Array, date_format: str) -> Times | None:
             datetime.strptime(value.as_py(), date_format) if value.is_valid else None
             for value in values
         ]
+    except re.error:
+        raise ValueError(f"--date-format {date_format!r} has a field twice.") from None
     except ValueError:
         return None
     return np.array([time and time.replace(tzinfo=None) for time in times], "M8[us]")

@@ -1,0 +1,73 @@
+"""A damaged request gets a client error, or starts a job that ends without an internal error."""
+
+import json
+import random
+
+import msgspec
+import pyarrow as pa
+import pytest
+
+from fewround.protocol.saved_fits import extract_saved_fit
+from tests.coordinator.processes import send_request
+from tests.end_to_end.portfolio import write_blocks
+from tests.support.cluster import run_cluster
+from tests.support.combinations import RICH_MODELS, create_rows
+from tests.support.fuzzing import damage_document, draw_edits
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    root = tmp_path_factory.mktemp("bodies")
+    write_blocks(pa.Table.from_pandas(create_rows(1000)), root / "data")
+    with run_cluster(root / "data", root / "state") as running:
+        yield running
+        assert {worker["state"] for worker in running.client.get_status()["workers"]} == {"ready"}
+
+
+def list_job_failures(cluster, body, count):
+    failures = []
+    for path, value in draw_edits(body, count, random.Random(0)):
+        damaged = damage_document(body, path, value) | {"delay_timeout": 0}
+        status_code, content = send_request(cluster, "/v1/jobs", damaged)
+        document = json.loads(content)
+        if status_code < 300:
+            document = json.loads(cluster.client.wait(document["job_id"]))
+        if status_code >= 500 or document.get("status") == "failed":
+            failures.append((body["kind"], path, value, document["error"]))
+    return failures
+
+
+@pytest.mark.parametrize(("formula", "options"), RICH_MODELS)
+def test_damaged_submission_never_fails(cluster, formula, options):
+    fit = cluster.client.fit("claims", formula, **options)
+    saved = json.loads(msgspec.json.encode(extract_saved_fit(fit.result)))
+    bodies = [
+        {"kind": "fit", "model": {"formula": formula, **options}},
+        {"kind": "refit", "fit": saved, "max_rate_change": 0.1},
+        {"kind": "evaluate", "fit": saved, "holdout": "age > 50", "by": ["area"]},
+        {"kind": "terms", "fit": saved, "add": ["C(area)"]},
+        {"kind": "recompute", "fit": saved | {"penalty": fit.document.get("penalty")}},
+        {"kind": "describe", "by": ["area:age"], "response": "claims", "weights": "weight"},
+    ]
+    assert not [
+        failure
+        for body in bodies
+        for failure in list_job_failures(cluster, body | {"dataset": "claims"}, 15)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("route", "body"),
+    [
+        ("/v1/datasets", {"name": "other", "worker_count": 1, "key_columns": ["policy"]}),
+        (
+            "/v1/datasets/claims/commits",
+            {"dry_run": True, "files": {"a": "0" * 32}, "allow_repeats": ["["], "parent": "none"}
+            | {"idempotency_key": "night", "expect_rows": 0, "remove": ["a"]},
+        ),
+    ],
+)
+def test_damaged_dataset_request_is_no_server_error(cluster, route, body):
+    for path, value in draw_edits(body, 100, random.Random(0)):
+        status_code, content = send_request(cluster, route, damage_document(body, path, value))
+        assert status_code < 500, (path, value, content)
