@@ -101,7 +101,9 @@ class EnginePool:
         """`settings` are those of each child."""
         self._scanner = scanner
         self._settings = settings
-        self._children = [_Child(*process, scanner) for process in processes]
+        cores = sorted(os.sched_getaffinity(0))
+        self._cores = cores if len(cores) == len(processes) else None  # None if cores are to spare
+        self._children = [self._adopt_child(*item) for item in enumerate(processes)]
         self._assignments: dict[str, RowAssignment] = {}  # by dataset
         self._generation = scanner.generation
 
@@ -181,6 +183,13 @@ class EnginePool:
         await asyncio.gather(*map(sample_groups, range(len(self._children))))
         return problems[0] if problems else list(map(_merge_results, results))
 
+    def _adopt_child(self, index: int, process: ChildProcess) -> _Child:
+        """Pin it, or the scheduler often wakes two children on one core."""
+        if self._cores:
+            with suppress(OSError):  # the process has ended, or the core has been withdrawn
+                os.sched_setaffinity(process[0], [self._cores[index]])
+        return _Child(*process, self._scanner)
+
     async def _run_part(self, index: int, task: Task) -> Contribution | TaskFailure:
         try:
             reply: Contribution | TaskFailure = await self._call_child(
@@ -197,7 +206,7 @@ class EnginePool:
         for _ in range(_ATTEMPT_COUNT):
             with suppress(ChannelClosedError, OSError):
                 if self._children[index].channel.service.done():
-                    self._children[index] = _Child(*spawn_child(self._settings), self._scanner)
+                    self._children[index] = self._adopt_child(index, spawn_child(self._settings))
                 child = self._children[index]
                 child.send_files((dataset, block_id) for block_id, _, _ in ranges)
                 return await child.channel.call_method(name, *arguments)
