@@ -31,7 +31,7 @@ def find_coordinator(cluster):
 
 def run_night(cluster, paths, result_path):
     for path in paths:
-        path.with_name(f".{path.name}").rename(path)
+        result_path.with_name(path.name).rename(path)
     coordinator, times = find_coordinator(cluster), []
     previous_path = result_path.rename(result_path.with_name("previous.json"))
     refit_words = "refit", previous_path, "--output", result_path
@@ -80,7 +80,7 @@ def main():
         paths = sorted(data_root.rglob("*.parquet"))
         nights = [paths[night::NIGHT_INTERVAL] for night in range(arguments.repeats + 1)]
         for path in (path for night in nights for path in night):
-            path.rename(path.with_name(f".{path.name}"))
+            path.rename(directory / path.name)  # the names are distinct
         result_path = directory / "latest.json"
         with start_cluster(data_root) as cluster:
             cluster.fit(truth["formula"], exposure="exposure", output=result_path)

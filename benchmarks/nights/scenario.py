@@ -88,6 +88,7 @@ class Scenario:
         self._shares[:64] = 0.001 / 32
         self._shares[64:128] = 30 / (32 * row_count * CLAIM_RATE)
         self.columns["vehicle_brand"][128:136] = "B11"
+        self._labels = {x.name: self.columns[x.name].astype(str) for x in FACTORS}
 
     def _add_file(self, name, day, day_count):
         row_count, shares = self._day_row_count * day_count, self._shares.copy()
@@ -145,8 +146,9 @@ class Scenario:
             elif match[1] == "year":
                 matrix[:, index] = year_indices == years.index(int(match[2]))
             else:
-                matrix[:, index] = (self.columns[match[1]].astype(str) == match[2])[patterns]
-        if len(names) != 60 + len(years) - 1:
+                matrix[:, index] = (self._labels[match[1]] == match[2])[patterns]
+        # A fit gives the new brand a coefficient, whereas a refit merges it.
+        if sum("B11" not in name for name in names) != 60 + len(years) - 1:
             raise AssertionError(f"{len(names)} coefficients for the years {years}")
         return matrix, *totals[:, year_indices, patterns]
 
