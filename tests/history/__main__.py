@@ -25,7 +25,9 @@ def parse_arguments():
     check = commands.add_parser("check", help="check a recorded history again")
     run.add_argument("--coordinators", type=int, choices=(1, 3), default=3)
     run.add_argument("--identity", choices=data.IDENTITIES, default="none", help="of the rows")
-    run.add_argument("--job-clients", type=int, help="clients that submit jobs (default: 9)")
+    run.add_argument("--blocks", type=int, help="initial files (default: 3 for each worker)")
+    run.add_argument("--small-limits", action="store_true", help="use relays and divided tasks")
+    run.add_argument("--upgrade-from", metavar="PYTHON", help="interpreter of an earlier release")
     run.add_argument("--pause-factor", type=float, default=1, help="scales pauses of the producer")
     generate.add_argument("data_root", type=Path, help="receives worker-INDEX/history/")
     generate.add_argument("--worker-index", type=int, help="write only this share (from 0)")
@@ -36,6 +38,7 @@ def parse_arguments():
         command.add_argument("--block-rows", type=int, default=400_000, help="mean rows per file")
     for command in (run, observe):
         command.add_argument("--seconds", type=float, default=60)
+        command.add_argument("--job-clients", type=int, help="that submit jobs (default: 9)")
         command.add_argument("--seed", type=int, default=0)
         command.add_argument("--output", type=Path, required=True, help="a new directory")
     return parser.parse_args()
@@ -70,12 +73,15 @@ def main():
         os.sync()
         return 0
     schedule = {"seed": arguments.seed, "seconds": arguments.seconds}
+    schedule["job_client_count"] = arguments.job_clients
     if arguments.command == "run":
         events = runs.run_local(
             arguments.output,
             coordinator_count=arguments.coordinators,
             identity=arguments.identity,
-            job_client_count=arguments.job_clients,
+            block_count=arguments.blocks,
+            has_small_limits=arguments.small_limits,
+            previous_interpreter=arguments.upgrade_from,
             pause_factor=arguments.pause_factor,
             **schedule,
             **size,

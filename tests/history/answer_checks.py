@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+from fewround import ClientError, Fit
 from tests.history.history import covers_rows, create_blocks
 from tests.history.oracle import MODELS_BY_FORMULA, compute_null_deviance, fit_pooled
 
@@ -152,10 +153,21 @@ def check_holders(history):
                     yield f"Job {job.id}: {worker} did not hold {block['path']}[{start}:{stop}]"
 
 
+def check_verification(history):
+    """Every complete result of any release opens, and `verify` finds no problem in it."""
+    for job, _ in history.list_fits():
+        try:
+            problems = Fit(job.result).verify()
+        except ClientError as error:
+            problems = [str(error)]
+        yield from (f"Job {job.id}: {problem}" for problem in problems)
+
+
 CHECKS = [
     check_pooled_fit,
     check_manifest,
     check_exactly_once,
     check_current_contributions,
     check_holders,
+    check_verification,
 ]

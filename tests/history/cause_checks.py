@@ -9,7 +9,11 @@ from tests.history.workload import TRANSIENT_ERRORS
 RECONNECTION_SECONDS = 1.0
 BLOCK_CODES = ("unreachable_blocks", "unreadable_block")
 # A restarted coordinator has no connection to any worker at first.
-DISCONNECTING_ACTIONS = ("kill_leader", "kill_coordinators", "replace_store")
+DISCONNECTING_ACTIONS = (
+    *("kill_leader", "kill_coordinators", "replace_store", "upgrade"),
+    *("kill_relays", "pause_relays"),  # their workers have no other connection to the leader
+)
+WRITE_FAILURE_ACTIONS = ("fill_disk", "fail_writes")
 
 
 def list_reachable_workers(history, job):
@@ -152,14 +156,23 @@ def check_required_refusals(history):
 
 
 def check_errors(history):
-    """Calls fail only with transient errors, or for a missing job or an old store."""
+    """Calls fail only with transient errors, or for a missing job or an old or full store."""
     for call in history.events["call"]:
-        is_job_missing = call["error"] == "not_found" and "job_id" in call["request"]
+        source_id = call["request"].get("submission", {}).get("fit")
+        is_job_missing = call["error"] == "not_found" and (
+            "job_id" in call["request"]
+            or history.delete_times.get(source_id, float("inf")) < call["end"]
+        )
+        is_store_full = call["error"] == "store_full" and any(
+            fault["action"] in WRITE_FAILURE_ACTIONS
+            for fault in history.list_faults(call["start"], call["end"])
+        )
         is_store_old = call["error"] == "store_behind" and any(
             period["start"] < call["end"] and call["start"] < period["end"]
             for period in history.events["old_store"]
         )
-        if call["error"] not in (None, *TRANSIENT_ERRORS) and not (is_job_missing or is_store_old):
+        has_cause = is_job_missing or is_store_old or is_store_full
+        if call["error"] not in (None, *TRANSIENT_ERRORS) and not has_cause:
             yield f"{call['operation']} at {call['end']:.3f}: {call['error']}: {call['message']}"
 
 

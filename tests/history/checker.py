@@ -2,10 +2,10 @@
 
 from collections import Counter
 
-from tests.history import answer_checks, cause_checks, commit_checks, consistency_checks
+from tests.history import answer_checks, cause_checks, commit_checks, consistency_checks, refit_checks
 
 CHECKS = (
-    answer_checks.CHECKS + consistency_checks.CHECKS + commit_checks.CHECKS + cause_checks.CHECKS
+    answer_checks.CHECKS + refit_checks.CHECKS + consistency_checks.CHECKS + commit_checks.CHECKS + cause_checks.CHECKS
 )
 
 
@@ -48,6 +48,8 @@ def summarize_history(history):
             {status["epoch"] for _, status in history.list_responses("get_status")}
         ),
         "checked_fits": len(pairs),
+        "fits_by_release": Counter(manifest["version"] for manifest in manifests),
+        "refits_by_rows_read": Counter(refit_checks.classify_reads(x) for x in fits if x.is_refit),
         "fits_with_silent_workers": sum(bool(manifest["silent_workers"]) for manifest in manifests),
         "fits_across_leaders": sum(has_changed_leader(history, job) for job in fits),
         "discarded_contributions": discarded,
@@ -59,6 +61,7 @@ def summarize_history(history):
     if faults := history.events["fault"]:
         summary |= {
             "faults": Counter(fault["action"] for fault in faults),
+            "log_events": sum((Counter(e["counts"]) for e in history.events["log"]), Counter()),
             "old_stores": len(history.events["old_store"]),
             "fits_during_a_fault": sum(
                 bool(history.list_faults(job.acknowledged_at, job.finished_at)) for job in fits

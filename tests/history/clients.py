@@ -17,11 +17,29 @@ from tests.history.data import DATASET
 from tests.history.recorder import CallError
 
 EXIT_CODES = {"complete": 0, "refused": 3, "cancelled": 1, "failed": 1}
+JOB_SETTINGS = ("snapshot", "priority", "idempotency_key", "delay_timeout")
 
 
-def run_command(*arguments):
-    command = [sys.executable, "-m", "fewround", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, timeout=600, check=False)
+def run_command(*arguments, interpreter=sys.executable, environment=None):
+    command = [interpreter, "-m", "fewround", *map(str, arguments)]
+    options = {"capture_output": True, "text": True, "timeout": 600, "env": environment}
+    return subprocess.run(command, check=False, **options)
+
+
+def get_job_settings(submission):
+    return {name: submission[name] for name in JOB_SETTINGS if name in submission}
+
+
+def read_saved_fit(path):
+    """Return the part of a result file that docs/http-api.md calls a saved fit."""
+    result = json.loads(Path(path).read_text())
+    manifest, refit = result["manifest"], result["manifest"].get("refit", {})
+    return {
+        **{key: result[key] for key in ("job_id", "model", "design", "coefficients")},
+        **{key: manifest[key] for key in ("dataset", "snapshot")},
+        **{key: refit[key] for key in ("approved_levels", "basis") if key in refit},
+        "options": {"tolerance": manifest["diagnostics"]["tolerance"]},
+    }
 
 
 class HttpClient:
@@ -68,6 +86,10 @@ class HttpClient:
         return text
 
     def submit_job(self, submission):
+        if fit := submission.get("fit"):
+            fit = read_saved_fit(fit) if fit.endswith(".json") else fit
+            body = {"kind": "refit", "dataset": DATASET, "fit": fit}
+            submission = body | get_job_settings(submission)
         return json.loads(self.send_request("POST", "jobs", submission))
 
     def get_job(self, job_id):
@@ -104,13 +126,15 @@ class PythonClient:
         self.name = name
         self.client = Client(configuration_path, on_notice=lambda notice: None)
 
-    def call_method(self, method_name, argument):
+    def call_method(self, method_name, argument, **keywords):
         try:
-            return getattr(self.client, method_name)(argument)
+            return getattr(self.client, method_name)(argument, **keywords)
         except ClientError as error:
             raise CallError(error.code, str(error)) from error
 
     def submit_job(self, submission):
+        if fit := submission.get("fit"):
+            return self.call_method("submit_refit", fit, **get_job_settings(submission))
         return self.call_method("submit", submission)
 
     def get_result(self, job_id):
@@ -146,6 +170,9 @@ class CommandClient:
         return process.returncode, output
 
     def submit_job(self, submission):
+        """`refit` has no --no-wait, so the Python client submits refits."""
+        if "fit" in submission:
+            return PythonClient(self.name, self.configuration_path).submit_job(submission)
         options = submission | submission["model"] | submission["options"]
         arguments = [
             f"--{name.replace('_', '-')}={value}"

@@ -2,8 +2,8 @@ from types import SimpleNamespace
 
 import pytest
 
+from tests.history.cluster import LocalCluster
 from tests.history.disks import Disks
-from tests.history.faults import LocalCluster
 from tests.history.recorder import Recorder
 from tests.history.runs import HISTORY_NAME, commit_initial_blocks
 from tests.history.workload import Workload

@@ -28,7 +28,7 @@ GRID_SHAPE = tuple(len(values) for values in GRID.values())
 class RowRange:
     """Rows `start` to `stop` of the `row_count` that `index` and `version` generate.
 
-    Each round of late claims changes one row in twenty.
+    Each round of late claims changes one row in twenty, and each correction adds one claim.
     """
 
     index: int
@@ -37,6 +37,7 @@ class RowRange:
     stop: int
     version: int = 0
     late_claim_rounds: int = 0
+    corrected_rows: tuple = ()
 
 
 @dataclass(frozen=True)
@@ -65,6 +66,9 @@ class Block:
         fields = {name: getattr(self, name) for name in ("index", "path", "row_count", "id")}
         return fields | {"ranges": list(map(astuple, self.ranges))}
 
+    def list_identifiers(self):
+        return [(rows.index, rows.start, rows.stop) for rows in self.ranges]
+
     def restate_rows(self):
         """Change all values but the identifiers."""
         ranges = (replace(rows, version=rows.version + 1) for rows in self.ranges)
@@ -73,6 +77,13 @@ class Block:
     def add_late_claims(self):
         ranges = (replace(x, late_claim_rounds=x.late_claim_rounds + 1) for x in self.ranges)
         return replace(self, ranges=tuple(ranges))
+
+    def correct_row(self):
+        """Change so little that a refit needs no sums but those of this block."""
+        first, *others = self.ranges
+        index = first.start + len(first.corrected_rows) % (first.stop - first.start)
+        first = replace(first, corrected_rows=(*first.corrected_rows, index))
+        return replace(self, ranges=(first, *others))
 
     def rename_file(self):
         return replace(self, name_version=self.name_version + 1)
@@ -117,6 +128,8 @@ def generate_range_codes(rows):
     claims = generator.poisson(rate * GRID["exposure"][exposure])
     for offset in range(rows.late_claim_rounds):
         claims[offset % 20 :: 20] += 1
+    for index in rows.corrected_rows:
+        claims[index] += 1
     codes = np.array([region, power, age, exposure, np.minimum(claims, GRID_SHAPE[-1] - 1)])
     return codes[:, rows.start : rows.stop]
 
@@ -151,8 +164,8 @@ def encode_block(block):
     return output.getvalue().to_pybytes()
 
 
-def list_initial_blocks(worker_count, base_row_count, identity="none"):
-    block_count = BLOCKS_PER_WORKER * worker_count
+def list_initial_blocks(worker_count, base_row_count, identity="none", block_count=None):
+    block_count = block_count or BLOCKS_PER_WORKER * worker_count
     return [create_block(index, base_row_count, identity) for index in range(block_count)]
 
 

@@ -53,6 +53,7 @@ class Producer:
                 *[self.deliver_restatement] * 3,
                 *[self.deliver_resize, self.deliver_rewrite] * 2,
                 *[self.deliver_compaction, self.deliver_reencoding, self.deliver_batch],
+                *[self.deliver_correction, self.deliver_correction, self.deliver_rollback],
             ]
             if self.identity != "none":
                 self.pending_deliveries += [self.deliver_reshuffle, self.deliver_undeleted_rewrite]
@@ -79,6 +80,8 @@ class Producer:
     def start_delivery(self, blocks):
         """Publish the commits of this delivery, which other clients send too early and too late."""
         self.statements = list_statements(self.disks.versions[-1], blocks)
+        if any(map(self.was_delivered, set(blocks) - set(self.disks.versions[-1]))):
+            self.statements = [{"files": {block.path: block.id for block in blocks}}]
         self.disks.versions.append(blocks)
         self.workload.commit_requests.append(
             [
@@ -114,12 +117,46 @@ class Producer:
             self.disks.update_files(worker, {block.path: file}, in_place)
             time.sleep(self.generator.uniform(0, 0.4))
 
-    def deliver_restatement(self, blocks):
-        index = self.draw_index(blocks)
-        block = blocks[index] = blocks[index].restate_rows()
+    def was_delivered(self, block):
+        return any(block in version for version in self.disks.versions)
+
+    def change_block(self, block, change):
+        """Return `change(block)`, repeated past the versions that a rollback has undone."""
+        known = {(x.ranges, x.encoding) for version in self.disks.versions for x in version}
+        while (block.ranges, block.encoding) in known:
+            block = change(block)
+        return block
+
+    def overwrite_file(self, blocks, index, block):
+        blocks[index] = block
         self.start_delivery(blocks)
         self.write_replicas(block, create_file(block))
         return []
+
+    def deliver_restatement(self, blocks, change=data.Block.restate_rows):
+        index = self.draw_index(blocks)
+        return self.overwrite_file(blocks, index, self.change_block(blocks[index], change))
+
+    def deliver_correction(self, blocks):
+        return self.deliver_restatement(blocks, data.Block.correct_row)
+
+    def deliver_rollback(self, blocks):
+        """Put back an earlier version of one file, whose sums the workers may still have.
+
+        The snapshot differs from all earlier ones, so that its id identifies its delivery.
+        """
+        versions = list(map(set, self.disks.versions))
+        candidates = [
+            (index, old)
+            for version in self.disks.versions[-12:]
+            for old in version
+            for index, block in enumerate(blocks)
+            if (old.path, old.list_identifiers()) == (block.path, block.list_identifiers())
+            and set(blocks) - {block} | {old} not in versions
+        ]
+        if not candidates:
+            return self.deliver_restatement(blocks)
+        return self.overwrite_file(blocks, *self.generator.choice(candidates))
 
     def deliver_resize(self, blocks):
         """Append a file, or remove the oldest one."""
@@ -166,7 +203,8 @@ class Producer:
             self.workload.retry_call(
                 self.clients[0], "commit_dataset", expect_rows=count_rows(blocks)
             )
-        new = self.generator.choice([old.restate_rows, old.add_late_claims])().rename_file()
+        change = self.generator.choice([data.Block.restate_rows, data.Block.add_late_claims])
+        new = self.change_block(old, change).rename_file()
         blocks[index], file = new, create_file(new)
         with disks.lock:
             others = [worker for worker in disks.workers if worker not in (stale_holder, holder)]
@@ -183,8 +221,8 @@ class Producer:
         """Restate a file under a new name, and miss all of its holders."""
         index = self.draw_index(blocks)
         old = blocks[index]
-        new = old.restate_rows() if self.identity == "key" else old.add_late_claims()
-        blocks[index] = new.rename_file()
+        change = data.Block.restate_rows if self.identity == "key" else data.Block.add_late_claims
+        blocks[index] = self.change_block(old, change).rename_file()
         self.write_before_deletion(blocks, blocks[index])
         return [old]
 

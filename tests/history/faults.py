@@ -1,58 +1,29 @@
 """Seeded episodes of overlapping faults on a cluster that `fewround cluster up` started."""
 
 import contextlib
-import json
+import errno
+import os
 import random
 import shutil
 import time
 
 import psutil
 
-from tests.history.clients import HttpClient, run_command
+from tests.history import worker_state
+from tests.history.clients import HttpClient
 from tests.history.data import REPLICA_COUNT
 from tests.history.disks import File, split_block
 
 
-class LocalCluster:
-    def __init__(self, data_root, state_directory, coordinator_count):
-        self.data_root, self.state_directory = data_root, state_directory
-        self.coordinator_count = coordinator_count
-        self.configuration_path = state_directory / "cluster.json"
-        self.store_directory = state_directory / (
-            "etcd" if coordinator_count > 1 else "coordinator"
-        )
-        self.processes = {}
-        self.roles = {}
+def send_to_processes(processes, method, *arguments):
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            method(process, *arguments)
 
-    def start_nodes(self, is_store_old=False):
-        """Start every node that is not running."""
-        options = ["--replicas", REPLICA_COUNT, "--coordinators", self.coordinator_count]
-        process = run_command(
-            "cluster", "up", self.data_root, "--state-dir", self.state_directory, *options
-        )
-        if process.returncode and not (is_store_old and "restore" in process.stderr):
-            raise TimeoutError(f"cluster up exited with {process.returncode}: {process.stderr}")
-        nodes = json.loads(self.configuration_path.read_text())["nodes"]
-        self.processes = {node["name"]: psutil.Process(node["pid"]) for node in nodes}
-        self.roles = {node["name"]: node["role"] for node in nodes}
 
-    def stop_nodes(self):
-        run_command("cluster", "down", "--state-dir", self.state_directory)
-
-    def list_nodes(self, role):
-        return [name for name in self.roles if self.roles[name] == role]
-
-    def list_store_nodes(self):
-        return self.list_nodes("coordinator") + self.list_nodes("etcd")
-
-    def kill_nodes(self, names):
-        for name in names:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                self.processes[name].kill()
-        for name in names:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                while self.processes[name].status() != psutil.STATUS_ZOMBIE:
-                    time.sleep(0.01)
+def limit_file_size(processes, byte_count):
+    limits = (byte_count, psutil.RLIM_INFINITY)
+    send_to_processes(processes, psutil.Process.rlimit, psutil.RLIMIT_FSIZE, limits)
 
 
 class FaultInjector:
@@ -65,6 +36,7 @@ class FaultInjector:
         self.open_faults = contextlib.ExitStack()
         self.paused_nodes = set()
         self.killed_nodes = set()
+        self.paused_children = []
         self.pending_faults = []
 
     def record_fault(self, action, nodes=()):
@@ -86,6 +58,8 @@ class FaultInjector:
         for name in self.paused_nodes - self.killed_nodes:
             self.cluster.processes[name].resume()
         self.paused_nodes.clear()
+        send_to_processes(self.paused_children, psutil.Process.resume)
+        self.paused_children.clear()
 
     def draw_nodes(self, role):
         return self.generator.sample(
@@ -171,10 +145,114 @@ class FaultInjector:
 
     def inject_machine_loss(self):
         for worker in self.draw_nodes("worker"):
-            self.kill_nodes("replace_machine", [worker])
+            self.empty_worker_state("replace_machine", worker)
             self.disks.replace_disk(worker, [])
-            shutil.rmtree(self.cluster.state_directory / "worker" / worker, ignore_errors=True)
         self.restart_nodes()
+
+    def empty_worker_state(self, action, worker):
+        self.kill_nodes(action, [worker])
+        with self.recorder.record_event("empty_state", worker=worker):
+            shutil.rmtree(self.cluster.get_worker_state(worker), ignore_errors=True)
+
+    def inject_total_state_loss(self):
+        for worker in self.disks.workers:
+            self.empty_worker_state("empty_worker_state", worker)
+
+    def inject_state_damage(self):
+        """Damage the state of running workers, some of which then restart with it."""
+        self.record_fault("damage_worker_state")
+        for worker in self.draw_nodes("worker"):
+            worker_state.damage_files(self.cluster.get_worker_state(worker), self.generator)
+            if self.generator.random() < 0.5:
+                self.kill_nodes("kill_workers", [worker])
+
+    def inject_old_state(self):
+        """Restart a worker with the state that any worker had at the last such fault."""
+        worker = self.generator.choice(self.disks.workers)
+        self.kill_nodes("restore_old_worker_state", [worker])
+        current, old = self.cluster.get_worker_state(worker), self.cluster.get_worker_state(".old")
+        current.mkdir(exist_ok=True)
+        old.mkdir(exist_ok=True)
+        with self.recorder.record_event("old_state", worker=worker):
+            swapped = current.rename(current.with_name(".swapped"))
+            old.rename(current)
+            swapped.rename(old)
+
+    def inject_power_loss(self):
+        """Wait until a worker stores sums, kill it at once, and drop its unsynced writes."""
+        workers, start_time = self.draw_nodes("worker"), time.time()
+        sums = self.cluster.get_worker_state(workers[0]) / "sums"
+        while time.time() < start_time + 3 and not worker_state.has_changed_since(sums, start_time):
+            time.sleep(0.005)
+        self.kill_nodes("lose_power", workers)
+        for worker in workers:
+            worker_state.lose_recent_writes(self.cluster.get_worker_state(worker), self.generator)
+
+    def draw_children(self, action, name):
+        """Return some child processes of the worker `name`, or relays of that coordinator."""
+        if not (children := self.cluster.list_children(name)):
+            return []
+        self.record_fault(action, [name])
+        return self.generator.sample(children, self.generator.choice([1, 1, len(children)]))
+
+    def pause_children(self, action, name, long_seconds):
+        """After `long_seconds`, the parent has given up on a process."""
+        children = self.draw_children(action, name)
+        send_to_processes(children, psutil.Process.suspend)
+        self.paused_children += children
+        time.sleep(self.generator.choice([0, 1, long_seconds]) if children else 0)
+
+    def inject_child_kill(self):
+        for worker in self.draw_nodes("worker"):
+            send_to_processes(self.draw_children("kill_children", worker), psutil.Process.kill)
+
+    def inject_child_pause(self):
+        self.pause_children("pause_children", self.draw_nodes("worker")[0], long_seconds=12)
+
+    def inject_relay_kill(self):
+        relays = self.draw_children("kill_relays", self.find_leader()[0])
+        send_to_processes(relays, psutil.Process.kill)
+
+    def inject_relay_pause(self):
+        self.pause_children("pause_relays", self.find_leader()[0], long_seconds=6)
+
+    def inject_slow_worker(self):
+        """Let a worker compute for a small share of the time, while it reports its progress."""
+        worker = self.draw_nodes("worker")[0]
+        self.record_fault("slow_worker", [worker])
+        children = self.cluster.list_children(worker)
+        for _ in range(40 if children else 0):
+            send_to_processes(children, psutil.Process.suspend)
+            time.sleep(0.1)
+            send_to_processes(children, psutil.Process.resume)
+            time.sleep(0.004)
+
+    def inject_write_failure(self):
+        """Make every write to a file fail, in the leader or in some workers."""
+        names = self.generator.choice([self.find_leader(), self.draw_nodes("worker")])
+        self.record_fault("fail_writes", names)
+        processes = [self.cluster.processes[name] for name in names]
+        processes += [child for name in names for child in self.cluster.list_children(name)]
+        limit_file_size(processes, 0)
+        time.sleep(self.generator.uniform(1, 4))
+        processes += [child for name in names for child in self.cluster.list_children(name)]
+        limit_file_size(processes, psutil.RLIM_INFINITY)
+
+    def inject_full_disk(self):
+        """Fill the file system of all nodes' state and logs. An etcd member may exit then."""
+        self.record_fault("fill_disk", self.cluster.list_nodes("etcd"))
+        path, deadline = self.cluster.state_directory / "ballast", time.monotonic() + 5
+        with path.open("wb", buffering=0) as file:
+            while time.monotonic() < deadline:
+                try:
+                    file.write(bytes(2**24))
+                except OSError as error:
+                    if error.errno != errno.ENOSPC:
+                        raise
+                    time.sleep(0.01)
+        path.unlink()
+        self.resume_nodes()
+        self.cluster.start_nodes()
 
     def inject_empty_disk(self):
         self.record_fault("empty_disks")
@@ -231,7 +309,14 @@ class FaultInjector:
                 *[self.inject_old_disk, self.inject_truncation, self.inject_partial_file],
                 *[self.inject_rehoming, self.inject_split],
                 *[self.inject_old_store, self.inject_empty_store],
+                *[self.inject_state_damage, self.inject_old_state, self.inject_power_loss],
+                *[self.inject_child_kill, self.inject_child_pause, self.inject_write_failure],
             ]
+            if self.cluster.has_small_limits:
+                self.pending_faults += [self.inject_relay_kill, self.inject_relay_pause]
+                self.pending_faults += [self.inject_slow_worker] * 2
+            if os.path.ismount(self.cluster.state_directory):  # never a shared file system
+                self.pending_faults.append(self.inject_full_disk)
             if self.cluster.coordinator_count > 1:
                 self.pending_faults += [
                     *[self.inject_coordinator_kill, self.inject_etcd_kill],

@@ -20,6 +20,10 @@ class Job:
     result: dict | None = None
 
     @property
+    def is_refit(self):
+        return "fit" in self.submission
+
+    @property
     def acknowledged_at(self):
         return self.observations[0][0]["end"]
 
@@ -151,7 +155,7 @@ class History:
 
 def create_blocks(descriptions):
     return tuple(
-        Block(block["index"], tuple(RowRange(*rows) for rows in block["ranges"]))
+        Block(block["index"], tuple(RowRange(*rows[:-1], tuple(rows[-1])) for rows in block["ranges"]))
         for block in descriptions
     )
 

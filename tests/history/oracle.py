@@ -27,6 +27,10 @@ class Model:
     columns: dict
     selection: np.ndarray | bool = True
 
+    @property
+    def family(self):
+        return self.specification.get("family", "poisson")
+
 
 MODELS = [
     Model(
@@ -61,6 +65,13 @@ MODELS = [
         {"formula": "claims ~ C(region) + power", "family": "gaussian", "weights": "exposure"},
         CLAIMS,
         REGION_INDICATORS | {"power": POWER},
+    ),
+    Model(  # a refit stores separate sums for each level of a factor whose labels are years
+        {"formula": "claims ~ C(region) + C(age + 2000) + power", "exposure": "exposure"},
+        CLAIMS,
+        REGION_INDICATORS
+        | {f"C(age + 2000)[T.{level + 2000}]": level == AGE for level in GRID["age"][1:]}
+        | {"power": POWER},
     ),
 ]
 MODELS_BY_FORMULA = {model.specification["formula"]: model for model in MODELS}
@@ -100,8 +111,7 @@ class PooledFit:
 @functools.cache
 def fit_pooled(model, blocks):
     """Fit `model` to the rows of the tuple `blocks`, to a step below 1e-9 standard errors."""
-    specification = model.specification
-    family = specification.get("family", "poisson")
+    specification, family = model.specification, model.family
     invert_link, get_slope, get_variance, get_unit_deviance = FAMILIES[family]
     counts = sum(count_rows(block) for block in blocks) * model.selection
     weights = counts * (EXPOSURE if "weights" in specification else 1)
@@ -126,6 +136,16 @@ def fit_pooled(model, blocks):
             )
         estimate = estimate + step
     raise ArithmeticError(f"The pooled fit of {specification} did not converge in 100 iterations")
+
+
+def compute_totals(model, coefficients, blocks):
+    """Return the weighted sums of the response and of its mean under a result's `coefficients`."""
+    counts = sum(count_rows(block) for block in blocks) * model.selection
+    weights = counts * (EXPOSURE if "weights" in model.specification else np.ones_like(AGE))
+    columns = {"Intercept": np.ones_like(AGE), **model.columns}
+    predictor = sum(row["estimate"] * columns[row["name"]] for row in coefficients)
+    offset = np.log(EXPOSURE) if "exposure" in model.specification else 0
+    return weights @ model.response, weights @ FAMILIES[model.family][0](predictor + offset)
 
 
 @functools.cache

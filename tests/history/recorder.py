@@ -8,6 +8,9 @@
 | `temporary_file` | `worker` has a writer's temporary file at `path` from `start` to `end` |
 | `fault`    | `action`, and the `nodes` that it makes unreachable until `end`           |
 | `old_store`| None. Coordinators run on an old or empty store from `start` to `end`     |
+| `empty_state` | The stopped `worker` loses its state directory                         |
+| `old_state`| The stopped `worker` gets an earlier state directory of any worker        |
+| `log`      | `counts` of some events in the nodes' logs, to show what a run exercised  |
 | `timeout`  | `message`: something did not end after the faults were healed             |
 """
 

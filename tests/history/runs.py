@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import sys
 import time
 
 from tests.history import data
@@ -9,12 +10,14 @@ from tests.history.clients import HttpClient, PythonClient
 from tests.history.commit_checks import PRODUCER_PREFIX
 from tests.history.deliveries import Producer
 from tests.history.disks import Disks
-from tests.history.faults import FaultInjector, LocalCluster
+from tests.history.cluster import LocalCluster
+from tests.history.faults import FaultInjector
 from tests.history.recorder import Recorder, read_events
 from tests.history.workload import RECOVERY_TIMEOUT, Workload
 
 HISTORY_NAME = "history.jsonl"
 MINIMUM_FIT_COUNT = 20
+LOG_EVENTS = ("ranges_released", "relay_failed", "child_ended", "child_unresponsive", "Traceback")
 
 
 @contextlib.contextmanager
@@ -52,6 +55,27 @@ def inject_faults(injector, workload, seconds):
         injector.run_episode(injector.draw_faults())
 
 
+def run_before_upgrade(injector, workload, seconds):
+    """Fit and restate files on the previous release, and upgrade while jobs are running."""
+    disks, cluster, refit_share = injector.disks, injector.cluster, workload.refit_share
+    workload.refit_share, workload.deadline = 0, float("inf")
+    for name in ("early-0", "early-1", "early-2"):
+        workload.start_loop(name, workload.run_job, HttpClient(name, cluster.configuration_path))
+    for index in range(3):
+        blocks = list(disks.versions[-1])
+        with workload.record_delivery(blocks) as event:
+            blocks[index] = blocks[index].restate_rows()
+            disks.versions.append(blocks)
+            disks.repair_disks()
+            workload.commit_blocks(workload.client, event, blocks)
+        time.sleep(seconds / 3)
+    with workload.recorder.record_event("fault", action="upgrade", nodes=list(cluster.roles)):
+        cluster.stop_nodes()
+        cluster.interpreter = sys.executable
+        cluster.start_nodes()
+    workload.refit_share = refit_share
+
+
 def run_local(
     output_directory,
     seed,
@@ -62,37 +86,53 @@ def run_local(
     identity="none",
     job_client_count=None,
     pause_factor=1,
+    block_count=None,
+    has_small_limits=False,
+    previous_interpreter=None,
 ):
-    """Inject faults for `seconds`, heal them, kill and restart all nodes, and read everything."""
+    """Inject faults for `seconds`, heal them, kill and restart all nodes, and read everything.
+
+    The history begins on the release that `previous_interpreter` has installed, if any.
+    """
     data_root = output_directory / "data"
-    cluster = LocalCluster(data_root, output_directory / "state", coordinator_count)
+    cluster = LocalCluster(data_root, output_directory / "state", coordinator_count, has_small_limits)
+    cluster.interpreter = previous_interpreter or sys.executable
     with open_recorder(output_directory) as recorder, contextlib.ExitStack() as cleanup:
         for index in range(worker_count):
             (data_root / data.get_worker_name(index)).mkdir(parents=True)
         cleanup.callback(cluster.stop_nodes)
         cluster.start_nodes()
-        disks = Disks(recorder, data_root, worker_count, base_row_count, identity)
+        disks = Disks(recorder, data_root, worker_count, base_row_count, identity, block_count)
         path = cluster.configuration_path
         workload = Workload(recorder, path, seed, delay_timeout=3)
         cleanup.callback(workload.abort_clients)
+        injector = FaultInjector(recorder, cluster, disks, seed)
         settings = {"key_columns": [data.IDENTIFIER]} if identity == "key" else {}
-        create_dataset(workload, worker_count, **settings)
+        create_dataset(workload, worker_count, **({} if previous_interpreter else settings))
         commit_initial_blocks(workload, disks.versions[0])
+        if previous_interpreter:
+            run_before_upgrade(injector, workload, seconds=9)
+            create_dataset(workload, worker_count, **settings)
         workload.start_clients(job_client_count)
         clients = [HttpClient(PRODUCER_PREFIX, path), PythonClient(f"{PRODUCER_PREFIX}-1", path)]
         generator = random.Random(f"{seed}/producer")
         producer = Producer(workload, disks, clients, generator, identity, pause_factor)
         workload.repeat_step("producer", producer.run_next_delivery)
-        injector = FaultInjector(recorder, cluster, disks, seed)
         inject_faults(injector, workload, seconds)
         workload.stop_clients()
         injector.run_episode([injector.inject_total_kill])
+        workload.refit_models()
+        injector.run_episode([injector.inject_total_state_loss])
+        workload.refit_models()
         workload.read_final_state()
+        counts = {text: cluster.count_log_lines(text) for text in LOG_EVENTS}
+        with recorder.record_event("log", counts=counts):
+            pass
     return read_events(recorder.path)
 
 
 def observe_deployment(
-    output_directory, configuration_path, seed, seconds, worker_count, base_row_count
+    output_directory, configuration_path, seed, seconds, worker_count, base_row_count, job_client_count
 ):
     """Run the clients for `seconds` against workers that serve the files of `generate`."""
     with open_recorder(output_directory) as recorder:
@@ -100,7 +140,7 @@ def observe_deployment(
         create_dataset(workload, worker_count)
         commit_initial_blocks(workload, data.list_initial_blocks(worker_count, base_row_count))
         print(f"Clients start at {time.time():.0f} and run for {seconds} s", flush=True)
-        workload.start_clients()
+        workload.start_clients(job_client_count)
         time.sleep(seconds)
         workload.stop_clients()
         workload.read_final_state()

@@ -1,11 +1,13 @@
 """Concurrent clients that submit, repeat, cancel, delete, commit and read."""
 
 import contextlib
+import itertools
 import json
 import random
 import threading
 import time
 import uuid
+from collections import defaultdict
 from concurrent.futures import Future
 
 from tests.history.clients import CommandClient, HttpClient, PythonClient
@@ -13,6 +15,7 @@ from tests.history.data import DATASET
 from tests.history.oracle import MODELS, REFUSAL_CODES, REFUSAL_FILTERS
 
 TRANSIENT_ERRORS = {"unreachable", "not_leader", "starting", "store_unavailable", "unfinished"}
+RETRIED_ERRORS = {"store_behind", "store_full"}  # each needs a cause in the history
 FINAL_STATUSES = {"complete", "refused", "cancelled", "failed"}
 RECOVERY_TIMEOUT = 180
 LIST_LIMIT = 1_000_000
@@ -30,6 +33,10 @@ class Workload:
         self.futures = {}
         self.job_ids = []
         self.complete_job_ids = []
+        self.results_directory = recorder.path.with_name("results")
+        self.results_directory.mkdir(exist_ok=True)
+        self.saved_fits = defaultdict(list)  # (job id, submission) by formula, oldest first
+        self.refit_share = 0.5
         self.snapshots = []
         self.commit_requests = []  # for each delivery, the requests that state its result
 
@@ -37,7 +44,7 @@ class Workload:
         """Return the first response, or None after an error that a repetition cannot resolve."""
         while time.monotonic() < self.deadline:
             event = self.recorder.call(client, operation, **request)
-            if event["error"] == "store_behind":
+            if event["error"] in RETRIED_ERRORS:
                 time.sleep(0.1)
             elif event["error"] not in TRANSIENT_ERRORS:
                 return event["response"]
@@ -74,21 +81,54 @@ class Workload:
             **fields,
         }
 
+    def create_refit(self, saved_fit, is_file=True, **fields):
+        """`model`, `options` and `previous_job_id` are recorded for the checks, and not sent."""
+        job_id, previous = saved_fit
+        fit = str(self.results_directory / f"{job_id}.json") if is_file else job_id
+        fields |= {"options": previous["options"], "fit": fit, "previous_job_id": job_id}
+        return self.create_submission(previous["model"], **fields)
+
+    def draw_refit(self, generator):
+        """Most continue from a recent refit, whose sums the workers may have stored."""
+        model = generator.choice(MODELS + [x for x in MODELS if x.family == "poisson"])
+        saved_fits = self.saved_fits[model.specification["formula"]]
+        refits = [(job_id, submission) for job_id, submission in saved_fits if "fit" in submission]
+        candidates = generator.choice([saved_fits, refits[-1:], refits[-3:], refits[-3:]])
+        if not (candidates := candidates or saved_fits):
+            return None
+        is_file, fields = generator.random() < 0.6, self.draw_job_settings(generator)
+        return self.create_refit(generator.choice(candidates), is_file, **fields)
+
+    def draw_job_settings(self, generator):
+        snapshots = [None, "latest", self.snapshots[-1], self.snapshots[-2:][0]]
+        return {
+            "snapshot": generator.choices(snapshots, weights=[30, 50, 18, 2])[0],
+            "priority": generator.choice([0, 0, 0, 1]),
+        }
+
     def draw_submission(self, generator):
+        if generator.random() < self.refit_share and (refit := self.draw_refit(generator)):
+            return refit
         model = generator.choice(MODELS).specification
         if generator.random() < 0.06:
             formula = generator.choice(list(REFUSAL_CODES))
             model = {"formula": formula, "where": REFUSAL_FILTERS.get(formula)}
-        snapshots = [None, "latest", self.snapshots[-1], self.snapshots[-2:][0]]
         return self.create_submission(
             model,
             options={
                 "tolerance": generator.choice([0.01, 0.01, 0.001, 0.00001]),
                 "order": generator.randrange(3),
             },
-            snapshot=generator.choices(snapshots, weights=[30, 50, 18, 2])[0],
-            priority=generator.choice([0, 0, 0, 1]),
+            **self.draw_job_settings(generator),
         )
+
+    def save_result(self, client, job_id, submission):
+        """Wait for the job, and offer a complete fit to later refits."""
+        result_text = self.retry_call(client, "get_result", job_id=job_id)
+        if result_text and json.loads(result_text)["status"] == "complete":
+            (self.results_directory / f"{job_id}.json").write_text(result_text)
+            self.saved_fits[submission["model"]["formula"]].append((job_id, submission))
+            self.complete_job_ids.append(job_id)
 
     def run_job(self, client, generator):
         submission = self.draw_submission(generator)
@@ -101,9 +141,7 @@ class Workload:
         if generator.random() < 0.07:
             time.sleep(generator.uniform(0, 0.4))
             self.recorder.call(client, "cancel_job", job_id=job_id)
-        result_text = self.retry_call(client, "get_result", job_id=job_id)
-        if result_text and json.loads(result_text)["status"] == "complete":
-            self.complete_job_ids.append(job_id)
+        self.save_result(client, job_id, submission)
         draw = generator.random()
         if draw < 0.1:
             self.recorder.call(client, "submit_job", submission=submission)
@@ -164,7 +202,8 @@ class Workload:
     def start_clients(self, job_client_count=None):
         path = self.configuration_path
         self.deadline = float("inf")
-        for index, client_type in enumerate(JOB_CLIENT_TYPES[:job_client_count]):
+        count = job_client_count or len(JOB_CLIENT_TYPES)
+        for index, client_type in zip(range(count), itertools.cycle(JOB_CLIENT_TYPES)):
             name = f"{client_type.__name__}-{index}"
             self.start_loop(name, self.run_job, client_type(name, path))
         clients = [HttpClient("duplicate-0", path), PythonClient("duplicate-1", path)]
@@ -190,13 +229,22 @@ class Workload:
         self.stopping.set()
         self.deadline = 0
 
-    def read_final_state(self):
-        """Fit each model once more, then read every job and snapshot of this run."""
+    def run_final_job(self, submission):
         self.deadline = time.monotonic() + RECOVERY_TIMEOUT
+        submission["delay_timeout"] = 1800
+        if status := self.retry_call(self.client, "submit_job", submission=submission):
+            self.save_result(self.client, status["job_id"], submission)
+
+    def refit_models(self):
+        """Refit the latest fit of each model, one after another."""
+        for saved_fits in filter(None, list(self.saved_fits.values())):
+            self.run_final_job(self.create_refit(saved_fits[-1]))
+
+    def read_final_state(self):
+        """Fit and refit each model once more, then read every job and snapshot of this run."""
         for model in MODELS:
-            submission = self.create_submission(model.specification, delay_timeout=1800)
-            if status := self.retry_call(self.client, "submit_job", submission=submission):
-                self.retry_call(self.client, "get_result", job_id=status["job_id"])
+            self.run_final_job(self.create_submission(model.specification))
+        self.refit_models()
         self.retry_call(self.client, "get_dataset")
         for status in self.retry_call(self.client, "list_jobs", limit=LIST_LIMIT)["jobs"]:
             if (status["idempotency_key"] or "").startswith(self.key_prefix):

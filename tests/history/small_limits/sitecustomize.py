@@ -1,0 +1,45 @@
+"""With this directory on PYTHONPATH, the nodes of a small cluster take the paths of a large one.
+
+Workers connect through relays, tasks run in steps whose last ranges replicas can take, and a block
+has several stored sums. Each released range is logged, so that a run can count them.
+"""
+
+import importlib
+import sys
+
+NODE_MODULES = {"fewround.cluster.launcher", "fewround.worker.child"}
+LIMITS = {
+    "coordinator.relays.listener": {"_DIRECT_WORKER_COUNT": 0, "_MAXIMUM_DEFAULT_RELAY_COUNT": 2},
+    "coordinator.core.stragglers": {"_MINIMUM_RANGE_ROWS": 1000},
+    "coordinator.core.scheduler": {"_MINIMUM_PART_ROWS": 5000},
+    "worker.tasks": {"_MINIMUM_STEP_ROWS_PER_CORE": 1000},
+    "passes.stored_results": {"ENTRY_ROW_COUNT": 2**16},
+}
+
+
+def apply_limits():
+    for module_name, limits in LIMITS.items():
+        module = importlib.import_module(f"fewround.{module_name}")
+        for name, value in limits.items():
+            if not hasattr(module, name):
+                raise SystemExit(f"{module.__name__} has no limit {name}")
+            setattr(module, name, value)
+
+
+def log_releases():
+    from fewround.worker.tasks import TaskService
+
+    release_ranges = TaskService.release_ranges
+
+    def release_and_log(service, request):
+        release = release_ranges(service, request)
+        if release and release.ranges:
+            print("ranges_released", flush=True)
+        return release
+
+    TaskService.release_ranges = release_and_log
+
+
+if NODE_MODULES & set(sys.orig_argv):
+    apply_limits()
+    log_releases()
