@@ -120,8 +120,11 @@ def check_exactly_once(history):
                     yield f"Job {job.id}, round {round_index}: {block['path']} has {ranges[index]}"
         row_count = sum(block["row_count"] for block in descriptions)
         for entry in manifest["exchanges"] + manifest["rounds"]:
-            minimum_count = row_count * QUORUMS.get(entry["name"], 1)
-            if entry["name"] != "holders" and not minimum_count <= entry["row_count"] <= row_count:
+            count = row_count
+            if entry["name"] == "new_blocks":  # `check_refit_changes` checks this figure
+                count = job.result["changes"]["new_blocks"]["row_count"]
+            minimum_count = count * QUORUMS.get(entry["name"], 1)
+            if entry["name"] != "holders" and not minimum_count <= entry["row_count"] <= count:
                 yield f"Job {job.id}, {entry['name']}: row_count is {entry['row_count']}"
 
 

@@ -2,10 +2,20 @@
 
 from collections import Counter
 
-from tests.history import answer_checks, cause_checks, commit_checks, consistency_checks, refit_checks
+from tests.history import (
+    answer_checks,
+    cause_checks,
+    commit_checks,
+    consistency_checks,
+    refit_checks,
+)
 
 CHECKS = (
-    answer_checks.CHECKS + refit_checks.CHECKS + consistency_checks.CHECKS + commit_checks.CHECKS + cause_checks.CHECKS
+    answer_checks.CHECKS
+    + refit_checks.CHECKS
+    + consistency_checks.CHECKS
+    + commit_checks.CHECKS
+    + cause_checks.CHECKS
 )
 
 

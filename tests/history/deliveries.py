@@ -80,8 +80,9 @@ class Producer:
     def start_delivery(self, blocks):
         """Publish the commits of this delivery, which other clients send too early and too late."""
         self.statements = list_statements(self.disks.versions[-1], blocks)
-        if any(map(self.was_delivered, set(blocks) - set(self.disks.versions[-1]))):
-            self.statements = [{"files": {block.path: block.id for block in blocks}}]
+        new_blocks = set(blocks) - set(self.disks.versions[-1])
+        if paths := [block.path for block in new_blocks if self.was_delivered(block)]:
+            self.statements = [{"files": {x.path: x.id for x in blocks}, "reinstate": paths}]
         self.disks.versions.append(blocks)
         self.workload.commit_requests.append(
             [

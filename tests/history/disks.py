@@ -40,13 +40,17 @@ def split_block(block, piece_count):
 
 
 class Disks:
-    def __init__(self, recorder, data_root, worker_count, base_row_count, identity="none", block_count=None):
+    def __init__(
+        self, recorder, data_root, worker_count, base_row_count, identity="none", block_count=None
+    ):
         self.recorder, self.data_root, self.base_row_count = recorder, data_root, base_row_count
         self.lock = threading.RLock()
         self.workers = [data.get_worker_name(index) for index in range(worker_count)]
         self.files = {worker: {} for worker in self.workers}
         # The intended blocks after each delivery; the last entry is current.
-        self.versions = [data.list_initial_blocks(worker_count, base_row_count, identity, block_count)]
+        self.versions = [
+            data.list_initial_blocks(worker_count, base_row_count, identity, block_count)
+        ]
         self.holders = {}
         self.batch_paths = set()  # of a delivery of several new files, until it is committed
         self.repair_disks()

@@ -155,7 +155,9 @@ class History:
 
 def create_blocks(descriptions):
     return tuple(
-        Block(block["index"], tuple(RowRange(*rows[:-1], tuple(rows[-1])) for rows in block["ranges"]))
+        Block(
+            block["index"], tuple(RowRange(*rows[:-1], tuple(rows[-1])) for rows in block["ranges"])
+        )
         for block in descriptions
     )
 

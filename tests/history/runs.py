@@ -95,7 +95,9 @@ def run_local(
     The history begins on the release that `previous_interpreter` has installed, if any.
     """
     data_root = output_directory / "data"
-    cluster = LocalCluster(data_root, output_directory / "state", coordinator_count, has_small_limits)
+    cluster = LocalCluster(
+        data_root, output_directory / "state", coordinator_count, has_small_limits
+    )
     cluster.interpreter = previous_interpreter or sys.executable
     with open_recorder(output_directory) as recorder, contextlib.ExitStack() as cleanup:
         for index in range(worker_count):
@@ -132,7 +134,13 @@ def run_local(
 
 
 def observe_deployment(
-    output_directory, configuration_path, seed, seconds, worker_count, base_row_count, job_client_count
+    output_directory,
+    configuration_path,
+    seed,
+    seconds,
+    worker_count,
+    base_row_count,
+    job_client_count,
 ):
     """Run the clients for `seconds` against workers that serve the files of `generate`."""
     with open_recorder(output_directory) as recorder:

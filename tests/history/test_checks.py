@@ -18,12 +18,13 @@ from tests.history.recorder import read_events
 
 @pytest.fixture(scope="module")
 def recorded_events(system):
-    """Every model is fitted before and after one restatement."""
+    """Every model is fitted and refitted before and after one restatement."""
     workload = system.workload
     workload.read_final_state()
     client = HttpClient(PRODUCER_PREFIX, system.cluster.configuration_path)
     producer = Producer(workload, system.disks, [client], random.Random(1))
     producer.run_delivery(producer.deliver_restatement)
+    workload.refit_models()
     workload.read_final_state()
     workload.retry_call(workload.client, "get_status")
     return read_events(system.recorder.path)
@@ -41,6 +42,15 @@ class Editor:
         self.contribution = self.manifest["rounds"][-1]["contributions"][0]
         self.blocks = create_blocks(self.history.deliveries[0]["blocks"])
         self.snapshots = list(self.history.snapshot_indices)
+
+    def select_refit(self, index):
+        """Edit a refit of the first model instead: 0 is before the restatement, and 1 after it."""
+        model = self.job.submission["model"]
+        jobs = self.history.jobs.values()
+        self.job = [x for x in jobs if x.is_refit and x.submission["model"] == model][index]
+        self.result = copy.deepcopy(self.job.result)
+        self.manifest = self.result["manifest"]
+        return self.result
 
     def append_call(self, operation, response, error=None, **request):
         start = self.events[-1]["end"] + 1
@@ -185,6 +195,21 @@ def replace_store(editor, *errors):
     editor.events.append({"type": "old_store", "start": start, "end": editor.events[-1]["end"] + 1})
 
 
+def omit_read_block(editor):
+    """No worker had stored sums before the first refit."""
+    entry = editor.select_refit(0)["manifest"]["rounds"][0]
+    entry["read_row_count"] -= editor.manifest["blocks"][entry["read_blocks"].pop()]["row_count"]
+
+
+def get_new_blocks(editor):
+    return editor.select_refit(1)["changes"]["new_blocks"]
+
+
+def submit_refit_of_present_job(editor):
+    submission = {"fit": editor.job.id, "idempotency_key": "other"}
+    editor.append_call("submit_job", None, "not_found", submission=submission)
+
+
 EDITS = {
     "check_pooled_fit": {
         "dropped_block": lambda e: e.use_estimates(e.blocks[1:]),
@@ -221,6 +246,26 @@ EDITS = {
     "check_holders": {
         "served_from_cache": empty_disks,
         "served_from_damaged_file": lambda e: damage_copies(e, worker_count=2),
+    },
+    "check_verification": {
+        "foreign_token": lambda e: e.contribution.update(token="earlier"),
+        "unreadable": lambda e: e.result.pop("design"),
+    },
+    "check_refit_changes": {
+        "other_origin": lambda e: e.select_refit(1)["manifest"]["refit"].update(job_id="other"),
+        "rate_change": lambda e: add_to(e.select_refit(1)["changes"], "rate_change", 3e-4),
+        "new_block_count": lambda e: add_to(get_new_blocks(e), "block_count", 1),
+        "new_actual": lambda e: add_to(get_new_blocks(e), "actual", 1),
+        "new_expected": lambda e: scale_by(get_new_blocks(e), "expected", 1.0003),
+    },
+    "check_read_blocks": {
+        "fit_from_stored_sums": lambda e: e.manifest["rounds"][0].update(
+            read_blocks=[], read_row_count=0
+        ),
+        "unlisted_read": omit_read_block,
+        "more_rows_than_blocks": lambda e: add_to(
+            e.select_refit(0)["manifest"]["rounds"][0], "read_row_count", 1
+        ),
     },
     "check_immutable_results": {"other_bytes": change_result_bytes},
     "check_durable_jobs": {
@@ -283,6 +328,8 @@ EDITS = {
     "check_errors": {
         "internal_error": lambda e: e.append_call("get_status", None, "internal_error"),
         "current_store_as_old": lambda e: e.append_call("get_status", None, "store_behind"),
+        "full_without_a_fault": lambda e: e.append_call("get_status", None, "store_full"),
+        "undeleted_source": submit_refit_of_present_job,
     },
     "check_old_store": {
         "answered": lambda e: replace_store(e, "store_behind", None),
@@ -294,7 +341,7 @@ EDITS = {
 
 def test_unedited_history_passes(recorded_events):
     history = Editor(recorded_events).create_history()
-    assert len(history.list_fits()) == 2 * len(MODELS)
+    assert len(history.list_fits()) == 5 * len(MODELS)
     assert find_violations(history) == {}
 
 

@@ -19,11 +19,13 @@ def test_promises_hold_under_faults(tmp_path, coordinator_count, seed, identity)
         worker_count=3,
         base_row_count=100_000,
         identity=identity,
+        has_small_limits=identity == "key",
     )
     history = History(events)
     assert find_violations(history) == {}, f"The history and the logs are in {tmp_path}"
     summary = summarize_history(history)
     assert summary["checked_fits"] >= MINIMUM_FIT_COUNT
+    assert summary["refits_by_rows_read"]["none"] + summary["refits_by_rows_read"]["some"] > 0
     assert summary["fits_during_a_fault"] > 0
     assert summary["snapshots"] > 1
     assert summary["leader_epochs"] > 1

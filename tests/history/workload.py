@@ -184,7 +184,9 @@ class Workload:
             request = dict(generator.choice(requests))
             if generator.random() < 0.5:  # its first copy never arrived
                 request["idempotency_key"] = uuid.uuid4().hex
-            if any(request.get("files", {}).values()) and generator.random() < 0.7:
+            # Without its parent, a commit with `reinstate` would be a new request to roll back.
+            is_identified = any(request.get("files", {}).values()) and "reinstate" not in request
+            if is_identified and generator.random() < 0.7:
                 del request["parent"]  # a script runs again, and knows only its list of hashes
             self.recorder.call(client, "commit_dataset", **request)
         self.stopping.wait(generator.uniform(0, 0.8))

@@ -33,10 +33,10 @@ def compute_checksum(request, ranges):
 class ExchangeAudit:
     """Follows the accepted contributions of one exchange."""
 
-    def __init__(self, request, snapshot, accepts_quorum):
+    def __init__(self, request, blocks, accepts_quorum):
         self.request = request
         self.accepts_quorum = accepts_quorum
-        self.whole_ranges = [(block.id, 0, block.row_count) for block in snapshot.blocks]
+        self.whole_ranges = [(block.id, 0, block.row_count) for block in blocks]
         self.ranges_by_block = defaultdict(list)
         self.checked_count = 0
 

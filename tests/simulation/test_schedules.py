@@ -3,6 +3,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from fewround.coordinator.core.job import JobRun
 from fewround.coordinator.core.row_coverage import RowCoverage
 from tests.simulation import faults, promises
 from tests.simulation.promises import PromiseViolationError
@@ -13,7 +14,7 @@ SEEDS = range(1, 400)
 
 def test_promises_hold_under_every_kind_of_fault():
     statistics = sum(map(run_schedule, SEEDS), Counter())
-    expected = ["complete", "refused", "stale", "duplicate", "overlap", "release"]
+    expected = ["complete", "refused", "stale", "duplicate", "overlap", "release", "uncommitted"]
     assert all(statistics[name] for name in expected + [fault.__name__ for fault in faults.FAULTS])
 
 
@@ -38,6 +39,12 @@ def ignore_repeated_parts(coverage):
     return not coverage._rows
 
 
+def ignore_released_ranges(coverage, part, parts, divide_part=RowCoverage.divide_part):
+    divide_part(coverage, part, parts)
+    for released in parts[1:]:
+        coverage.accept_ranges(released)
+
+
 @pytest.mark.parametrize(
     ("owner", "guard", "replacement", "promise"),
     [
@@ -48,8 +55,13 @@ def ignore_repeated_parts(coverage):
         (RowCoverage, "is_complete", ignore_last_row, "promise 4"),
         (RowCoverage, "is_complete", ignore_repeated_parts, "promise 4"),
         (Store, "is_current", lambda store, epoch: True, "promise 3"),
+        (RowCoverage, "divide_part", ignore_released_ranges, "promise 4"),
+        (JobRun, "_is_waiting_for_scans", lambda run: not run.scan.answered, "scan"),
     ],
-    ids=["token", "epoch fencing", "overlap", "last range", "last row", "parts", "store fencing"],
+    ids=[
+        *("token", "epoch fencing", "overlap", "last range", "last row", "parts"),
+        *("store fencing", "released ranges", "scan"),
+    ],
 )
 def test_removing_a_guard_is_caught(monkeypatch, owner, guard, replacement, promise):
     monkeypatch.setattr(owner, guard, replacement)

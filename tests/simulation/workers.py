@@ -57,6 +57,7 @@ class SimulatedWorker:
         self.files = []
         self.disk_version = 0
         self.seconds_per_task = 0.05
+        self.uncommitted_files = []
         self.paused_until = 0.0
         self.is_running = True
         self.incarnation = 0  # a restart ends the tasks of the previous one
@@ -64,6 +65,11 @@ class SimulatedWorker:
 
     def add_block(self, block):
         self.set_files([*self.files, FileEntry(block.path, block.id, block.row_count)])
+
+    def add_uncommitted_file(self, path):
+        """No disk fault moves or splits it."""
+        self.uncommitted_files = [FileEntry(path, "f" * 32, 1)]
+        self.set_files(self.files)
 
     def add_piece(self, block, start, stop):
         piece = Piece(block.row_count, start, stop)
@@ -76,7 +82,8 @@ class SimulatedWorker:
 
     def answer_scan(self, scan, now):
         version = f"{self.name}/{self.disk_version}"
-        inventory = None if version == scan.known_version else Inventory(tuple(self.files))
+        files = (*self.files, *self.uncommitted_files)
+        inventory = None if version == scan.known_version else Inventory(files)
         return ScanReply(scan.scan_id, scan.dataset, scan.job_id, now, version, inventory)
 
     def answer_task(self, running):

@@ -27,9 +27,12 @@ from tests.simulation.promises import ExchangeAudit, require
 from tests.simulation.workers import RunningTask, SimulatedWorker
 
 TICK_SECONDS = 0.1
+CONNECTION_SECONDS = 0.05
+UNCOMMITTED_PATH = "uncommitted"
 RECOVERY_SECONDS = 120.0
-EXCHANGE_COUNT = 4
+EXCHANGE_COUNT = 5
 QUORUM_EXCHANGE_INDEX = 1
+SUBSET_EXCHANGE_INDEX = 3  # covers only some blocks, as a refit's `new_blocks` does
 
 
 @dataclass(eq=False)
@@ -67,6 +70,7 @@ class World:
         self.loss_rate = self.random.choice([0, 0, 0.05, 0.3]) / worker_count
         self.duplication_rate = self.random.choice([0, 0.05, 0.3])
         self.delay_rate = self.random.choice([0, 0.02, 0.2])
+        self._delivery = None  # the worker that has an uncommitted file, and since when
         self._contributions = {}  # the latest of each worker, job, exchange and task
         self._queue = []
         self._sequence = itertools.count()
@@ -78,6 +82,8 @@ class World:
         for index in range(job_count):
             self.schedule(self.random.uniform(0, self.fault_seconds / 2), self._submit_job, index)
         faults.schedule_faults(self)
+        if self.random.random() < 0.15:
+            self.schedule(self.random.uniform(0, self.fault_seconds / 2), self._deliver_file)
         self.schedule(TICK_SECONDS, self._tick)
         for worker in self.workers:
             self.schedule(self.random.random(), self._send_idle_heartbeat, worker)
@@ -95,7 +101,9 @@ class World:
         leader = Leader(Core(self.store.epoch))
         self.leaders.append(leader)
         for worker in self.workers:
-            self.schedule(self.random.uniform(0, 0.05), self.connect_worker, leader, worker)
+            self.schedule(
+                self.random.uniform(0, CONNECTION_SECONDS), self.connect_worker, leader, worker
+            )
         for job_id, job in self.jobs.items():
             if job_id not in self.store.results:
                 self.schedule(0.06, self.handle_event, leader, job)
@@ -133,6 +141,22 @@ class World:
                 worker.add_block(blocks[-1])
         return Snapshot("claims", "1", tuple(blocks))
 
+    def _deliver_file(self):
+        worker = self.random.choice(self.workers)
+        worker.add_uncommitted_file(UNCOMMITTED_PATH)
+        self._delivery = worker.name, self.now
+
+    def _check_scanned_workers(self, job, scanned_workers):
+        """An exchange may start before the job's scan has ended, but must not close."""
+        if job.committed_ids is not None and self._delivery:
+            name, delivered_at = self._delivery
+            is_ignored = name in scanned_workers and delivered_at < job.submitted_at
+            require(not is_ignored, "scan: an uncommitted file did not refuse the job")
+        is_healthy = not (self.statistics["faults"] or self.loss_rate or self.delay_rate)
+        if is_healthy and job.submitted_at > CONNECTION_SECONDS:
+            is_whole = len(scanned_workers) == len(self.workers)
+            require(is_whole, "scan: an exchange closed before a healthy worker was scanned")
+
     def _submit_job(self, index):
         job = self.jobs[f"job-{index}"] = events.JobOpened(
             job_id=f"job-{index}",
@@ -152,7 +176,8 @@ class World:
                 self._transmit(self._deliver_to_worker, leader, worker, worker.incarnation, message)
             case events.StartProgram(job_id):
                 self.schedule(0.001, self._request_exchange, leader, job_id, 0)
-            case events.ResumeProgram(job_id, token, contributions, _, discarded):
+            case events.ResumeProgram(job_id, token, contributions, _, discarded, scanned_workers):
+                self._check_scanned_workers(self.jobs[job_id], scanned_workers)
                 leader.audits.pop(job_id).check_exchange_result(contributions)
                 self.statistics.update(discarded)
                 if token.exchange_index + 1 < EXCHANGE_COUNT:
@@ -163,6 +188,11 @@ class World:
                 else:
                     self.schedule(0, self.handle_event, leader, events.JobClosed(job_id))
                     self.schedule(0.01, self._save_result, leader, job_id, "complete")
+            case events.RefuseJob(job_id, reason) if reason.code == "uncommitted_changes":
+                require(self._delivery and list(reason.terms) == [UNCOMMITTED_PATH], "no cause")
+                require(self.jobs[job_id].committed_ids is not None, "the job named its snapshot")
+                self.statistics["uncommitted"] += 1
+                self.schedule(0.01, self._save_result, leader, job_id, "refused")
             case events.RefuseJob(job_id, reason):
                 require(reason.code == "unreachable_blocks" and reason.terms, "no stated reason")
                 require(self.jobs[job_id].delay_timeout < 1, "refused before its delay timeout")
@@ -175,13 +205,18 @@ class World:
         # As in a real fit, the first requests are the same under every leader, and later ones not.
         request = f"{job_id}/{index}/{leader.core.epoch if index > 1 else 0}"
         accepts_quorum = index == QUORUM_EXCHANGE_INDEX
-        leader.audits[job_id] = ExchangeAudit(request.encode(), self.snapshot, accepts_quorum)
+        blocks, block_ids = self.snapshot.blocks, None
+        if index == SUBSET_EXCHANGE_INDEX:
+            blocks = self.random.sample(blocks, self.random.randint(1, len(blocks)))
+            block_ids = frozenset(block.id for block in blocks)
+        leader.audits[job_id] = ExchangeAudit(request.encode(), blocks, accepts_quorum)
         event = events.ExchangeRequested(
             job_id=job_id,
             request=request.encode(),
             digest=request,
             reply_shape=(1, 0),
             accepts_quorum=accepts_quorum,
+            block_ids=block_ids,
         )
         self.handle_event(leader, event)
 
