@@ -2,13 +2,16 @@
 
 import json
 import shutil
+import zipfile
 
 import pyarrow.parquet as pq
 import pytest
 
 from fewround import Fit
 from fewround.client.errors import CommitRefusedError
+from fewround.store.records import STORE_FORMAT_VERSION
 from fewround.store.revision_file import RevisionFile
+from fewround.store.term import decode_head
 from tests.support.cluster import run_cluster, run_command
 from tests.support.fixtures import FAMILY_FITS, FORMAT_1, get_result_path, read_result
 
@@ -106,6 +109,14 @@ def test_stored_fit_evaluates(cluster):
     evaluation = cluster.client.evaluate(fit, where="hash(policy_id) % 5 == 0", by=["garage"])
     for key in ("row_count", "actual", "expected", "deviance", "gini"):
         assert evaluation[key] == pytest.approx(expected[key], rel=1e-9)
+
+
+def test_store_gets_the_current_format_version(cluster, tmp_path):
+    """An earlier release must refuse it from then on, since it would drop a dataset's key."""
+    path = tmp_path / "backup.zip"
+    run_command("store", "backup", path, "--config", cluster.state_directory / "coordinator.toml")
+    with zipfile.ZipFile(path) as archive:
+        assert decode_head(archive.read("head.entry")).format_version == STORE_FORMAT_VERSION
 
 
 def test_worker_remembers_the_store_revision():

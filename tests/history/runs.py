@@ -7,10 +7,10 @@ import time
 
 from tests.history import data
 from tests.history.clients import HttpClient, PythonClient
+from tests.history.cluster import LocalCluster
 from tests.history.commit_checks import PRODUCER_PREFIX
 from tests.history.deliveries import Producer
 from tests.history.disks import Disks
-from tests.history.cluster import LocalCluster
 from tests.history.faults import FaultInjector
 from tests.history.recorder import Recorder, read_events
 from tests.history.workload import RECOVERY_TIMEOUT, Workload

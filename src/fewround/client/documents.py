@@ -41,7 +41,7 @@ def decode_result(
     """Raise `ClientError` unless `content` is the result of a complete job of that type."""
     header, kind = decode_header(content, source), result_type.__struct_config__.tag
     job = f"{source}: job {header.job_id}"
-    if header.format_version != FORMAT_VERSION:
+    if not 1 <= header.format_version <= FORMAT_VERSION:
         problem = f"format version {header.format_version}, which needs a later release of fewround"
         raise ClientError("invalid_result", f"{job} has {problem}.")
     if header.status != "complete":

@@ -48,7 +48,9 @@ class Term:
             raise StoreFormatError(
                 "A restore of this store was interrupted. Run `fewround store restore` again."
             )
-        term = cls(store, replace(previous, term_id=secrets.token_hex(8), epoch=previous.epoch + 1))
+        head = replace(previous, term_id=secrets.token_hex(8), epoch=previous.epoch + 1)
+        # From now on an earlier release refuses the store, whose new fields it would drop.
+        term = cls(store, replace(head, format_version=STORE_FORMAT_VERSION))
         ended = {TERM_PREFIX + previous.term_id: msgspec.msgpack.encode(previous.revision)}
         await term._write_transaction(
             ended if previous.term_id else {}, previous.staged_prefixes, use_reserve=True
@@ -146,10 +148,10 @@ async def read_head(store: Store) -> Head | None:
 
 def decode_head(content: bytes) -> Head:
     version = msgspec.msgpack.decode(content)["format_version"]
-    if version != STORE_FORMAT_VERSION:
+    if version not in range(1, STORE_FORMAT_VERSION + 1):
         raise StoreFormatError(
-            f"The store has format version {version}, and this release of fewround reads version "
-            f"{STORE_FORMAT_VERSION}. Use the release that wrote it, or a later one."
+            f"The store has format version {version}, and this release of fewround reads up to "
+            f"version {STORE_FORMAT_VERSION}. Use the release that wrote it, or a later one."
         )
     return msgspec.msgpack.decode(content, type=Head)
 
