@@ -149,3 +149,28 @@ async def test_full_cache_at_once_replaces_only_blocks_that_no_active_job_reads(
     assert await read_blocks("finished", 2) == {0, 1, 2}
     task_runner.retain_jobs({"active"})
     assert await read_blocks("new", 3, 4) == {0, 1, 3}
+
+
+@run_in_event_loop
+async def test_borrowed_blocks_replace_only_each_other(tmp_path):
+    data = DataDirectory(tmp_path, cache_bytes=3 * 82_000)
+    for index in range(6):
+        data.write_file(str(index), {"y": np.random.default_rng(index).random(10_000)})
+    block_ids = [entry.block_id for entry in data.scan_files().values()]
+    request = encode_value(next(bind_design(ModelSpecification(formula="y ~ 1"), None)).request)
+    task_runner = TaskRunner(data.reader)
+
+    async def read_block(index, is_borrowed):
+        ranges, borrowed = ((block_ids[index], 0, 10_000),), (block_ids[index],) * is_borrowed
+        task_runner.retain_jobs(set())
+        await task_runner.run_task(
+            Task(Token(1, "job", 0, ""), 0, (0, 0), DATASET, ranges, request, None, borrowed)
+        )
+        return {i for i, key in enumerate(block_ids) if (key, 0, 10_000, "y") in data.reader.cache}
+
+    await read_block(0, False)
+    await read_block(1, False)
+    assert await read_block(2, True) == {0, 1, 2}
+    assert await read_block(3, True) == {0, 1, 3}
+    assert await read_block(4, False) == {0, 1, 4}
+    assert await read_block(5, True) == {0, 1, 4}

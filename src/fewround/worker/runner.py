@@ -140,7 +140,10 @@ class TaskRunner:
         return Contribution(task.token, task.index, count_rows(task.ranges), seconds, aggregate)
 
     def _activate_blocks(self, task: Task) -> None:
-        self._block_ids[task.token.job_id].update(block_id for block_id, _, _ in task.ranges)
+        borrowed_ids = set(task.borrowed_block_ids)
+        own_ids = {block_id for block_id, _, _ in task.ranges} - borrowed_ids
+        self._reader.cache.classify_blocks(own_ids, borrowed_ids)
+        self._block_ids[task.token.job_id] |= own_ids
         self._reader.cache.set_active_blocks(set().union(*self._block_ids.values()))
 
     def _release_entries(self, entries: Sequence[QueueEntry]) -> None:
