@@ -16,7 +16,7 @@ from pathlib import Path
 from main_job import create_unseen_formula
 from support import DRIFT_LIMIT, Cluster, describe_exchanges, describe_seconds
 
-from fewround import Fit
+from fewround import Client, Fit
 
 
 def time_fits(cluster, truth, arguments):
@@ -27,17 +27,31 @@ def time_fits(cluster, truth, arguments):
         commit_seconds = 0.0
         if arguments.commit:
             _, commit_seconds = cluster.run_command("dataset", "commit", arguments.dataset)
-        document, seconds = cluster.run_command(
-            "fit", arguments.dataset, "--formula", formula, "--exposure", "exposure"
-        )
+        if arguments.refit:
+            words = ["refit", arguments.refit]
+        else:
+            words = ["fit", arguments.dataset, "--formula", formula, "--exposure", "exposure"]
+        if arguments.python:
+            start_time = time.perf_counter()
+            fit = Client(cluster.config).fit(arguments.dataset, formula, exposure="exposure")
+            seconds, document = time.perf_counter() - start_time, fit.document
+        else:
+            document, seconds = cluster.run_command(*words)
         all_seconds.append(commit_seconds + seconds)
         (arguments.results / f"{arguments.label}-{index}.json").write_text(json.dumps(document))
         manifest = document["manifest"]
         worker_count = len({entry["worker"] for entry in manifest["rounds"][-1]["contributions"]})
+        entries = manifest["exchanges"] + manifest["rounds"]
+        worker_seconds = sum(entry.get("worker_seconds", 0) for entry in entries) / worker_count
+        read_share = (
+            sum(e.get("read_row_count", 0) for e in entries) / manifest["snapshot_row_count"]
+        )
         print(
             f"commit {commit_seconds:.2f} s, fit {seconds:.2f} s ({describe_exchanges(document)}), "
-            f"{worker_count} workers, "
-            f"{manifest['diagnostics']['network_bytes'] / worker_count / 1000:.0f} KB each, "
+            f"{worker_count} workers for {worker_seconds:.2f} s, "
+            + f"{read_share:.1%} of the rows read, "
+            * bool(arguments.refit)
+            + f"{manifest['diagnostics']['network_bytes'] / worker_count / 1000:.0f} KB each, "
             f"bounds {manifest['diagnostics']['round_drift_bounds']}",
             flush=True,
         )
@@ -84,6 +98,8 @@ def main():
     parser.add_argument("--label", default="fit")
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--unseen", action="store_true", help="a new formula each time")
+    parser.add_argument("--refit", type=Path, help="a result file to refit, instead of a fit")
+    parser.add_argument("--python", action="store_true", help="fit through the Python client")
     parser.add_argument("--commit", action="store_true", help="commit before each fit")
     parser.add_argument("--start-at", type=float, default=0, help="Unix seconds")
     parser.add_argument("--period", type=float, default=0, help="seconds between starts")
