@@ -20,14 +20,15 @@ from support import DATASET, create_parser, describe_exchanges, generate_data
 
 from fewround import Client
 from fewround.cluster.deployment import Server, create_deployment, load_deployment
+from fewround.cluster.ports import reserve_ports
 
 PROCESS_COUNT = 4
 COMMAND_START_SECONDS = 0.15  # between a night's two commands, and part of neither time
 
 
 @contextlib.contextmanager
-def start_coordinator(directory, arguments):
-    create_deployment(directory, [Server("coordinator", "127.0.0.1", (arguments.port,))], [])
+def start_coordinator(directory, port, arguments):
+    create_deployment(directory, [Server("coordinator", "127.0.0.1", (port,))], [])
     if arguments.relays is not None:
         with (directory / "coordinator/coordinator.toml").open("a") as file:
             print(f"\nrelay_count = {arguments.relays}", file=file)
@@ -60,7 +61,7 @@ def start_workers(directory, data_directory, night, arguments):
 
 def measure_call(coordinator, function):
     """Return the wall time, and the CPU time of the busiest process and of all."""
-    processes = [coordinator, *coordinator.children(recursive=True)]
+    processes = [coordinator, *coordinator.children()]
     before = [sum(process.cpu_times()[:2]) for process in processes]
     start_time = time.perf_counter()
     function()
@@ -148,7 +149,6 @@ def main():
     parser.add_argument("--task-seconds", type=float, default=0.0, help="with heartbeats")
     parser.add_argument("--file-rows", type=int, default=FILE_ROWS, help="as workers report them")
     parser.add_argument("--cluster", help="a column, for clustered errors")
-    parser.add_argument("--port", type=int, default=17431)
     parser.add_argument("--relays", type=int, help="the coordinator's relay_count")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=arguments.directory) as name:
@@ -157,7 +157,8 @@ def main():
             Path(name), rows=FILE_COUNT * FILE_ROWS, workers=1, file_rows=FILE_ROWS, claim_rate=0.5
         )
         with (
-            start_coordinator(directory, arguments) as coordinator,
+            reserve_ports(1) as ports,
+            start_coordinator(directory, ports[0], arguments) as coordinator,
             start_workers(directory, data_root / "worker-000", night, arguments),
         ):
             client = Client(directory / "cluster.json", timeout=60)

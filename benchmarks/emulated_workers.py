@@ -48,7 +48,7 @@ class SharedState:
 
     async def wait_for_turn(self, reply):
         """Large replies are sent one at a time, so that the other workers' heartbeats continue."""
-        await asyncio.gather(reply, asyncio.sleep(self.task_seconds))
+        await asyncio.gather(asyncio.shield(reply), asyncio.sleep(self.task_seconds))
         if reply.result().aggregate.sums.nbytes > 2**17:
             async with self.lock:
                 await asyncio.sleep(0.001)

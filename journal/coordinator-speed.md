@@ -1,7 +1,7 @@
 # The coordinator's time with 1,000 workers and 40,000 files
 
 The target is 0.5 s of coordinator time per fit. **It is missed**: 1.0 to 1.4 s with emulated workers,
-TLS and etcd, and 3.1 s with 1,000 real processes that share five cores.
+TLS and etcd, and 3.1 s with 1,000 real processes that share five cores. `relays.md` continues this.
 
 ## Method
 
