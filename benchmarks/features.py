@@ -18,6 +18,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import psutil
 import pyarrow as pa
 import pyarrow.compute as pc
 from feature_cases import CASES
@@ -208,8 +209,7 @@ class FeatureBenchmark:
                 ThreadPoolExecutor(len(cases)) as executor,
             ):
                 batches.append(list(executor.map(self.run_fit, [cluster] * len(cases), cases)))
-                status = Path(f"/proc/{pid}/status").read_text()
-            peak_bytes = 1024 * int(re.findall(r"VmHWM:\s*(\d+)", status)[0])
+                peak_bytes = measure_peak_bytes(pid)
             peaks.append((peak_bytes - cache_bytes) / 2**20)
             print(
                 f"memory, {thread_count} threads: {peaks[-1]:,.0f} MiB beside a cache of "
@@ -249,6 +249,15 @@ def start_limited_worker(data_root, **options):
                     yield cluster, worker.pid
                 finally:
                     worker.terminate()
+
+
+def measure_peak_bytes(pid):
+    """Return the sum of the peaks of a worker and its children, with shared pages counted once."""
+    worker, byte_count = psutil.Process(pid), 0
+    for process in (worker, *worker.children()):
+        status, memory = Path(f"/proc/{process.pid}/status").read_text(), process.memory_full_info()
+        byte_count += 1024 * int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) - memory.rss + memory.pss
+    return byte_count
 
 
 def check_case(case, data_root, documents):

@@ -46,6 +46,7 @@ def replace_worker(state_directory, data_directory):
         "data_directory": str(data_directory),
         "state_directory": "soak-worker",
         "cache_bytes": 2**20,
+        "thread_count": 1,  # so that the measured process is the one that decodes
     }
     path = state_directory / "worker.toml"
     path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))

@@ -24,6 +24,8 @@ for the computing threads. It would also yield the cores to every other process 
 
 ## Threads per task
 
+Child processes have since replaced the threads of this section and the next; see `cores.md`.
+
 We assumed that more threads are never slower once each has 250,000 rows. Each thread draws its own
 sample and fits its own sub-blocks, which costs about 35 ms under the GIL. One worker, 40 million rows,
 8 cores, seconds:
