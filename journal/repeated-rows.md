@@ -87,7 +87,7 @@ distinct rows, only exact copies and compactions are found, and with fewer than 
 
 | Case | Options | Chosen, and its cost |
 |---|---|---|
-| A small file whole inside a larger new one | Read the old files again; keep all hashes of small files; probes | Each file with fewer than 64 expected entries lends its 4 lowest hashes, and workers look for them in every new row. Small new files are read twice, in one more exchange. A small *new* file inside a committed one would need the old files, and stays with the sample's probability |
+| A small file whole inside a larger new one | Read the old files again; keep all hashes of small files; probes | Each file with fewer than 200 expected entries lends its 4 lowest hashes, and workers look for them in every new row. Small new files are read twice, in one more exchange. Looking takes 5 ms per million new rows for one small file, and 9 to 12 ms for 1,000. A small *new* file inside a committed one would need the old files, and stays with the sample's probability |
 | A key as text and as an integer | Only canonical digits, as before; any decimal spelling | Signs, leading zeros, 19 digits and `.0` count. The distinct text keys `042` and `42` are now refused as a repeat. That is loud, while a padded key that a CSV round trip made an integer doubled rows silently |
 | `NAME.tmp`, `NAME._COPYING_` | Skip them in the scan; refuse them in the rule | The rule, since a snapshot of 0.2.0 may have such a path. A truncated one refuses a stated total too, because it can be half of a restatement |
 | `.NAME.parquet`, `_NAME.parquet` | Both; neither | Only the first is a delivery. The messages tell users to begin a name with `_` to set a file aside |
@@ -102,3 +102,7 @@ for two salts.
 | Always | 39, 26 | 77, 65 | 8, 2 |
 | If two files cover it | 0, 0 | 0, 12 | 0, 0 |
 | If one file covers it, or most files have no rows of their own (chosen) | 0, 0 | 0, 0 | 0, 0 |
+
+Without a key, a contained file of 3 to 800 rows was found in 204 of 204 simulated commits on 9,000 to a
+million distinct rows or, on 600 rows, 48 of 60. The 12 misses had 10 rows: too many shared for probes to count,
+and too few for the statistical tests.

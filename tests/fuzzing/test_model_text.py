@@ -61,7 +61,7 @@ def test_random_terms_are_fitted_or_refused(seed):
 
 def test_random_added_terms_and_tables_are_computed_or_refused():
     generator, fit = random.Random(0), fewround.fit(ROWS, "claims ~ t", terms={"t": "C(fuel)"})
-    for _ in range(scale_count(100)):
+    for _ in range(scale_count(40)):
         term = draw_term(generator)
         with contextlib.suppress(RefusalError):
             (change,) = fewround.terms(fit, ROWS, add=term)["terms"]

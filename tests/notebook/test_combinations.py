@@ -3,6 +3,7 @@
 import itertools
 import random
 import re
+import shlex
 
 import numpy as np
 import pandas as pd
@@ -179,3 +180,18 @@ def test_name_keeps_its_levels_when_its_definition_gains_a_fallback():
     terms = {"t": "C(area, fallback='B')"}
     fit = fewround.fit(ROWS, "claims ~ t", terms=terms, design_from=first)
     assert list(fit.params.index) == ["Intercept", "t[T.B]", "t[T.C]"]
+
+
+def test_tables_of_a_holdout_fit_name_the_evaluation_that_they_need():
+    fit = fewround.fit(ROWS, "claims ~ area", where="area != 'A'", holdout="age > 60")
+    with pytest.raises(RefusalError, match="with --where") as refusal:
+        fit.get_rating_tables(fewround.evaluate(fit, ROWS))
+    (where,) = shlex.split(str(refusal.value).partition("--where")[2].removesuffix("."))
+    tables = fit.get_rating_tables(fewround.evaluate(fit, ROWS, where=where))
+    assert tables.exposure.sum() == fit.nobs
+
+
+def test_recomputation_without_the_cluster_column_is_refused():
+    fit = fewround.fit(ROWS, "claims ~ area", cluster="household")
+    with pytest.raises(RefusalError, match="household"):
+        verify_on_frame(fit, ROWS.drop(columns="household"))

@@ -53,7 +53,8 @@ def format_comparison(comparison: Document) -> str:
         for side, fit in ((side, comparison[side]) for side in ("first", "second"))
     ]
     changes = [
-        f"The {key} changed from {change['first']!r} to {change['second']!r}."
+        f"The {key} changed from {_format_setting(change['first'])}"
+        f" to {_format_setting(change['second'])}."
         for key, change in comparison["model_changes"].items()
     ]
     changes += [
@@ -172,3 +173,7 @@ def format_groups(title: str, groups: list[Group]) -> str:
         for group in groups
     ]
     return format_table([escape_text(title), *(name for name, _ in GROUP_COLUMNS.values())], rows)
+
+
+def _format_setting(value: object) -> str:
+    return "unset" if value is None else repr(value)

@@ -11,7 +11,8 @@ from fewround.datasets.sample_index import BlockDigest
 from fewround.protocol.samples import HASH_LIMIT, RowSample
 from fewround.store.changelog import BlockTable
 
-_SUFFICIENT_SAMPLE_SIZE = 64  # the expected entries of a file that needs no probes
+# The expected entries of a file that needs no probes: twice what `repeats.py` needs to find it.
+_SUFFICIENT_SAMPLE_SIZE = 200
 
 
 def list_small_ids(blocks: BlockTable, maximum_hash: int) -> set[str]:

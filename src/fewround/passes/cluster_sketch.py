@@ -80,7 +80,9 @@ class _ClusterRequest(ColumnRequest[Result], frozen=True):
             if not rows.row_count:
                 return
             column = Selection(batch, plan, checks_values=False).evaluate_input(cluster)
-            assert column is not None  # `check_cluster_column` has validated it
+            if column is None:  # a recomputation has no `check_cluster_column`
+                message = f"The cluster column {cluster.name!r} cannot be read from these rows."
+                raise RefusalError("invalid_model", message, [cluster.name])
             hashes = hash_rows({"": column}, rows.row_count, int(self.is_dense))
             scores = compute_scores(design, self.estimate, rows)
             scores.view(np.uint64)[:] ^= hashes << np.uint64(63)  # the sign bit

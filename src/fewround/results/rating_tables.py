@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import shlex
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -76,9 +77,12 @@ def list_rating_rows(
     `evaluation` adds exposures. With `per_value`, a numeric column has a row per value.
     """
     if evaluation and not has_fitted_rows(fit, evaluation):
+        remedy = "without a selection"
+        if fit.model.holdout is not None:  # which is the default selection
+            remedy = f"with --where {shlex.quote(fit.model.fitted_condition or '')}"
         message = (
             f"Job {evaluation.job_id} did not evaluate the fitted rows, so it lacks their"
-            f" exposure. Run `fewround evaluate {fit.job_id}` without a selection."
+            f" exposure. Run `fewround evaluate {fit.job_id}` {remedy}."
         )
         raise RefusalError("invalid_model", message)
     model = FittedModel(fit, [evaluation] if evaluation else [])
