@@ -27,7 +27,7 @@ _SAFETY_FACTOR = 0.8
 # A third round costs several times what a sampled Hessian saves, so its error needs a margin.
 _HESSIAN_ERROR_MARGIN = 2.0
 _CELL_ERROR_DEVIATIONS = 1.5
-_PARTIAL_ERROR_MARGIN = 1.1
+_PARTIAL_ERROR_MARGIN = 1.2  # on the largest of the drawn steps; see journal/shared-work.md
 _TRIAL_VARIANCE = 0.01  # of the steps from which the largest certified one is extrapolated
 _DRAW_COUNT = 3
 
