@@ -57,3 +57,9 @@ Reads per fit, with exchanges on the sample in brackets; 4 to 18 fits per line.
 A column is heavy-tailed if it reaches 20 deviations. Below 400,000 rows the sample has every row, so
 its steps are rounds in all but name; the total of exchanges and the CPU time (0.18 s against 0.27)
 still fall. Penalized fits get the tail rows but keep their own steps.
+
+## On a cluster
+
+Four workers on a loaded machine, deviation 1.5, median of 7 alternating fits. `--order 1` runs local
+fits on the sample with tails: 4 rounds and 0.167 s against 2 rounds and 0.117 s at 1.2 million rows,
+and 4 rounds and 0.329 s against 2 and 0.172 s at 8 million.

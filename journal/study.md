@@ -86,3 +86,10 @@ the extrapolated pairs and kept its round counts. The wall times are from 4d7be8
   the compressed form: ridge 128 had a drift of 0.075 and ridge 8 of 0.37 (two fits). The 1,024 cells
   probably make the anchor worse. Ridge 32 was no worse than 8 anywhere in the tables of the grid,
   and deserves a trial on more real data.
+
+## The partial rerun for 0.3.0
+
+At commit 8a2572a, on a machine with a load of 70 to 110, only the first replicate of ten Poisson sizes
+finished: 160 datasets. The 800-worker settings, 80 × 5·10⁷, the other families, freMTPL2freq, the
+plots and the wall times were not rerun. The dense Fisher scoring of the reference failed to converge on a
+heavy-tailed dataset, so `whole_fits` checks its fits by one dense Newton step instead.
