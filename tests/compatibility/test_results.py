@@ -1,4 +1,4 @@
-"""Result files of format version 1 are usable without a cluster."""
+"""Result files of each format version are usable without a cluster."""
 
 import json
 
@@ -10,67 +10,90 @@ import pytest
 from fewround import ClientError, Fit
 from fewround.cli.main import main
 from fewround.protocol.results import EvaluationResult, FitResult, convert_to_document
-from tests.support.fixtures import FAMILY_FITS, FORMAT_1, get_result_path, read_result
+from fewround.protocol.selection_results import DescriptionResult, TermsResult
+from tests.support.fixtures import FITS, FORMAT_1, FORMAT_2, get_result_path, read_result
+
+ALL_FITS = [(directory, name) for directory, names in FITS.items() for name in names]
+OTHER_RESULTS = [(FORMAT_1, "evaluation")]
+OTHER_RESULTS += [(FORMAT_2, name) for name in ("evaluation", "terms", "description")]
+PREDICTED_ROWS = {FORMAT_1: slice(20), FORMAT_2: slice(None, None, 20)}
+
+
+def format_id(value):
+    return getattr(value, "name", value)
+
+
+for_each_format = pytest.mark.parametrize("directory", FITS, ids=format_id)
+for_each_fit = pytest.mark.parametrize(("directory", "name"), ALL_FITS, ids=format_id)
 
 
 def run_main(*words):
     assert main(list(map(str, words))) == 0
 
 
-@pytest.mark.parametrize("name", FAMILY_FITS)
-def test_fit_verifies_and_keeps_every_field(name, tmp_path):
-    run_main("verify", get_result_path(name))
-    fit = Fit.load(get_result_path(name))
-    assert fit.params.to_dict() == {
-        row["name"]: row["estimate"] for row in read_result(name)["coefficients"]
-    }
+@for_each_fit
+def test_fit_verifies_and_keeps_every_field(directory, name, tmp_path):
+    run_main("verify", get_result_path(name, directory))
+    fit, stored = Fit.load(get_result_path(name, directory)), read_result(name, directory)
+    assert fit.params.to_dict() == {row["name"]: row["estimate"] for row in stored["coefficients"]}
     fit.save(tmp_path / "saved.json")
-    assert json.loads((tmp_path / "saved.json").read_bytes()) == read_result(name)
+    assert json.loads((tmp_path / "saved.json").read_bytes()) == stored
 
 
-@pytest.mark.parametrize("name", FAMILY_FITS)
-def test_predictions_are_unchanged(name, tmp_path):
-    rows, output = FORMAT_1 / "data/first/claims/year=2030/a.parquet", tmp_path / "scores.parquet"
-    run_main("predict", get_result_path(name), rows, "--output", output)
-    expected = np.loadtxt(FORMAT_1 / "expected" / f"{name}-predictions.txt")
-    np.testing.assert_allclose(pd.read_parquet(output).prediction[:20], expected, rtol=1e-12)
+@for_each_fit
+def test_predictions_are_unchanged(directory, name, tmp_path):
+    dataset = "starts" if name == "time-zone" else "claims/year=2030"
+    rows, output = directory / "data/first" / dataset / "a.parquet", tmp_path / "scores.parquet"
+    run_main("predict", get_result_path(name, directory), rows, "--output", output)
+    predictions = pd.read_parquet(output).prediction[PREDICTED_ROWS[directory]]
+    expected = np.loadtxt(directory / "expected" / f"{name}-predictions.txt")
+    np.testing.assert_allclose(predictions, expected, rtol=1e-12)
 
 
-@pytest.mark.parametrize("name", FAMILY_FITS)
-def test_report_renders(name):
-    assert read_result(name)["job_id"] in Fit.load(get_result_path(name)).render_report()
+@for_each_fit
+def test_report_renders(directory, name):
+    page = Fit.load(get_result_path(name, directory)).render_report()
+    assert read_result(name, directory)["job_id"] in page
 
 
-def test_report_shows_a_stored_evaluation(tmp_path):
-    options = ("--evaluation", get_result_path("evaluation"), "--output", tmp_path / "page.html")
-    run_main("report", get_result_path("poisson"), *options)
-    assert "garage" in (tmp_path / "page.html").read_text()
+@for_each_format
+def test_report_shows_a_stored_evaluation(directory, tmp_path):
+    evaluation, output = get_result_path("evaluation", directory), tmp_path / "page.html"
+    options = ("--evaluation", evaluation, "--output", output)
+    run_main("report", get_result_path("poisson", directory), *options)
+    assert "garage" in output.read_text()
 
 
-def test_rating_tables_are_unchanged(tmp_path):
-    run_main("tables", get_result_path("poisson"), "--output", tmp_path / "tables.csv")
-    expected = pd.read_csv(FORMAT_1 / "expected/poisson-tables.csv")
+@for_each_format
+def test_rating_tables_are_unchanged(directory, tmp_path):
+    run_main("tables", get_result_path("poisson", directory), "--output", tmp_path / "tables.csv")
+    expected = pd.read_csv(directory / "expected/poisson-tables.csv")
     actual = pd.read_csv(tmp_path / "tables.csv")[expected.columns]
     pd.testing.assert_frame_equal(actual, expected, rtol=1e-12)
 
 
-def test_comparison_finds_the_rewritten_block(capsys):
-    run_main("compare", get_result_path("first-snapshot"), get_result_path("poisson"), "--json")
+@for_each_format
+def test_comparison_finds_the_rewritten_block(directory, capsys):
+    first, second = get_result_path("first-snapshot"), get_result_path("poisson", directory)
+    run_main("compare", first, second, "--json")
     rewritten = json.loads(capsys.readouterr().out)["blocks"]["rewritten"]
     assert [block["path"] for block in rewritten] == ["year=2031/d.parquet"]
 
 
-def test_refusal_keeps_its_reason():
+@for_each_format
+def test_refusal_keeps_its_reason(directory):
     with pytest.raises(ClientError) as raised:
-        Fit.load(get_result_path("refusal"))
-    assert f"aliasing: {read_result('refusal')['reason']['message']}" in str(raised.value)
+        Fit.load(get_result_path("refusal", directory))
+    message = read_result("refusal", directory)["reason"]["message"]
+    assert f"aliasing: {message}" in str(raised.value)
 
 
-@pytest.mark.parametrize("name", [*FAMILY_FITS, "evaluation"])
-def test_typed_result_keeps_every_field(name):
-    content = get_result_path(name).read_bytes()
-    result = msgspec.json.decode(content, type=FitResult | EvaluationResult)
-    written, stored = convert_to_document(result), read_result(name)
+@pytest.mark.parametrize(("directory", "name"), ALL_FITS + OTHER_RESULTS, ids=format_id)
+def test_typed_result_keeps_every_field(directory, name):
+    content = get_result_path(name, directory).read_bytes()
+    result_type = FitResult | EvaluationResult | TermsResult | DescriptionResult
+    written = convert_to_document(msgspec.json.decode(content, type=result_type))
+    stored = read_result(name, directory)
     if "model" in stored:  # options of later releases are added with their defaults
         assert written.pop("model").items() >= stored.pop("model").items()
     assert written == stored

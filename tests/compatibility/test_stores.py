@@ -1,4 +1,4 @@
-"""A cluster continues from a store, a backup and worker state of format version 1."""
+"""A cluster continues from a store, a backup and worker state of each format version."""
 
 import json
 import shutil
@@ -13,99 +13,132 @@ from fewround.store.records import STORE_FORMAT_VERSION
 from fewround.store.revision_file import RevisionFile
 from fewround.store.term import decode_head
 from tests.support.cluster import run_cluster, run_command
-from tests.support.fixtures import FAMILY_FITS, FORMAT_1, get_result_path, read_result
+from tests.support.fixtures import FITS, FORMAT_1, FORMAT_2, get_result_path, read_result
 
-EXPECTED_DATASET = json.loads((FORMAT_1 / "expected/dataset.json").read_bytes())
-UNFINISHED_JOB_ID = (FORMAT_1 / "expected/unfinished-job.txt").read_text().strip()
+SOURCES = [(FORMAT_1, source) for source in ("store", "backup-in-sqlite", "backup-in-etcd")]
+SOURCES += [(FORMAT_2, "store"), (FORMAT_2, "backup-in-etcd")]
+RESULT_COUNTS = {FORMAT_1: 9, FORMAT_2: 17}
 
 
-def restore_backup(cluster):
+def read_expected_dataset(directory):
+    return json.loads((directory / "expected/dataset.json").read_bytes())
+
+
+def read_unfinished_job_id(directory):
+    return (directory / "expected/unfinished-job.txt").read_text().strip()
+
+
+def restore_backup(cluster, directory):
     for node in cluster.local.list_nodes("coordinator"):
         cluster.kill(node.name)
     options = ("--overwrite", "--config", cluster.state_directory / "coordinator.toml")
-    run_command("store", "restore", FORMAT_1 / "backup.zip", *options)
+    run_command("store", "restore", directory / "backup.zip", *options)
     cluster.recover()
 
 
-@pytest.fixture(scope="module", params=["store", "backup-in-sqlite", "backup-in-etcd"])
-def cluster(request, tmp_path_factory):
-    directory = tmp_path_factory.mktemp(request.param)
-    data_root, state_directory = directory / "data", directory / "state"
-    if request.param == "store":
-        shutil.copytree(FORMAT_1 / "state", state_directory)
-        shutil.copytree(FORMAT_1 / "data", data_root)
+@pytest.fixture(scope="module", params=SOURCES, ids=lambda pair: f"{pair[0].name}-{pair[1]}")
+def source(request):
+    return request.param
+
+
+@pytest.fixture(scope="module")
+def directory(source):
+    return source[0]
+
+
+@pytest.fixture(scope="module")
+def cluster(source, tmp_path_factory):
+    directory, kind = source
+    root = tmp_path_factory.mktemp(kind)
+    data_root, state_directory = root / "data", root / "state"
+    if kind == "store":
+        shutil.copytree(directory / "state", state_directory)
+        shutil.copytree(directory / "data", data_root)
     else:
-        for worker in EXPECTED_DATASET["members"]:
+        for worker in read_expected_dataset(directory)["members"]:
             (data_root / worker).mkdir(parents=True)
-    coordinator_count = 3 if request.param == "backup-in-etcd" else 1
+    coordinator_count = 3 if kind == "backup-in-etcd" else 1
     with run_cluster(data_root, state_directory, coordinator_count=coordinator_count) as running:
-        if request.param != "store":
-            shutil.copytree(FORMAT_1 / "data", data_root, dirs_exist_ok=True)
-            restore_backup(running)
+        if kind != "store":
+            shutil.copytree(directory / "data", data_root, dirs_exist_ok=True)
+            restore_backup(running, directory)
+        if directory != FORMAT_1:  # the store knows that the tombstoned file was just copied
+            running.client.commit_dataset("claims", expect_rows=1600)
         yield running
 
 
-def assert_same_estimates(fit, name):
-    stored = Fit.load(get_result_path(name))
+def assert_same_estimates(fit, name, directory):
+    stored = Fit.load(get_result_path(name, directory))
     assert list(fit.params.index) == list(stored.params.index)
     assert ((fit.params - stored.params) / stored.bse).abs().max() < 0.02  # two tolerances
 
 
-def test_every_result_has_its_stored_bytes(cluster):
-    paths = sorted((FORMAT_1 / "results").iterdir())
-    job_ids = [read_result(path.stem)["job_id"] for path in paths]
-    assert len(job_ids) == 9
-    assert {*job_ids, UNFINISHED_JOB_ID} <= {job["job_id"] for job in cluster.client.list_jobs()}
+def test_every_result_has_its_stored_bytes(cluster, directory):
+    paths = sorted((directory / "results").iterdir())
+    job_ids = [read_result(path.stem, directory)["job_id"] for path in paths]
+    assert len(job_ids) == RESULT_COUNTS[directory]
+    listed_ids = {job["job_id"] for job in cluster.client.list_jobs()}
+    assert {*job_ids, read_unfinished_job_id(directory)} <= listed_ids
     for job_id, path in zip(job_ids, paths, strict=True):
         assert cluster.client.wait(job_id) == path.read_bytes(), path.name
 
 
-def test_snapshots_tombstones_and_pieces_are_unchanged(cluster):
-    dataset = cluster.client.get_dataset("claims")
-    assert {key: dataset[key] for key in EXPECTED_DATASET} == EXPECTED_DATASET
-    assert cluster.client.commit_dataset("claims")["snapshot"] == EXPECTED_DATASET["snapshot"]
+def test_snapshots_tombstones_and_pieces_are_unchanged(cluster, directory):
+    dataset, expected = cluster.client.get_dataset("claims"), read_expected_dataset(directory)
+    assert {key: dataset[key] for key in expected} == expected
+    assert cluster.client.commit_dataset("claims")["snapshot"] == expected["snapshot"]
 
 
 def test_first_commit_compares_rows_with_the_stored_snapshot(cluster):
-    directory = cluster.data_root / "first/claims/year=2031"
-    table = pq.ParquetFile(directory / "b.parquet").read()
-    pq.write_table(table[:50], directory / "retry.parquet")
+    partition = cluster.data_root / "first/claims/year=2031"
+    table = pq.ParquetFile(partition / "b.parquet").read()
+    pq.write_table(table[:50], partition / "retry.parquet")
     try:
         with pytest.raises(CommitRefusedError, match=r"retry\.parquet \(rows of year=2031/b"):
             cluster.client.commit_dataset("claims", dry_run=True)
     finally:
-        (directory / "retry.parquet").unlink()
+        (partition / "retry.parquet").unlink()
 
 
-def test_unfinished_job_resumes(cluster):
-    assert_same_estimates(cluster.client.get_fit(UNFINISHED_JOB_ID), "gamma")
+def test_unfinished_job_resumes(cluster, directory):
+    fit = cluster.client.get_fit(read_unfinished_job_id(directory))
+    assert_same_estimates(fit, "gamma", directory)
 
 
-def test_idempotency_key_returns_the_stored_job(cluster):
-    stored = read_result("poisson")
+def test_idempotency_key_returns_the_stored_job(cluster, directory):
+    stored = read_result("poisson", directory)
     model = stored["model"] | {"link": None}
     assert (
         cluster.client.fit("claims", **model, idempotency_key="poisson").job_id == stored["job_id"]
     )
 
 
-def test_stored_fit_starts_another(cluster):
-    stored = read_result("poisson")
+def test_stored_fit_starts_another(cluster, directory):
+    stored = read_result("poisson", directory)
     fit = cluster.client.fit(
         "claims", **stored["model"], start=stored["job_id"], design_from=stored["job_id"]
     )
     assert fit.nobs == stored["row_count"]
-    assert_same_estimates(fit, "poisson")
+    assert_same_estimates(fit, "poisson", directory)
 
 
-@pytest.mark.parametrize("name", FAMILY_FITS)
-def test_stored_fit_recomputes(cluster, name):
-    fit = Fit.load(get_result_path(name))
-    assert fit.verify(cluster.client.recompute(fit)) == []
+def test_stored_fits_recompute(cluster, directory):
+    for name in FITS[directory]:
+        fit = Fit.load(get_result_path(name, directory))
+        assert fit.verify(cluster.client.recompute(fit)) == [], name
 
 
-def test_stored_fit_evaluates(cluster):
-    fit, expected = Fit.load(get_result_path("poisson")), read_result("evaluation")
+def test_stored_fits_refit(cluster, directory):
+    for name in FITS[directory]:
+        stored = read_result(name, directory)
+        refit = cluster.client.refit(stored["job_id"])
+        expected = [row["estimate"] for row in stored["coefficients"]]
+        assert list(refit.params) == pytest.approx(expected, rel=1e-3, abs=5e-3), name
+
+
+def test_stored_fit_evaluates(cluster, directory):
+    fit = Fit.load(get_result_path("poisson", directory))
+    expected = read_result("evaluation", directory)
     evaluation = cluster.client.evaluate(fit, where="hash(policy_id) % 5 == 0", by=["garage"])
     for key in ("row_count", "actual", "expected", "deviance", "gini"):
         assert evaluation[key] == pytest.approx(expected[key], rel=1e-9)
@@ -119,6 +152,6 @@ def test_store_gets_the_current_format_version(cluster, tmp_path):
         assert decode_head(archive.read("head.entry")).format_version == STORE_FORMAT_VERSION
 
 
-def test_worker_remembers_the_store_revision():
-    path = FORMAT_1 / "state/worker/first/store-mark.json"
+def test_worker_remembers_the_store_revision(directory):
+    path = directory / "state/worker/first/store-mark.json"
     assert RevisionFile(path).latest.revision == json.loads(path.read_bytes())["revision"]

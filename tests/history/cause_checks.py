@@ -1,9 +1,10 @@
 """Checks that each refusal, cancellation and error had a true cause, and each cause its refusal."""
 
 import itertools
+import math
 
 from tests.history.history import covers_rows
-from tests.history.oracle import REFUSAL_CODES
+from tests.history.oracle import FORMER_REFUSAL_CODES, REFUSAL_CODES
 from tests.history.workload import TRANSIENT_ERRORS
 
 RECONNECTION_SECONDS = 1.0
@@ -111,13 +112,20 @@ def explain_false_uncommitted_refusal(history, job, snapshot, paths):
     return None
 
 
+def precedes_upgrade(history, job):
+    return any(x["action"] == "upgrade" for x in history.list_faults(job.submitted_at, math.inf))
+
+
 def explain_false_refusal(history, job):
     """Return why the refusal of `job` is false, or None if the history supports it."""
     reason = job.final_body["reason"]
     if not reason["message"] or "coefficients" in (job.result or {}):
         return "it has coefficients or no message"
     if reason["code"] not in (*BLOCK_CODES, "uncommitted_changes"):
-        expected_code = REFUSAL_CODES.get(job.submission["model"]["formula"])
+        formula = job.submission["model"]["formula"]
+        if precedes_upgrade(history, job) and reason["code"] == FORMER_REFUSAL_CODES.get(formula):
+            return None
+        expected_code = REFUSAL_CODES.get(formula)
         return None if reason["code"] == expected_code else f"expected {expected_code or 'a fit'}"
     if not reason["retryable"]:
         return "it is not retryable"

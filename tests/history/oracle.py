@@ -84,6 +84,7 @@ REFUSAL_CODES = {
     "claims ~ age + absent_column": "invalid_model",
     "claims ~ log(age - 18)": "invalid_value",
 }
+FORMER_REFUSAL_CODES = {"claims ~ power + C(claims == 0 and age == 18)": "separation"}  # in 0.2.0
 REFUSAL_FILTERS = {"claims ~ power + C(age == 18)": "claims == 0 or age > 18"}
 
 # Inverse link, its derivative by the mean, variance function and unit deviance.

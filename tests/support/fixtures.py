@@ -1,15 +1,18 @@
-"""What release 0.1.0 stored; tests/fixtures/record.sh describes each file."""
+"""What releases stored in each format version; tests/fixtures/record.sh describes each file."""
 
 import json
 from pathlib import Path
 
 FORMAT_1 = Path(__file__).parents[1] / "fixtures" / "format-1"
+FORMAT_2 = FORMAT_1.with_name("format-2")
 FAMILY_FITS = ("poisson", "gamma", "binomial", "tweedie", "negative-binomial", "gaussian")
+FEATURE_FITS = ("spline", "probit", "elastic-net", "credibility", "time-zone", "refit")
+FITS = {FORMAT_1: FAMILY_FITS, FORMAT_2: FAMILY_FITS + FEATURE_FITS}
 
 
-def get_result_path(name):
-    return FORMAT_1 / "results" / f"{name}.json"
+def get_result_path(name, directory=FORMAT_1):
+    return directory / "results" / f"{name}.json"
 
 
-def read_result(name):
-    return json.loads(get_result_path(name).read_bytes())
+def read_result(name, directory=FORMAT_1):
+    return json.loads(get_result_path(name, directory).read_bytes())
