@@ -1,13 +1,13 @@
 # Relay processes
 
 The target is 0.35 s of CPU time per fit on the coordinator's busiest process, with 1,000 workers and
-40,000 files. Relays halve it, to 0.44 to 0.49 s. **The target is missed.**
+40,000 files. Relays halve it, to 0.42 to 0.46 s. **The target is missed.**
 
 ## Method
 
 `benchmarks/coordinator_load.py`: TLS, SQLite, and emulated workers that answer at once. They measure
 time only. The machine's 32 cores had a load average of 20 to 140, so CPU times are usable and wall
-times hardly are. A series of three alternating runs at 1,000 workers was cut short by that load.
+times hardly are.
 
 ## The profile of one process
 
@@ -32,7 +32,17 @@ connection 0.07 ms (0.50 against 0.43 ms in 0.2.0, median of 1,000 alternating r
 
 ## Results
 
-Median CPU seconds of the busiest process, with wall seconds in brackets. A row is two adjacent runs.
+Median CPU seconds of the busiest process, with wall seconds in brackets. The final version with 1,000
+workers, alternately, while the load fell from 93 to 26:
+
+| Case | One process | Relays |
+|---|---|---|
+| Loaded fit | 0.94 (1.29), 0.82 (1.16), 0.79 (1.15) | 0.42 (0.96), 0.46 (0.91), 0.44 (0.86) |
+| Night's commit | 0.76 (0.82), 1.10 (1.11), 0.59 (0.61) | 0.54 (0.61), 0.58 (0.67), 0.47 (0.55) |
+| Night's full fit, 0.15 s later | 1.24 (1.47), 1.39 (1.81), 1.09 (1.36) | 0.79 (1.27), 0.60 (0.99), 0.79 (1.18) |
+| Loaded fit whose tasks last 0.5 s, one run | 1.32 (2.41) | 0.69 (2.16) |
+
+Earlier pairs of runs, and other sizes:
 
 | Workers | Case | Load | One process | Relays |
 |---|---|---|---|---|
@@ -81,9 +91,9 @@ None of these was timed alone.
 
 The coordinator's fault tests and the history checker passed with every worker behind two relays.
 `tests/coordinator/test_relays.py` kills and pauses relays under checked fits. With 400 emulated
-workers, a paused relay made one fit take 6.3 s instead of 1.0 s. A killed relay was not timed at that
-size: one attempt hung, probably on a cancellation in the emulator that is now fixed, and another
-starved before the kill.
+workers, a paused relay made one fit take 6.3 s instead of 1.0 s. After a relay was killed, the slowest fit took
+0.87 s against 0.65 s. An earlier attempt at that hung, probably on a cancellation in the emulator
+that is now fixed.
 
 ## What remains
 
@@ -93,5 +103,5 @@ starved before the kill.
   difference and the rules. Merging the sample index of 40 billion rows takes up to 1 s more, in a thread.
 - A first commit of 40 billion rows peaked at 1,770 MiB and delayed other requests by up to 1.75 s,
   because the rules run in the event loop. The lease is renewed in its own thread.
-- When every task lasts 0.5 s, heartbeats and ticks raised a fit from about 0.6 to 1.15 s. That was
-  before heartbeats waited 20 ms, and it was not measured again.
+- When every task lasts 0.5 s, heartbeats and ticks add 0.25 s. Before heartbeats waited 20 ms they added
+  about 0.55 s, with one more exchange.
