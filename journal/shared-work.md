@@ -32,6 +32,10 @@ times the throughput, and 1.43 times in CPU time, so **the target of 1.5 times t
 missed**. The second row also has the release's other changes. In a quiet process, a worker spends
 156 ms in the round of an average model, 28 in the partial score, 12 in the summary and 12 in the pilot.
 
+Through the command, at 20 million rows, the gain disappears: a loaded fit takes 0.285 s against
+0.292 (medians of 9 on three alternate clusters; worst 0.357 and 0.392). The import of `http.client`
+takes back what the exchanges save; `command-start-up.md` has that decision, which was not reopened.
+
 ## The shared sample
 
 The difficulty is that a sample keeps the rows of its own factors' rare levels.
