@@ -194,6 +194,7 @@ def main():
     parser.add_argument("--config", type=Path, help="of a running deployment; needs --truth")
     parser.add_argument("--truth", type=Path, help="written by synth")
     parser.add_argument("--dataset", default=DATASET)
+    parser.add_argument("--size-skew", type=float, default=0, help="as in synth")
     parser.add_argument("--clients", type=int, default=20)
     parser.add_argument("--models", type=int, default=20)
     parser.add_argument("--seconds", type=float, default=20, help="in which clients submit fits")
@@ -206,9 +207,8 @@ def main():
             config, truth = arguments.config, json.loads(arguments.truth.read_text())
         else:
             directory = stack.enter_context(prepare_machine(arguments))
-            data_root, truth = generate_data(
-                directory, rows=arguments.rows, workers=arguments.workers, seed=arguments.seed
-            )
+            names = ("rows", "workers", "seed", "size_skew")
+            data_root, truth = generate_data(directory, **{n: getattr(arguments, n) for n in names})
             config = stack.enter_context(start_cluster(data_root)).config
         measure_workload(Workload(config, truth, arguments), arguments)
 

@@ -1,4 +1,4 @@
-"""Times the main job through the CLI, cold and loaded, and checks every answer.
+"""Times the main job through the command and the Python client, and checks every answer.
 
 Cold: new workers with a committed snapshot, of which nothing is decoded.
 Loaded: the same workers afterwards, with a formula that they have not seen.
@@ -7,7 +7,8 @@ Loaded: the same workers afterwards, with a formula that they have not seen.
 import os
 import random
 import re
-import statistics
+import time
+from collections import defaultdict
 from dataclasses import dataclass, field
 
 from support import (
@@ -22,6 +23,7 @@ from support import (
     start_cluster,
 )
 
+from fewround import Client
 from fewround.synthetic.pooled import list_pooled_files, read_pooled_rows
 
 LOADED_FIT_COUNT = 3  # for each cluster
@@ -29,10 +31,12 @@ LOADED_FIT_COUNT = 3  # for each cluster
 
 @dataclass
 class Measurements:
-    commit: list = field(default_factory=list)
-    cold: list = field(default_factory=list)
-    loaded: list = field(default_factory=list)
+    seconds: dict = field(default_factory=lambda: defaultdict(list))  # by case and interface
     documents: list = field(default_factory=list)
+
+    def print_summary(self):
+        for key, values in sorted(self.seconds.items()):
+            print(f"{', '.join(key):<15} {describe_seconds(values)}")
 
 
 def list_levels(truth):
@@ -58,22 +62,38 @@ def evict_page_cache(data_root):
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def measure_cluster(data_root, truth, measurements, evict=False):
-    """Add one cold fit and several loaded fits on a new cluster to `measurements`."""
-    generator = random.Random(len(measurements.cold))
-    with start_cluster(data_root) as cluster:
-        measurements.commit.append(cluster.commit_seconds)
-        if evict:
-            evict_page_cache(data_root)
+def fit_with_command(cluster, formula):
+    return cluster.fit(formula, exposure="exposure")
+
+
+def fit_with_client(cluster, formula):
+    client, started_at = Client(cluster.config), time.perf_counter()
+    fit = client.fit(DATASET, formula, exposure="exposure")
+    seconds = time.perf_counter() - started_at
+    return fit.document, seconds
+
+
+INTERFACES = {"command": fit_with_command, "Python": fit_with_client}
+
+
+def measure_clusters(data_root, truth, measurements, evict=False):
+    """Add a cold fit and several loaded fits to `measurements`, on a new cluster per interface."""
+    generator = random.Random(len(measurements.documents))
+    for interface, run_fit in INTERFACES.items():
         cases = [("cold", truth["formula"])]
         cases += [
             ("loaded", create_unseen_formula(truth, generator)) for _ in range(LOADED_FIT_COUNT)
         ]
-        for case, formula in cases:
-            document, seconds = cluster.fit(formula, exposure="exposure")
-            getattr(measurements, case).append(seconds)
-            measurements.documents.append(document)
-            print(f"  {case:<6} {seconds:.3f} s ({describe_exchanges(document)})", flush=True)
+        with start_cluster(data_root) as cluster:
+            measurements.seconds["commit", "command"].append(cluster.commit_seconds)
+            if evict:
+                evict_page_cache(data_root)
+            for case, formula in cases:
+                document, seconds = run_fit(cluster, formula)
+                measurements.seconds[case, interface].append(seconds)
+                measurements.documents.append(document)
+                exchanges = describe_exchanges(document)
+                print(f"  {case}, {interface}: {seconds:.3f} s ({exchanges})", flush=True)
 
 
 def check_measurements(measurements, table, truth):
@@ -91,15 +111,12 @@ def main():
         )
         measurements = Measurements()
         for _ in range(arguments.repeats):
-            measure_cluster(data_root, truth, measurements, arguments.evict)
+            measure_clusters(data_root, truth, measurements, arguments.evict)
         drift = check_measurements(measurements, read_pooled_rows(data_root, DATASET), truth)
     page_cache = "evicted after the commit" if arguments.evict else "warm from the commit"
     print(f"{arguments.rows:,} rows on {arguments.workers} workers; page cache {page_cache}")
     print(f"All {len(measurements.documents)} fits checked; largest drift {drift:.1e} SE")
-    for case in ("commit", "cold", "loaded"):
-        print(f"{case:<6} {describe_seconds(getattr(measurements, case))}")
-    print(f"cold_seconds={statistics.median(measurements.cold):.4f}")
-    print(f"loaded_seconds={statistics.median(measurements.loaded):.4f}")
+    measurements.print_summary()
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from main_job import Measurements, check_measurements, measure_cluster
+from main_job import INTERFACES, Measurements, check_measurements, measure_clusters
 from support import DATASET, create_parser, describe_seconds, generate_data, prepare_machine
 
 from fewround.synthetic.pooled import fit_pooled, list_pooled_files, read_pooled_rows
@@ -107,16 +107,18 @@ def main():
                 accepted[peer] = medians
             if not arguments.peers_only:  # alternately, so that both meet the same noise
                 print("fewround")
-                measure_cluster(data_root, truth, measurements)
+                measure_clusters(data_root, truth, measurements)
         if arguments.peers_only:
             return
         print(f"fewround: drift {check_measurements(measurements, table, truth):.1e} SE")
-    for case in ("commit", "cold", "loaded"):
-        print(f"  {case:<6} {describe_seconds(getattr(measurements, case))}")
+    measurements.print_summary()
     for case in ("cold", "loaded"):
         seconds, peer = min((medians[case], peer) for peer, medians in accepted.items())
-        ratio = seconds / statistics.median(getattr(measurements, case))
-        print(f"{case}_ratio={ratio:.1f} against {peer} at {seconds:.2f} s")
+        ratios = ", ".join(
+            f"{name} {seconds / statistics.median(measurements.seconds[case, name]):.1f}"
+            for name in INTERFACES
+        )
+        print(f"{case} ratios against {peer} at {seconds:.2f} s: {ratios}")
 
 
 if __name__ == "__main__":
