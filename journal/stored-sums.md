@@ -59,6 +59,19 @@ certificate is still predicted. Under steady trends that saves 3 to 6 of 28 pass
 the estimate, it starts each basis near its limit, and costs 19 more. A rule to tell the two apart
 would gain one point at most, so it was dropped.
 
+## The year through the commands
+
+20 million rows, 8 workers with two replicas, 365 nights, all within their bounds: 9.5% of the rows
+read a night and 28 full passes, as simulated. A refit took a median of 0.25 s from stored sums and
+0.67 s with a full pass, against 0.42 s for a loaded fit.
+
+Worker core-seconds were 0.33 of a fit's, against a target of 0.1; a first run of 30 nights on 4
+workers gave 0.14. The likely causes, which were not separated: the daily files have 11,000 rows and
+are never compacted, so the fixed cost of about 1 ms per file and more per stratum dominates, where a
+fit merges them into batches; and replicas prepare one night's entries while the next night runs. From
+the cost per row, large files should give about 0.1 × 34 ns against 40 to 58 ns for a fit's passes, or
+0.06 to 0.09 without the replicas. That is not measured.
+
 ## Decisions
 
 - **Any label outside the basis is a stratum.** Periods, rare levels, new labels and labels that a
@@ -103,6 +116,10 @@ With 200 workers and 800 new files (`many_block_nights.py`), the coordinator use
 commit and 0.36 s for a refit of two rounds. Timed alone: listing the new blocks 13 ms, inserting the
 block list into the result 30 ms, decoding and merging 800 replies 50 to 65 ms, and in the client 14 ms
 to read the 5 MB previous result and 34 ms to decode it. None of them stood out, so none was changed.
+
+A later run with 50 workers took 5.3 to 6.2 s for the same commits, with 1.4 to 1.9 s of the
+coordinator's CPU. The commit had meanwhile begun to probe every row of small files, and these have
+100 rows; that this is the cause was not confirmed.
 
 ## A new period without a claim
 
