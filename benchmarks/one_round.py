@@ -15,7 +15,7 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.study.blocks import RowBlock
 from fewround.kernels.predictor import compute_predictor
-from fewround.kernels.selection import concatenate_batches, select_rows
+from fewround.kernels.selection import select_rows
 from fewround.kernels.sums import compute_sums
 from fewround.model.design import get_coefficient_transform
 from fewround.model.matrices import Decomposition
@@ -99,8 +99,9 @@ class Simulation:
             np.add.at(counts, rows, np.uint8(1))
             batches.append(replace(batch, response=Column("integer", counts)))
             claims.append(select_rows(batch, rows))
-        batch = concatenate_batches(claims)
-        response_sums = compute_column_sums(self.design, batch, np.ones(batch.row_count))
+        response_sums = sum(
+            compute_column_sums(self.design, batch, np.ones(batch.row_count)) for batch in claims
+        )
         return WorkerRows(batches, index), response_sums
 
     def compute_summary(self, request):

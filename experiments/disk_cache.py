@@ -14,7 +14,7 @@ from pathlib import Path
 import xxhash
 
 from fewround.columns.memory import allocate_array
-from fewround.storage.compilation import compile_decoders
+from fewround.storage.compilation import compile_metadata_parsers, compile_page_decoders
 from fewround.storage.reader import BlockReader
 from fewround.storage.scanner import Scanner
 
@@ -52,7 +52,8 @@ def evict_files(paths):
 
 
 def main(data_directory, dataset, scratch_directory):
-    compile_decoders()
+    compile_metadata_parsers()
+    compile_page_decoders()
     scanner = Scanner(data_directory, scratch_directory)
     files = scanner.scan(dataset).files
     row_count = sum(file.row_count for file in files)

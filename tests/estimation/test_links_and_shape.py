@@ -11,7 +11,7 @@ from fewround.errors import RefusalError
 from fewround.kernels.scores import compute_scores
 from fewround.model.design import EncodedBatch
 from fewround.model.families import get_family
-from fewround.passes.dense_sums import _evaluate_rows
+from fewround.passes.dense_derivatives import _evaluate_rows
 from fewround.protocol.rows import Column
 from fewround.protocol.specification import ModelSpecification
 from tests.support.batches import create_design

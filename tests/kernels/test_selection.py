@@ -1,11 +1,9 @@
-from dataclasses import replace
-
 import numpy as np
 import pytest
 
 from fewround.columns.operations import can_be_zero, find_nonzero_rows
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
-from fewround.kernels.selection import concatenate_batches, select_rows
+from fewround.kernels.selection import select_rows
 from fewround.model.design import EncodedBatch
 from fewround.model.families import FAMILIES_BY_NAME
 from fewround.protocol.rows import Column
@@ -22,24 +20,6 @@ def test_selection_has_the_indexed_rows(indices):
     assert np.array_equal(read_column(selected.response), read_column(batch.response)[indices])
     assert np.array_equal(read_column(selected.exposure), read_column(batch.exposure)[indices])
     assert selected.offset is None and selected.weights is None
-
-
-def test_concatenation_resolves_dictionaries_dtypes_and_absent_columns():
-    generator = np.random.default_rng(1)
-    first, second = (draw_batch(generator, DESIGN, count) for count in (30, 3))
-    second = replace(
-        second,
-        factors=(Column("integer", np.array([3, 0, 1], np.uint64)), second.factors[1]),
-        variables=(Column("float", np.array([0.1, 0.2, 0.3])), second.variables[1]),
-        exposure=None,
-        offset=Column("integer", np.array([-1, 2, 3], np.int8)),
-    )
-    joined = concatenate_batches([first, second])
-    expected = np.vstack([build_matrix(DESIGN, batch) for batch in (first, second)])
-    assert np.array_equal(build_matrix(DESIGN, joined), expected)
-    assert joined.exposure.values.tolist() == [*first.exposure.values.tolist(), 1, 1, 1]
-    assert joined.offset.values.tolist() == [0] * 30 + [-1, 2, 3]
-    assert joined.weights is None
 
 
 @pytest.mark.parametrize("dictionary", [None, [0, 1, 2], [5, 0, -1], [1, 2, 3], [0.0, 4.0, -0.0]])

@@ -13,7 +13,7 @@ def shared_etcd(tmp_path_factory):
 
 @pytest.fixture
 def empty_etcd(shared_etcd):
-    shared_etcd.call("kv/deleterange", {"key": "AA==", "range_end": "AA=="})  # every key
+    shared_etcd.call_method("kv/deleterange", {"key": "AA==", "range_end": "AA=="})  # every key
     return shared_etcd
 
 

@@ -89,8 +89,8 @@ async def test_leader_keeps_its_lease_while_its_event_loop_is_busy(empty_etcd):
 async def test_leader_notices_that_its_lease_has_ended(empty_etcd):
     store = EtcdStore(empty_etcd.endpoints)
     async with open_repository(store):
-        entry = empty_etcd.call("kv/range", {"key": b64encode(b"fewround/leader").decode()})
-        empty_etcd.call("lease/revoke", {"ID": entry["kvs"][0]["lease"]})
+        entry = empty_etcd.call_method("kv/range", {"key": b64encode(b"fewround/leader").decode()})
+        empty_etcd.call_method("lease/revoke", {"ID": entry["kvs"][0]["lease"]})
         await store.wait_for_leadership_loss()
         with pytest.raises(LeadershipLostError):
             await store.write(store.term, {"key": b"value"})
@@ -114,13 +114,15 @@ async def test_write_with_a_lost_response_applies_once(empty_etcd, monkeypatch):
         await store.write(store.term, {"key": b"first"})
         await store.write(store.term, {"key": b"second"})
         assert len(transactions) == 3
-        assert "succeeded" not in empty_etcd.call("kv/txn", transactions[0])  # a delayed duplicate
+        assert "succeeded" not in empty_etcd.call_method(
+            "kv/txn", transactions[0]
+        )  # a delayed duplicate
         assert await read_entries(store, "key") == {"key": b"second"}
 
 
 @run_in_event_loop
 async def test_unknown_outcome_ends_the_term(empty_etcd, monkeypatch):
-    call = etcd_gateway.EtcdGateway.call
+    call = etcd_gateway.EtcdGateway.call_method
 
     async def lose_every_response(gateway, method, *arguments):
         response = await call(gateway, method, *arguments)
@@ -131,7 +133,7 @@ async def test_unknown_outcome_ends_the_term(empty_etcd, monkeypatch):
     store = EtcdStore(empty_etcd.endpoints)
     async with open_repository(store) as repository:
         with monkeypatch.context() as patch, pytest.raises(LeadershipLostError, match="unknown"):
-            patch.setattr(etcd_gateway.EtcdGateway, "call", lose_every_response)
+            patch.setattr(etcd_gateway.EtcdGateway, "call_method", lose_every_response)
             await repository.finish_job(create_status("job"), b"{}")
         await store.wait_for_leadership_loss()
         assert "job" not in repository.jobs
@@ -217,5 +219,5 @@ async def test_deployment_uses_mutual_tls(tmp_path):
         without_certificate = create_client_context(configuration.ca_file)
         gateway = etcd_gateway.EtcdGateway(configuration.etcd_endpoints, without_certificate)
         with pytest.raises(StoreUnavailableError):
-            await gateway.call("maintenance/status", timeout=0.5)
+            await gateway.call_method("maintenance/status", timeout=0.5)
         await gateway.close()

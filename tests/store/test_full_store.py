@@ -54,7 +54,7 @@ async def test_full_sqlite(tmp_path):
 async def test_full_etcd(tmp_path):
     with run_etcd(tmp_path, quota_backend_bytes=QUOTA_BYTES) as cluster:
         await fill_delete_and_continue(EtcdStore(cluster.endpoints))
-        assert "alarms" not in cluster.call("maintenance/alarm")
+        assert "alarms" not in cluster.call_method("maintenance/alarm")
 
 
 @run_in_event_loop
@@ -70,8 +70,8 @@ def raise_space_alarm(cluster):
     request = {"key": "eA==", "value": b64encode(bytes(2**20)).decode()}
     with pytest.raises(OSError):
         while True:
-            cluster.call("kv/put", request)
-    assert cluster.call("maintenance/alarm")["alarms"][0]["alarm"] == "NOSPACE"
+            cluster.call_method("kv/put", request)
+    assert cluster.call_method("maintenance/alarm")["alarms"][0]["alarm"] == "NOSPACE"
 
 
 @run_in_event_loop
@@ -83,7 +83,7 @@ async def test_space_alarm_is_cleared_by_a_candidate_and_by_a_leader(tmp_path):
             await asyncio.to_thread(raise_space_alarm, cluster)
             await repository.delete_job("first")
             await repository.finish_job(create_status("second"), b"{}")
-        assert "alarms" not in cluster.call("maintenance/alarm")
+        assert "alarms" not in cluster.call_method("maintenance/alarm")
 
 
 @run_in_event_loop
@@ -91,10 +91,10 @@ async def test_leader_compacts_old_revisions(empty_etcd, monkeypatch):
     monkeypatch.setattr(etcd_space, "_MAINTENANCE_INTERVAL_SECONDS", 0.05)
     async with open_repository(EtcdStore(empty_etcd.endpoints)) as repository:
         request = {"key": "AA=="}
-        request["revision"] = empty_etcd.call("kv/range", request)["header"]["revision"]
+        request["revision"] = empty_etcd.call_method("kv/range", request)["header"]["revision"]
         await repository.finish_job(create_status("job"), b"{}")
         with pytest.raises(OSError) as rejection:
             while True:
-                await asyncio.to_thread(empty_etcd.call, "kv/range", request)
+                await asyncio.to_thread(empty_etcd.call_method, "kv/range", request)
         assert b"compacted" in rejection.value.read()
         assert await repository.load_result("job") == b"{}"

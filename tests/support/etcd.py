@@ -48,18 +48,18 @@ class EtcdCluster:
     def resume(self, index):
         self.processes[index].send_signal(signal.SIGCONT)
 
-    def call(self, method, request=None, index=0):
+    def call_method(self, method, request=None, index=0):
         url, body = f"{self.endpoints[index]}/v3/{method}", json.dumps(request or {}).encode()
         with urllib.request.urlopen(url, body, timeout=10) as response:
             return json.load(response)
 
     def find_leader(self):
-        statuses = [self.call("maintenance/status", index=index) for index in self.processes]
+        statuses = [self.call_method("maintenance/status", index=index) for index in self.processes]
         return [status["header"]["member_id"] for status in statuses].index(statuses[0]["leader"])
 
     def is_ready(self, index):
         try:
-            return bool(self.call("kv/range", {"key": "AA=="}, index))
+            return bool(self.call_method("kv/range", {"key": "AA=="}, index))
         except OSError:
             return False
 

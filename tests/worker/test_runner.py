@@ -12,7 +12,7 @@ from fewround.protocol.messages import Task, Token
 from fewround.protocol.rows import Batch
 from fewround.protocol.specification import ModelSpecification
 from fewround.storage.cache import ColumnCache
-from fewround.worker import runner
+from fewround.worker import read_timeout, runner
 from fewround.worker.priority import CoreQueue, TaskCancelledError
 from fewround.worker.runner import TaskRunner
 from tests.support.blocks import DATASET, DataDirectory
@@ -90,7 +90,7 @@ async def test_task_of_high_priority_runs_however_many_tasks_are_paused(reader):
 async def test_read_that_hangs_fails_its_task_and_frees_the_core(reader, monkeypatch):
     task_runner = TaskRunner(reader)
     with monkeypatch.context() as patch:
-        patch.setattr(runner, "_READ_TIMEOUT_SECONDS", 0.1)
+        patch.setattr(read_timeout, "READ_TIMEOUT_SECONDS", 0.1)
         failure = await task_runner.run_task(create_task("blocked"))
     assert "check its disk" in failure.message
     assert (await task_runner.run_task(create_task("a"))).row_count == 1

@@ -1,5 +1,6 @@
 """The difference between a dataset's latest snapshot and the one that a commit would make."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field, replace
 from fnmatch import fnmatchcase
@@ -261,3 +262,13 @@ def list_committed_names(block: HeldBlock) -> tuple[str, ...]:
 def match_globs(globs: Sequence[str], names: Iterable[str]) -> bool:
     """A name also matches itself, even if it has characters that are special in a glob."""
     return any(name == glob or fnmatchcase(name, glob) for name in names for glob in globs)
+
+
+def find_conflicts(difference: Difference) -> dict[str, list[HeldBlock]]:
+    """Return the versions of each selected location that has more than one."""
+    versions: defaultdict[str, list[HeldBlock]] = defaultdict(list)
+    for key in sorted(difference.held - difference.tombstones):
+        for location in difference.get_locations(key):
+            if difference.files is None or location in difference.files:
+                versions[location].append(difference.replicas.blocks[key])
+    return {location: blocks for location, blocks in versions.items() if len(blocks) > 1}

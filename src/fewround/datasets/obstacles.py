@@ -1,7 +1,8 @@
 """The messages of a refused commit."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
+from fewround.datasets.difference import Difference
 from fewround.errors import abbreviate_names
 from fewround.protocol.commit import Obstacle, ObstacleCode
 from fewround.store.records import HeldBlock
@@ -169,3 +170,33 @@ def create_file_obstacle(code: ObstacleCode, files: Sequence[tuple[str, str, str
             for path, worker, problem in files
         ),
     )
+
+
+def report_blocks(code: ObstacleCode, blocks: Iterable[HeldBlock]) -> Iterator[Obstacle]:
+    if listed := list(blocks):
+        yield create_block_obstacle(code, listed)
+
+
+def create_deletion_obstacle(
+    difference: Difference, code: ObstacleCode, keys: list[str]
+) -> Obstacle:
+    def describe_loss(key: str) -> str:
+        if key in difference.previous and (workers := difference.list_lost_holders(key)):
+            return f"gone from {', '.join(sorted(workers))}"
+        return f"fewer than {difference.dataset.replica_count} copies"
+
+    blocks = [difference.replicas.blocks[key] for key in keys]
+    return create_obstacle(
+        code,
+        paths=(location for block in blocks for location in block.get_locations()),
+        workers=(worker for block in blocks for worker in block.holders),
+        examples=(
+            f"{' = '.join(block.get_locations())} ({describe_loss(key)}; "
+            f"still on {', '.join(block.holders)})"
+            for key, block in zip(keys, blocks, strict=True)
+        ),
+    )
+
+
+def describe_versions(versions: Iterable[HeldBlock]) -> str:
+    return "; ".join(sorted(f"{block.id} on {', '.join(block.holders)}" for block in versions))

@@ -8,7 +8,7 @@ import itertools
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from typing import Literal
+from typing import Any, Literal
 
 import numpy as np
 from msgspec import Struct
@@ -164,6 +164,12 @@ def expand_powers(powers: tuple[Power, ...]) -> Iterator[tuple[Monomial, float]]
                 for power, exponent in pairs
             ),
         )
+
+
+def find_parameter_indices(design: Design, term: Term, level_indices: Sequence[Any]) -> Any:
+    """Return each row's parameter in `term`, or -1, from its level index in each of its factors."""
+    shape = tuple(len(design.factors[index].levels) for index in term.factor_indices)
+    return np.reshape(term.parameter_indices, shape)[tuple(level_indices)]
 
 
 def get_coefficient_transform(design: Design) -> FloatArray:

@@ -2,9 +2,9 @@
 
 For a variance proportional to mean**p, a row's saturated log-likelihood at the dispersion φ is
 g(u - log φ) + c, where u = log(weight) + (2 - p) log(response) and c has no φ. Each row's u is
-spread over the nearest grid nodes with the weights of polynomial interpolation. The sum over rows
+spread over the nearest grid points with the weights of polynomial interpolation. The sum over rows
 at every φ of the grid is then one correlation with a table of g, so that the special functions
-are evaluated once per node and not once per row and φ.
+are evaluated once per point and not once per row and φ.
 """
 
 import functools
@@ -16,12 +16,12 @@ from numpy.typing import NDArray
 from fewround.model.families import Family
 from fewround.protocol.aggregate import FloatArray
 
-NODE_OFFSETS = np.arange(-3, 5)  # the nodes of the polynomial for a point between 0 and 1
-NODE_COUNT = len(NODE_OFFSETS)
-# The polynomial's coefficients, in increasing degree, are this matrix times the nodes' values.
-INTERPOLATION = np.linalg.inv(np.vander(NODE_OFFSETS.astype(float), increasing=True))
-# The largest error of the polynomial, per unit of the difference of order `NODE_COUNT`.
-ERROR_FACTOR = float(np.prod(np.abs(NODE_OFFSETS - 0.5))) / math.factorial(NODE_COUNT)
+POINT_OFFSETS = np.arange(-3, 5)  # the grid points of the polynomial for a value between 0 and 1
+POINT_COUNT = len(POINT_OFFSETS)
+# The polynomial's coefficients, in increasing degree, are this matrix times the points' values.
+INTERPOLATION = np.linalg.inv(np.vander(POINT_OFFSETS.astype(float), increasing=True))
+# The largest error of the polynomial, per unit of the difference of order `POINT_COUNT`.
+ERROR_FACTOR = float(np.prod(np.abs(POINT_OFFSETS - 0.5))) / math.factorial(POINT_COUNT)
 
 _TABLE_LENGTH = 256
 _MINIMUM_SPACING = 2.0**-9
@@ -63,13 +63,13 @@ def _sum_positions(
     cells = np.floor(scaled)
     first_cell = int(cells.min())
     moments = _compute_moments((cells - first_cell).astype(np.intp), scaled - cells)
-    node_weights = np.zeros(moments.shape[1] + NODE_COUNT - 1)
+    point_weights = np.zeros(moments.shape[1] + POINT_COUNT - 1)
     for offset, weights in enumerate(INTERPOLATION.T @ moments):
-        node_weights[offset : offset + len(weights)] += weights
-    start = first_cell + int(NODE_OFFSETS[0]) - indices[-1]
-    table = _tabulate_range(family, start, start + len(node_weights) + len(indices))
-    sums = _correlate(table[:-1], node_weights)
-    errors = ERROR_FACTOR * _correlate(np.abs(np.diff(table, NODE_COUNT)), moments[0])
+        point_weights[offset : offset + len(weights)] += weights
+    start = first_cell + int(POINT_OFFSETS[0]) - indices[-1]
+    table = _tabulate_range(family, start, start + len(point_weights) + len(indices))
+    sums = _correlate(table[:-1], point_weights)
+    errors = ERROR_FACTOR * _correlate(np.abs(np.diff(table, POINT_COUNT)), moments[0])
     return sums[::-1], errors[::-1]
 
 
@@ -80,9 +80,9 @@ def _correlate(table: FloatArray, weights: FloatArray) -> FloatArray:
 
 
 def _compute_moments(cells: NDArray[np.intp], fractions: FloatArray) -> FloatArray:
-    """Return, for each degree below `NODE_COUNT`, the sum of `fractions`**degree in each cell."""
+    """Return, for each degree below `POINT_COUNT`, the sum of `fractions`**degree in each cell."""
     moments, powers = [], np.ones(len(cells))
-    for _ in range(NODE_COUNT):
+    for _ in range(POINT_COUNT):
         moments.append(np.bincount(cells, powers))
         powers *= fractions
     return np.array(moments)
@@ -96,9 +96,9 @@ def _tabulate_range(family: Family, start: int, stop: int) -> FloatArray:
 
 @functools.lru_cache(maxsize=1024)
 def _compute_table(family: Family, table_index: int) -> FloatArray:
-    nodes = table_index * _TABLE_LENGTH + np.arange(_TABLE_LENGTH)
-    exponents = nodes * get_grid_spacing(family)
+    points = table_index * _TABLE_LENGTH + np.arange(_TABLE_LENGTH)
+    exponents = points * get_grid_spacing(family)
     weights = np.exp(np.where(np.abs(exponents) < _MAXIMUM_EXPONENT, exponents, np.nan))
     return np.asarray(
-        family.saturated_function(np.ones(len(nodes)), weights, 1.0, family.parameter)
+        family.saturated_function(np.ones(len(points)), weights, 1.0, family.parameter)
     )

@@ -54,11 +54,11 @@ class _BudgetedResolver(DefaultOperatorResolver):  # type: ignore[misc]
         for operator in operators:
             if operator.arity == 2 and not operator.structural:
                 operator._to_terms = functools.partial(
-                    self.expand, operator.symbol, operator._to_terms
+                    self.apply_operator, operator.symbol, operator._to_terms
                 )
         return operators
 
-    def expand(
+    def apply_operator(
         self, symbol: str, function: Callable[[Any, Any], Any], left: Any, right: Any
     ) -> Any:
         if symbol in ("**", "^"):

@@ -77,7 +77,7 @@ def _maximize_likelihood(
     context: FitContext, solution: Solution, indices: range, sums: LikelihoodResult
 ) -> Steps[GoodnessOfFit]:
     """Move the grid until the maximum over the dispersion is inside it."""
-    spacing, margin = grid.get_grid_spacing(context.family), grid.NODE_COUNT // 2
+    spacing, margin = grid.get_grid_spacing(context.family), grid.POINT_COUNT // 2
     for _ in range(_EXCHANGE_LIMIT):
         if sums.overflow_count:
             break
@@ -102,10 +102,10 @@ def _maximize_likelihood(
 def _interpolate_maximum(values: FloatArray, best: int) -> tuple[float, float, float]:
     """Return the maximum's offset from the index `best`, its value and its interpolation error."""
     cell = best if values[best + 1] > values[best - 1] else best - 1
-    polynomial = Polynomial(grid.INTERPOLATION @ (values[cell + grid.NODE_OFFSETS] - values[best]))
+    polynomial = Polynomial(grid.INTERPOLATION @ (values[cell + grid.POINT_OFFSETS] - values[best]))
     candidates = np.append(np.clip(polynomial.deriv().roots().real, 0.0, 1.0), best - cell)
     position = float(candidates[polynomial(candidates).argmax()])
-    margin = grid.NODE_COUNT // 2
-    difference = np.diff(values[best - margin : best + margin + 1], grid.NODE_COUNT)[0]
+    margin = grid.POINT_COUNT // 2
+    difference = np.diff(values[best - margin : best + margin + 1], grid.POINT_COUNT)[0]
     maximum = float(values[best] + polynomial(position))
     return cell + position - best, maximum, grid.ERROR_FACTOR * abs(float(difference))

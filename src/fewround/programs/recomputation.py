@@ -8,7 +8,8 @@ from fewround.errors import RefusalError
 from fewround.model.design import get_coefficient_transform
 from fewround.model.families import get_family
 from fewround.model.saved import convert_to_working, load_model
-from fewround.passes.dense_sums import DenseSums, DenseSumsRequest, check_family_is_supported
+from fewround.passes.dense_derivatives import check_family_is_supported
+from fewround.passes.dense_sums import DenseSums, DenseSumsRequest
 from fewround.programs.cluster_sketch import Covariance, sketch_covariance
 from fewround.programs.penalized_recomputation import load_penalty, recompute_penalized_step
 from fewround.protocol.aggregate import FloatArray

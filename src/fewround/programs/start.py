@@ -8,7 +8,7 @@ from numpy.polynomial import Polynomial
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column
-from fewround.model.design import Design, Factor, Monomial, Power, Variable
+from fewround.model.design import Design, Factor, Monomial, Power, Variable, find_parameter_indices
 from fewround.model.predictor_bounds import IndexArray
 from fewround.model.saved import convert_to_working, load_model
 from fewround.protocol.aggregate import FloatArray
@@ -109,13 +109,11 @@ def _build_rows(
     """Return the design matrix of the probe rows, in the columns of the user's coefficients."""
     rows = np.zeros((len(monomials), len(design.parameter_names) + 1))
     for term in design.terms:
-        cells = np.zeros(len(rows), dtype=np.intp)
-        for index in term.factor_indices:
-            cells = cells * len(design.factors[index].levels) + columns[index]
         values = np.ones(len(rows))
         if term.variable_index is not None:
             expansion = _expand_variable(design.variables[term.variable_index], bases)
             constant = expansion.pop(frozenset())
             values = constant + np.array([expansion.get(key, 0.0) for key in monomials])
-        rows[np.arange(len(rows)), np.array(term.parameter_indices)[cells]] = values
+        levels = [columns[index] for index in term.factor_indices]
+        rows[np.arange(len(rows)), find_parameter_indices(design, term, levels)] = values
     return rows[:, :-1]

@@ -11,7 +11,7 @@ import numpy as np
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import list_columns
 from fewround.expressions.operands import EvaluationError
-from fewround.model.design import Factor, Term, Variable
+from fewround.model.design import Factor, Term, Variable, find_parameter_indices
 from fewround.model.saved import load_model
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import EvaluationResult, FitResult, GroupTable
@@ -116,10 +116,10 @@ class FittedModel:
 
         rows = np.zeros((len(points), len(self.coefficients) + 1))  # the last is for index -1
         for term in terms:
-            cells = np.zeros(len(points), int)
+            levels = []
             for factor in (self.design.factors[index] for index in term.factor_indices):
                 indices = {level: index for index, level in enumerate(factor.levels)}
-                cells = cells * len(factor.levels) + [indices[x] for x in list_values(factor.name)]
+                levels.append([indices[level] for level in list_values(factor.name)])
             values: Any = 1.0
             if variable := self.get_fixed_variable(term):
                 values = _get_typical_value(variable)
@@ -127,7 +127,7 @@ class FittedModel:
                 variable = self.design.variables[term.variable_index]
                 names = list_columns(variable.expression)
                 values = evaluate_variable(variable, {name: list_values(name) for name in names})
-            rows[np.arange(len(points)), np.array(term.parameter_indices)[cells]] = values
+            rows[np.arange(len(points)), find_parameter_indices(self.design, term, levels)] = values
         return rows[:, :-1]
 
     def evaluate_rows(self, rows: FloatArray) -> list[Effect]:

@@ -126,7 +126,7 @@ class EtcdStore:
     ) -> AsyncIterator[list[tuple[str, bytes]]]:
         request = {"key": _encode_key(start), "range_end": _encode_key(stop), "limit": page_size}
         while True:
-            response = await self._gateway.call("kv/range", request)
+            response = await self._gateway.call_method("kv/range", request)
             page = [
                 (key[len(_DATA_PREFIX) :].decode(), value)
                 for key, value in _decode_entries(response)
@@ -204,10 +204,10 @@ class EtcdStore:
 
     async def _call_with_space(self, method: str, request: object) -> Any:
         with suppress(StoreFullError):
-            return await self._gateway.call(method, request)
+            return await self._gateway.call_method(method, request)
         await self._space.clear_alarm()
         try:
-            return await self._gateway.call(method, request)
+            return await self._gateway.call_method(method, request)
         except StoreFullError as error:
             raise create_full_error("its quota") from error
 
@@ -251,10 +251,12 @@ class EtcdStore:
 
     async def _revoke_lease(self, lease: int) -> None:
         with suppress(StoreError):  # the lease then expires
-            await self._gateway.call("lease/revoke", {"ID": lease}, _REVOCATION_TIMEOUT_SECONDS)
+            await self._gateway.call_method(
+                "lease/revoke", {"ID": lease}, _REVOCATION_TIMEOUT_SECONDS
+            )
 
     async def _read_fence(self) -> _Fence | None:
-        return _decode_fence(await self._gateway.call("kv/range", {"key": _LEADER_KEY}))
+        return _decode_fence(await self._gateway.call_method("kv/range", {"key": _LEADER_KEY}))
 
     def _get_leadership(self, term: int) -> _Leadership:
         if self._leadership is None or self._leadership.ended.is_set() or term != self.term:

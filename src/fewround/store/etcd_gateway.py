@@ -43,7 +43,7 @@ class EtcdGateway:
         index = self._index
         return EtcdGateway(self.endpoints[index:] + self.endpoints[:index], self._tls_context)
 
-    async def call(
+    async def call_method(
         self, method: str, request: object = None, timeout: float = CALL_TIMEOUT_SECONDS
     ) -> Any:
         """Return the response to an idempotent request, such as the `method` "kv/range"."""

@@ -45,7 +45,7 @@ class _Renewal:
     async def run(self) -> None:
         try:
             while time.monotonic() < self.deadline:
-                response = await self._gateway.call(
+                response = await self._gateway.call_method(
                     "lease/keepalive", self._request, _RENEWAL_TIMEOUT_SECONDS
                 )
                 if int(response["result"].get("TTL", 0)) <= 0:

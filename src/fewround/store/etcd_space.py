@@ -48,10 +48,12 @@ class EtcdSpace:
         """Return all unused space, then clear the NOSPACE alarm. A full etcd raises it again."""
         await self._compact(await self._read_revision())
         await self._defragment_members(minimum_free_share=0)
-        alarms = await self._gateway.call("maintenance/alarm", {"action": "GET"})
+        alarms = await self._gateway.call_method("maintenance/alarm", {"action": "GET"})
         for alarm in alarms.get("alarms", []):
             if alarm.get("alarm") == "NOSPACE":
-                await self._gateway.call("maintenance/alarm", alarm | {"action": "DEACTIVATE"})
+                await self._gateway.call_method(
+                    "maintenance/alarm", alarm | {"action": "DEACTIVATE"}
+                )
         self.reset_allowance()
 
     async def run_maintenance(self) -> None:
@@ -69,13 +71,13 @@ class EtcdSpace:
         """etcd counts the pages that a compaction frees only after a later write to its file."""
         await self._compact(await self._read_revision())
         try:
-            response = await self._gateway.call("kv/put", {"key": _SCRATCH_KEY})
+            response = await self._gateway.call_method("kv/put", {"key": _SCRATCH_KEY})
             await self._compact(int(response["header"]["revision"]))
         except StoreFullError:
             await self.clear_alarm()
 
     async def _read_revision(self) -> int:
-        response = await self._gateway.call("kv/range", {"key": b"\0", "count_only": True})
+        response = await self._gateway.call_method("kv/range", {"key": b"\0", "count_only": True})
         return int(response["header"]["revision"])
 
     async def _read_quota(self) -> int:
@@ -88,13 +90,15 @@ class EtcdSpace:
 
     async def _measure_space(self) -> tuple[int, int]:
         quota, status = await asyncio.gather(
-            self._read_quota(), self._gateway.call("maintenance/status")
+            self._read_quota(), self._gateway.call_method("maintenance/status")
         )
         return quota, int(_USABLE_SHARE * quota) - int(status["dbSizeInUse"])
 
     async def _compact(self, revision: int) -> None:
         with suppress(EtcdRejectionError):  # already compacted
-            await self._gateway.call("kv/compaction", {"revision": revision, "physical": True})
+            await self._gateway.call_method(
+                "kv/compaction", {"revision": revision, "physical": True}
+            )
 
     async def _defragment_members(self, minimum_free_share: float) -> None:
         """Shrink each file that is near the quota. A member serves nothing in the meantime."""

@@ -24,8 +24,8 @@ from fewround.protocol.samples import (
 )
 from fewround.storage.file_index import FileIndex
 from fewround.storage.reader import BlockReader, BlockUnavailableError
+from fewround.worker.read_timeout import READ_TIMEOUT_SECONDS, wait_for_reader
 
-_READ_TIMEOUT_SECONDS = 120.0  # for one batch; heartbeats continue while a disk hangs
 _EXAMINED_ROW_COUNT = 4096  # of each batch, for the residue mask and for an identifier
 _MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
 _PROBE_MASK = 2**20 - 1
@@ -58,10 +58,9 @@ class RangeSampler:
 
         results = (self._sample_range(request, rows, record_progress) for rows in request.ranges)
         thread = asyncio.get_running_loop().run_in_executor(None, lambda: list(results))
-        while not (await asyncio.wait([thread], timeout=_READ_TIMEOUT_SECONDS / 10))[0]:
-            if time.monotonic() - progress_time > _READ_TIMEOUT_SECONDS:
-                return f"A read took more than {_READ_TIMEOUT_SECONDS:.0f} s; check the disk."
-        return thread.result()
+        if (samples := await wait_for_reader(thread, lambda: progress_time)) is None:
+            return f"A read took more than {READ_TIMEOUT_SECONDS:.0f} s; check the disk."
+        return samples
 
     def _sample_range(
         self, request: SampleRequest, rows: RowRange, on_progress: Callable[[], None]

@@ -19,7 +19,7 @@ from fewround.passes.execution import run_request
 from fewround.passes.registry import decode_request
 from fewround.passes.row_cache import RowCache
 from fewround.passes.shared_cache import SharedCache
-from fewround.protocol.aggregate import Aggregate, Result
+from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
 from fewround.protocol.rows import Batch
@@ -29,8 +29,8 @@ from fewround.storage.reader import BlockReader, BlockUnavailableError
 from fewround.storage.reservation import extend_reservation
 from fewround.worker.engine import PREPARATION_JOB_ID
 from fewround.worker.priority import CoreQueue, QueueEntry
+from fewround.worker.read_timeout import READ_TIMEOUT_SECONDS, wait_for_reader
 
-_READ_TIMEOUT_SECONDS = 120.0  # for one batch; heartbeats continue while a disk hangs
 # A job's core stays idle this long for its next task, if only jobs of lower priority wait. A batch
 # of theirs cannot be interrupted, so it would delay every exchange. See journal/priority.md.
 _RESERVATION_SECONDS = 0.2
@@ -116,10 +116,11 @@ class TaskRunner:
         self._release_entries(self._reserved_entries.pop(task.token.job_id, []))
         start_time, aggregate = time.perf_counter(), None
         try:
-            aggregate = await _wait_for_thread(self._start_thread(task, entry), entry)
+            thread = self._start_thread(task, entry)
+            aggregate = await wait_for_reader(thread, lambda: entry.reading_since)
             if aggregate is None:
                 logger.error("read_timed_out", job_id=task.token.job_id)
-                message = f"a read took more than {_READ_TIMEOUT_SECONDS:.0f} s; check its disk"
+                message = f"a read took more than {READ_TIMEOUT_SECONDS:.0f} s; check its disk"
                 return TaskFailure(task.token, task.index, None, message)
         except BlockUnavailableError as error:
             logger.warning("block_unavailable", block_id=error.block_id, error=error.message)
@@ -171,14 +172,3 @@ class TaskRunner:
             return run_request(request, rows, cache)
         finally:
             self._queue.reserve_core(rows.entry)
-
-
-async def _wait_for_thread(result: asyncio.Future[Result], entry: QueueEntry) -> Result | None:
-    """Return None if the thread of `entry` exceeds the timeout of a read."""
-    try:
-        while not (await asyncio.wait([result], timeout=_READ_TIMEOUT_SECONDS / 10))[0]:
-            if time.monotonic() - entry.reading_since > _READ_TIMEOUT_SECONDS:
-                return None
-        return result.result()
-    finally:
-        result.cancel()

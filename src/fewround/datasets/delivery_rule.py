@@ -1,0 +1,142 @@
+"""The commit rule that a delivery must have finished."""
+
+import itertools
+import re
+from collections.abc import Iterator
+from posixpath import dirname
+
+from fewround.datasets.difference import (
+    Difference,
+    find_conflicts,
+)
+from fewround.datasets.obstacles import (
+    create_block_obstacle,
+    create_deletion_obstacle,
+    create_file_obstacle,
+    create_obstacle,
+    describe_versions,
+    report_blocks,
+)
+from fewround.protocol.commit import Obstacle
+
+# Names of unfinished files and directories that do not begin with "." or "_", so scans read them.
+_TEMPORARY_PATH = re.compile(
+    r"\.(tmp|_COPYING_|inprogress)(/|$)|\.(temp|part|partial|filepart|crdownload|tmp\.parquet)$"
+)
+
+
+def check_finished_delivery(difference: Difference) -> Iterator[Obstacle]:
+    """No writer is at work, every worker has answered, and every copy has arrived."""
+    replicas = difference.replicas
+    # A row count cannot show that a restatement has finished, but the hashes of all files do.
+    files = difference.request.files
+    if not (files and difference.is_list_exact and all(files.values())) and (
+        temporary_files := [(*file, "") for file in _list_temporary_files(difference)]
+    ):
+        yield create_file_obstacle("temporary_files", temporary_files)
+    if not difference.is_result_stated:
+        yield from _check_workers(difference)
+        partial = difference.partial - difference.tombstones - difference.previous.keys()
+        yield from report_blocks("incomplete_pieces", map(replicas.blocks.__getitem__, partial))
+        if difference.files is None:
+            yield from _check_partial_deletions(difference)
+    if difference.files is None:
+        yield from _check_replica_counts(difference)
+    if conflicts := find_conflicts(difference):
+        yield create_obstacle(
+            "conflicting_versions",
+            paths=conflicts,
+            workers=(name for blocks in conflicts.values() for b in blocks for name in b.holders),
+            examples=(f"{path} ({describe_versions(b)})" for path, b in conflicts.items()),
+        )
+
+
+def _list_temporary_files(difference: Difference) -> Iterator[tuple[str, str]]:
+    """Yield each path and worker. A file that was once committed is finished, whatever its name."""
+    replicas = difference.replicas
+    for worker, inventory in replicas.inventories.items():
+        yield from ((path, worker) for path in inventory.temporary_paths)
+    visible = [(file.path, file.worker) for file in replicas.unreadable]
+    once_committed = {*difference.previous, *difference.tombstones, *difference.reinstated}
+    for key in (difference.held - once_committed) & replicas.whole.keys():
+        block = replicas.whole[key]
+        visible += itertools.product(replicas.list_paths(block), block.holders)
+    yield from (file for file in visible if _TEMPORARY_PATH.search(file[0]))
+
+
+def _check_workers(difference: Difference) -> Iterator[Obstacle]:
+    dataset, replicas = difference.dataset, difference.replicas
+    if silent := set(replicas.silent_workers) - replicas.inventories.keys():
+        yield create_obstacle("silent_members", workers=silent)
+    if stalled := [
+        scan.worker
+        for scan in replicas.stalled
+        if scan.worker in dataset.members or dataset.latest_snapshot is None
+    ]:
+        yield create_obstacle("stalled_scans", workers=stalled)
+    if dataset.latest_snapshot is None and len(replicas.workers_with_files) < dataset.worker_count:
+        yield create_obstacle(
+            "too_few_workers",
+            workers=replicas.workers - replicas.workers_with_files,
+            found=len(replicas.workers_with_files),
+            expected=dataset.worker_count,
+        )
+    if replicas.unreadable:
+        files = [(file.path, file.worker, file.message) for file in replicas.unreadable]
+        yield create_file_obstacle("unreadable_files", files)
+
+
+def _check_partial_deletions(difference: Difference) -> Iterator[Obstacle]:
+    """A rewrite that changes its rows leaves only this trace if its deletion misses a copy."""
+    blocks, members = difference.replicas.blocks, set(difference.dataset.members)
+    replaced = {
+        difference.find_successor(difference.previous[key].get_locations()): key
+        for key in difference.dropped
+    }
+    grown_directories = {
+        (worker, dirname(blocks[key].path))
+        for key in difference.added
+        if key not in replaced
+        or blocks[key].row_count > difference.previous[replaced[key]].row_count
+        for worker in blocks[key].holders
+    }
+    removals, rewrites = [], set()
+    for key in difference.selected - difference.added - difference.superseded:
+        previous, lost_holders = difference.previous[key], difference.list_lost_holders(key)
+        new_holders = set(blocks[key].holders).difference(previous.holders)
+        if lost_holders and difference.matches_remove(key):
+            removals.append(key)
+        elif (
+            len(new_holders & members) < len(lost_holders)  # it has not moved
+            and len(blocks[key].holders) == 1  # it has not just lost a spare copy
+            and any((name, dirname(previous.path)) in grown_directories for name in lost_holders)
+        ):
+            rewrites.add(key)
+    # The holder that has lost its copy may be one that no commit has recorded.
+    # While a file is unreadable or a member is silent, its copies cannot be counted.
+    is_countable = not (difference.replicas.unreadable or difference.replicas.silent_workers)
+    directories = {directory for _, directory in grown_directories if is_countable}
+    for key, block in difference.blocks.items() if directories else ():
+        if (
+            len(block.holders) < difference.dataset.replica_count
+            and dirname(block.path) in directories
+            and key not in difference.added
+            and key not in difference.superseded
+            and not (key in difference.previous and difference.matches_remove(key))
+        ):
+            rewrites.add(key)
+    if removals:
+        yield create_deletion_obstacle(difference, "incomplete_removal", removals)
+    if rewrites and difference.request.expect_rows is None:  # the total's obstacle names them
+        yield create_deletion_obstacle(difference, "incomplete_rewrite", sorted(rewrites))
+
+
+def _check_replica_counts(difference: Difference) -> Iterator[Obstacle]:
+    dataset, replicas = difference.dataset, difference.replicas
+    silent_count = len(replicas.silent_workers)
+    if dataset.latest_snapshot is None:
+        silent_count = max(0, dataset.worker_count - len(replicas.workers))
+    required = dataset.replica_count - silent_count
+    if keys := [key for key in difference.added if replicas.count_replicas(key) < required]:
+        blocks = [difference.blocks[key] for key in keys]
+        yield create_block_obstacle("under_replicated", blocks, expected=required)

@@ -1,0 +1,137 @@
+"""The commit rule that no rows are lost unless the request states the result."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from fewround.datasets.difference import Difference, list_committed_names, match_globs
+from fewround.datasets.obstacles import (
+    create_block_obstacle,
+    create_deletion_obstacle,
+    create_obstacle,
+    describe_versions,
+    report_blocks,
+)
+from fewround.protocol.commit import Obstacle
+from fewround.store.records import HeldBlock
+
+
+def check_stated_loss(difference: Difference) -> Iterator[Obstacle]:
+    """Rows are lost, rolled back or left out only if the request states the result."""
+    yield from _check_dropped_blocks(difference)
+    yield from _check_replacements(difference)
+    if not difference.is_result_stated:
+        yield from _check_omitted_files(difference)
+    elif not difference.row_count:  # a failed export states this result too
+        lost = (key for key in difference.dropped if not difference.matches_remove(key))
+        blocks = (difference.previous[key] for key in lost)
+        yield from report_blocks("no_rows", (block for block in blocks if block.row_count))
+    if entries := difference.unmatched_entries:
+        examples = (_describe_entry(difference, name) for name in entries)
+        yield create_obstacle("missing_listed_files", paths=entries, examples=examples)
+    if difference.request.expect_rows not in (None, difference.row_count):
+        yield _create_row_count_obstacle(difference)
+
+
+def _check_dropped_blocks(difference: Difference) -> Iterator[Obstacle]:
+    tombstones: defaultdict[str, list[HeldBlock]] = defaultdict(list)
+    for key in difference.tombstones:
+        for location in difference.get_locations(key):
+            tombstones[location].append(difference.replicas.blocks[key])
+    missing, outdated, files = [], [], difference.files
+    for key in difference.dropped:
+        block = difference.previous[key]
+        if (
+            difference.replicas.count_replicas(key)
+            or difference.find_successor(block.get_locations())
+            or difference.matches_remove(key)
+            or (files is not None and files.keys().isdisjoint(list_committed_names(block)))
+        ):
+            continue
+        versions = [version for name in block.get_locations() for version in tombstones[name]]
+        outdated += versions
+        if not (
+            versions or difference.is_result_stated or difference.replicas.has_empty_file(block)
+        ):
+            missing.append(block)
+    if missing:
+        yield create_block_obstacle("missing_blocks", missing, "last on")
+    yield from report_blocks("tombstoned_versions", outdated)
+
+
+def _check_replacements(difference: Difference) -> Iterator[Obstacle]:
+    """A list of paths does not state which version of a file is meant."""
+    request, smaller, older = difference.request, [], []
+    is_total_stated = difference.row_count == request.expect_rows
+    for key in difference.dropped:
+        old = difference.previous[key]
+        successor = difference.find_successor(old.get_locations())
+        if successor is None or difference.is_hash_listed(successor):
+            continue
+        new = difference.replicas.blocks[successor]
+        if match_globs(request.reinstate, difference.replicas.list_names(successor)):
+            continue
+        if new.modified_at < old.modified_at:
+            if not (is_total_stated and new.row_count != old.row_count):
+                older.append(new)
+        elif new.row_count < old.row_count and not (
+            is_total_stated or difference.matches_remove(key)
+        ):
+            smaller.append((new, f"{new.path} ({new.row_count:,} rows, not {old.row_count:,})"))
+    if smaller:
+        yield create_obstacle(
+            "fewer_rows",
+            paths=(location for block, _ in smaller for location in block.get_locations()),
+            workers=(worker for block, _ in smaller for worker in block.holders),
+            examples=(example for _, example in smaller),
+        )
+    yield from report_blocks("older_versions", older)
+
+
+def _check_omitted_files(difference: Difference) -> Iterator[Obstacle]:
+    """Report the files that have arrived since the last commit, and that add no rows."""
+    replicas, change_times = difference.replicas, difference.dataset.change_times
+    default_time = -math.inf if change_times else math.inf  # format version 1 recorded no times
+    # The rule for dropped blocks reports a tombstone that has displaced the current version.
+    displaced = {
+        location
+        for key in difference.dropped
+        if not difference.find_successor(difference.previous[key].get_locations())
+        for location in difference.previous[key].get_locations()
+    }
+    omitted = {
+        key
+        for key, worker, changed_at in replicas.iterate_copies(difference.tombstones)
+        if changed_at > change_times.get(worker, default_time)
+        and displaced.isdisjoint(difference.get_locations(key))
+    }
+    for key in (
+        difference.selected - difference.added - difference.superseded
+    ) & replicas.whole.keys():
+        previous, paths = difference.previous[key], set(replicas.list_paths(replicas.whole[key]))
+        known = map(replicas.get_path, (*previous.locations, *previous.former_locations))
+        if len(paths) > 1 and paths - {previous.path, *known}:
+            omitted.add(key)
+    yield from report_blocks("omitted_files", map(replicas.blocks.__getitem__, omitted))
+
+
+def _describe_entry(difference: Difference, name: str) -> str:
+    if keys := difference.unmatched_entries[name]:
+        versions = describe_versions(difference.replicas.blocks[key] for key in keys)
+        return f"{name} with hash {(difference.files or {})[name]} ({versions})"
+    hint = " (only a tombstoned version, which needs --reinstate)"
+    return name + hint * (name in difference.tombstoned_names)
+
+
+def _create_row_count_obstacle(difference: Difference) -> Obstacle:
+    """Name the partly deleted files if there are too many rows, since they are the likely cause."""
+    found, expected = difference.row_count, difference.request.expect_rows or 0
+    kept = difference.selected - difference.added if found > expected else ()
+    keys = list(filter(difference.list_lost_holders, kept))
+    obstacle = create_obstacle("unexpected_row_count", found=found, expected=expected)
+    if not keys:
+        return obstacle
+    cause = create_deletion_obstacle(difference, "incomplete_rewrite", keys)
+    return Obstacle(
+        obstacle.code, f"{obstacle.message} {cause.message}", cause.paths, cause.workers
+    )
