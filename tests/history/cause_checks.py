@@ -63,6 +63,24 @@ def list_redelivered_paths(history, job, snapshot, worker):
     } - {block["path"] for block in history.get_descriptions(snapshot)}
 
 
+def list_reinstated_paths(history, job, snapshot):
+    """Return the paths at which a rollback after `snapshot` had put a version during `job`."""
+    later = history.deliveries[history.snapshot_indices[snapshot] + 1 :]
+    delivered = {
+        (block["path"], block["id"])
+        for delivery in later
+        if delivery.get("kind") == "rollback" and delivery["start"] < job.finished_at
+        for block in delivery["blocks"]
+    } - {(block["path"], block["id"]) for block in history.get_descriptions(snapshot)}
+    return {
+        path
+        for worker in history.list_workers()
+        for files in history.list_disk_states(worker, job.submitted_at, job.finished_at)
+        for path, rows in files.items()
+        if rows and (path, rows[0]) in delivered
+    }
+
+
 def has_damaged_or_changing_copy(history, job, path):
     """A file that is being overwritten is damaged until the write ends."""
     for worker in history.list_workers():
@@ -107,6 +125,7 @@ def explain_false_uncommitted_refusal(history, job, snapshot, paths):
     }
     for worker in history.list_workers():
         uncommitted_paths |= list_redelivered_paths(history, job, snapshot, worker)
+    uncommitted_paths |= list_reinstated_paths(history, job, snapshot)
     if not paths or not set(paths) <= uncommitted_paths:
         return f"the uncommitted paths were {sorted(uncommitted_paths)}"
     return None

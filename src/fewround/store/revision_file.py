@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 import structlog
+import xxhash
 
 from fewround.files import write_atomically
 from fewround.protocol.datasets import StoreRevision
@@ -15,12 +16,30 @@ REVISION_FILE_NAME = "store-mark.json"  # in a node's state directory
 logger = structlog.get_logger()
 
 
+def _compute_checksum(store_revision: StoreRevision) -> str:
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(store_revision))
+
+
+def _encode_revision(store_revision: StoreRevision) -> bytes:
+    fields = msgspec.structs.asdict(store_revision)
+    return msgspec.json.encode(fields | {"checksum": _compute_checksum(store_revision)})
+
+
+def _decode_revision(content: bytes) -> StoreRevision:
+    """One changed digit would make the leader take its store for an old one, and stop serving."""
+    store_revision = msgspec.json.decode(content, type=StoreRevision)
+    expected = _compute_checksum(store_revision)
+    if msgspec.json.decode(content).get("checksum", expected) != expected:  # 0.2.0 wrote none
+        raise msgspec.ValidationError("The checksum does not match the revision")
+    return store_revision
+
+
 class RevisionFile:
     def __init__(self, path: Path) -> None:
         self.latest: StoreRevision | None = None
         try:
             if path.exists():
-                self.latest = msgspec.json.decode(path.read_bytes(), type=StoreRevision)
+                self.latest = _decode_revision(path.read_bytes())
         except (OSError, msgspec.DecodeError, UnicodeError) as error:  # like an empty disk
             logger.warning("revision_not_loaded", path=str(path), error=str(error))
         self._saved_revision = self.latest
@@ -43,9 +62,9 @@ class RevisionFile:
     def _save_revision(self) -> None:
         store_revision = self.latest
         try:
-            if store_revision != self._saved_revision:
+            if store_revision and store_revision != self._saved_revision:
                 self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-                write_atomically(self._path, msgspec.json.encode(store_revision))
+                write_atomically(self._path, _encode_revision(store_revision))
                 self._saved_revision = store_revision
         except OSError as error:  # the other nodes still detect an old store
             logger.warning("revision_not_saved", error=str(error))
