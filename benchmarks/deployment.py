@@ -77,6 +77,13 @@ def check_fits(cluster, truth, arguments):
             abs(row["shift"]) for row in Fit(reference).compare(Fit(document))["coefficients"]
         ]
     print(f"{len(paths)} fits differ from it by at most {max(shifts):.1e} SE")
+    if truth["coefficients"].keys() == set(Fit(reference).params.index):
+        compare_with_truth(reference, truth)
+    if max(shifts) > DRIFT_LIMIT:
+        raise AssertionError("a fit differs from the recomputed one")
+
+
+def compare_with_truth(reference, truth):
     scores = [
         (row["estimate"] - truth["coefficients"][row["name"]]) / row["standard_error"]
         for row in reference["coefficients"]
@@ -84,8 +91,6 @@ def check_fits(cluster, truth, arguments):
     root_mean_square = (sum(score**2 for score in scores) / len(scores)) ** 0.5
     largest = max(map(abs, scores))
     print(f"against the generating model: largest |z| {largest:.2f}, RMS {root_mean_square:.2f}")
-    if max(shifts) > DRIFT_LIMIT:
-        raise AssertionError("a fit differs from the recomputed one")
 
 
 def main():

@@ -67,3 +67,12 @@ def test_rebalancing_keeps_every_range_and_the_parts_of_unaffected_workers():
     assert after["w0"].row_count < 0.8 * before["w0"].row_count
     assert sum(after[name] is before[name] for name in after) > 80
     assert sorted(rows for part in after.values() for rows in part) == sorted(dict(candidates))
+
+
+def test_rebalancing_leaves_room_in_each_cache():
+    schedule, owners = Schedule(), {}
+    schedule.row_limits = {f"w{index}": 53 * ROW_COUNT for index in range(20)}
+    schedule.add_rows(create_candidates(20, 50), {}, owners)
+    for _ in range(30):
+        schedule.rebalance_rows({f"w{index}": 2.0 for index in range(0, 20, 4)}, owners)
+    assert max(part.row_count for _, part in schedule.list_parts()) == 53 * ROW_COUNT

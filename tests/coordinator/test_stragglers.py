@@ -139,3 +139,11 @@ def test_returning_worker_gets_its_rows_back(cluster):
     assert cluster.start_exchange("second").keys() == {"fast", "other"}
     cluster.handle_event(events.WorkerConnected("slow"))
     assert set(cluster.start_exchange("third")["slow"].ranges) == set(before["slow"].ranges)
+
+
+def test_replicas_cover_for_a_worker_that_warms_up_unless_many_do(cluster, monkeypatch):
+    monkeypatch.setattr("fewround.coordinator.core.worker_registry._MAXIMUM_WARMING_SHARE", 0.4)
+    cluster.send("slow", Heartbeat(is_warming_up=True))
+    assert cluster.start_exchange("first").keys() == {"fast", "other"}
+    cluster.send("other", Heartbeat(is_warming_up=True))
+    assert cluster.start_exchange("second").keys() == set(WORKERS)

@@ -162,7 +162,6 @@ async def test_borrowed_blocks_replace_only_each_other(tmp_path):
 
     async def read_block(index, is_borrowed):
         ranges, borrowed = ((block_ids[index], 0, 10_000),), (block_ids[index],) * is_borrowed
-        task_runner.retain_jobs(set())
         await task_runner.run_task(
             Task(Token(1, "job", 0, ""), 0, (0, 0), DATASET, ranges, request, None, borrowed)
         )
@@ -174,3 +173,8 @@ async def test_borrowed_blocks_replace_only_each_other(tmp_path):
     assert await read_block(3, True) == {0, 1, 3}
     assert await read_block(4, False) == {0, 1, 4}
     assert await read_block(5, True) == {0, 1, 4}
+    task_runner.retain_jobs(set())
+    await read_block(0, False)
+    await read_block(1, False)
+    task_runner.retain_jobs(set())  # block 4 has gone to another worker
+    assert await read_block(5, True) == {0, 1, 5}

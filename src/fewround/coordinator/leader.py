@@ -210,7 +210,9 @@ class Leader:
             self._admitted[connection.name] = connection
             self._uninformed.add(connection.name)
             self.driver.handle_event(
-                WorkerConnected(connection.name, registration.cached_block_ids)
+                WorkerConnected(
+                    connection.name, registration.cached_block_ids, registration.cache_row_count
+                )
             )
 
     def _check_revision(self, store_revision: StoreRevision | None, node: str) -> None:

@@ -103,6 +103,7 @@ class SampleRequest(_Message, frozen=True):
 class Registration(_Message, frozen=True):
     store_revision: StoreRevision | None
     cached_block_ids: tuple[str, ...]
+    cache_row_count: int | None = None  # the rows of a typical model that fit in its cache
 
 
 class TaskProgress(Struct, frozen=True, array_like=True, gc=False):
@@ -116,6 +117,7 @@ class TaskProgress(Struct, frozen=True, array_like=True, gc=False):
 
 class Heartbeat(_Message, frozen=True):
     tasks: tuple[TaskProgress, ...] = ()
+    is_warming_up: bool = False  # it has restarted, and is decoding its rows again
 
 
 class Release(_Message, frozen=True):

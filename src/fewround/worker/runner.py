@@ -92,12 +92,14 @@ class TaskRunner:
         self._row_caches: defaultdict[str, dict[tuple[RowRange, ...], RowCache]] = defaultdict(dict)
         self._reserved_entries: dict[str, list[QueueEntry]] = {}  # by job id
         self._block_ids: defaultdict[str, set[str]] = defaultdict(set)  # by job id
+        self._datasets: dict[str, str] = {}  # by job id
+        self._last_block_ids: dict[str, set[str]] = {}  # by dataset, of the last job that ended
 
     def retain_jobs(self, job_ids: Set[str]) -> None:
         for job_id in self._row_caches.keys() - job_ids:
             del self._row_caches[job_id]
         for job_id in self._block_ids.keys() - job_ids:
-            del self._block_ids[job_id]
+            self._demote_former_blocks(job_id)
         for job_id in self._reserved_entries.keys() - job_ids:
             self._release_entries(self._reserved_entries.pop(job_id))
 
@@ -145,7 +147,17 @@ class TaskRunner:
         own_ids = {block_id for block_id, _, _ in task.ranges} - borrowed_ids
         self._reader.cache.classify_blocks(own_ids, borrowed_ids)
         self._block_ids[task.token.job_id] |= own_ids
+        self._datasets[task.token.job_id] = task.dataset
         self._reader.cache.set_active_blocks(set().union(*self._block_ids.values()))
+
+    def _demote_former_blocks(self, job_id: str) -> None:
+        """Treat as borrowed the blocks that have gone to another worker since the previous job."""
+        block_ids, dataset = self._block_ids.pop(job_id), self._datasets.pop(job_id)
+        former_ids = self._last_block_ids.get(dataset, set()).difference(
+            block_ids, *self._block_ids.values()
+        )
+        self._reader.cache.classify_blocks(set(), former_ids)
+        self._last_block_ids[dataset] = block_ids
 
     def _release_entries(self, entries: Sequence[QueueEntry]) -> None:
         for entry in entries:

@@ -103,8 +103,13 @@ class Session:
             case RegistrationRequest():
                 cached_block_ids = tuple(await worker.engine.list_cached_blocks())
                 await self._send_message(
-                    Registration(worker.revision_file.latest, cached_block_ids)
+                    Registration(
+                        worker.revision_file.latest,
+                        cached_block_ids,
+                        worker.tasks.warm_up.cache_row_count,
+                    )
                 )
+                await self._send_heartbeat()
                 self._group.create_task(self._send_heartbeats())
 
     def _record_announcement(self, announcement: LeaderState) -> None:
@@ -156,8 +161,12 @@ class Session:
             await asyncio.sleep(BUSY_HEARTBEAT_SECONDS)
             silent_seconds = time.monotonic() - self._sent_at
             if self._requests or silent_seconds > IDLE_HEARTBEAT_SECONDS / 2:
-                progress = self._worker.tasks.describe_progress() if self._requests else ()
-                await self._send_message(Heartbeat(progress))
+                await self._send_heartbeat()
+
+    async def _send_heartbeat(self) -> None:
+        tasks = self._worker.tasks
+        progress = tasks.describe_progress() if self._requests else ()
+        await self._send_message(Heartbeat(progress, tasks.warm_up.is_resuming))
 
     async def _send_message(self, message: WorkerMessage) -> None:
         self._sent_at = time.monotonic()

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from fewround.passes.dense_sums import DenseSumsRequest
 from fewround.passes.levels import LevelsRequest
 from fewround.passes.round import RoundRequest
+from fewround.passes.summary import SummaryRequest
 from fewround.protocol.aggregate import merge_aggregates
 from fewround.protocol.messages import (
     Contribution,
@@ -33,6 +34,7 @@ from fewround.worker.warm_up import WarmUp
 
 # These take long, have small results, and keep nothing for the next pass over the same task.
 _DIVISIBLE_REQUESTS = {kind.__name__ for kind in (DenseSumsRequest, LevelsRequest, RoundRequest)}
+_WARMING_REQUESTS = {LevelsRequest.__name__, SummaryRequest.__name__}  # they read every column
 _MINIMUM_STEP_ROWS_PER_CORE = 2_000_000  # a step's fixed cost is about 3% of a round over these
 _MINIMUM_STEP_COUNT = 4
 _STEP_SHARE = 1 / 7  # of the rows that remain
@@ -77,7 +79,7 @@ class TaskService:
         """`on_task` sees each task before its steps, which a pool could not balance one by one."""
         self._on_task = on_task
         self._engine = engine
-        self._warm_up = warm_up
+        self.warm_up = warm_up
         self._minimum_step_rows = core_count * _MINIMUM_STEP_ROWS_PER_CORE
         self._running: dict[tuple[Token, int], _RunningTask] = {}
         self._accounted_at = 0.0
@@ -101,8 +103,8 @@ class TaskService:
             self._account_time()
             if self._running.get(key) is running:  # a new session may have repeated the task
                 del self._running[key]
-            if request_type == LevelsRequest.__name__:
-                self._warm_up.record_task(task, is_whole)
+            if request_type in _WARMING_REQUESTS and task.token.exchange_index == 0:
+                self.warm_up.record_task(task, is_whole)
 
     def describe_progress(self) -> tuple[TaskProgress, ...]:
         self._account_time()

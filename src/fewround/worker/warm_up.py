@@ -25,13 +25,14 @@ _decode_record = create_decoder(tuple[str, Task]).decode
 
 
 class WarmUp:
-    """Repeats the last task that read a model's columns, and discards its result."""
+    """Repeats the first task of the latest fit, and discards its result."""
 
     def __init__(self, engine: Engine, scanner: Scanner, path: Path, cache_bytes: int) -> None:
         self._engine = engine
         self._scanner = scanner
         self._path = path
-        self._cache_bytes = cache_bytes
+        self.cache_row_count = cache_bytes // _CACHED_BYTES_PER_ROW
+        self._first_call: asyncio.Task[object] | None = None
         self._call: asyncio.Task[object] | None = None
 
     def resume(self) -> None:
@@ -40,16 +41,17 @@ class WarmUp:
             version, task = _decode_record(self._path.read_bytes())
             if version == PROTOCOL_VERSION:
                 self._start_task(task)
+                self._first_call = self._call
+
+    @property
+    def is_resuming(self) -> bool:
+        return self._first_call is not None and not self._first_call.done()
 
     def record_task(self, task: Task, is_whole: bool) -> None:
         """`is_whole` says that this worker has just read all of the task's rows."""
         borrowed_ids = set(task.borrowed_block_ids)
         ranges = tuple(rows for rows in task.ranges if rows[0] not in borrowed_ids)
-        if (
-            not _MINIMUM_ROW_COUNT
-            <= count_rows(ranges)
-            <= self._cache_bytes / _CACHED_BYTES_PER_ROW
-        ):
+        if not _MINIMUM_ROW_COUNT <= count_rows(ranges) <= self.cache_row_count:
             return
         task = Task(_TOKEN, 0, (0, 0.0), task.dataset, ranges, task.request)
         asyncio.get_running_loop().run_in_executor(None, self._save_task, task)

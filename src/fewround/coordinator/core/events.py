@@ -28,6 +28,7 @@ from fewround.protocol.packing import PackedRanges
 class WorkerConnected(Struct, frozen=True):
     worker: str
     cached_block_ids: tuple[str, ...] = ()
+    cache_row_count: int | None = None
 
 
 class WorkerDisconnected(Struct, frozen=True):

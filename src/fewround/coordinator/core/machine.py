@@ -53,8 +53,9 @@ class Core:
     def handle_event(self, event: Event) -> list[Instruction]:
         instructions: list[Instruction] = []
         match event:
-            case MessageReceived(worker, Heartbeat(tasks)):  # it lets no job or scan proceed
+            case MessageReceived(worker, Heartbeat(tasks, is_warming_up)):  # no job can proceed
                 self.registry.record_message(worker)
+                self.registry.record_warm_up(worker, is_warming_up)
                 for progress in tasks:
                     if (run := self.jobs.get(progress.job_id)) and run.exchange:
                         run.exchange.record_progress(worker, progress)
@@ -68,8 +69,8 @@ class Core:
                 busy_workers = set(self.count_tasks())
                 for run in sorted(self.jobs.values(), key=_rank_job):
                     instructions += run.check_timeouts(seconds, busy_workers)
-            case WorkerConnected(worker, cached_block_ids):
-                self.registry.add_worker(worker)
+            case WorkerConnected(worker, cached_block_ids, cache_row_count):
+                self.registry.add_worker(worker, cache_row_count)
                 for block_id in cached_block_ids:
                     self._planner.owners.setdefault((block_id, 0), worker)
                 for scan in self._list_scans():

@@ -7,7 +7,7 @@ from fewround.coordinator.core.block_locations import NO_COPIES, BlockLocations,
 from fewround.coordinator.core.parts import Part
 from fewround.coordinator.core.row_coverage import RowSet
 from fewround.coordinator.core.scheduler import Owners, Schedule
-from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
+from fewround.coordinator.core.worker_registry import WorkerRegistry
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.messages import count_rows
 
@@ -47,10 +47,11 @@ class Planner:
 
     def create_plan(self, snapshot: Snapshot, locations: BlockLocations) -> Plan:
         """Assign the rows that have a ready holder."""
-        ready = self._registry.list_workers(Liveness.READY)
+        ready = self._registry.list_plannable_workers()
         copies = {name: locations.copies[name] for name in ready if name in locations.copies}
         empty = Snapshot(snapshot.dataset, "", ())
         saved = self._schedules.pop(snapshot.dataset, None) or _DatasetSchedule(empty)
+        saved.schedule.row_limits = self._registry.row_limits
         if saved.snapshot is snapshot and saved.copies == copies:
             saved.schedule.rebalance_rows(self._registry.speeds, self.owners)
         else:
@@ -65,7 +66,7 @@ class Planner:
 
     def prepare_plan(self, snapshot: Snapshot, locations: BlockLocations) -> None:
         """Do the next job's work for each block, unless it would move an absent worker's rows."""
-        if locations.copies.keys() <= set(self._registry.list_workers(Liveness.READY)):
+        if locations.copies.keys() <= set(self._registry.list_plannable_workers()):
             for name, part in self.create_plan(snapshot, locations).parts:
                 part.pack_ranges(locations.inventories[name], locations.versions[name])
                 part.compute_coverage(snapshot)

@@ -1,5 +1,6 @@
 """Assignment of row ranges to their holders."""
 
+import math
 import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
@@ -31,6 +32,7 @@ class Schedule:
         self._assigned: defaultdict[str, list[Candidate]] = defaultdict(list)
         self._row_counts: dict[str, int] = {}  # also of the holders that have no rows
         self._parts: dict[str, Part] = {}
+        self.row_limits: Mapping[str, float] = {}  # the rows that each worker can keep cached
 
     def remove_rows(self, block_ids: Set[str], workers: Iterable[str]) -> None:
         """`block_ids` must have every block that one of `workers` holds."""
@@ -84,7 +86,7 @@ class Schedule:
                 threshold = max(overload, loads[target] / _REBALANCE_RATIO, target_load)
                 if loads[target] >= move_limits[target]:
                     threshold = max(threshold, _STRAGGLER_RATIO * median_load)
-                if loads[owner] <= threshold:
+                if loads[owner] <= threshold or self._is_overfilled(target, stop - start, owner):
                     kept.append(candidate)
                     continue
                 owners[block_id, start] = target
@@ -101,6 +103,14 @@ class Schedule:
             if candidates and name not in self._parts:
                 self._parts[name] = Part(map(itemgetter(0), candidates))
         return list(self._parts.items())
+
+    def _is_overfilled(self, target: str, row_count: int, owner: str) -> bool:
+        """Return whether rows that fit in the cache of `owner` would exceed that of `target`."""
+        room = {
+            name: self.row_limits.get(name, math.inf) - self._row_counts[name]
+            for name in (target, owner)
+        }
+        return room[owner] >= 0 and room[target] < row_count
 
     def _assign_to_owners(self, candidates: Iterator[Candidate], owners: Owners) -> list[Candidate]:
         """Return the candidates that have several holders and no owner among them."""

@@ -1,5 +1,6 @@
 """Which workers are connected, whether they respond, and how fast they compute."""
 
+import math
 import statistics
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
@@ -10,6 +11,8 @@ from fewround.protocol.messages import BUSY_HEARTBEAT_SECONDS, IDLE_HEARTBEAT_SE
 LATE_SECONDS = 3 * BUSY_HEARTBEAT_SECONDS
 SILENT_SECONDS = 4 * IDLE_HEARTBEAT_SECONDS
 _SPEED_SMOOTHING = 0.25
+_OWN_CACHE_SHARE = 0.85  # the rest is for the rows of a failed or slow neighbour
+_MAXIMUM_WARMING_SHARE = 0.125  # the replicas' caches have no room for the rows of more workers
 _BORROWED_BLOCK_COUNT = 12  # about what fits in a cache beside the worker's own blocks
 
 
@@ -23,6 +26,7 @@ class Liveness(Enum):
 class _Worker:
     last_message_time: float
     liveness: Liveness = Liveness.READY
+    is_warming_up: bool = False
     borrowed_block_ids: dict[str, None] = field(default_factory=dict)  # the latest ones
 
 
@@ -33,9 +37,11 @@ class WorkerRegistry:
         self.now = 0.0
         self.version = 0  # increases when a worker's liveness or locations change
         self.speeds: dict[str, float] = {}  # relative to the median worker
+        self.row_limits: dict[str, float] = {}  # beyond them, a worker's cache is too small
         self._workers: dict[str, _Worker] = {}
 
-    def add_worker(self, name: str) -> None:
+    def add_worker(self, name: str, cache_row_count: int | None = None) -> None:
+        self.row_limits[name] = _OWN_CACHE_SHARE * (cache_row_count or math.inf)
         self._workers[name] = _Worker(self.now)
         self.version += 1
 
@@ -50,6 +56,15 @@ class WorkerRegistry:
 
     def list_workers(self, *states: Liveness) -> list[str]:
         return [name for name, worker in self._workers.items() if worker.liveness in states]
+
+    def list_plannable_workers(self) -> list[str]:
+        """Return the ready workers, without those that warm up if replicas can cover for them."""
+        ready = self.list_workers(Liveness.READY)
+        warm = [name for name in ready if not self._workers[name].is_warming_up]
+        return warm if len(ready) - len(warm) <= _MAXIMUM_WARMING_SHARE * len(ready) else ready
+
+    def record_warm_up(self, name: str, is_warming_up: bool) -> None:
+        self._workers[name].is_warming_up = is_warming_up
 
     def record_message(self, name: str) -> None:
         worker = self._workers[name]

@@ -35,7 +35,7 @@ _HEARTBEAT_DELAY_SECONDS = 0.02
 _BUFFER_BYTES = 2**22
 _SMALL_MESSAGE_BYTES = 2**12
 _HEARTBEAT = memoryview(encode_value(Heartbeat()))
-_HEARTBEAT_PREFIX = bytes(_HEARTBEAT[:-1])  # without its empty list of tasks
+_HEARTBEAT_PREFIX = bytes(_HEARTBEAT).partition(b"Heartbeat")[0] + b"Heartbeat"  # up to its tag
 
 _decode_task = create_decoder(Task).decode
 
