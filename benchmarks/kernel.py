@@ -3,7 +3,7 @@
     python -m benchmarks.kernel [--rows N] [--repeats N] [CASE ...]
 
 Cases run alternately, on columns that are already encoded. The sums of every timed pass are
-checked against the dense oracle.
+checked against the dense oracle. The case freMTPL2freq needs that data: see docs/sample-data.md.
 """
 
 import argparse
@@ -11,7 +11,6 @@ import json
 import statistics
 import time
 from dataclasses import dataclass, replace
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -25,11 +24,11 @@ from fewround.model.families import Family, get_family
 from fewround.synthetic.generator import generate_table
 from fewround.synthetic.portfolio import FACTORS, MAIN_FORMULA, TERRITORY_FORMULA
 from fewround.worker.precompilation import compile_kernels
+from tests.support import fremtpl
 from tests.support.batches import FAMILY_OPTIONS, compute_dense_sums, draw_estimate
 from tests.support.designs import bind_tables
 from tests.support.rows import create_source, iterate_encoded_batches
 
-DATA_DIRECTORY = Path(__file__).parents[2] / "shared" / "data"
 ORACLE_CHUNK_ROW_COUNT = 20_000
 
 
@@ -75,8 +74,8 @@ def create_numeric_case(table):
 
 
 def create_french_case():
-    reference = json.loads((DATA_DIRECTORY / "freMTPL2freq_poisson_reference.json").read_text())
-    table = pq.read_table(DATA_DIRECTORY / reference["data_file"])
+    reference = json.loads(fremtpl.REFERENCE_PATH.read_text())
+    table = pq.read_table(fremtpl.DATA_PATH)
     return create_case(table, reference["formula"], exposure="Exposure")
 
 
@@ -91,7 +90,7 @@ def list_case_factories():
     }
     factories["main+null"] = lambda table: replace(factories["main"](table), null_intercept=-2.0)
     factories["gradient"] = lambda table: replace(factories["main"](table), with_hessian=False)
-    if DATA_DIRECTORY.exists():
+    if fremtpl.DATA_PATH.exists():
         factories["freMTPL2freq"] = lambda _: create_french_case()
     for name in list(FAMILY_OPTIONS)[1:]:
         factories[name] = lambda table, name=name: create_family_case(table, name, False)

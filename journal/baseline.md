@@ -1,6 +1,6 @@
 # The main job against the baseline
 
-The baseline is the tag `baseline`, commit `87ee2044c162151cd35d26ed771b2d478e5c5bcf`: the first
+The baseline is commit `87ee2044c162151cd35d26ed771b2d478e5c5bcf`: the first
 commit that did the whole job. Against it, commit `8d45501` is 2.4 times as fast cold and 2.0 times
 as fast loaded, by the medians.
 

@@ -1,10 +1,8 @@
 """The data of one replicate: the main job's 60-parameter portfolio, or freMTPL2freq."""
 
-import json
 import math
 import zlib
 from dataclasses import dataclass
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -20,9 +18,9 @@ from fewround.synthetic.generator import Population, create_random, label_codes
 from fewround.synthetic.layout import divide_rows
 from fewround.synthetic.portfolio import FACTORS, MAIN_FORMULA, REGION
 from fewround.synthetic.settings import Settings
+from tests.support import fremtpl
 from tests.support.rows import create_source, iterate_encoded_batches, run_program
 
-REAL_DATA_DIRECTORY = Path(__file__).parents[3] / "shared" / "data"
 FAMILY_OPTIONS = {
     "poisson": {"exposure": "exposure"},
     "binomial": {},
@@ -123,9 +121,8 @@ def create_cells(setting, generator):
 
 
 def read_real_rows(setting, generator):
-    reference = (REAL_DATA_DIRECTORY / "freMTPL2freq_poisson_reference.json").read_text()
-    formula = json.loads(reference)["formula"].replace("ClaimNb", "claim_count")
-    table = pq.read_table(REAL_DATA_DIRECTORY / "freMTPL2freq.parquet")
+    formula = fremtpl.FORMULA.replace("ClaimNb", "claim_count")
+    table = pq.read_table(fremtpl.DATA_PATH)
     table = table.rename_columns({"ClaimNb": "claim_count", "Exposure": "exposure"})
     table = table.append_column("log(Density)", [np.log(table["Density"].to_numpy())])
     order = generator.permutation(len(table))

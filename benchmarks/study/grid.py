@@ -3,8 +3,9 @@
 import itertools
 from dataclasses import dataclass
 
-from benchmarks.study.datasets import FAMILY_OPTIONS, REAL_DATA_DIRECTORY
+from benchmarks.study.datasets import FAMILY_OPTIONS
 from benchmarks.study.replicates import COMPARED_PILOTS, TUNING_PILOTS
+from tests.support import fremtpl
 
 VARIANTS = {
     "base": {},
@@ -115,8 +116,8 @@ def plan_full_grid():
         if family != "poisson":
             setting = create_setting(("rows", *size), rate, variant, family)
             yield from list_tasks(setting, *FAMILY_SIZES[size])
-    if not REAL_DATA_DIRECTORY.exists():
-        print(f"Skipping freMTPL2freq, because {REAL_DATA_DIRECTORY} does not exist.")
+    if not fremtpl.DATA_PATH.exists():
+        print(fremtpl.MISSING_MESSAGE)
         return
     for worker_count, variant in itertools.product((8, 80, 800), list(VARIANTS)[:4]):
         setting = create_setting(

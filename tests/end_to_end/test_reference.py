@@ -1,22 +1,18 @@
 """freMTPL2freq, however it is cut into blocks, gives the pooled fit of statsmodels."""
 
 import json
-from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
 from tests.end_to_end.portfolio import write_blocks
+from tests.support import fremtpl
 from tests.support.cluster import run_cluster
 
-DATA_DIRECTORY = Path(__file__).parents[3] / "shared" / "data"
 WORKER_COUNT = 8
 
-pytestmark = pytest.mark.skipif(
-    not (DATA_DIRECTORY / "freMTPL2freq.parquet").exists(),
-    reason="../shared/data/freMTPL2freq.parquet is absent; its GPL licence keeps it out of here",
-)
+pytestmark = pytest.mark.skipif(not fremtpl.DATA_PATH.exists(), reason=fremtpl.MISSING_MESSAGE)
 
 
 @pytest.fixture(scope="module")
@@ -31,8 +27,8 @@ def cluster(tmp_path_factory):
 @pytest.mark.parametrize("order", ["file", "shuffled"])
 @pytest.mark.parametrize("block_count", [8, 80, 800])
 def test_fit_matches_the_reference(cluster, order, block_count):
-    reference = json.loads((DATA_DIRECTORY / "freMTPL2freq_poisson_reference.json").read_text())
-    table = pq.read_table(DATA_DIRECTORY / "freMTPL2freq.parquet")
+    reference = json.loads(fremtpl.REFERENCE_PATH.read_text())
+    table = pq.read_table(fremtpl.DATA_PATH)
     if order == "shuffled":
         table = table.take(np.random.default_rng(0).permutation(len(table)))
     name = f"{order}-{block_count}"

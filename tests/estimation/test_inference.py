@@ -1,7 +1,6 @@
 """Every reported figure against statsmodels on the pooled rows."""
 
 import json
-from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -10,6 +9,7 @@ import statsmodels.api as sm
 from formulaic import model_matrix
 
 from fewround.protocol.specification import FitOptions
+from tests.support import fremtpl
 from tests.support.fits import create_statsmodels_family
 from tests.support.portfolios import (
     FAMILY_FIELDS,
@@ -19,8 +19,6 @@ from tests.support.portfolios import (
     get_values,
     split_rows,
 )
-
-POLICIES_PATH = Path(__file__).parents[3] / "shared" / "data" / "freMTPL2freq.parquet"
 
 
 def fit_statsmodels(frame, formula, family, weights=None, offset=None, scale=None):
@@ -46,11 +44,11 @@ def test_figures_match_statsmodels(family, layout):
     check_figures(frame, blocks, formula, family, **roles)
 
 
-@pytest.mark.skipif(not POLICIES_PATH.exists(), reason="freMTPL2freq is not in ../shared/data")
+@pytest.mark.skipif(not fremtpl.DATA_PATH.exists(), reason=fremtpl.MISSING_MESSAGE)
 @pytest.mark.parametrize("family", FAMILY_FIELDS)
 def test_figures_of_fremtpl_match_statsmodels(family):
     """The file has no claim amounts, so gamma fits the frequency of policies with a claim."""
-    frame = pd.read_parquet(POLICIES_PATH)[::4].copy()  # all rows take statsmodels a minute
+    frame = pd.read_parquet(fremtpl.DATA_PATH)[::4].copy()  # all rows take statsmodels a minute
     frame["log_exposure"] = np.log(frame.Exposure)
     frequency = frame.ClaimNb / frame.Exposure
     response, roles = {

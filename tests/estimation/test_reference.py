@@ -1,7 +1,6 @@
 """The main job: real data against its reference fit, and the 60-parameter model."""
 
 import json
-from pathlib import Path
 
 import numpy as np
 import pyarrow.compute as pc
@@ -10,6 +9,7 @@ import pytest
 
 from fewround.synthetic.generator import generate_table
 from fewround.synthetic.portfolio import MAIN_FORMULA
+from tests.support import fremtpl
 from tests.support.oracle import fit_dense
 from tests.support.portfolios import (
     check_against_oracle,
@@ -19,15 +19,13 @@ from tests.support.portfolios import (
     split_rows,
 )
 
-DATA_DIRECTORY = Path(__file__).parents[3] / "shared" / "data"
 
-
-@pytest.mark.skipif(not DATA_DIRECTORY.exists(), reason="freMTPL2freq is not in ../shared/data")
+@pytest.mark.skipif(not fremtpl.DATA_PATH.exists(), reason=fremtpl.MISSING_MESSAGE)
 @pytest.mark.parametrize("is_shuffled", [False, True])
 @pytest.mark.parametrize("block_count", [8, 80, 800])
 def test_fremtpl_matches_reference(block_count, is_shuffled):
-    reference = json.loads((DATA_DIRECTORY / "freMTPL2freq_poisson_reference.json").read_text())
-    table = pq.read_table(DATA_DIRECTORY / "freMTPL2freq.parquet")
+    reference = json.loads(fremtpl.REFERENCE_PATH.read_text())
+    table = pq.read_table(fremtpl.DATA_PATH)
     if is_shuffled:
         table = table.take(np.random.default_rng(0).permutation(len(table)))
 

@@ -15,10 +15,10 @@ import statsmodels.formula.api as smf
 from fewround import Fit
 from fewround.cluster.local import stop_cluster
 from fewround.columns.row_loops import compute_hashes
+from tests.support import fremtpl
 from tests.support.cluster import create_environment
 
 TUTORIAL = Path(__file__).parents[2] / "docs" / "tutorial.md"
-REAL_DATA = Path(__file__).parents[3] / "shared" / "data" / "freMTPL2freq.parquet"
 _, DEVELOPMENT, PRICING = re.split(r"^## Part .*", TUTORIAL.read_text(), flags=re.M)
 
 
@@ -60,10 +60,10 @@ def generate_policies(row_count=100_000):
 
 
 def test_development_of_a_frequency_model(tmp_path):
-    if REAL_DATA.exists():
-        shutil.copy(REAL_DATA, tmp_path)
+    if fremtpl.DATA_PATH.exists():
+        shutil.copy(fremtpl.DATA_PATH, tmp_path)
     else:
-        generate_policies().to_parquet(tmp_path / REAL_DATA.name)
+        generate_policies().to_parquet(tmp_path / fremtpl.DATA_PATH.name)
     output = run_commands(DEVELOPMENT, tmp_path)
     plain, splines = (Fit.load(tmp_path / f"{name}.json").result for name in ("plain", "splines"))
     assert splines.holdout.deviance < plain.holdout.deviance
@@ -71,7 +71,7 @@ def test_development_of_a_frequency_model(tmp_path):
     for text in ("Dropped term", "Added term", "chosen", "Filter: hash(IDpol) % 5 == 0 (excludes"):
         assert text in output
     assert "Penalty path" in (tmp_path / "splines.html").read_text()
-    if REAL_DATA.exists():
+    if fremtpl.DATA_PATH.exists():
         assert all(f"{fit.holdout.deviance:,.0f}" in DEVELOPMENT for fit in (plain, splines))
 
 
