@@ -19,13 +19,24 @@ from fewround.coordinator.datasets import RowComparison
 from fewround.coordinator.errors import ApiError
 from fewround.datasets.difference import Difference
 from fewround.datasets.obstacles import create_file_obstacle
-from fewround.datasets.probes import list_probes, list_small_ids
+from fewround.datasets.probes import (
+    add_sampled_probes,
+    list_probes,
+    list_small_ids,
+    plan_probe_search,
+)
 from fewround.datasets.repeats import check_repeated_rows
 from fewround.datasets.sample_index import EMPTY_INDEX, SampleIndex, compute_maximum_hash
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.messages import SampleReply, SampleRequest
-from fewround.protocol.samples import HASH_LIMIT, HashSettings, RowSample, merge_samples
+from fewround.protocol.samples import (
+    HASH_LIMIT,
+    HashSettings,
+    RowSample,
+    add_rate_margin,
+    merge_samples,
+)
 from fewround.store.records import HeldBlock
 
 _POLL_SECONDS = 0.1
@@ -134,10 +145,20 @@ class SampleCollector:
             return samples, failures
         probes = list_probes([samples.get(key) or index.digests[key] for key in small_ids])
         new = [block for block in missing if block.id in new_ids]
-        probed, failures = await self._collect_samples(
-            replace(template, probes=probes), new, new_ids
+        maximum_hash, sent_probes = plan_probe_search(
+            probes,
+            template.maximum_hash,
+            sum(block.row_count for block in new),
+            min(len(new), len({worker for block in new for worker in block.holders})),
         )
-        return samples | probed, failures
+        if not sent_probes and maximum_hash == template.maximum_hash:
+            new = [block for block in new if block.id not in samples]
+        request = replace(template, maximum_hash=maximum_hash, probes=sent_probes)
+        probed, failures = await self._collect_samples(request, new, new_ids)
+        samples |= probed
+        new_samples = {key: samples[key] for key in new_ids & samples.keys()}
+        kept_hash = add_rate_margin(template.maximum_hash)
+        return samples | add_sampled_probes(new_samples, probes, kept_hash), failures
 
     async def _collect_samples(
         self, template: SampleRequest, blocks: list[HeldBlock], new_ids: Set[str]

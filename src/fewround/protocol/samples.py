@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 HASH_LIMIT = 2**63  # row hashes are uniform below it
 MAXIMUM_COUNT = 255
 PROBE_COUNT = 4  # of each file that is too small to have sampled rows
+_RATE_MARGIN = 1.25  # a sample stays dense enough until the dataset has lost a third of its rows
 
 Hash = Annotated[int, Meta(ge=0, le=HASH_LIMIT - 1)]
 Hashes = NDArray[np.uint64]
@@ -53,6 +54,11 @@ class RowSample(Struct, frozen=True, array_like=True, gc=False):
         size = int(self.hashes.searchsorted(np.uint64(maximum_hash), "right"))
         hashes, counts = self.packed_hashes[: 8 * size], self.packed_counts[:size]
         return replace(self, maximum_hash=maximum_hash, packed_hashes=hashes, packed_counts=counts)
+
+
+def add_rate_margin(maximum_hash: int) -> int:
+    """Return the maximum hash of the samples that are kept, if `maximum_hash` is required."""
+    return min(int(_RATE_MARGIN * maximum_hash), HASH_LIMIT - 1)
 
 
 def merge_samples(samples: list[RowSample]) -> RowSample:

@@ -9,13 +9,12 @@ from msgspec.structs import replace
 
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.messages import SampleReply, SampleRequest
-from fewround.protocol.samples import HASH_LIMIT, HashSettings, RowSample
+from fewround.protocol.samples import HASH_LIMIT, HashSettings, RowSample, add_rate_margin
 from fewround.storage.scanner import Scanner
 from fewround.storage.state_files import load_state, save_state
 from fewround.worker.range_samples import Sampler
 
 _SAMPLE_FORMAT = 4  # must change with the hash of a row
-_RATE_MARGIN = 1.25  # a sample stays dense enough until the dataset has lost a third of its rows
 
 
 class _SavedSamples(Struct, array_like=True):
@@ -40,7 +39,7 @@ class SampleService:
         return await asyncio.shield(reply)
 
     async def _create_reply(self, request: SampleRequest) -> SampleReply:
-        maximum_hash = min(int(_RATE_MARGIN * request.maximum_hash), HASH_LIMIT - 1)
+        maximum_hash = add_rate_margin(request.maximum_hash)
         async with self._locks[request.dataset]:
             results = await asyncio.to_thread(self._find_samples, request, maximum_hash)
             missing = tuple(rows for rows in request.ranges if rows not in results)

@@ -1,0 +1,40 @@
+"""The division of the search for probes between the workers and the coordinator."""
+
+import numpy as np
+import pytest
+
+from fewround.datasets.probes import add_sampled_probes, list_probes, plan_probe_search
+from fewround.protocol.rows import Batch, Column
+from fewround.protocol.samples import HASH_LIMIT, HashSettings
+from fewround.worker.range_samples import sample_batch
+
+MAXIMUM_HASH = HASH_LIMIT // 1000
+
+
+def sample_values(values, maximum_hash=MAXIMUM_HASH, probes=()):
+    batch = Batch("", 0, len(values), {"value": Column("integer", values)}, ["value"])
+    return sample_batch(batch, HashSettings(1, ()), maximum_hash, probes)
+
+
+@pytest.mark.parametrize("worker_count", [1, 30, 100, 10_000])
+def test_every_plan_finds_the_probes_that_a_search_of_all_rows_finds(worker_count):
+    files = np.split(np.arange(20_000), 200)
+    probes = list_probes([sample_values(values) for values in files])
+    new = np.arange(10_000, 200_000)
+    expected = sample_values(new, probes=tuple(probes.tolist()))
+
+    search = plan_probe_search(probes, MAXIMUM_HASH, len(new), worker_count)
+    found = add_sampled_probes({"new": sample_values(new, *search)}, probes, MAXIMUM_HASH)["new"]
+
+    assert len(expected.found_probes) == 400
+    assert found.found_probes == expected.found_probes
+    assert found.packed_hashes == expected.packed_hashes
+
+
+def test_plan_minimizes_the_hashes_that_are_transmitted():
+    probes = list_probes([sample_values(values) for values in np.split(np.arange(20_000), 200)])
+
+    maximum_hash, sent = plan_probe_search(probes, MAXIMUM_HASH, 80_000, 800)
+    assert 80_000 * maximum_hash / HASH_LIMIT + 800 * len(sent) < 800 * len(probes) / 50
+    maximum_hash, sent = plan_probe_search(probes, MAXIMUM_HASH, 10**10, 800)
+    assert (maximum_hash, sent) == (MAXIMUM_HASH, tuple(probes[probes > MAXIMUM_HASH].tolist()))
