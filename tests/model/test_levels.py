@@ -210,7 +210,7 @@ def test_frozen_design_keeps_references_and_polynomials():
 def test_frozen_design_refuses_or_merges_changed_levels():
     frozen = bind_tables("y ~ C(x)", create_table(x=["b", "c", "d"])).design
     added = get_refusal("y ~ C(x)", create_table(x=["a", "b", "c", "d"]), frozen=frozen).reason
-    assert (added.code, added.terms) == ("invalid_value", ("C(x)[a]",))
+    assert (added.code, added.terms) == ("invalid_value", ("C(x)[a]", "block-0"))
     absent = get_refusal("y ~ C(x)", create_table(x=["b", "c"]), frozen=frozen).reason
     assert (absent.code, absent.terms) == ("aliasing", ("C(x)[d]",))
     bound = bind_tables("y ~ C(x, fallback='c')", create_table(x=["a", "b", "c"]), frozen=frozen)

@@ -10,12 +10,13 @@ import pyarrow as pa
 import xxhash
 
 from fewround.columns.construction import convert_column
-from fewround.errors import RefusalError
 from fewround.passes.execution import run_request
 from fewround.passes.row_cache import RowCache
 from fewround.passes.sampling import Sampler
+from fewround.programs.execution import describe_data_errors
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result
 from fewround.protocol.codec import create_decoder, encode_value
+from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.results import Result, convert_to_document
 from fewround.protocol.rows import Batch
 from fewround.storage.block_results import BlockResults
@@ -66,18 +67,6 @@ class TableSource:
         return BlockResults(self.results_directory, key, lambda _: True)
 
 
-class DataRefusalError(RefusalError):
-    """The refusal that a coordinator makes of the data errors of one exchange."""
-
-    def __init__(self, errors):
-        message = " ".join(
-            f"{error.column} ({error.row_count} rows of {error.block_id}): {error.problem}"
-            for error in errors
-        )
-        super().__init__(errors[0].code, message, dict.fromkeys(error.column for error in errors))
-        self.errors = errors
-
-
 def create_source(table, block_id=None, batch_row_count=2**20):
     """Return a source for a `pyarrow.Table` or a `pandas.DataFrame`."""
     if isinstance(table, pd.DataFrame):
@@ -114,7 +103,7 @@ def draw_sample(design, sampling, source):
 def run_program(program, sources, exchanges=None):
     """Return the program's value, a `Result` as JSON. Append each `Exchange` to `exchanges`.
 
-    Requests and replies pass through the codec. Data errors raise `DataRefusalError`.
+    Requests and replies pass through the codec. A refusal of data errors has them as `errors`.
     """
     aggregate = None
     while True:
@@ -132,5 +121,8 @@ def run_program(program, sources, exchanges=None):
         ]
         aggregate = merge_aggregates(replies)
         if aggregate.errors:
-            raise DataRefusalError(aggregate.errors)
+            blocks = tuple(Block(each.block_id, each.block_id, each.row_count) for each in sources)
+            refusal = describe_data_errors(aggregate.errors, Snapshot("table", "1", blocks))
+            refusal.errors = aggregate.errors
+            raise refusal
         assert {reply.shape for reply in replies} == {pack_result(request.create_result()).shape}

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fewround.coordinator.core.events import AcceptedContribution, ResumeProgram
 from fewround.protocol.api import JobStatus
 from fewround.protocol.datasets import Snapshot
-from fewround.protocol.exchange import Exchange
+from fewround.protocol.exchange import ROUND_NAME, Exchange
 from fewround.protocol.results import (
     FORMAT_VERSION,
     Coverage,
@@ -21,7 +21,6 @@ from fewround.protocol.results import (
     encode_json,
 )
 
-ROUND_NAME = "round"
 # A status is one record of the store, and every status stays in memory.
 _MAXIMUM_STATUS_TERM_COUNT = 100
 _MAXIMUM_STATUS_TERM_LENGTH = 1_000

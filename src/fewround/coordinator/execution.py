@@ -7,21 +7,20 @@ from collections.abc import Set
 import xxhash
 from msgspec.structs import replace
 
-from fewround import __version__
 from fewround.coordinator import metrics
 from fewround.coordinator.core.events import ExchangeRequested, JobOpened
-from fewround.coordinator.documents import ROUND_NAME, ExchangeRecord, describe_exchanges
+from fewround.coordinator.documents import ExchangeRecord, describe_exchanges
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.levels_cache import LevelsCache
-from fewround.coordinator.programs import resume_program
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.passes.levels import LevelsRequest
 from fewround.passes.stored_results import BlockRequest
+from fewround.programs.execution import complete_result, resume_program
 from fewround.protocol.aggregate import NO_SUMS, Aggregate, merge_aggregates, pack_result
 from fewround.protocol.api import JobStatus, Progress
 from fewround.protocol.codec import encode_value
-from fewround.protocol.exchange import Exchange, Program
+from fewround.protocol.exchange import ROUND_NAME, Exchange, Program
 from fewround.protocol.results import ExchangeEntry, Result
 from fewround.protocol.tokens import compute_estimate_digest
 
@@ -93,22 +92,18 @@ class Execution:
 
         exchanges, rounds = describe_exchanges(records, snapshot)
         network_bytes = self._driver.byte_counts[job.job_id]
-        manifest = replace(
-            step.manifest,
-            dataset=snapshot.dataset,
-            snapshot=snapshot.id,
-            snapshot_row_count=snapshot.row_count,
+        return complete_result(
+            step,
+            job.job_id,
+            snapshot,
             submitted_at=job.submitted_at,
             started_at=started_at,
-            finished_at=time.time(),
-            version=__version__,
             epoch=self._driver.core.epoch,
             silent_workers=sorted(self._members - set(records[-1].result.scanned_workers)),
             exchanges=[scan_entry, *exchanges],
             rounds=rounds,
             diagnostics=replace(step.manifest.diagnostics, network_bytes=network_bytes),
         )
-        return replace(step, job_id=job.job_id, manifest=manifest)
 
     async def _collect_replies(
         self, exchange: Exchange, records: list[ExchangeRecord]

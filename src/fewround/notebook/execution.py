@@ -5,17 +5,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
-from fewround import __version__
-from fewround.coordinator.documents import ROUND_NAME
-from fewround.coordinator.programs import resume_program
 from fewround.errors import RefusalError
 from fewround.notebook.frame_rows import BLOCK_ID, Frame
 from fewround.passes.execution import run_request
+from fewround.programs.execution import complete_result, resume_program
 from fewround.protocol.datasets import Block, Snapshot
-from fewround.protocol.exchange import Exchange, Program
+from fewround.protocol.exchange import ROUND_NAME, Exchange, Program
 from fewround.protocol.results import Coverage, ExchangeEntry, ManifestBlock, Result, RoundEntry
 from fewround.protocol.tokens import compute_estimate_digest
 
@@ -38,20 +35,16 @@ def run_on_frame(program: Program, frame: Frame) -> Result:
             seconds = time.perf_counter() - start_time
             entries.append(_describe_exchange(step, f"0/{job_id}/{len(entries)}", seconds, frame))
             step = resume_program(program, aggregates, snapshot)
-    manifest = replace(
-        step.manifest,
-        dataset=_DATASET,
-        snapshot=_SNAPSHOT_ID,
-        snapshot_row_count=frame.row_count,
+    return complete_result(
+        step,
+        job_id,
+        snapshot,
         submitted_at=started_at,
         started_at=started_at,
-        finished_at=time.time(),
-        version=__version__,
         exchanges=[entry for entry in entries if not isinstance(entry, RoundEntry)],
         rounds=[entry for entry in entries if isinstance(entry, RoundEntry)],
         blocks=[ManifestBlock(BLOCK_ID, BLOCK_ID, frame.row_count, (_WORKER,))],
     )
-    return replace(step, job_id=job_id, manifest=manifest)
 
 
 def _describe_exchange(

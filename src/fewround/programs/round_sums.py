@@ -10,7 +10,7 @@ from fewround.passes.round import RoundRequest, RoundResult
 from fewround.programs.context import FitContext
 from fewround.programs.steps import get_variance_power, solve_shift
 from fewround.protocol.aggregate import FloatArray
-from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.exchange import ROUND_NAME, Steps, run_exchange
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,7 +43,7 @@ def evaluate_estimate(
     """Run one round. The evaluation is None if a sum overflows at `estimate`."""
     request = RoundRequest(context.design, estimate, null_intercept)
     details = {"estimate": (context.transform @ estimate).tolist()}
-    sums = yield from run_exchange("round", request, details=details)
+    sums = yield from run_exchange(ROUND_NAME, request, details=details)
     null = None
     if null_intercept is not None:
         null = NullSums(null_intercept, *sums.null_sums)

@@ -12,7 +12,7 @@ from fewround.passes.score import ScoreRequest
 from fewround.programs.context import FitContext
 from fewround.programs.steps import adjust_step
 from fewround.protocol.aggregate import FloatArray
-from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.exchange import ROUND_NAME, Steps, run_exchange
 
 
 def run_score_round(
@@ -21,7 +21,7 @@ def run_score_round(
     """Return the estimate after the round's step, or `estimate` if the sums give no step."""
     request = ScoreRequest(context.design, sampling, estimate)
     details = {"estimate": (context.transform @ estimate).tolist()}
-    sums = yield from run_exchange("round", request, details=details)
+    sums = yield from run_exchange(ROUND_NAME, request, details=details)
     hessian = unpack_triangle(sums.hessian)
     decomposition = Decomposition(hessian)
     if sums.overflow_count or not decomposition.is_well_conditioned:

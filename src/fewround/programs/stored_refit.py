@@ -50,7 +50,7 @@ from fewround.programs.stored_basis import create_basis, keep_scalings, supports
 from fewround.programs.summary import Summary, summarize_rows
 from fewround.protocol.aggregate import FloatArray, pack_result
 from fewround.protocol.datasets import Block
-from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.exchange import ROUND_NAME, Steps, run_exchange
 from fewround.protocol.results import FitResult
 from fewround.protocol.saved_fits import SavedFit
 
@@ -201,7 +201,7 @@ class StoredRefit:
         effects = mapping.compute_effects(basis, estimate)
         request = StoredRoundRequest(validation, basis, effects, previous)
         details = {"estimate": (get_coefficient_transform(design) @ estimate).tolist()}
-        result = yield from run_exchange("round", request, details=details)
+        result = yield from run_exchange(ROUND_NAME, request, details=details)
         _record_reads(details, result.read)
         self._rounds.append(_Round(design, request, estimate, result, details))
         return self._rounds[-1]

@@ -14,6 +14,8 @@ from msgspec import Struct
 from fewround.protocol import results
 from fewround.protocol.aggregate import Aggregate, Result, unpack_result
 
+ROUND_NAME = "round"  # of the exchanges that are listed under `manifest.rounds`
+
 
 class Request(Struct, Generic[Result], frozen=True, tag=True):
     """The parameters of a pass (see `passes.contract`): msgspec types or `FloatArray`."""
@@ -27,7 +29,7 @@ class Request(Struct, Generic[Result], frozen=True, tag=True):
 class Exchange:
     """One broadcast and its replies."""
 
-    name: str  # the phase that users see; "round" is listed under `manifest.rounds`
+    name: str  # the phase that users see
     request: Request[Any]
     accepts_quorum: bool = False  # True lets the exchange close without the rows of late workers
     details: Mapping[str, Any] = field(default_factory=dict)  # JSON fields of its manifest entry

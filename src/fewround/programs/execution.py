@@ -1,0 +1,77 @@
+"""What every runner of a program does, on a cluster or on a frame."""
+
+import time
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from typing import Any
+
+from msgspec.structs import replace
+
+from fewround import __version__
+from fewround.errors import ReasonCode, RefusalError, abbreviate_names
+from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates
+from fewround.protocol.datasets import Snapshot
+from fewround.protocol.exchange import Exchange, Program
+from fewround.protocol.results import Result
+
+# The code of a refusal with several kinds of error is the first of these that occurs.
+_CODE_ORDER: tuple[ReasonCode, ...] = ("invalid_model", "limit_exceeded", "null_value")
+
+
+def resume_program(
+    program: Program, aggregates: Sequence[Aggregate] | None, snapshot: Snapshot
+) -> Exchange | Result:
+    """Resume `program` with the sum of the packed `aggregates`, or start it if they are None."""
+    try:
+        if aggregates is None:
+            return next(program)
+        merged = merge_aggregates(aggregates)
+        if merged.errors:
+            raise describe_data_errors(merged.errors, snapshot)
+        return program.send(merged)
+    except StopIteration as stop:
+        result: Result = stop.value
+        return result
+
+
+def complete_result(result: Result, job_id: str, snapshot: Snapshot, **fields: Any) -> Result:
+    """Return a program's `result` with its job id, and `snapshot` and `fields` in its manifest."""
+    manifest = replace(
+        result.manifest,
+        dataset=snapshot.dataset,
+        snapshot=snapshot.id,
+        snapshot_row_count=snapshot.row_count,
+        finished_at=time.time(),
+        version=__version__,
+        **fields,
+    )
+    return replace(result, job_id=job_id, manifest=manifest)
+
+
+def describe_data_errors(errors: Sequence[DataError], snapshot: Snapshot) -> RefusalError:
+    row_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)  # by problem and path
+    columns: defaultdict[str, dict[str, None]] = defaultdict(dict)
+    for error in errors:
+        counts = row_counts[error.problem]
+        columns[error.problem][error.column] = None
+        if (index := snapshot.block_indices.get(error.block_id)) is not None:
+            counts[snapshot.blocks[index].path] += error.row_count
+    lines = [
+        _describe_problem(problem, list(columns[problem]), counts)
+        for problem, counts in row_counts.items()
+    ]
+    codes = [error.code for error in errors]
+    code = next((code for code in _CODE_ORDER if code in codes), codes[0])
+    terms = [error.column for error in errors if error.column]
+    terms += sorted(path for counts in row_counts.values() for path in counts)
+    return RefusalError(code, "\n".join(lines), dict.fromkeys(terms))
+
+
+def _describe_problem(problem: str, columns: Sequence[str], row_counts: Counter[str]) -> str:
+    unnamed = [repr(column) for column in columns if column not in problem]
+    text = f"{', '.join(unnamed)}: {problem}" if unnamed else problem
+    locations = (
+        f"{path} ({count:,} {'row' if count == 1 else 'rows'})" if count else path
+        for path, count in sorted(row_counts.items())
+    )
+    return f"{text} Affected files: {abbreviate_names(locations)}." if row_counts else text
