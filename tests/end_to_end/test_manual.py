@@ -1,4 +1,4 @@
-"""The examples of docs/commands.md and docs/python.md run as written."""
+"""The examples of the README, docs/commands.md and docs/python.md run as written."""
 
 import re
 import subprocess
@@ -17,16 +17,37 @@ def read_examples(page, language):
     return "".join(re.findall(rf"```{language}\n(.*?)```", text, re.DOTALL))
 
 
+def run_lines(lines, directory):
+    environment = create_environment()
+    environment["PATH"] = f"{Path(sys.executable).parent}:{environment['PATH']}"
+    command = ["bash", "-ec", "\n".join(lines)]
+    try:
+        subprocess.run(command, cwd=directory, env=environment, check=True)
+    finally:
+        stop_cluster(directory / "state")
+
+
 def test_examples_run(tmp_path):
     (tmp_path / "model.toml").write_text(read_examples("commands.md", "toml"))
     (tmp_path / "example.py").write_text(read_examples("python.md", "python"))
     lines = read_examples("commands.md", "sh").splitlines()
     lines += ["fewround fit claims --model model.toml", "rm fit.json", "python example.py"]
     lines.sort(key=lambda line: "cluster down" in line)
-    environment = create_environment()
-    environment["PATH"] = f"{Path(sys.executable).parent}:{environment['PATH']}"
-    try:
-        subprocess.run(["bash", "-ec", "\n".join(lines)], cwd=tmp_path, env=environment, check=True)
-    finally:
-        stop_cluster(tmp_path / "state")
+    run_lines(lines, tmp_path)
     assert "vehicle_age" in Fit.load(tmp_path / "fit.json").params
+
+
+def test_readme_examples_run(tmp_path):
+    (tmp_path / "example.py").write_text(read_examples("../README.md", "python"))
+    lines = read_examples("../README.md", "sh").splitlines()
+    first_fit, *next_night = (line for line in lines if line.startswith("fewround "))
+    synth = "fewround synth data --rows 2e6 --file-rows 100000"
+    setup = [
+        synth,
+        "fewround cluster up data --state-dir state",
+        "export FEWROUND_CONFIG=state/cluster.json",
+        "cp data/worker-000/claims/part-000-00000.parquet policies.parquet",
+    ]
+    run_lines([*setup, first_fit, f"{synth} --night 1", *next_night, "python example.py"], tmp_path)
+    assert Fit.load(tmp_path / "tuesday.json").result.changes.new_blocks.block_count == 2
+    assert "Complete and verified" in (tmp_path / "report.html").read_text()
