@@ -186,3 +186,56 @@ first scan with that lower time, and took the tombstone for a new arrival. The t
 
 No check of a history requires the refusal for a redelivered tombstone, so
 `end_to_end/test_repeated_rows.py` now does.
+
+## Release 0.3.0: refits, worker state and child processes
+
+**Problem.** The release added paths that no history reached: stored sums, caches across jobs, tasks whose
+ends go to replicas, child processes and relays. Two of them switch on only in a large cluster.
+
+| Added | Why this way |
+|---|---|
+| Half of all jobs are refits, from a job or a file, mostly of a recent refit | Only a refit of a refit finds stored sums |
+| A delivery that adds one claim, and one that rolls a file back | A restatement moves the estimate so far that the last round reads all rows. These give certified rounds that mix stored and new sums |
+| A model with a time factor | It has separate stored sums for each level |
+| `--small-limits`, a `sitecustomize` that lowers five constants | A setting in the product would serve only this test. The nodes log each release, so a run shows that it had some |
+| Failing writes by `RLIMIT_FSIZE`, and a full disk if the state directory is a mount point | The first needs no privilege and runs in CI. Only the second gives `ENOSPC`, and so `store_full` |
+| Power loss: kill a worker as soon as it stores sums, then shorten, zero or delete its recent files | A killed process keeps the page cache |
+| `--upgrade-from` | Results of 0.2.0 become the sources of refits, and jobs cross the upgrade |
+
+**Which blocks were read** cannot be seen from outside. `check_read_blocks` requires only that a worker
+which cannot have had stored sums lists all of its blocks. With concurrent refits that is rare, so every
+run ends by emptying all workers' state and refitting each model alone.
+
+**Is the new workload sensitive?** With the checksum and the holder test of stored sums removed from the
+product, one run of 200 s had 3 wrong fits among 545, and 11 failed jobs.
+
+**Found in the product.** Reading what the damage fault can hit showed that a worker's file with the last
+store revision had no checksum. One changed digit names another store, and the leader then answers
+`store_behind` to everyone. No run had hit it; a test that flips each bit did. The file now has a checksum.
+
+**Mistakes in the checker.**
+
+- A rollback needs `--reinstate`, also with its hash, as the manual says. My producer omitted it and waited forever.
+- A refit's `new_blocks` exchange covers only the new blocks. It must now have exactly their rows.
+- A job that ends before the upgrade has the refusal code of 0.2.0 for one formula.
+- A fit was refused for a rolled-back file that was on both holders at its submission, and that a commit
+  took 26 ms later. The checker took that file for a tombstone. The refusal was true, and is now allowed
+  for exactly the versions that a later rollback delivered.
+
+**The simulation** now has an uncommitted file in 15% of its schedules, and an exchange over a subset of
+the blocks. It requires that no exchange closes before the job's scan, which the first exchange overlaps.
+
+**Review of the simulation's change in ecff10f**, by a reader who wrote neither. It is as strict: a
+contribution's checksum covers the ranges that the worker kept, and the audit compares it with the ranges
+that the coordinator counted. No fault, rate, seed or mutation was removed. But no mutation showed that a
+lost release is caught; one that counts released ranges as covered now does.
+
+### Runs of 0.2.0
+
+These figures were in `docs/guarantees.md`. No run had a violation.
+
+| Runs | Faults | Complete fits | Across a change of leader | Largest drift |
+|---|---|---|---|---|
+| 12 machines, random partitions, lost and reordered packets, slow disks, clock jumps, pauses, power loss | 34 | 1,348 | 26 | 0.00005 |
+| 12 machines, clocks off by a day, a leader cut off, two machines replaced, power loss of every node | Scheduled | 1,700 | 19 | 0.00004 |
+| 12 machines, partitions that leave rows without a holder, power loss of all coordinators or workers | 23 | 685 | 33 | 0.00007 |
