@@ -26,7 +26,8 @@ def time_fits(cluster, truth, arguments):
         formula = create_unseen_formula(truth, generator) if arguments.unseen else truth["formula"]
         commit_seconds = 0.0
         if arguments.commit:
-            _, commit_seconds = cluster.run_command("dataset", "commit", arguments.dataset)
+            stated = ["--expect-rows", arguments.expect_rows] if arguments.expect_rows else []
+            _, commit_seconds = cluster.run_command("dataset", "commit", arguments.dataset, *stated)
         if arguments.refit:
             words = ["refit", arguments.refit]
         else:
@@ -106,6 +107,7 @@ def main():
     parser.add_argument("--refit", type=Path, help="a result file to refit, instead of a fit")
     parser.add_argument("--python", action="store_true", help="fit through the Python client")
     parser.add_argument("--commit", action="store_true", help="commit before each fit")
+    parser.add_argument("--expect-rows", type=int, help="of the commit")
     parser.add_argument("--start-at", type=float, default=0, help="Unix seconds")
     parser.add_argument("--period", type=float, default=0, help="seconds between starts")
     arguments = parser.parse_args()
