@@ -116,15 +116,15 @@ def decompress_frames(frames):
 def measure_layout(table, layout, root, repeat_count):
     files = write_files(table, root / "data/claims", layout)
     scanner, names = Scanner(root / "data", root / "state"), table.column_names
-    inventory = scanner.scan("claims")
+    inventory = scanner.scan_dataset("claims")
     streaming, cached = BlockReader(scanner, 0), BlockReader(scanner, None)
     check_batches(iterate_batches(cached, inventory, names), table)
     string_names = [field.name for field in table.schema if pa.types.is_string(field.type)]
     variants = {
-        "first scan, all cores": lambda: Scanner(root / "data", tempfile.mkdtemp(dir=root)).scan(
-            "claims"
-        ),
-        "rescan": partial(scanner.scan, "claims"),
+        "first scan, all cores": lambda: Scanner(
+            root / "data", tempfile.mkdtemp(dir=root)
+        ).scan_dataset("claims"),
+        "rescan": partial(scanner.scan_dataset, "claims"),
         "decode": partial(read_rows, streaming, inventory, names),
         "decode 1/8 of each file": partial(read_rows, streaming, inventory, names, 8),
         "cached": partial(read_rows, cached, inventory, names),

@@ -40,7 +40,7 @@ class SharedState:
         self.worker_count, self.file_rows = arguments.workers, arguments.file_rows
         Path(state_directory).mkdir()
         scanner = Scanner(data_directory, Path(state_directory))
-        files = scanner.scan("claims").files
+        files = scanner.scan_dataset("claims").files
         self.ranges = tuple((file.block_id, 0, file.row_count) for file in files)
         self.runner = TaskRunner(BlockReader(scanner, 2**28))
         self.replies = {}
@@ -108,9 +108,9 @@ class EmulatedWorker:
                     scan_id, dataset, job_id, time.time(), version, inventory
                 )
                 await self.send_message(self.deltas.pack_reply(reply))
-            case messages.SampleRequest():
+            case messages.HashSampleRequest():
                 samples = [create_sample(rows, message.maximum_hash) for rows in message.ranges]
-                await self.send_message(messages.SampleReply(message.request_id, samples))
+                await self.send_message(messages.HashSampleReply(message.request_id, samples))
             case messages.Task():
                 self.tasks.create_task(self.run_task(message))
 

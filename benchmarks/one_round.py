@@ -116,15 +116,15 @@ def simulate_worker(index):
     return rows.compute(shared["request"]).sums, response_sums
 
 
-def compute_bounds(simulation, problem, request, replies):
+def compute_bounds(simulation, context, request, replies):
     """Return the drift bound of the simulated fit, then those of resampled workers."""
     no_claims = Column("integer", np.zeros(FILE_ROW_COUNT, np.uint8))
     batches = [replace(batch, response=no_claims) for batch in simulation.batches]
-    policies = compute_sums(problem.design, problem.family, simulation.truth, batches)
-    count, constant = len(replies), problem.bounds.constant
+    policies = compute_sums(context.design, context.family, simulation.truth, batches)
+    count, constant = len(replies), context.bounds.constant
     hessian, decomposition = count * policies.hessian, Decomposition(count * policies.hessian)
     pilot_sums, response_sums = map(np.array, zip(*replies, strict=True))
-    solver = create_sample_solver(problem)
+    solver = create_sample_solver(context)
 
     def compute_step(worker_weights):
         sums = unpack_result(Aggregate(sums=worker_weights @ pilot_sums), request.create_result())
@@ -136,7 +136,7 @@ def compute_bounds(simulation, problem, request, replies):
 
     def compute_bound(step):
         certificate = certify_step(
-            problem.bounds, problem.family.curvature_rate, hessian, decomposition.inverse_root, step
+            context.bounds, context.family.curvature_rate, hessian, decomposition.inverse_root, step
         )
         if certificate is None or certificate.log_weight_change / 2 > MAXIMUM_LOG_ERROR:
             return np.inf
@@ -159,19 +159,21 @@ def main():
     simulation = Simulation(arguments.workers, arguments.files)
     settings = Settings(sampling_interval=arguments.interval)
     sampling = choose_sampling(settings, arguments.workers * simulation.row_count)
-    problem = drive_program(
+    context = drive_program(
         create_fit_context(simulation.design, sampling), simulation.compute_summary
     )
-    anchor = compute_initial_estimate(
-        problem.design, problem.family, problem.bounds, problem.summary
+    initial_estimate = compute_initial_estimate(
+        context.design, context.family, context.bounds, context.summary
     )
-    share = choose_score_share(problem, anchor, TOLERANCE)
+    share = choose_score_share(context, initial_estimate, TOLERANCE)
     print(f"interval {sampling.interval}; share of the rows in a partial score {share:.3f}")
-    request = PilotRequest(problem.design, sampling, settings, anchor, problem.event_information)
+    request = PilotRequest(
+        context.design, sampling, settings, initial_estimate, context.event_information
+    )
     shared.update(simulation=simulation, request=request)
     with multiprocessing.get_context("fork").Pool(arguments.processes) as pool:
         replies = pool.map(simulate_worker, range(arguments.workers))
-    bounds = compute_bounds(simulation, problem, request, replies)
+    bounds = compute_bounds(simulation, context, request, replies)
     median, tail = np.quantile(bounds[1:], [0.5, 0.99], method="nearest")
     print(f"bound after one round {bounds[0]:.4f}; resampled: median {median:.4f}, 99% {tail:.4f}")
     print(f"one round is enough in {(bounds[1:] <= TOLERANCE).mean():.1%} of {OUTCOME_COUNT} fits")

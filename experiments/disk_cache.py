@@ -55,7 +55,7 @@ def main(data_directory, dataset, scratch_directory):
     compile_metadata_parsers()
     compile_page_decoders()
     scanner = Scanner(data_directory, scratch_directory)
-    files = scanner.scan(dataset).files
+    files = scanner.scan_dataset(dataset).files
     row_count = sum(file.row_count for file in files)
     arrays = list(iterate_arrays(scanner, BlockReader(scanner, None), dataset))
     path = Path(scratch_directory, "columns")

@@ -76,17 +76,17 @@ class CellBlock(RowBlock):
         intervals = np.where(is_claim, float(claim_interval), float(interval))
         remaining = generator.binomial(self.frequencies, 1 / intervals)
         self.sampled_row_count = int(remaining.sum())
-        leaves = []
-        for leaf_count in range(sampling.leaf_count, 0, -1):
-            counts = generator.binomial(remaining, 1 / leaf_count)
+        subsamples = []
+        for subsample_count in range(sampling.subsample_count, 0, -1):
+            counts = generator.binomial(remaining, 1 / subsample_count)
             remaining = remaining - counts
             indices = np.flatnonzero(counts)
             weights = (counts * intervals)[indices]
             batch = replace(select_rows(rows, indices), weights=Column("float", weights))
             segments = np.zeros(len(indices), np.uint8)
-            leaves.append(Subsample(batch, weights, segments) if len(indices) else None)
+            subsamples.append(Subsample(batch, weights, segments) if len(indices) else None)
         totals = RowTotals(self.row_count, self.row_count, self.row_count)
-        return Sample(leaves, totals)
+        return Sample(subsamples, totals)
 
     def compute(self, request):
         if not isinstance(request, SampleRequest):

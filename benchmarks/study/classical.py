@@ -22,25 +22,29 @@ class Averages:
     failure_rates: list[float]  # fits without a unique finite unpenalised estimate
 
 
-def compute_averages(problem, anchor, blocks):
+def compute_averages(context, initial_estimate, blocks):
     """Fit all rows of every block, its halves and its quarters, and extrapolate coefficients."""
     # A pooled row count of 1 lifts the memory limit of the sample, so that it has every row.
-    sampling = structs.replace(problem.sampling, interval=1, leaf_count=4, pooled_row_count=1)
+    sampling = structs.replace(context.sampling, interval=1, subsample_count=4, pooled_row_count=1)
     fitter = LocalFitter(
-        problem.design,
-        problem.family,
-        problem.bounds,
-        anchor,
+        context.design,
+        context.family,
+        context.bounds,
+        initial_estimate,
         LOCAL_SETTINGS,
-        problem.event_information,
+        context.event_information,
         lambda: None,
     )
     row_count = sum(block.row_count for block in blocks)
-    means, pass_counts, failure_rates = np.zeros((3, len(anchor))), np.zeros(3), np.zeros(3)
+    means, pass_counts, failure_rates = (
+        np.zeros((3, len(initial_estimate))),
+        np.zeros(3),
+        np.zeros(3),
+    )
     for block in blocks:
-        leaves = block.draw_sample(problem.design, sampling).leaves
-        level_counts = np.array([count_level_rows(problem, leaf) for leaf in leaves])
-        tree = fitter.fit_tree(leaves, fitter.evaluate_leaves(leaves, anchor))
+        subsamples = block.draw_sample(context.design, sampling).subsamples
+        level_counts = np.array([count_level_rows(context, subsample) for subsample in subsamples])
+        tree = fitter.fit_tree(subsamples, fitter.evaluate_subsamples(subsamples, initial_estimate))
         for depth, fits in enumerate(tree):
             share = block.row_count / row_count / len(fits)
             is_level_empty = level_counts.reshape(len(fits), -1, level_counts.shape[1]).sum(1) < 0.5
@@ -62,11 +66,11 @@ def complete_fit(fitter, fit, depth):
     return fit.estimate + (np.linalg.solve(hessian, gradient) if fit.is_converged else 0.0)
 
 
-def count_level_rows(problem, leaf):
+def count_level_rows(context, subsample):
     """Return the number of rows with a claim in each level."""
-    is_indicator = problem.bounds.is_indicator
-    if leaf is None:
+    is_indicator = context.bounds.is_indicator
+    if subsample is None:
         return np.zeros(is_indicator.sum())
-    is_claim = 1.0 * find_response_classes(problem.family, leaf.batch)[0]
-    sums = compute_cross_products(problem.design, leaf.batch, leaf.intervals, is_claim)
-    return problem.bounds.sum_cells(sums.gradient)[is_indicator]
+    is_claim = 1.0 * find_response_classes(context.family, subsample.batch)[0]
+    sums = compute_cross_products(context.design, subsample.batch, subsample.intervals, is_claim)
+    return context.bounds.sum_cells(sums.gradient)[is_indicator]

@@ -52,15 +52,15 @@ class Replicate:
         self.dataset, self.driver = dataset, dataset.driver
         self.summary_cost = Cost()
         defaults = adapt_settings(DEFAULTS, dataset.design, None)
-        self.problem = self.create_fit_context(defaults, self.summary_cost)
-        self.anchor = compute_initial_estimate(
-            self.problem.design, self.problem.family, self.problem.bounds, self.problem.summary
+        self.context = self.create_fit_context(defaults, self.summary_cost)
+        self.initial_estimate = compute_initial_estimate(
+            self.context.design, self.context.family, self.context.bounds, self.context.summary
         )
-        self.default_pilot = self.run_pilot(self.problem, defaults, self.get_summary_cost())
-        program = run_rounds(self.problem, self.default_pilot[1], TIGHTEST_TOLERANCE)
+        self.default_pilot = self.run_pilot(self.context, defaults, self.get_summary_cost())
+        program = run_rounds(self.context, self.default_pilot[1], TIGHTEST_TOLERANCE)
         start = self.driver.run_program(program).rounds[-1].coefficients
         self.pooled, self.errors = fit_reference(
-            dataset, start, self.problem.has_estimated_dispersion
+            dataset, start, self.context.has_estimated_dispersion
         )
 
     def get_summary_cost(self):
@@ -71,21 +71,21 @@ class Replicate:
         sampling = choose_sampling(settings, self.driver.pooled.row_count)
         return self.driver.run_program(create_fit_context(self.dataset.design, sampling), cost)
 
-    def run_pilot(self, problem, settings, cost):
-        program = find_pilot(problem, settings, min(TOLERANCES))
+    def run_pilot(self, context, settings, cost):
+        program = find_pilot(context, settings, min(TOLERANCES))
         estimate, manifest = self.driver.run_program(program, cost)
         local_pass_count = manifest["evaluated_row_count"] / self.driver.pooled.row_count
         names = ("pairs", "sampling_interval", "local_fit_count", "unconverged_fit_count")
         details = {"local_pass_count": local_pass_count} | {key: manifest.get(key) for key in names}
-        return problem, estimate, cost, details
+        return context, estimate, cost, details
 
     @cached_property
     def averages(self):
-        return compute_averages(self.problem, self.anchor, self.driver.blocks)
+        return compute_averages(self.context, self.initial_estimate, self.driver.blocks)
 
     def create_pilot(self, name):
-        """Return the problem, the pilot estimate, its cost and the details to record."""
-        problem, cost = self.problem, self.get_summary_cost()
+        """Return the context, the pilot estimate, its cost and the details to record."""
+        context, cost = self.context, self.get_summary_cost()
         if name == "default":
             return self.default_pilot
         if name in PRODUCT_PILOTS:
@@ -94,25 +94,25 @@ class Replicate:
         if name in AVERAGES:
             order = AVERAGES.index(name)
             cost.exchange_counts["pilot"] += 1
-            cost.byte_count += 2 * self.anchor.nbytes
+            cost.byte_count += 2 * self.initial_estimate.nbytes
             details = {
                 "local_pass_count": self.averages.pass_counts[order],
                 "failure_rate": self.averages.failure_rates[order],
             }
-            return problem, self.averages.estimates[order], cost, details
+            return context, self.averages.estimates[order], cost, details
         if name == "anchor":
-            return problem, self.anchor, cost, {}
+            return context, self.initial_estimate, cost, {}
         if name == "intercept":
             return (
-                problem,
-                problem.bounds.constant * compute_null_intercept(problem.family, problem.summary),
+                context,
+                context.bounds.constant * compute_null_intercept(context.family, context.summary),
                 cost,
                 {},
             )
         assert name == "last night"
-        program = run_rounds(problem, self.default_pilot[1], min(TOLERANCES))
+        program = run_rounds(context, self.default_pilot[1], min(TOLERANCES))
         earlier = self.dataset.last_night.run_program(program).rounds[-1].coefficients
-        return problem, np.linalg.solve(problem.transform, earlier), cost, {}
+        return context, np.linalg.solve(context.transform, earlier), cost, {}
 
     def measure_drift(self, coefficients):
         return float(np.abs((coefficients - self.pooled) / self.errors).max())
@@ -126,15 +126,15 @@ class Replicate:
 
     def measure_pilot(self, name):
         try:
-            problem, estimate, cost, details = self.create_pilot(name)
+            context, estimate, cost, details = self.create_pilot(name)
         except RefusalError as error:  # last night's rows may have no finite estimate
             return {"pilot_refusal": error.reason.code}
-        coefficients = problem.transform @ estimate
+        coefficients = context.transform @ estimate
         record = details | {"drifts": [self.measure_drift(coefficients)]}
         record["errors"] = self.measure_errors(coefficients)
         try:
             coarse, fine, tight = (
-                self.driver.run_program(run_rounds(problem, estimate, tolerance), round_cost)
+                self.driver.run_program(run_rounds(context, estimate, tolerance), round_cost)
                 for tolerance, round_cost in zip(
                     (*TOLERANCES, TIGHTEST_TOLERANCE), (None, cost, None), strict=True
                 )

@@ -53,10 +53,10 @@ def measure_pilot_drift(result):
     return np.abs(differences / get_values(result, "standard_error")).max()
 
 
-def draw_leaves(frame, formula="y ~ x", settings=SAMPLED):
+def draw_subsamples(frame, formula="y ~ x", settings=SAMPLED):
     design, source = bind_tables(formula, frame).design, create_source(frame, batch_row_count=9000)
     plan = choose_sampling(settings, len(frame))
-    return draw_sample(design, plan, source).leaves
+    return draw_sample(design, plan, source).subsamples
 
 
 @pytest.mark.parametrize("order", [0, 1, 2])
@@ -95,9 +95,9 @@ def test_sample_without_a_positive_weight_is_redrawn():
 
 def test_sample_keeps_rare_claims_and_does_not_follow_a_period():
     frame = pd.DataFrame({"x": np.arange(120_000) % 8 * 1.0, "y": np.arange(120_000) % 97 == 0})
-    leaves = draw_leaves(frame)
+    subsamples = draw_subsamples(frame)
     x, y, weights = (
-        np.concatenate([get_column(leaf.batch).values for leaf in leaves])
+        np.concatenate([get_column(subsample.batch).values for subsample in subsamples])
         for get_column in (lambda b: b.variables[0], lambda b: b.response, lambda b: b.weights)
     )
     assert weights @ y == frame.y.sum()
@@ -108,9 +108,11 @@ def test_sample_keeps_rare_claims_and_does_not_follow_a_period():
 def test_sample_of_common_claims_is_bounded_by_memory(monkeypatch):
     monkeypatch.setattr(sampling, "MAXIMUM_SAMPLE_BYTES", 100_000)
     frame = create_frame("poisson", 100_000)
-    leaves = draw_leaves(frame, settings=Settings(sampling_interval=1))
-    assert sum(leaf.batch.row_count for leaf in leaves) < 10_000
-    total = sum(leaf.batch.weights.values @ leaf.batch.response.values for leaf in leaves)
+    subsamples = draw_subsamples(frame, settings=Settings(sampling_interval=1))
+    assert sum(subsample.batch.row_count for subsample in subsamples) < 10_000
+    total = sum(
+        subsample.batch.weights.values @ subsample.batch.response.values for subsample in subsamples
+    )
     assert total == pytest.approx(frame.y.sum(), rel=0.1)
 
 
@@ -212,6 +214,8 @@ def test_blocks_of_equal_size_and_period_draw_different_samples():
         sample = draw_sample(
             design, choose_sampling(SAMPLED, len(frame)), create_source(frame, block_id)
         )
-        return np.concatenate([leaf.batch.variables[0].values for leaf in sample.leaves]).tolist()
+        return np.concatenate(
+            [subsample.batch.variables[0].values for subsample in sample.subsamples]
+        ).tolist()
 
     assert draw_months("a") == draw_months("a") != draw_months("b")

@@ -45,8 +45,8 @@ def load_sample(frame, shared, formula, fields, row_count=ROW_COUNT):
     source = create_source(frame[:row_count], "block", batch_row_count=20_000)
     sample = RowCache(shared).load_sample(source, design, SAMPLING)
     content = [sample.totals]
-    for leaf in sample.leaves:
-        batch = leaf.batch
+    for subsample in sample.subsamples:
+        batch = subsample.batch
         columns = (*batch.factors, *batch.variables, batch.response, batch.exposure, batch.weights)
         content += [column and column.values.tolist() for column in columns]
     return content, {name for name, _ in source._columns}

@@ -46,9 +46,9 @@ def draw_levels(frame, family="poisson"):
     """Return the level index and the weight of each sampled row."""
     design = bind_tables(CLAIMS_FORMULA, frame, family=family).design
     source = create_source(frame, batch_row_count=40_000)
-    leaves = draw_sample(design, choose_sampling(SPARSE, len(frame)), source).leaves
-    levels = np.concatenate([leaf.batch.factors[0].values for leaf in leaves])
-    return levels, np.concatenate([leaf.batch.weights.values for leaf in leaves])
+    subsamples = draw_sample(design, choose_sampling(SPARSE, len(frame)), source).subsamples
+    levels = np.concatenate([subsample.batch.factors[0].values for subsample in subsamples])
+    return levels, np.concatenate([subsample.batch.weights.values for subsample in subsamples])
 
 
 def fit_claims(frame, exchanges):
@@ -57,12 +57,12 @@ def fit_claims(frame, exchanges):
     return run_program(fit_model(specification, FitOptions(), settings=SPARSE), sources, exchanges)
 
 
-def create_sampled_problem(family):
+def create_sampled_context(family):
     frame = create_frame(family, 20_000)
     design = bind_tables(FORMULA, frame, family=family, **FAMILY_FIELDS[family]).design
     sources = [create_source(block) for block in split_rows(frame, [1, 2])]
-    problem = run_program(create_fit_context(design, choose_sampling(SPARSE, len(frame))), sources)
-    return problem, sources, fit_dense(frame, FORMULA, family, **FAMILY_FIELDS[family])
+    context = run_program(create_fit_context(design, choose_sampling(SPARSE, len(frame))), sources)
+    return context, sources, fit_dense(frame, FORMULA, family, **FAMILY_FIELDS[family])
 
 
 @pytest.mark.parametrize("share", [0, 0.005, 0.5, 1])
@@ -117,13 +117,13 @@ def test_first_hessian_is_exact_if_the_sample_has_few_rows_per_level():
 
 @pytest.mark.parametrize("family", FAMILY_FIELDS)
 def test_score_round_approaches_the_estimate_with_or_without_the_sample(family):
-    problem, sources, expected = create_sampled_problem(family)
+    context, sources, expected = create_sampled_context(family)
     root = np.linalg.cholesky(expected.covariance)
-    start = np.linalg.solve(problem.transform, expected.estimates + root.sum(axis=1))
+    start = np.linalg.solve(context.transform, expected.estimates + root.sum(axis=1))
 
     def measure_remaining_share():
-        estimate = run_program(run_score_round(problem, problem.sampling, start), sources)
-        errors = np.linalg.solve(root, problem.transform @ estimate - expected.estimates)
+        estimate = run_program(run_score_round(context, context.sampling, start), sources)
+        errors = np.linalg.solve(root, context.transform @ estimate - expected.estimates)
         return np.sqrt(np.mean(errors**2))
 
     cached_share, shares = measure_remaining_share(), []
@@ -138,10 +138,10 @@ def test_score_round_approaches_the_estimate_with_or_without_the_sample(family):
 
 
 def test_rounds_recover_from_a_score_round_that_overflows():
-    problem, sources, expected = create_sampled_problem("poisson")
-    start = 800.0 * problem.bounds.constant
-    convergence = run_program(run_rounds(problem, start, 0.01, problem.sampling), sources)
-    errors = problem.transform @ convergence.solution.estimate - expected.estimates
+    context, sources, expected = create_sampled_context("poisson")
+    start = 800.0 * context.bounds.constant
+    convergence = run_program(run_rounds(context, start, 0.01, context.sampling), sources)
+    errors = context.transform @ convergence.solution.estimate - expected.estimates
     assert np.abs(errors / expected.standard_errors).max() <= 0.01
 
 

@@ -33,9 +33,9 @@ def draw_values(frame, pooled_frame):
     """Return the sampled values of x, and the number of rows that each stands for."""
     design = bind_tables(FORMULA, pooled_frame).design
     sampling = choose_sampling(SAMPLED, len(pooled_frame))
-    leaves = draw_sample(design, sampling, create_source(frame)).leaves
-    values = np.concatenate([leaf.batch.variables[0].values for leaf in leaves])
-    return values, np.concatenate([leaf.intervals for leaf in leaves])
+    subsamples = draw_sample(design, sampling, create_source(frame)).subsamples
+    values = np.concatenate([subsample.batch.variables[0].values for subsample in subsamples])
+    return values, np.concatenate([subsample.intervals for subsample in subsamples])
 
 
 @pytest.mark.parametrize("sign", [1, -1])

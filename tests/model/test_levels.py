@@ -30,7 +30,7 @@ def get_labels(design, table, factor_index=0):
 
 def score_table(design, table):
     (batch,) = create_source(table).iterate_batches(table.column_names)
-    return Encoder(create_scoring_design(design)).encode(batch)
+    return Encoder(create_scoring_design(design)).encode_batch(batch)
 
 
 @pytest.mark.parametrize(

@@ -68,14 +68,14 @@ def samples():
             messages.TaskFailure(TOKEN, 0, None, "cause"),
             messages.Heartbeat((messages.TaskProgress("job", 1, 0, 0.5, 3),)),
             messages.Release(TOKEN, 0, ranges),
-            messages.SampleReply(1, [sample, "cause"]),
+            messages.HashSampleReply(1, [sample, "cause"]),
         ],
         "coordinator": [
             messages.Scan(1, "claims", None, "job"),
             messages.Task(TOKEN, 0, (0, 1.0), "claims", (("0" * 32, 0, 5),), msgspec.Raw(b"\x80")),
             messages.Cancellation(TOKEN, 0),
             messages.ReleaseRequest(TOKEN, 0, ranges),
-            messages.SampleRequest(1, "claims", HashSettings(1, ("a",)), 9, ranges, True, (2,)),
+            messages.HashSampleRequest(1, "claims", HashSettings(1, ("a",)), 9, ranges, True, (2,)),
         ],
         "request": list(requests.values()),
     }

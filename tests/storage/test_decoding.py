@@ -312,7 +312,7 @@ compilation.compile_page_decoders()
 row_loops.compile_row_loops()
 scanner = inventory.Scanner({str(data.root / "data")!r}, {str(data.root / "state")!r})
 with event.install_recorder("numba:compiler_lock") as recorder:
-    for file in scanner.scan("claims").files:
+    for file in scanner.scan_dataset("claims").files:
         block_reader = reader.BlockReader(scanner, None)
         list(block_reader.iterate_batches("claims", file.block_id, 1, 900, {list(columns)}))
 print(len(recorder.buffer), "pandas" in sys.modules)

@@ -173,19 +173,19 @@ def test_dataset_names(data, tmp_path):
     (tmp_path / "data/claims.toml").touch()
     (tmp_path / "data/unmounted").symlink_to("absent")
     assert data.scanner.list_datasets() == [DATASET]
-    assert data.scanner.scan("absent") == Inventory()
-    assert "broken" in data.scanner.scan("unmounted").problems[0].message
+    assert data.scanner.scan_dataset("absent") == Inventory()
+    assert "broken" in data.scanner.scan_dataset("unmounted").problems[0].message
     for name in ("..", "../state", "/etc", "", "claims/..", "claims\n"):
         with pytest.raises(ValueError, match="not a valid dataset name"):
-            data.scanner.scan(name)
+            data.scanner.scan_dataset(name)
 
 
 def test_only_changed_files_are_hashed_even_after_a_restart(data, inspected_paths):
     data.write_file("a", ROWS)
     data.write_file("b", {"x": [4]})
-    first = data.scanner.scan(DATASET)
-    assert data.scanner.scan(DATASET) is first
-    assert DataDirectory(data.root).scanner.scan(DATASET) == first
+    first = data.scanner.scan_dataset(DATASET)
+    assert data.scanner.scan_dataset(DATASET) is first
+    assert DataDirectory(data.root).scanner.scan_dataset(DATASET) == first
     assert sorted(inspected_paths) == ["a", "b"]
     data.write_file("b", {"x": [4, 5]})
     assert data.scan_files()["b"].row_count == 2

@@ -41,10 +41,10 @@ def test_quick_mode_keeps_every_promise_and_writes_its_output(tmp_path):
 
 def test_default_pilot_of_the_study_is_that_of_a_fit():
     dataset = create_dataset(SMALL_SETTING, 0)
-    problem, estimate, _, _ = Replicate(dataset).default_pilot
+    context, estimate, _, _ = Replicate(dataset).default_pilot
     source = create_source(dataset.table)
     result = run_program(fit_model(dataset.design.specification, FitOptions()), [source])
-    assert problem.transform @ estimate == pytest.approx(result["manifest"]["pilot"]["estimate"])
+    assert context.transform @ estimate == pytest.approx(result["manifest"]["pilot"]["estimate"])
 
 
 def test_compressed_form_has_the_sums_and_the_sample_of_its_rows():
@@ -67,7 +67,8 @@ def test_compressed_form_has_the_sums_and_the_sample_of_its_rows():
     assert actual.class_grams[0] == pytest.approx(expected.class_grams[0], abs=1e-6)
     assert actual.weight_total == pytest.approx(expected.weight_total, rel=0.03)
     sampled_row_count = sum(
-        leaf.batch.row_count for leaf in blocks[0].draw_sample(design, sampling).leaves
+        subsample.batch.row_count
+        for subsample in blocks[0].draw_sample(design, sampling).subsamples
     )
     assert blocks[1].sampled_row_count == pytest.approx(sampled_row_count, rel=0.03)
 

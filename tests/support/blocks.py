@@ -43,10 +43,12 @@ class DataDirectory:
         return file
 
     def scan_files(self):
-        return {entry.path: entry for entry in self.scanner.scan(DATASET).files}
+        return {entry.path: entry for entry in self.scanner.scan_dataset(DATASET).files}
 
     def scan_problems(self):
-        return {problem.path: problem.message for problem in self.scanner.scan(DATASET).problems}
+        return {
+            problem.path: problem.message for problem in self.scanner.scan_dataset(DATASET).problems
+        }
 
     def iterate_batches(self, entry, names, start=0, stop=None):
         stop = entry.row_count if stop is None else stop

@@ -14,7 +14,7 @@ import pytest
 from fewround.cluster.processes import wait_until
 from fewround.programs.binding import bind_design
 from fewround.protocol.codec import encode_value
-from fewround.protocol.messages import SampleRequest, Task, Token
+from fewround.protocol.messages import HashSampleRequest, Task, Token
 from fewround.protocol.samples import HASH_LIMIT, HashSettings
 from fewround.protocol.specification import ModelSpecification
 from fewround.worker import assignment, pool, service
@@ -107,7 +107,7 @@ async def test_cancelled_task_leaves_the_children_serving(data):
 async def test_row_samples_equal_those_of_one_process(data):
     data.write_file("large", {"x": np.arange(200_000) % 150_000}, row_group_size=40_000)
     (engine, process_ids), ranges = create_pool(data), (*create_task(data).ranges, ("gone", 0, 5))
-    request = SampleRequest(0, DATASET, HashSettings(7, ()), HASH_LIMIT // 10, ranges, True)
+    request = HashSampleRequest(0, DATASET, HashSettings(7, ()), HASH_LIMIT // 10, ranges, True)
     expected = await RangeSampler(data.scanner).sample_ranges(request)
     assert expected[3].counts.max() == 2
     assert "No file" in expected[4]

@@ -37,14 +37,14 @@ from tests.support.stores import run_in_event_loop
 @run_in_event_loop
 async def test_requests_that_wait_for_a_scan_share_the_next_one():
     scanner = MagicMock()
-    scanner.scan.side_effect = lambda _: Inventory()
+    scanner.scan_dataset.side_effect = lambda _: Inventory()
     service = InventoryService(scanner, AsyncMock())
     scans = [Scan(scan_id, "claims", None, None) for scan_id in range(50)]
     first, *others = await asyncio.gather(*map(service.answer_scan, scans))
-    assert scanner.scan.call_count == 2
+    assert scanner.scan_dataset.call_count == 2
     assert first.version not in {reply.version for reply in others}
     await service.answer_scan(scans[0])
-    assert scanner.scan.call_count == 3
+    assert scanner.scan_dataset.call_count == 3
 
 
 @run_in_event_loop

@@ -22,8 +22,8 @@ async def test_stalled_scan_is_reported_until_it_returns(tmp_path, monkeypatch):
     monkeypatch.setattr(directories, "_list_directory", blocking_list)
     monkeypatch.setattr(inventories, "PROGRESS_CHECK_SECONDS", 0.01)
     service = inventories.InventoryService(data.scanner, AsyncMock())
-    scan = Mock(wraps=data.scanner.scan)
-    monkeypatch.setattr(data.scanner, "scan", scan)
+    scan = Mock(wraps=data.scanner.scan_dataset)
+    monkeypatch.setattr(data.scanner, "scan_dataset", scan)
     try:
         async with asyncio.timeout(30):
             replies = await asyncio.gather(*(service.answer_scan(SCAN) for _ in range(50)))

@@ -33,6 +33,6 @@ def load_verified_fit(reference: str, arguments: Namespace) -> FitResult:
 
     fit = load_result(reference, arguments, FitResult)
     if problems := verify_figures(fit):
-        remedy = f"`fewround show {fit.job_id} --output FILE` writes the original again."
-        raise ClientError("unverified", f"{format_verification(fit, problems, None)}\n{remedy}")
+        hint = f"`fewround show {fit.job_id} --output FILE` writes the original again."
+        raise ClientError("unverified", f"{format_verification(fit, problems, None)}\n{hint}")
     return fit

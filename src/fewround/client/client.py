@@ -170,7 +170,7 @@ class Client:
         body = {"kind": "fit", **submission}
         if body.get("idempotency_key") is None:
             body["idempotency_key"] = os.urandom(16).hex()
-        return self._send("POST", "/v1/jobs", body)
+        return self._send_request("POST", "/v1/jobs", body)
 
     def wait(self, job_id: str, on_status: Callable[[Document], None] | None = None) -> bytes:
         """Return the stored bytes of a job's result, whichever final state the job reaches."""
@@ -189,30 +189,30 @@ class Client:
                 on_status(job)
 
     def get_job(self, job_id: str) -> Document:
-        return self._send("GET", f"/v1/jobs/{quote_segment(job_id)}")
+        return self._send_request("GET", f"/v1/jobs/{quote_segment(job_id)}")
 
     def list_jobs(self, limit: int = 50) -> list[Document]:
         """Return the newest `limit` jobs, newest first."""
-        return list(self._send("GET", f"/v1/jobs?limit={limit:d}")["jobs"])
+        return list(self._send_request("GET", f"/v1/jobs?limit={limit:d}")["jobs"])
 
     def cancel_job(self, job_id: str) -> Document:
-        return self._send("POST", f"/v1/jobs/{quote_segment(job_id)}/cancel")
+        return self._send_request("POST", f"/v1/jobs/{quote_segment(job_id)}/cancel")
 
     def delete_job(self, job_id: str) -> None:
         """Delete a finished job and its result."""
         self.get_job(job_id)
         try:
-            self._send("DELETE", f"/v1/jobs/{quote_segment(job_id)}")
+            self._send_request("DELETE", f"/v1/jobs/{quote_segment(job_id)}")
         except ClientError as error:
             if error.code != "not_found":  # a retransmission finds the job already deleted
                 raise
 
     def get_status(self) -> Document:
-        return self._send("GET", "/v1/status")
+        return self._send_request("GET", "/v1/status")
 
     def confirm_store(self) -> Document:
         """Declare the store current when no worker will connect, and return the status."""
-        return self._send("POST", "/v1/store/confirm")
+        return self._send_request("POST", "/v1/store/confirm")
 
     def create_dataset(
         self,
@@ -231,7 +231,7 @@ class Client:
             "worker_local_paths": worker_local_paths,
             "key_columns": None if key is None else list_strings(key),
         }
-        return self._send("POST", "/v1/datasets", creation)
+        return self._send_request("POST", "/v1/datasets", creation)
 
     def commit_dataset(
         self,
@@ -261,7 +261,9 @@ class Client:
                 raise ClientError("invalid_request", message)
         dataset_path = f"/v1/datasets/{quote_segment(name)}"
         if parent is None:
-            parent = self._send("GET", f"{dataset_path}/snapshots/latest")["snapshot"] or "none"
+            parent = (
+                self._send_request("GET", f"{dataset_path}/snapshots/latest")["snapshot"] or "none"
+            )
         request = {
             "dry_run": dry_run,
             "expect_rows": expect_rows,
@@ -272,22 +274,22 @@ class Client:
             "parent": parent,
             "idempotency_key": os.urandom(16).hex() if idempotency_key is None else idempotency_key,
         }
-        outcome = self._send("POST", f"{dataset_path}/commits", request)
+        outcome = self._send_request("POST", f"{dataset_path}/commits", request)
         if outcome["status"] == "refused":
             raise CommitRefusedError(outcome)
         return outcome
 
     def get_dataset(self, name: str) -> Document:
-        return self._send("GET", f"/v1/datasets/{quote_segment(name)}")
+        return self._send_request("GET", f"/v1/datasets/{quote_segment(name)}")
 
     def list_datasets(self) -> list[str]:
-        return list(self._send("GET", "/v1/datasets")["datasets"])
+        return list(self._send_request("GET", "/v1/datasets")["datasets"])
 
     def retire_worker(self, dataset: str, worker: str) -> Document:
         path = f"/v1/datasets/{quote_segment(dataset)}/workers/{quote_segment(worker)}"
-        return self._send("DELETE", path)
+        return self._send_request("DELETE", path)
 
-    def _send(self, method: str, path: str, body: object = None) -> Document:
+    def _send_request(self, method: str, path: str, body: object = None) -> Document:
         content = b"" if body is None else encode_request(body)
         document: Document = json.loads(self._transport.send_request(method, path, content)[1])
         return document

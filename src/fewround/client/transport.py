@@ -104,14 +104,16 @@ class Transport:
         deadline = time.monotonic() + SEARCH_SECONDS
         while time.monotonic() < deadline:
             for endpoint in self._endpoints:
-                threading.Thread(target=self._probe, args=(endpoint, leaders), daemon=True).start()
+                threading.Thread(
+                    target=self._probe_endpoint, args=(endpoint, leaders), daemon=True
+                ).start()
             try:
                 return leaders.get(timeout=PROBE_INTERVAL_SECONDS)
             except Empty:
                 continue
         return None
 
-    def _probe(self, endpoint: Endpoint, leaders: SimpleQueue[Endpoint]) -> None:
+    def _probe_endpoint(self, endpoint: Endpoint, leaders: SimpleQueue[Endpoint]) -> None:
         deadline = time.monotonic() + SEARCH_SECONDS
 
         def check_deadline() -> None:

@@ -31,7 +31,7 @@ def gather_entries(
     """Return `entries[indices]` for numeric `entries` and valid, unsigned `indices`."""
     output = allocate(len(indices), entries.dtype)
     is_sparse = indices.itemsize == 4 and len(entries) > _SPARSE_INTERVAL * len(indices)
-    gather = _gather_sparse if is_sparse else _gather
+    gather = _gather_sparse if is_sparse else _gather_entries
     gather(_view_bits(entries), _view_bits(indices), output.view(f"u{entries.itemsize}"))
     return output
 
@@ -100,7 +100,7 @@ def compile_row_loops() -> None:
 
 
 @define_kernel
-def _gather(entries: NDArray[Any], indices: NDArray[Any], output: NDArray[Any]) -> None:
+def _gather_entries(entries: NDArray[Any], indices: NDArray[Any], output: NDArray[Any]) -> None:
     for row in range(len(indices)):
         output[row] = entries[indices[row]]
 

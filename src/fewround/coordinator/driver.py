@@ -27,7 +27,13 @@ from fewround.coordinator.errors import ApiError, JobFailedError
 from fewround.coordinator.samples import SampleCollector
 from fewround.errors import RefusalError
 from fewround.protocol.datasets import Inventory
-from fewround.protocol.messages import CoordinatorMessage, Heartbeat, SampleReply, Scan, ScanReply
+from fewround.protocol.messages import (
+    CoordinatorMessage,
+    HashSampleReply,
+    Heartbeat,
+    Scan,
+    ScanReply,
+)
 
 SendMessage = Callable[[str, CoordinatorMessage], int]
 
@@ -58,7 +64,7 @@ class Driver:
                     self._replies[instruction.job_id].put_nowait(instruction)
 
     def handle_message(self, event: MessageReceived, byte_count: int) -> None:
-        if isinstance(event.message, SampleReply):
+        if isinstance(event.message, HashSampleReply):
             self.samples.record_reply(event.worker, event.message)
         else:
             self._count_bytes(event.message, byte_count)

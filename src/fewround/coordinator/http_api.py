@@ -117,7 +117,7 @@ async def _commit_dataset(request: web.Request, leader: Leader) -> web.Response:
         absent = locations.inventories.keys() - inventories.keys() - locations.retired_workers
         await record_members(leader.repository, name, {w: locations.inventories[w] for w in absent})
         outcome = await commit_dataset(leader.repository, name, commit, inventories, compare_rows)
-    leader.broadcast_announcement()
+    leader.broadcast_leader_state()
     if outcome.status == "committed" and outcome.snapshot:
         leader.prepare_snapshot(name, outcome.snapshot)
     return create_json_response(outcome)

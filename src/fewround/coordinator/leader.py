@@ -41,7 +41,7 @@ _TICK_SECONDS = 0.025
 # The core's clock advances by at most this much per tick, so that a busy or paused coordinator
 # does not mistake its own delay for the silence of its workers.
 _MAXIMUM_TICK_SECONDS = 0.1
-_ANNOUNCEMENT_BATCH_SIZE = 32
+_BROADCAST_BATCH_SIZE = 32
 _PREPARATION_DELAY_SECONDS = 0.01  # the commit's response is sent first
 RECONNECT_GRACE_SECONDS = 2 * MAXIMUM_RECONNECT_SECONDS
 
@@ -81,8 +81,8 @@ class Leader:
         self._has_later_revision = False  # either the store is old or this term has ended
         self._access = Access.NONE
         self._is_ended = False
-        self._announcement: LeaderState | None = None
-        self._uninformed: set[str] = set()  # the admitted workers that lack the announcement
+        self._leader_state: LeaderState | None = None
+        self._outdated_workers: set[str] = set()  # the admitted workers that lack `_leader_state`
 
     async def run(self) -> None:
         """Serve until the store fails or the task is cancelled."""
@@ -141,17 +141,17 @@ class Leader:
     def drop_connection(self, connection: WorkerConnection) -> None:
         if self._admitted.get(connection.name) is connection:
             del self._admitted[connection.name]
-            self._uninformed.discard(connection.name)
+            self._outdated_workers.discard(connection.name)
             self.driver.handle_event(WorkerDisconnected(connection.name))
 
-    def broadcast_announcement(self) -> None:
+    def broadcast_leader_state(self) -> None:
         """Start to tell the workers of a change in the store's revision or in the active jobs.
 
         One batch is sent now and one in each tick, so that no request waits for all of them.
         """
-        if announcement := self._update_announcement():
-            for _ in range(min(len(self._uninformed), _ANNOUNCEMENT_BATCH_SIZE)):
-                self._admitted[self._uninformed.pop()].send_message(announcement)
+        if leader_state := self._update_leader_state():
+            for _ in range(min(len(self._outdated_workers), _BROADCAST_BATCH_SIZE)):
+                self._admitted[self._outdated_workers.pop()].send_message(leader_state)
 
     def prepare_snapshot(self, dataset: str, snapshot_id: str) -> None:
         """Start to assign a new snapshot's blocks, while the client submits the job for it."""
@@ -202,13 +202,13 @@ class Leader:
             self.driver.handle_event(TimeElapsed(min(elapsed, _MAXIMUM_TICK_SECONDS)))
             if not self._is_confirmed:
                 self._update_access()
-            self.broadcast_announcement()
+            self.broadcast_leader_state()
 
     def _admit_worker(self, connection: WorkerConnection, registration: Registration) -> None:
         self._check_revision(registration.store_revision, f"worker {connection.name}")
         if not self._has_later_revision:
             self._admitted[connection.name] = connection
-            self._uninformed.add(connection.name)
+            self._outdated_workers.add(connection.name)
             self.driver.handle_event(
                 WorkerConnected(
                     connection.name, registration.cached_block_ids, registration.cache_row_count
@@ -230,14 +230,14 @@ class Leader:
             job.task.cancel()
 
     def _update_access(self) -> None:
-        if self._has_later_revision or not self._has_heard_running_workers():
+        if self._has_later_revision or not self._has_messages_from_running_workers():
             self._access = Access.NONE
         elif not self._admitted:
             self._access = Access.STATUS
         else:
             self.confirm_store()
 
-    def _has_heard_running_workers(self) -> bool:
+    def _has_messages_from_running_workers(self) -> bool:
         members = self.list_members()
         if members and members <= self._admitted.keys():
             return True
@@ -246,28 +246,28 @@ class Leader:
             has_all_replies or self.driver.core.registry.now > LATE_SECONDS
         )
 
-    def _update_announcement(self) -> LeaderState | None:
+    def _update_leader_state(self) -> LeaderState | None:
         """Return None unless the store is known to be current."""
         if not self._is_confirmed or self._has_later_revision:
             return None
         store_revision, job_ids = self.repository.store_revision, self.jobs.active.keys()
-        known = self._announcement
+        known = self._leader_state
         if (
             known is None
             or known.store_revision != store_revision
             or job_ids != known.active_job_ids
         ):
-            self._announcement = LeaderState(store_revision, frozenset(job_ids))
-            self._uninformed = set(self._admitted)
+            self._leader_state = LeaderState(store_revision, frozenset(job_ids))
+            self._outdated_workers = set(self._admitted)
             self._revision_file.record_revision(store_revision)
-        return self._announcement
+        return self._leader_state
 
     def _send_message(self, worker: str, message: CoordinatorMessage) -> int:
         if isinstance(message, Scan):
-            announcement = self._update_announcement()
-            if announcement and worker in self._uninformed:
-                self._uninformed.remove(worker)
-                message = replace(message, announcement=announcement)
+            leader_state = self._update_leader_state()
+            if leader_state and worker in self._outdated_workers:
+                self._outdated_workers.remove(worker)
+                message = replace(message, leader_state=leader_state)
         return self._admitted[worker].send_message(message)
 
 

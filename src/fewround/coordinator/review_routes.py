@@ -43,10 +43,12 @@ async def _get_report(request: web.Request, leader: Leader) -> web.Response:
     evaluations = await _load_queried_results(request, leader, "evaluation", EvaluationResult)
     if job.status == "refused":
         refusal = msgspec.json.decode(await leader.jobs.load_result(job.job_id), type=RefusedResult)
-        page = await _present(render_refusal, job.job_id, refusal.reason, job.dataset, job.formula)
+        page = await _present_result(
+            render_refusal, job.job_id, refusal.reason, job.dataset, job.formula
+        )
     else:
         fit = await _load_result(leader, job.job_id, FitResult)
-        page = await _present(render_report, fit, *evaluations)
+        page = await _present_result(render_report, fit, *evaluations)
     return web.Response(text=page, content_type="text/html")
 
 
@@ -58,7 +60,7 @@ async def _get_tables(request: web.Request, leader: Leader) -> web.Response:
         request, leader, "evaluation", EvaluationResult, "per_value"
     )
     evaluation = next(iter(evaluations), None)
-    content = await _present(format_rating_tables, fit, evaluation, per_value == "true")
+    content = await _present_result(format_rating_tables, fit, evaluation, per_value == "true")
     return web.Response(body=content, content_type="text/csv", charset="utf-8")
 
 
@@ -68,16 +70,18 @@ async def _get_verification(request: web.Request, leader: Leader) -> web.Respons
         request, leader, "recomputation", RecomputationResult
     )
     return create_json_response(
-        {"problems": await _present(verify_result, fit, *recomputations[:1])}
+        {"problems": await _present_result(verify_result, fit, *recomputations[:1])}
     )
 
 
 async def _get_comparison(request: web.Request, leader: Leader) -> web.Response:
-    return create_json_response(await _present(compare_fits, *await _load_pair(request, leader)))
+    return create_json_response(
+        await _present_result(compare_fits, *await _load_pair(request, leader))
+    )
 
 
 async def _get_comparison_report(request: web.Request, leader: Leader) -> web.Response:
-    page = await _present(render_comparison, *await _load_pair(request, leader))
+    page = await _present_result(render_comparison, *await _load_pair(request, leader))
     return web.Response(text=page, content_type="text/html")
 
 
@@ -109,7 +113,7 @@ async def _load_queried_results(
     return [await _load_result(leader, job_id, result_type) for job_id in job_ids]
 
 
-async def _present(function: Callable[..., Any], *results: object) -> Any:
+async def _present_result(function: Callable[..., Any], *results: object) -> Any:
     try:
         return await asyncio.to_thread(function, *results)
     except RefusalError as error:

@@ -29,7 +29,7 @@ from fewround.datasets.repeats import check_repeated_rows
 from fewround.datasets.sample_index import EMPTY_INDEX, SampleIndex, compute_maximum_hash
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.datasets import RowRange
-from fewround.protocol.messages import SampleReply, SampleRequest
+from fewround.protocol.messages import HashSampleReply, HashSampleRequest
 from fewround.protocol.samples import (
     HASH_LIMIT,
     HashSettings,
@@ -50,7 +50,7 @@ Assignment = Mapping[str, list[RowRange]]  # by worker
 class _Batch:
     """Requests that are awaited together."""
 
-    pending: dict[int, tuple[str, SampleRequest]] = field(default_factory=dict)  # by request id
+    pending: dict[int, tuple[str, HashSampleRequest]] = field(default_factory=dict)  # by request id
     results: list[tuple[str, RowRange, RowSample | str]] = field(default_factory=list)
     finished: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -69,7 +69,9 @@ def compute_salt(store_id: str, dataset: str) -> int:
 class SampleCollector:
     """Calls of `compare_rows` for one dataset must not overlap."""
 
-    def __init__(self, core: Core, send_message: Callable[[str, SampleRequest], object]) -> None:
+    def __init__(
+        self, core: Core, send_message: Callable[[str, HashSampleRequest], object]
+    ) -> None:
         self.is_aborted = False
         self._core = core
         self._send_message = send_message
@@ -77,7 +79,7 @@ class SampleCollector:
         self._batches: list[_Batch] = []
         self._indexes: dict[str, tuple[HashSettings, asyncio.Future[SampleIndex]]] = {}
 
-    def record_reply(self, worker: str, reply: SampleReply) -> None:
+    def record_reply(self, worker: str, reply: HashSampleReply) -> None:
         for batch in self._batches:
             addressee, request = batch.pending.get(reply.request_id, (None, None))
             if request and addressee == worker and len(reply.results) == len(request.ranges):
@@ -93,7 +95,7 @@ class SampleCollector:
             index = await asyncio.shield(known[1])
         if index.maximum_hash < maximum_hash:
             index = EMPTY_INDEX
-        template = SampleRequest(0, dataset.name, settings, maximum_hash, (), True)
+        template = HashSampleRequest(0, dataset.name, settings, maximum_hash, (), True)
         samples, failures = await self._collect_missing_samples(template, difference, index)
         if failures:
             files = [(blocks[key].path, worker, problem) for key, worker, problem in failures]
@@ -118,7 +120,7 @@ class SampleCollector:
         return RowComparison(obstacles, record_commit)
 
     def _update_index(
-        self, request: SampleRequest, index: SampleIndex, added: SampleIndex, kept_ids: Set[str]
+        self, request: HashSampleRequest, index: SampleIndex, added: SampleIndex, kept_ids: Set[str]
     ) -> asyncio.Future[SampleIndex]:
         """Merge in a thread, so that a commit need not wait for it."""
 
@@ -132,7 +134,7 @@ class SampleCollector:
         return future
 
     async def _collect_missing_samples(
-        self, template: SampleRequest, difference: Difference, index: SampleIndex
+        self, template: HashSampleRequest, difference: Difference, index: SampleIndex
     ) -> tuple[dict[str, RowSample], list[tuple[str, str, str]]]:
         """Small blocks come first, because the requests for new blocks need their probes."""
         blocks, new_ids = difference.blocks, difference.added
@@ -161,7 +163,7 @@ class SampleCollector:
         return samples | add_sampled_probes(new_samples, probes, kept_hash), failures
 
     async def _collect_samples(
-        self, template: SampleRequest, blocks: list[HeldBlock], new_ids: Set[str]
+        self, template: HashSampleRequest, blocks: list[HeldBlock], new_ids: Set[str]
     ) -> tuple[dict[str, RowSample], list[tuple[str, str, str]]]:
         """Return the samples by block id, and the block, worker and problem of each failure."""
         locations = self._core.get_locations(template.dataset)
@@ -210,7 +212,7 @@ class SampleCollector:
         return assignment
 
     async def _request_all(
-        self, template: SampleRequest, assignment: Assignment, reads_files: bool
+        self, template: HashSampleRequest, assignment: Assignment, reads_files: bool
     ) -> list[tuple[str, RowRange, RowSample | str]]:
         batch = _Batch()
         row_limit = _MAXIMUM_REPLY_HASHES * HASH_LIMIT // template.maximum_hash

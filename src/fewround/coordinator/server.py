@@ -41,10 +41,10 @@ from fewround.store.factory import open_store
 def run_coordinator(configuration: CoordinatorConfiguration) -> None:
     """Serve until SIGTERM."""
     check_specification(ModelSpecification(formula="y ~ C(x)"))  # loads the parser
-    run_node(configuration.name, _serve(configuration))
+    run_node(configuration.name, _serve_requests(configuration))
 
 
-async def _serve(configuration: CoordinatorConfiguration) -> None:
+async def _serve_requests(configuration: CoordinatorConfiguration) -> None:
     store = open_store(configuration)
     application = web.Application(
         middlewares=[convert_errors], client_max_size=MAXIMUM_REQUEST_BYTES

@@ -122,7 +122,7 @@ class Coordinator:
         poll_count = 0
         while True:
             await asyncio.sleep(_OFFER_POLL_SECONDS)
-            worker_count = self._count_workers_heard_since(time.monotonic() - SILENT_SECONDS)
+            worker_count = self._count_workers_active_since(time.monotonic() - SILENT_SECONDS)
             is_isolated = 2 * worker_count <= len(leader.list_members())
             poll_count = poll_count + 1 if is_isolated else 0
             with suppress(StoreFullError):
@@ -141,9 +141,9 @@ class Coordinator:
         for connection in self._connections.values():
             connection.send_message(Probe())
         await asyncio.sleep(RECONNECT_GRACE_SECONDS)
-        return self._count_workers_heard_since(probed_at) > 2 * leader_worker_count
+        return self._count_workers_active_since(probed_at) > 2 * leader_worker_count
 
-    def _count_workers_heard_since(self, start_time: float) -> int:
+    def _count_workers_active_since(self, start_time: float) -> int:
         return sum(
             connection.last_message_time > start_time for connection in self._connections.values()
         )

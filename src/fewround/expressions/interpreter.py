@@ -24,7 +24,7 @@ def evaluate_expression(
         return columns[str(expression.constants[0])]
     with np.errstate(all="ignore"):
         result = _evaluate_node(expression, columns, row_count)
-    return _broadcast(result, row_count)
+    return _broadcast_column(result, row_count)
 
 
 def is_well_formed(expression: Expression) -> bool:
@@ -81,20 +81,20 @@ def _evaluate_node(expression: Expression, columns: Mapping[str, Column], row_co
         operands = [
             _create_nulls(row_count)
             if is_entirely_null(operand)
-            else mark_nan_as_null(_broadcast(operand, row_count))
+            else mark_nan_as_null(_broadcast_column(operand, row_count))
             for operand in operands
         ]
         return definition.evaluate(expression, operands)
     if any(is_entirely_null(operand) for operand in operands):
         return _create_nulls(row_count)
     if definition.takes_labels:
-        operands = [mark_nan_as_null(_broadcast(operands[0], row_count))]
+        operands = [mark_nan_as_null(_broadcast_column(operands[0], row_count))]
     result = definition.evaluate(expression, operands)
     is_undefined_constant = not result.values.ndim and np.isnan(result.values)
     return _create_nulls(row_count) if is_undefined_constant else result
 
 
-def _broadcast(column: Column, row_count: int) -> Column:
+def _broadcast_column(column: Column, row_count: int) -> Column:
     if column.values.ndim:
         return column
     indices = np.zeros(row_count, np.uint8)

@@ -125,7 +125,7 @@ def _extract_date_part(expression: Expression, operands: list[Column]) -> Column
     return apply_function(kind, extract, [convert_to_local_times(expression, times)])
 
 
-def _compare(
+def _compare_operands(
     function: Callable[..., Array], expression: Expression, operands: list[Column]
 ) -> Column:
     if any(operand.kind in TIME_KINDS for operand in operands) or _orders_dates(
@@ -172,7 +172,7 @@ def _compare_floats(function: Callable[..., Array], left: Array, right: Array) -
     return result
 
 
-def _negate(expression: Expression, operands: list[Column]) -> Column:
+def _negate_condition(expression: Expression, operands: list[Column]) -> Column:
     require_kinds(expression, operands, ("boolean",), "a condition")
     return apply_function("boolean", np.logical_not, operands)
 
@@ -258,16 +258,16 @@ OPERATORS: dict[str, Operator] = {
         name: _define_arithmetic(getattr(np, name), keeps_integers=False)
         for name in ("sqrt", "exp", "log", "log2", "log10", "log1p")
     },
-    "equal": Operator(partial(_compare, np.equal), 2, (ast.Eq,)),
-    "not_equal": Operator(partial(_compare, np.not_equal), 2, (ast.NotEq,)),
-    "less": Operator(partial(_compare, np.less), 2, (ast.Lt,)),
-    "less_equal": Operator(partial(_compare, np.less_equal), 2, (ast.LtE,)),
-    "greater": Operator(partial(_compare, np.greater), 2, (ast.Gt,)),
-    "greater_equal": Operator(partial(_compare, np.greater_equal), 2, (ast.GtE,)),
+    "equal": Operator(partial(_compare_operands, np.equal), 2, (ast.Eq,)),
+    "not_equal": Operator(partial(_compare_operands, np.not_equal), 2, (ast.NotEq,)),
+    "less": Operator(partial(_compare_operands, np.less), 2, (ast.Lt,)),
+    "less_equal": Operator(partial(_compare_operands, np.less_equal), 2, (ast.LtE,)),
+    "greater": Operator(partial(_compare_operands, np.greater), 2, (ast.Gt,)),
+    "greater_equal": Operator(partial(_compare_operands, np.greater_equal), 2, (ast.GtE,)),
     **dict.fromkeys(["date", "year", "month"], Operator(_extract_date_part, 1, is_function=True)),
     "polynomial": Operator(_compute_polynomial, 1),
     "spline": Operator(compute_spline, 1),
-    "not": Operator(_negate, 1, (ast.Not, ast.Invert)),
+    "not": Operator(_negate_condition, 1, (ast.Not, ast.Invert)),
     "and": Operator(_combine_conditions, 2, (ast.And, ast.BitAnd), handles_nulls=True),
     "or": Operator(_combine_conditions, 2, (ast.Or, ast.BitOr), handles_nulls=True),
     "where": Operator(_select_branch, 3, is_function=True, handles_nulls=True),

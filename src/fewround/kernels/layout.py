@@ -266,16 +266,18 @@ class _Storage:
         for plane, start in enumerate(planes):
             for axis, index in enumerate(table.members):
                 view = _collapse_shape(shape, axis, len(shape) - 1)
-                self.reductions.append((start, 1, *view, *self._locate(index, plane * LANE_COUNT)))
+                self.reductions.append(
+                    (start, 1, *view, *self._locate_margins(index, plane * LANE_COUNT))
+                )
 
     def _add_pair_reductions(self, table: Table, start: int, stride: int) -> None:
         shape = self._get_shape(table)
         for later, earlier in table.pairs:
             view = _collapse_shape(shape, table.members.index(later), table.members.index(earlier))
-            block = self._locate(later, self.groups[earlier][FIRST_FEATURE])
+            block = self._locate_margins(later, self.groups[earlier][FIRST_FEATURE])
             self.reductions.append((start, stride, *view, *block))
 
-    def _locate(self, group_index: int, feature: int) -> tuple[int, int]:
+    def _locate_margins(self, group_index: int, feature: int) -> tuple[int, int]:
         """Return the start and row stride of a group's margins, from the column `feature` on."""
         group = self.groups[group_index]
         return group[MARGIN_START] + feature, group[FIRST_FEATURE]

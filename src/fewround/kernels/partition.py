@@ -25,7 +25,7 @@ def partition_rows(
         source = column.values.view(f"u{column.values.itemsize}")
         source.flags.writeable = False  # so that the loop is compiled once for each item size
         values = np.empty_like(column.values)
-        _scatter(source, targets, values.view(source.dtype))
+        _scatter_values(source, targets, values.view(source.dtype))
         return Column(column.kind, values, column.dictionary)
 
     ordered, ends = map_batch(batch, reorder_column, batch.row_count), stops.tolist()
@@ -54,6 +54,8 @@ def _assign_targets(
 
 
 @define_kernel
-def _scatter(values: NDArray[Any], targets: NDArray[np.uint32], output: NDArray[Any]) -> None:
+def _scatter_values(
+    values: NDArray[Any], targets: NDArray[np.uint32], output: NDArray[Any]
+) -> None:
     for row in range(len(targets)):
         output[targets[row]] = values[row]

@@ -68,12 +68,12 @@ def _sum_positions(
         point_weights[offset : offset + len(weights)] += weights
     start = first_cell + int(POINT_OFFSETS[0]) - indices[-1]
     table = _tabulate_range(family, start, start + len(point_weights) + len(indices))
-    sums = _correlate(table[:-1], point_weights)
-    errors = ERROR_FACTOR * _correlate(np.abs(np.diff(table, POINT_COUNT)), moments[0])
+    sums = _compute_correlation(table[:-1], point_weights)
+    errors = ERROR_FACTOR * _compute_correlation(np.abs(np.diff(table, POINT_COUNT)), moments[0])
     return sums[::-1], errors[::-1]
 
 
-def _correlate(table: FloatArray, weights: FloatArray) -> FloatArray:
+def _compute_correlation(table: FloatArray, weights: FloatArray) -> FloatArray:
     """`np.correlate` makes a BLAS call per element, which may wait for threads each time."""
     windows = np.lib.stride_tricks.sliding_window_view(table, len(weights))
     return np.asarray(np.einsum("ij,j->i", windows, weights))

@@ -54,11 +54,11 @@ class Encoder:
         self._plan = ColumnPlan(design.roles, expressions)
         self.column_names = self._plan.names
 
-    def encode(self, batch: Batch) -> tuple[EncodedBatch, list[DataError]]:
+    def encode_batch(self, batch: Batch) -> tuple[EncodedBatch, list[DataError]]:
         """Return the selected rows, or no rows and every error."""
         selection = Selection(batch, self._plan, self._checks_values)
         if selection.row_count:
-            factors = [factor.encode(selection) for factor in self._factors]
+            factors = [factor.encode_levels(selection) for factor in self._factors]
             variables = self._evaluate_variables(selection)
             response, exposure, offset, weights = selection.evaluate_roles(
                 self._design.roles, self._family
@@ -99,7 +99,7 @@ class _FactorEncoder:
         self._unknown_index = -1 if factor.fallback_index is None else factor.fallback_index
         self._index_type = np.min_scalar_type(len(factor.levels))
 
-    def encode(self, selection: Selection) -> Column | None:
+    def encode_levels(self, selection: Selection) -> Column | None:
         missing_label = self._factor.missing_label
         column = selection.evaluate_input(self._input, allows_nulls=missing_label is not None)
         if column is None:

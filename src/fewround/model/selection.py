@@ -134,7 +134,7 @@ class Selection:
         return is_selected
 
     def _evaluate_condition(self, where: Input) -> NDArray[np.bool_]:
-        condition = self._evaluate(where)
+        condition = self._evaluate_input(where)
         if (
             condition is not None
             and condition.kind != "boolean"
@@ -160,7 +160,7 @@ class Selection:
         if error not in self.errors:
             self.errors.append(error)
 
-    def _evaluate(self, item: Input) -> Column | None:
+    def _evaluate_input(self, item: Input) -> Column | None:
         if self._unusable_names and self._unusable_names.intersection(
             list_columns(item.expression)
         ):
@@ -202,7 +202,7 @@ class Selection:
 
     def evaluate_input(self, item: Input, allows_nulls: bool = False) -> Column | None:
         """Return a column of any kind, in which NaN is a null."""
-        column = self._evaluate(item)
+        column = self._evaluate_input(item)
         if column is None or not (self.checks_values or allows_nulls):
             return column
         column = mark_nan_as_null(column)

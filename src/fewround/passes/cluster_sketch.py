@@ -74,7 +74,7 @@ class _ClusterRequest(ColumnRequest[Result], frozen=True):
         retained: list[tuple[EncodedBatch, FloatArray, Hashes]] = []
 
         def add_batch(batch: Batch) -> None:
-            rows, errors = encoder.encode(batch)
+            rows, errors = encoder.encode_batch(batch)
             if errors:
                 raise RefusalError(errors[0].code, errors[0].problem, [errors[0].column])
             if not rows.row_count:

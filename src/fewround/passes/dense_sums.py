@@ -39,7 +39,7 @@ class _DenseMatrix:
         self._indices = np.empty((len(design.terms) + 1, CHUNK_ROW_COUNT), np.intp)
         self._values = np.empty(self._indices.shape)
 
-    def multiply(self, entries: list[Entry], roots: FloatArray) -> FloatArray:
+    def compute_gram(self, entries: list[Entry], roots: FloatArray) -> FloatArray:
         """Return X' diag(`roots`**2) X for the matrix X that has `entries`."""
         used = (slice(len(entries)), slice(len(roots)))
         indices, values = self._indices[used], self._values[used]
@@ -105,14 +105,14 @@ class DenseSumsRequest(DesignRequest[DenseSums], frozen=True):
         sums.deviance += weights @ deviance
         sums.pearson += weights @ pearson
         if sums.expected is not None:
-            product = matrix.multiply(entries, np.sqrt(weights * expected))
+            product = matrix.compute_gram(entries, np.sqrt(weights * expected))
             sums.expected += product[:size, :size]
         if sums.score_products is not None:
-            sums.score_products += matrix.multiply(entries, weights * score)[:size, :size]
+            sums.score_products += matrix.compute_gram(entries, weights * score)[:size, :size]
         # With the working residual as one more column, the same product also gives the score.
         roots = np.sqrt(weights * observed)
         residuals = np.where(roots > 0, score / observed, 0.0)
-        product = matrix.multiply([*entries, (size + 1, residuals)], roots)
+        product = matrix.compute_gram([*entries, (size + 1, residuals)], roots)
         sums.observed += product[:size, :size]
         sums.score += product[:size, size + 1]
 

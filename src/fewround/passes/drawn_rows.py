@@ -15,10 +15,10 @@ SEGMENT_COUNT = 256
 
 
 class DrawnRows(NamedTuple):
-    """Rows of one batch, ordered by their leaves."""
+    """Rows of one batch, ordered by their subsamples."""
 
     indices: RowIndices
-    leaf_starts: tuple[int, ...]  # positions in `indices`, and then its length
+    subsample_starts: tuple[int, ...]  # positions in `indices`, and then its length
     intervals: NDArray[Any]  # the number of rows that each row stands for
     segments: NDArray[np.uint8]  # see `list_segment_ranges`
 
@@ -39,7 +39,7 @@ def draw_rows(
     family: Family,
     interval: int,
     event_interval: int,
-    leaf_count: int,
+    subsample_count: int,
     seed: int,
 ) -> DrawnRows:
     """Draw one in `event_interval` events, and one in `interval` other rows."""
@@ -55,7 +55,7 @@ def draw_rows(
     intervals = np.array([interval, event_interval], np.min_scalar_type(interval))
     intervals = intervals.repeat([len(indices), len(events)])
     indices = np.concatenate([indices, events])
-    return _assign_leaves(indices, intervals, leaf_count, batch.row_count, seed)
+    return _assign_subsamples(indices, intervals, subsample_count, batch.row_count, seed)
 
 
 def add_whole_rows(
@@ -66,10 +66,10 @@ def add_whole_rows(
         is_whole[indices] = True
     positions = find_true_indices(gather_entries(is_whole, drawn.indices))
     is_whole[drawn.indices[positions]] = False
-    indices, leaf_count = find_true_indices(is_whole), len(drawn.leaf_starts) - 1
+    indices, subsample_count = find_true_indices(is_whole), len(drawn.subsample_starts) - 1
     intervals = np.ones(len(indices), np.uint8)
     return AddedRows(
-        _assign_leaves(indices, intervals, leaf_count, batch.row_count, seed), positions
+        _assign_subsamples(indices, intervals, subsample_count, batch.row_count, seed), positions
     )
 
 
@@ -112,12 +112,12 @@ def _mark_events(family: Family, batch: EncodedBatch) -> NDArray[np.bool_]:
     return is_event
 
 
-def _assign_leaves(
-    indices: RowIndices, intervals: NDArray[Any], leaf_count: int, row_count: int, seed: int
+def _assign_subsamples(
+    indices: RowIndices, intervals: NDArray[Any], subsample_count: int, row_count: int, seed: int
 ) -> DrawnRows:
     generator = np.random.default_rng(np.random.SeedSequence(seed, spawn_key=[len(indices)]))
-    labels = generator.integers(leaf_count, size=len(indices), dtype=np.uint8)
-    positions = [find_true_indices(labels == label) for label in range(leaf_count)]
+    labels = generator.integers(subsample_count, size=len(indices), dtype=np.uint8)
+    positions = [find_true_indices(labels == label) for label in range(subsample_count)]
     order = np.concatenate(positions)
     indices = gather_entries(indices, order)
     segments = (indices * np.uint64(SEGMENT_COUNT) // np.uint64(row_count)).astype(np.uint8)

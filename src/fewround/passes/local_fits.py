@@ -26,7 +26,7 @@ _MINIMUM_RIDGE = 1e-8  # keeps a level that the rows lack at the initial estimat
 
 @dataclass(frozen=True, slots=True)
 class LocalFit:
-    """The unpenalised score and information of each leaf at a fit's last evaluation point."""
+    """The unpenalised score and information of each subsample at a fit's last evaluation point."""
 
     estimate: FloatArray
     gradients: FloatArray
@@ -45,40 +45,48 @@ class LocalFitter:
     event_information: float  # the unit of the ridge and of the decrement limit
     check_interrupt: Callable[[], None]
 
-    def fit_tree(self, leaves: Sequence[Subsample | None], start: LocalFit) -> list[list[LocalFit]]:
+    def fit_tree(
+        self, subsamples: Sequence[Subsample | None], start: LocalFit
+    ) -> list[list[LocalFit]]:
         """Return the fit of the block, then those of its halves and quarters, up to the order.
 
         `start` is the evaluation at the initial estimate.
         """
-        tree = [[self._fit(leaves, start, self.settings.ridge)]]
+        tree = [[self._fit_subsamples(subsamples, start, self.settings.ridge)]]
         for depth in range(1, self.settings.order + 1):
-            size, ridge = len(leaves) >> depth, self.settings.ridge / 2**depth
+            size, ridge = len(subsamples) >> depth, self.settings.ridge / 2**depth
             fits = []
             for index in range(2**depth):
-                # The parent's sums per leaf are the child's first evaluation.
+                # The parent's sums per subsample are the child's first evaluation.
                 parent = tree[-1][index // 2]
                 half = slice(index % 2 * size, (index % 2 + 1) * size)
                 start = LocalFit(parent.estimate, parent.gradients[half], parent.hessians[half])
-                fits.append(self._fit(leaves[index * size : (index + 1) * size], start, ridge))
+                fits.append(
+                    self._fit_subsamples(
+                        subsamples[index * size : (index + 1) * size], start, ridge
+                    )
+                )
             tree.append(fits)
         return tree
 
-    def evaluate_leaves(
-        self, leaves: Sequence[Subsample | None], estimate: FloatArray
+    def evaluate_subsamples(
+        self, subsamples: Sequence[Subsample | None], estimate: FloatArray
     ) -> LocalFit | None:
         """Return the sums at `estimate`, or None if they overflow."""
         self.check_interrupt()
         sums = [
-            compute_sums(self.design, self.family, estimate, [leaf.batch] if leaf else [])
-            for leaf in leaves
+            compute_sums(self.design, self.family, estimate, [subsample.batch] if subsample else [])
+            for subsample in subsamples
         ]
-        gradients = np.array([leaf_sums.gradient for leaf_sums in sums])
-        hessians = np.array([leaf_sums.hessian for leaf_sums in sums])
+        gradients = np.array([subsample_sums.gradient for subsample_sums in sums])
+        hessians = np.array([subsample_sums.hessian for subsample_sums in sums])
         return (
             LocalFit(estimate, gradients, hessians) if are_finite([gradients, hessians]) else None
         )
 
-    def _fit(self, leaves: Sequence[Subsample | None], fit: LocalFit, ridge: float) -> LocalFit:
+    def _fit_subsamples(
+        self, subsamples: Sequence[Subsample | None], fit: LocalFit, ridge: float
+    ) -> LocalFit:
         """Maximize the log-likelihood minus ridge / 2 * |estimate - initial_estimate|²."""
         penalty = max(ridge, _MINIMUM_RIDGE) * self.event_information
         # A Gaussian score is linear, so its pair is exact at any point.
@@ -96,7 +104,7 @@ class LocalFitter:
             is_converged = not error_code and gradient @ step < limit
             if is_converged or error_code:
                 break
-            following = self.evaluate_leaves(leaves, fit.estimate + self._limit_step(step))
+            following = self.evaluate_subsamples(subsamples, fit.estimate + self._limit_step(step))
             if following is None:
                 break
             fit, pass_count = following, pass_count + 1
@@ -158,14 +166,16 @@ class PilotRequest(SampleRequest[PilotResult], frozen=True):
             self.event_information,
             check_interrupt,
         )
-        start = fitter.evaluate_leaves(sample.leaves, self.initial_estimate)
+        start = fitter.evaluate_subsamples(sample.subsamples, self.initial_estimate)
         if start is None:
             return
-        row_counts = np.array([leaf.batch.row_count if leaf else 0 for leaf in sample.leaves])
+        row_counts = np.array(
+            [subsample.batch.row_count if subsample else 0 for subsample in sample.subsamples]
+        )
         result.sample_row_count = result.evaluated_row_count = int(row_counts.sum())
         result.pairs[0].add_fit(start, self.initial_estimate)
         weights = EXTRAPOLATION_WEIGHTS[self.settings.order]
-        for weight, fits in zip(weights, fitter.fit_tree(sample.leaves, start), strict=True):
+        for weight, fits in zip(weights, fitter.fit_tree(sample.subsamples, start), strict=True):
             for fit, counts in zip(fits, row_counts.reshape(len(fits), -1), strict=True):
                 result.pairs[1].add_fit(fit, self.initial_estimate, weight)
                 result.fit_count += 1

@@ -68,17 +68,20 @@ class PartialScoreRequest(SampleRequest[PartialScoreResult], frozen=True):
     def add_sample(
         self, result: PartialScoreResult, sample: Sample, check_interrupt: Callable[[], None]
     ) -> None:
-        family, leaves = get_family(self.design.specification), list(filter(None, sample.leaves))
-        for leaf in leaves:
-            self._add_whole_rows(result.gradients, leaf)
-        batches = [leaf.batch for leaf in leaves]
+        family, subsamples = (
+            get_family(self.design.specification),
+            list(filter(None, sample.subsamples)),
+        )
+        for subsample in subsamples:
+            self._add_whole_rows(result.gradients, subsample)
+        batches = [subsample.batch for subsample in subsamples]
         hessian = compute_sums(self.design, family, self.estimate, batches).hessian
         if are_finite([result.gradients, hessian]):
             result.hessian = pack_triangle(hessian)
         else:
             result.gradients, result.overflow_count = np.zeros_like(result.gradients), 1
 
-    def _add_whole_rows(self, gradients: FloatArray, leaf: Subsample) -> None:
+    def _add_whole_rows(self, gradients: FloatArray, subsample: Subsample) -> None:
         """Replace each run's estimate for the rows that the sample keeps whole by their score."""
         family = get_family(self.design.specification)
 
@@ -86,8 +89,8 @@ class PartialScoreRequest(SampleRequest[PartialScoreResult], frozen=True):
             batches = [batch] if batch.row_count else []
             return compute_gradient(self.design, family, self.estimate, iter(batches), row_count)
 
-        indices, row_count = find_true_indices(leaf.intervals == 1), leaf.batch.row_count
-        rows, segments = select_rows(leaf.batch, indices), leaf.segments[indices]
+        indices, row_count = find_true_indices(subsample.intervals == 1), subsample.batch.row_count
+        rows, segments = select_rows(subsample.batch, indices), subsample.segments[indices]
         gradients += sum_rows(rows)
         for gradient, start in zip(gradients, (0, RUN_DISTANCE), strict=True):
             indices = find_true_indices(segments - np.uint8(start) < self.run_length)

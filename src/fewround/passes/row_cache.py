@@ -60,7 +60,7 @@ class RowCache:
         encoder = Encoder(design, checks_values=False)
         retained: _EncodedRows | None = _EncodedRows()
         for batch in self.iterate_batches(source, encoder.column_names):
-            encoded, errors = encoder.encode(batch)
+            encoded, errors = encoder.encode_batch(batch)
             if errors:
                 raise RefusalError(errors[0].code, errors[0].problem, [errors[0].column])
             if not encoded.row_count:

@@ -38,7 +38,7 @@ class SampleSumsRequest(SampleRequest[SampleSumsResult], frozen=True):
         self, result: SampleSumsResult, sample: Sample, check_interrupt: Callable[[], None]
     ) -> None:
         family = get_family(self.design.specification)
-        batches = [leaf.batch for leaf in sample.leaves if leaf]
+        batches = [subsample.batch for subsample in sample.subsamples if subsample]
         result.sample_row_count = sum(batch.row_count for batch in batches)
         for index, estimate in enumerate(self.estimates):
             check_interrupt()

@@ -39,7 +39,7 @@ class Sampling(Struct, frozen=True, kw_only=True):
     interval: int  # one in this many rows is kept, and its weight is multiplied by as much
     pooled_row_count: int  # the selected rows of all workers
     minimum_row_count: int
-    leaf_count: int  # rows are assigned at random to this many sub-blocks
+    subsample_count: int  # rows are assigned at random to this many sub-blocks
 
 
 class RowTotals(NamedTuple):
@@ -62,7 +62,7 @@ class Subsample:
 
 @dataclass(frozen=True, slots=True)
 class Sample:
-    leaves: list[Subsample | None]  # None for a leaf without rows
+    subsamples: list[Subsample | None]  # None for a subsample without rows
     totals: RowTotals
 
 
@@ -132,9 +132,9 @@ class Sampler:
         self._inputs = SampledInputs(design)
         self._tails = list_tails(design, self.interval) if self.interval > 1 else []
         self._totals_key = compute_totals_key(design)
-        self._leaf_count = sampling.leaf_count
+        self._subsample_count = sampling.subsample_count
         self._totals: list[RowTotals] = []
-        self._leaf_starts: list[tuple[int, ...]] = []  # of each part
+        self._subsample_starts: list[tuple[int, ...]] = []  # of each part
         # For each input, then for the intervals and for the segments, the array of each part.
         self._parts: list[list[NDArray[Any]]] = [[] for _ in range(len(self._inputs.gathers) + 2)]
 
@@ -145,7 +145,7 @@ class Sampler:
         totals = values.load_value(self._totals_key, _compute_totals, self._family, has_alpha)
         event_key = self._inputs.response_key, self._family.name
         event_interval = self._choose_event_interval(values, event_key, totals.row_count)
-        options = self.interval, event_interval, self._leaf_count
+        options = self.interval, event_interval, self._subsample_count
         key = event_key, options
         drawn = values.load_value(key, draw_rows, self._family, *options, seed)
         row_sets = self._find_rare_rows(values, totals.row_count)
@@ -161,14 +161,14 @@ class Sampler:
         self.seeds.append(seed)
 
     def create_sample(self) -> Sample:
-        leaves: list[list[NDArray[Any]]] = [[] for _ in range(self._leaf_count)]
-        for parts in self._parts if self._leaf_starts else ():
-            pairs = list(zip(parts, self._leaf_starts, strict=True))
+        subsamples: list[list[NDArray[Any]]] = [[] for _ in range(self._subsample_count)]
+        for parts in self._parts if self._subsample_starts else ():
+            pairs = list(zip(parts, self._subsample_starts, strict=True))
             parts.clear()  # so that only one input is in memory twice
-            for index, arrays in enumerate(leaves):
+            for index, arrays in enumerate(subsamples):
                 arrays.append(np.concatenate([x[at[index] : at[index + 1]] for x, at in pairs]))
         totals = RowTotals(*map(sum, zip(*self._totals, strict=True)))
-        return Sample(list(map(self._create_leaf, leaves)), totals)
+        return Sample(list(map(self._create_subsample, subsamples)), totals)
 
     def _choose_event_interval(self, values: BatchValues, key: Hashable, row_count: int) -> int:
         if self.interval == 1:
@@ -209,9 +209,9 @@ class Sampler:
         ]
         for parts, array in zip(self._parts, [*arrays, rows.intervals, rows.segments], strict=True):
             parts.append(array)
-        self._leaf_starts.append(rows.leaf_starts)
+        self._subsample_starts.append(rows.subsample_starts)
 
-    def _create_leaf(self, arrays: list[NDArray[Any]]) -> Subsample | None:
+    def _create_subsample(self, arrays: list[NDArray[Any]]) -> Subsample | None:
         if not arrays or not len(arrays[0]):
             return None
         batch, intervals = self._inputs.create_batch(arrays[:-2]), arrays[-2].astype(np.float64)

@@ -44,7 +44,7 @@ class ScoreRequest(SampleRequest[ScoreResult], frozen=True):
         self, result: ScoreResult, sample: Sample, check_interrupt: Callable[[], None]
     ) -> None:
         family = get_family(self.design.specification)
-        batches = [leaf.batch for leaf in sample.leaves if leaf]
+        batches = [subsample.batch for subsample in sample.subsamples if subsample]
         hessian = compute_sums(self.design, family, self.estimate, batches).hessian
         if are_finite([result.gradient, hessian]):
             result.hessian = pack_triangle(hessian)

@@ -56,7 +56,7 @@ class StratumAccumulator:
                 others[index] = extra
                 factors[index] = structs.replace(factor, levels=(*factor.levels, *extra))
         encoder = Encoder(structs.replace(design, factors=tuple(factors)), checks_values=False)
-        rows, errors = encoder.encode(batch)
+        rows, errors = encoder.encode_batch(batch)
         if errors or math.prod(len(extra) + 1 for extra in others.values()) > _MAXIMUM_CODE:
             return False
         if rows.row_count:

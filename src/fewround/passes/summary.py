@@ -65,13 +65,13 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
         result.informative_row_count = sample.totals.informative_row_count
         result.exact_weight_total = sample.totals.weight_total
         result.saturated_log_likelihood = sample.totals.saturated_log_likelihood
-        for leaf in filter(None, sample.leaves):
+        for subsample in filter(None, sample.subsamples):
             check_interrupt()
-            self._add_responses(result, family, leaf)
-            self._add_classes(result, family, leaf)
+            self._add_responses(result, family, subsample)
+            self._add_classes(result, family, subsample)
 
-    def _add_responses(self, result: SummaryResult, family: Family, leaf: Subsample) -> None:
-        batch = leaf.batch
+    def _add_responses(self, result: SummaryResult, family: Family, subsample: Subsample) -> None:
+        batch = subsample.batch
         response = get_float_values(batch.response)
         offset = None if batch.offset is None else get_float_values(batch.offset)
         base, weights = (
@@ -93,7 +93,7 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
         result.gram += pack_triangle(sums.hessian)
         result.response_sums += sums.gradient
         result.interval_sums += compute_column_sums(
-            self.design, batch, weights * (leaf.intervals - 1)
+            self.design, batch, weights * (subsample.intervals - 1)
         )
         result.weight_total += weights.sum()
         result.response_total += float(weights @ response)
@@ -101,10 +101,10 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
             result.offset_sums += compute_column_sums(self.design, batch, weights * offset)
             result.offset_total += float(weights @ offset)
 
-    def _add_classes(self, result: SummaryResult, family: Family, leaf: Subsample) -> None:
-        for index, is_in_class in enumerate(find_response_classes(family, leaf.batch)):
+    def _add_classes(self, result: SummaryResult, family: Family, subsample: Subsample) -> None:
+        for index, is_in_class in enumerate(find_response_classes(family, subsample.batch)):
             indices = find_true_indices(is_in_class)
-            rows, weights = select_rows(leaf.batch, indices), leaf.intervals[indices]
+            rows, weights = select_rows(subsample.batch, indices), subsample.intervals[indices]
             sums = compute_cross_products(self.design, rows, weights, weights, len(is_in_class))
             result.class_grams[index] += pack_triangle(sums.hessian)
             result.class_counts[index] += weights.sum()

@@ -1,6 +1,5 @@
 """What the coordinator knows about a fit once the summary is in."""
 
-from collections.abc import Generator
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -16,8 +15,8 @@ from fewround.passes.sampling import Sampling
 from fewround.programs.curvature import bind_offset_range
 from fewround.programs.diagnosis import diagnose_design
 from fewround.programs.summary import Summary, summarize_rows
-from fewround.protocol.aggregate import Aggregate, FloatArray
-from fewround.protocol.exchange import Exchange
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps
 
 # In events: the start of the search for an estimated credibility.
 _INITIAL_CREDIBILITY = 30.0
@@ -84,9 +83,7 @@ class FitContext:
         return float(information * self.summary.prior_weight_total / self.event_count)
 
 
-def create_fit_context(
-    design: Design, sampling: Sampling
-) -> Generator[Exchange, Aggregate, FitContext]:
+def create_fit_context(design: Design, sampling: Sampling) -> Steps[FitContext]:
     """Run the summary, and refuse a model that it shows to have no estimate."""
     summary = yield from summarize_rows(design, sampling)
     if summary.informative_row_count == 0:

@@ -77,14 +77,14 @@ class _MarginalLikelihood:
     def find_strengths(self) -> list[float] | None:
         """Return the strength of every group, or None if the present ones are the maximum."""
         initial = logs = np.log(self._initial)
-        criterion = self._evaluate(logs)
+        criterion = self._evaluate_likelihood(logs)
         for _ in range(_ITERATION_LIMIT):
             if criterion is None:
                 return None
             change = self._compute_change(logs, criterion)
             while np.abs(change).max() > 1e-6:
                 trial_logs = np.clip(logs + change, self._lower, self._upper)
-                trial = self._evaluate(trial_logs)
+                trial = self._evaluate_likelihood(trial_logs)
                 if trial is not None and trial.value < criterion.value:
                     logs, criterion = trial_logs, trial
                     break
@@ -108,7 +108,7 @@ class _MarginalLikelihood:
             change[is_free] = -vectors @ np.clip(components, -_LOG_STEP_LIMIT, _LOG_STEP_LIMIT)
         return change
 
-    def _evaluate(self, logs: FloatArray) -> _Criterion | None:
+    def _evaluate_likelihood(self, logs: FloatArray) -> _Criterion | None:
         strengths, matrix = np.exp(logs), self._matrix.copy()
         blocks, pull = list(zip(self._positions, self._forms, strict=True)), np.zeros(len(matrix))
         for (positions, form), change in zip(blocks, strengths - self._initial, strict=True):

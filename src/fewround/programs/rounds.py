@@ -125,7 +125,7 @@ def run_rounds(
             estimate = yield from _search_step(newton)
         stalled_count = stalled_count + 1 if _is_stalled(newton) else 0
         rounds.append(RoundOutcome(context.transform @ estimate, newton.drift_bound))
-        context, estimate = _recenter(context, sums.hessian, estimate)
+        context, estimate = _recenter_context(context, sums.hessian, estimate)
     if context.is_diagnosis_deferred:
         yield from diagnose_design(select_free_terms(context.design)[0])
     if newton is not None:
@@ -207,7 +207,7 @@ def _check_separation(newton: NewtonStep) -> Steps[None]:
             )
 
 
-def _recenter(
+def _recenter_context(
     context: FitContext, hessian: FloatArray, estimate: FloatArray
 ) -> tuple[FitContext, FloatArray]:
     """Return the context with new centres, if it needs any, and `estimate` in its parameters.

@@ -38,7 +38,7 @@ def choose_sampling(settings: Settings, row_count: int) -> Sampling:
         interval=settings.sampling_interval or _choose_initial_interval(row_count),
         pooled_row_count=row_count,
         minimum_row_count=settings.minimum_sample_row_count,
-        leaf_count=2**settings.order,
+        subsample_count=2**settings.order,
     )
 
 

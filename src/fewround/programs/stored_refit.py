@@ -120,7 +120,7 @@ class StoredRefit:
         design, fit = keep_scalings(bound.design, self._design), None
         counted: list[_Round] = []
         if supports_stored_sums(design) and (
-            convergence := (yield from self._converge(design, bound.selected_row_count))
+            convergence := (yield from self._run_rounds(design, bound.selected_row_count))
         ):
             counted = self._rounds[-len(convergence.rounds) :]
             pilot = {"method": "start", "order": None, "start": self._start.job_id}
@@ -133,7 +133,7 @@ class StoredRefit:
         self.totals = self._get_totals(design)
         return fit
 
-    def _converge(self, design: Design, row_count: int) -> Steps[Convergence | None]:
+    def _run_rounds(self, design: Design, row_count: int) -> Steps[Convergence | None]:
         tolerance = self._previous.options.tolerance
         if (first := (yield from self._start_rounds(design, row_count))) is None:
             return None

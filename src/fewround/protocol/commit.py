@@ -38,7 +38,7 @@ ObstacleCode = Literal[
 
 
 class Obstacle(Struct, frozen=True):
-    """A cause of a refused commit. `message` is complete: it has examples and the remedy."""
+    """A cause of a refused commit. `message` is complete: it has examples and a hint."""
 
     code: ObstacleCode
     message: str

@@ -60,7 +60,7 @@ class Scan(_Message, frozen=True):
     known_version: str | None
     job_id: str | None
     needs_first_inventory: bool = False
-    announcement: LeaderState | None = None  # saves a message
+    leader_state: LeaderState | None = None  # saves a message
 
 
 class Task(_Message, frozen=True):
@@ -88,7 +88,7 @@ class Cancellation(_Message, frozen=True):
     index: int
 
 
-class SampleRequest(_Message, frozen=True):
+class HashSampleRequest(_Message, frozen=True):
     """Asks for the hashes up to at least `maximum_hash` of each range."""
 
     request_id: int
@@ -141,7 +141,7 @@ class ScanReply(_Message, frozen=True):
     unchanged_files: tuple[str, bytes] | None = None
 
 
-class SampleReply(_Message, frozen=True):
+class HashSampleReply(_Message, frozen=True):
     request_id: int
     results: list[RowSample | str]  # for each range, its sample or the reason why there is none
 
@@ -182,7 +182,7 @@ CoordinatorMessage = (
     | Task
     | Cancellation
     | ReleaseRequest
-    | SampleRequest
+    | HashSampleRequest
 )
 WorkerMessage = (
     Registration
@@ -192,7 +192,7 @@ WorkerMessage = (
     | TaskFailure
     | TaskRequest
     | Release
-    | SampleReply
+    | HashSampleReply
 )
 
 decode_coordinator_message = create_decoder(CoordinatorMessage).decode

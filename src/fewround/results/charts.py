@@ -39,7 +39,7 @@ class Scale:
     is_logarithmic: bool
 
     def get_position(self, value: float) -> float:
-        transformed = _transform(value, self.is_logarithmic)
+        transformed = _transform_value(value, self.is_logarithmic)
         return round(100 * (transformed - self.low) / (self.high - self.low), 2)
 
     def list_ticks(self, is_horizontal: bool = True) -> list[tuple[float, str]]:
@@ -91,7 +91,7 @@ class LevelChart:
 
 
 def create_scale(title: str, values: Iterable[float], is_logarithmic: bool = False) -> Scale:
-    transformed = [_transform(value, is_logarithmic) for value in values]
+    transformed = [_transform_value(value, is_logarithmic) for value in values]
     low, high = min(transformed, default=0.0), max(transformed, default=0.0)
     margin = 0.05 * (high - low) if high - low > 1e-12 * abs(high) else 0.1 * abs(high) or 0.1
     return Scale(title, low - margin, high + margin, is_logarithmic)
@@ -163,6 +163,6 @@ def format_value(value: object) -> str:
     return f"{value:,.13g}" if abs(value) >= 10_000 else f"{value:.12g}"
 
 
-def _transform(value: float, is_logarithmic: bool) -> float:
+def _transform_value(value: float, is_logarithmic: bool) -> float:
     value = min(max(value, -1e300), 1e300)
     return math.log10(max(value, 1e-300)) if is_logarithmic else value

@@ -44,7 +44,7 @@ class _Contrast:
     variable: VariableKey
 
 
-class _Side:
+class _IndexedFit:
     """One fit, indexed for the evaluation of contrasts."""
 
     def __init__(self, fit: FitResult, basis: Design | None = None) -> None:
@@ -134,8 +134,8 @@ class _Side:
 
 def compare_fits(first: FitResult, second: FitResult) -> Document:
     """Return the changes from `first` to `second`, with shifts in standard errors of `first`."""
-    before = _Side(first)
-    after = _Side(second, basis=before.design)
+    before = _IndexedFit(first)
+    after = _IndexedFit(second, basis=before.design)
     factors, references = _find_common_factors(before, after)
     names: dict[_Contrast, str] = {}
     for contrast, name in itertools.chain(*(s.list_contrasts(factors) for s in (before, after))):
@@ -172,7 +172,7 @@ def compare_blocks(first: list[ManifestBlock], second: list[ManifestBlock]) -> D
     only_first = {block.path: block for block in first if block.id not in second_paths}
     only_second = {block.path: block for block in second if block.id not in first_paths}
 
-    def describe(path: str) -> Document:
+    def describe_path(path: str) -> Document:
         sides = (("first", only_first), ("second", only_second))
         counts = {f"{n}_row_count": side[path].row_count for n, side in sides if path in side}
         return {"path": path, **counts}
@@ -184,9 +184,9 @@ def compare_blocks(first: list[ManifestBlock], second: list[ManifestBlock]) -> D
         if block.id in first_paths and (block.id, block.path) not in unchanged
     ]
     return {
-        "added": [describe(path) for path in only_second if path not in only_first],
-        "removed": [describe(path) for path in only_first if path not in only_second],
-        "rewritten": [describe(path) for path in only_second if path in only_first],
+        "added": [describe_path(path) for path in only_second if path not in only_first],
+        "removed": [describe_path(path) for path in only_first if path not in only_second],
+        "rewritten": [describe_path(path) for path in only_second if path in only_first],
         "renamed": renamed,
         "unchanged_count": len(unchanged),
     }
@@ -214,7 +214,7 @@ def _summarize_fit(fit: FitResult) -> Document:
 
 
 def _find_common_factors(
-    before: _Side, after: _Side
+    before: _IndexedFit, after: _IndexedFit
 ) -> tuple[dict[Expression, _CommonFactor], list[Document]]:
     """Choose each factor's reference, and list the factors whose own references differ."""
     factors = {
@@ -256,14 +256,14 @@ def _relate_polynomials(design: Design, basis: Design) -> Substitutions:
         center, scale = np.array(targets[0].constants[:2], float)
         values = Polynomial([center, scale])  # as a function of the standardized value of `basis`
 
-        def expand(column: Expression, values: Polynomial = values) -> Any:
+        def expand_polynomial(column: Expression, values: Polynomial = values) -> Any:
             settings = np.array(column.constants, float)
             return Polynomial(settings[:1:-1])((values - settings[0]) / settings[1]).coef
 
         for degree, column in enumerate(columns, 1):
             matrix = np.eye(degree + 1)
             for index, target in enumerate(targets[:degree], 1):
-                matrix[: index + 1, index] = expand(target)
-            weights = np.linalg.solve(matrix, expand(column)).tolist()
+                matrix[: index + 1, index] = expand_polynomial(target)
+            weights = np.linalg.solve(matrix, expand_polynomial(column)).tolist()
             substitutions[column] = list(zip([None, *targets], weights, strict=False))[::-1]
     return substitutions

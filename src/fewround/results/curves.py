@@ -32,7 +32,7 @@ def evaluate_variable(variable: Variable, columns: Mapping[str, ArrayLike]) -> F
     values = np.array(variable.multiplier)
     with np.errstate(all="ignore"):
         for power in variable.powers:
-            values = values * _evaluate(power.expression, columns) ** power.exponent
+            values = values * _evaluate_on_columns(power.expression, columns) ** power.exponent
     return values
 
 
@@ -94,7 +94,7 @@ def is_skewed(minimum: float, maximum: float) -> bool:
     return minimum >= 1 and maximum > MAXIMUM_STEP_COUNT * minimum
 
 
-def _evaluate(expression: Expression, columns: Mapping[str, ArrayLike]) -> FloatArray:
+def _evaluate_on_columns(expression: Expression, columns: Mapping[str, ArrayLike]) -> FloatArray:
     arrays = {name: np.array(values, np.float64, ndmin=1) for name, values in columns.items()}
     row_count = len(next(iter(arrays.values())))
     with np.errstate(all="ignore"):
@@ -104,7 +104,7 @@ def _evaluate(expression: Expression, columns: Mapping[str, ArrayLike]) -> Float
 
 def _invert_variable(variable: Variable, name: str) -> ColumnRange | None:
     def is_defined(points: FloatArray) -> NDArray[np.bool_]:
-        return np.isfinite(_evaluate(variable.expression, {name: points}))
+        return np.isfinite(_evaluate_on_columns(variable.expression, {name: points}))
 
     try:
         grid = _SEARCH_GRID if is_defined(np.zeros(1))[0] else _MAGNITUDES  # such as 1 / x
@@ -116,11 +116,11 @@ def _invert_variable(variable: Variable, name: str) -> ColumnRange | None:
     grid = grid[is_defined(grid)]
     if len(grid) < 2:
         return None
-    first, last = _evaluate(variable.expression, {name: grid[[0, -1]]})
+    first, last = _evaluate_on_columns(variable.expression, {name: grid[[0, -1]]})
     sign = 1.0 if last > first else -1.0
 
     def evaluate_increasing(points: FloatArray) -> FloatArray:
-        return sign * _evaluate(variable.expression, {name: points})
+        return sign * _evaluate_on_columns(variable.expression, {name: points})
 
     low, high = sorted([sign * variable.minimum, sign * variable.maximum])
     center = sign * variable.center if low < sign * variable.center < high else (low + high) / 2

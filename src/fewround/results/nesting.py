@@ -83,11 +83,13 @@ class ModelSpace:
                 _Subspace(tuple(partitions[i] for i in term.factor_indices), exponents)
             )
         # With their lower-order terms, orthogonal polynomials span the same as plain powers.
-        if all(map(self._spans, self._iterate_polynomial_margins())):
+        if all(map(self._spans_subspace, self._iterate_polynomial_margins())):
             self._subspaces = list(map(_convert_to_powers, self._subspaces))
 
     def contains(self, other: "ModelSpace") -> bool:
-        return all(self._spans(item) or self._spans_by_splines(item) for item in other._subspaces)
+        return all(
+            self._spans_subspace(item) or self._spans_by_splines(item) for item in other._subspaces
+        )
 
     def _spans_by_splines(self, subspace: _Subspace) -> bool:
         """Return whether a power, or a spline column, is a combination of this model's splines."""
@@ -100,7 +102,7 @@ class ModelSpace:
             for column in dict.fromkeys(x for own in self._subspaces for x in own.exponents)
             if column.operator == "spline"
             and column.arguments[0] == argument
-            and self._spans(replace(subspace, exponents=Counter([column])))
+            and self._spans_subspace(replace(subspace, exponents=Counter([column])))
         ]
         if not columns:
             return False
@@ -110,13 +112,13 @@ class ModelSpace:
         points = np.linspace(edges[:-1], edges[1:], 2 * MAXIMUM_SPLINE_DEGREE).ravel()
         target = (points if base == argument else evaluate_spline(base, points)) ** exponent
         basis = [evaluate_spline(column, points) for column in columns]
-        if self._spans(replace(subspace, exponents=Counter())):
+        if self._spans_subspace(replace(subspace, exponents=Counter())):
             basis.append(np.ones(len(points)))
         matrix = np.transpose(basis)
         residuals = target - matrix @ np.linalg.lstsq(matrix, target)[0]
         return bool(np.abs(residuals).max() <= 1e-11 * np.ptp(target))
 
-    def _spans(self, subspace: _Subspace) -> bool:
+    def _spans_subspace(self, subspace: _Subspace) -> bool:
         return any(own.contains(subspace) for own in self._subspaces)
 
     def _iterate_polynomial_margins(self) -> Iterator[_Subspace]:

@@ -77,12 +77,12 @@ def list_rating_rows(
     `evaluation` adds exposures. With `per_value`, a numeric column has a row per value.
     """
     if evaluation and not has_fitted_rows(fit, evaluation):
-        remedy = "without a selection"
+        hint = "without a selection"
         if fit.model.holdout is not None:  # which is the default selection
-            remedy = f"with --where {shlex.quote(fit.model.fitted_condition or '')}"
+            hint = f"with --where {shlex.quote(fit.model.fitted_condition or '')}"
         message = (
             f"Job {evaluation.job_id} did not evaluate the fitted rows, so it lacks their"
-            f" exposure. Run `fewround evaluate {fit.job_id}` {remedy}."
+            f" exposure. Run `fewround evaluate {fit.job_id}` {hint}."
         )
         raise RefusalError("invalid_model", message)
     model = FittedModel(fit, [evaluation] if evaluation else [])

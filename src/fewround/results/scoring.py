@@ -48,7 +48,7 @@ class Scorer:
         columns = {name: self._read_partition(name, text, row_count) for name, text in partitions}
         for name in set(self.column_names) & set(table.column_names):
             columns[name] = convert_column(table[name], table.field(name))
-        batch, errors = self._encoder.encode(
+        batch, errors = self._encoder.encode_batch(
             Batch("input", 0, row_count, columns, table.column_names)
         )
         if errors:

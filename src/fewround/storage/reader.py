@@ -148,7 +148,7 @@ class BlockReader:
     ) -> BlockFile:
         for is_rescan in (False, True):
             if is_rescan:
-                self._scanner.scan(dataset)
+                self._scanner.scan_dataset(dataset)
             for file in self._scanner.find_files(dataset, block_id):
                 if file.start <= row < file.stop and file not in failures:
                     return file

@@ -55,7 +55,7 @@ class Scanner:
         directories = self.data_directory.glob("*/")
         return sorted(path.name for path in directories if _is_dataset_name(path.name))
 
-    def scan(self, dataset: str) -> Inventory:
+    def scan_dataset(self, dataset: str) -> Inventory:
         """Return the files of `dataset`: the same object as last time if nothing has changed."""
         state = self._get_state(dataset)
         with state.lock:

@@ -79,9 +79,9 @@ class EtcdStore:
 
     async def acquire_leadership(self, name: str, accept_offer: AcceptOffer | None = None) -> None:
         while True:
-            await self._resign()
+            await self._resign_leadership()
             try:
-                if fence := await self._campaign(name, accept_offer):
+                if fence := await self._run_campaign(name, accept_offer):
                     break
             except StoreError as error:
                 _logger.warning("store_unavailable", error=str(error))
@@ -118,7 +118,7 @@ class EtcdStore:
             leadership.raise_loss("its term ended during the confirmation.")
 
     async def close(self) -> None:
-        await self._resign()
+        await self._resign_leadership()
         await self._gateway.close()
 
     async def iterate_range(
@@ -211,7 +211,7 @@ class EtcdStore:
         except StoreFullError as error:
             raise create_full_error("its quota") from error
 
-    async def _campaign(self, name: str, accept_offer: AcceptOffer | None) -> _Fence | None:
+    async def _run_campaign(self, name: str, accept_offer: AcceptOffer | None) -> _Fence | None:
         previous = await self._wait_for_expiry_or_offer(accept_offer)
         response = await self._call_with_space("lease/grant", {"TTL": _LEASE_SECONDS})
         self._lease = int(response["ID"])
@@ -242,7 +242,7 @@ class EtcdStore:
         finally:
             leadership.end()
 
-    async def _resign(self) -> None:
+    async def _resign_leadership(self) -> None:
         if self._leadership is not None:
             self._leadership.end()
         lease, self._lease = self._lease, None

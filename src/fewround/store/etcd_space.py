@@ -46,7 +46,7 @@ class EtcdSpace:
 
     async def clear_alarm(self) -> None:
         """Return all unused space, then clear the NOSPACE alarm. A full etcd raises it again."""
-        await self._compact(await self._read_revision())
+        await self._compact_history(await self._read_revision())
         await self._defragment_members(minimum_free_share=0)
         alarms = await self._gateway.call_method("maintenance/alarm", {"action": "GET"})
         for alarm in alarms.get("alarms", []):
@@ -62,17 +62,17 @@ class EtcdSpace:
             try:
                 revision = await self._read_revision()
                 await asyncio.sleep(_MAINTENANCE_INTERVAL_SECONDS)
-                await self._compact(revision)
+                await self._compact_history(revision)
                 await self._defragment_members(minimum_free_share=0.05)
             except StoreError as error:
                 _logger.warning("store_maintenance_failed", error=str(error))
 
     async def _release_deleted_space(self) -> None:
         """etcd counts the pages that a compaction frees only after a later write to its file."""
-        await self._compact(await self._read_revision())
+        await self._compact_history(await self._read_revision())
         try:
             response = await self._gateway.call_method("kv/put", {"key": _SCRATCH_KEY})
-            await self._compact(int(response["header"]["revision"]))
+            await self._compact_history(int(response["header"]["revision"]))
         except StoreFullError:
             await self.clear_alarm()
 
@@ -94,7 +94,7 @@ class EtcdSpace:
         )
         return quota, int(_USABLE_SHARE * quota) - int(status["dbSizeInUse"])
 
-    async def _compact(self, revision: int) -> None:
+    async def _compact_history(self, revision: int) -> None:
         with suppress(EtcdRejectionError):  # already compacted
             await self._gateway.call_method(
                 "kv/compaction", {"revision": revision, "physical": True}

@@ -69,7 +69,7 @@ class SqliteStore:
                 await asyncio.sleep(_LOCK_POLL_SECONDS)
         while self._connection is None:
             try:
-                self._connection = await asyncio.to_thread(self._connect)
+                self._connection = await asyncio.to_thread(self._open_connection)
             except sqlite3.OperationalError as error:
                 _logger.warning("store_unavailable", path=str(self._path), error=str(error))
                 self._reserve_path.unlink(missing_ok=True)
@@ -146,16 +146,16 @@ class SqliteStore:
         if not use_reserve:
             self._create_reserve()
         try:
-            self._commit(values, prefixes)
+            self._commit_changes(values, prefixes)
         except sqlite3.Error as error:
             if not _is_disk_full(error):
                 raise
             self._reserve_path.unlink(missing_ok=True)  # lets a blocked checkpoint finish
             if not use_reserve:
                 self._create_reserve()
-            self._commit(values, prefixes)
+            self._commit_changes(values, prefixes)
 
-    def _commit(self, values: Mapping[str, bytes], prefixes: Sequence[str]) -> None:
+    def _commit_changes(self, values: Mapping[str, bytes], prefixes: Sequence[str]) -> None:
         assert self._connection is not None
         with self._connection as connection:
             ranges = [(prefix, get_prefix_stop(prefix)) for prefix in prefixes]
@@ -174,7 +174,7 @@ class SqliteStore:
             self._reserve_path.unlink(missing_ok=True)
             raise
 
-    def _connect(self) -> sqlite3.Connection:
+    def _open_connection(self) -> sqlite3.Connection:
         with ExitStack() as stack:
             connection = sqlite3.connect(self._path, check_same_thread=False)
             stack.enter_context(closing(connection))

@@ -30,7 +30,7 @@ class Channel:
         self._unsent: list[bytes] = []  # before `_writer` is open
         self._call_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[Any]] = {}
-        self.service = asyncio.create_task(self._serve(connection))  # cancel it to close
+        self.service = asyncio.create_task(self._serve_calls(connection))  # cancel it to close
         self.service.add_done_callback(self._fail_calls)
 
     def call_method(self, name: str, *arguments: Any) -> asyncio.Future[Any]:
@@ -65,7 +65,7 @@ class Channel:
         elif not self._writer.is_closing():
             self._writer.write(frame)
 
-    async def _serve(self, connection: socket.socket) -> None:
+    async def _serve_calls(self, connection: socket.socket) -> None:
         reader, self._writer = await asyncio.open_connection(sock=connection, limit=_BUFFER_BYTES)
         try:
             self._writer.write(b"".join(self._unsent))

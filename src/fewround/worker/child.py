@@ -51,8 +51,8 @@ class _ParentFiles:
     def list_files(self) -> list[BlockFile]:
         return [file for files in self._files.values() for file in files]
 
-    def scan(self, dataset: str) -> None:
-        self._call_parent("scan", dataset)
+    def scan_dataset(self, dataset: str) -> None:
+        self._call_parent("scan_dataset", dataset)
 
     def invalidate_file(self, dataset: str, file: BlockFile, problem: str | None = None) -> None:
         self._call_parent("invalidate_file", dataset, file, problem)

@@ -109,7 +109,7 @@ class InventoryService:
 
     async def _refresh_state(self, dataset: str, state: _ScanState, sequence: int) -> None:
         try:
-            inventory = await asyncio.to_thread(self._scanner.scan, dataset)
+            inventory = await asyncio.to_thread(self._scanner.scan_dataset, dataset)
         except Exception as error:  # without a reply, the worker would count as silent
             logger.exception("scan_failed", dataset=dataset)
             message = f"The scan failed with {type(error).__name__}; see the worker's log."

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from fewround.passes.registry import is_block_request
 from fewround.passes.stored_results import split_ranges
 from fewround.protocol.aggregate import merge_aggregates
-from fewround.protocol.messages import Contribution, RowRange, SampleRequest, Task, TaskFailure
+from fewround.protocol.messages import Contribution, HashSampleRequest, RowRange, Task, TaskFailure
 from fewround.protocol.samples import RowSample, merge_samples
 from fewround.storage.scanner import Scanner
 from fewround.worker.assignment import RowAssignment, align_parts, group_segments
@@ -157,7 +157,7 @@ class EnginePool:
         calls = (child.channel.call_method("reserve_memory", share) for child in self._children)
         await asyncio.gather(*calls, return_exceptions=True)
 
-    async def sample_ranges(self, request: SampleRequest) -> list[RowSample | str] | str:
+    async def sample_ranges(self, request: HashSampleRequest) -> list[RowSample | str] | str:
         """Nothing is cached, so each child takes the next group of rows when it is free."""
         list_boundaries = partial(self._list_boundaries, request.dataset)
         group_count = _SAMPLE_GROUPS_PER_CHILD * len(self._children)

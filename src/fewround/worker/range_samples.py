@@ -11,7 +11,7 @@ import structlog
 from fewround.columns.hashing import hash_rows
 from fewround.errors import suggest_match
 from fewround.protocol.datasets import RowRange
-from fewround.protocol.messages import SampleRequest
+from fewround.protocol.messages import HashSampleRequest
 from fewround.protocol.rows import Batch
 from fewround.protocol.samples import (
     HASH_LIMIT,
@@ -38,8 +38,8 @@ class _KeyColumnError(Exception):
     pass
 
 
-class Sampler(Protocol):
-    async def sample_ranges(self, request: SampleRequest) -> list[RowSample | str] | str:
+class HashSampler(Protocol):
+    async def sample_ranges(self, request: HashSampleRequest) -> list[RowSample | str] | str:
         """Return each range's sample or the reason why there is none, or one reason for all."""
 
 
@@ -49,7 +49,7 @@ class RangeSampler:
         # It has no cache, so that columns that no model uses evict none.
         self._reader = BlockReader(files, 0, digests_text=True)
 
-    async def sample_ranges(self, request: SampleRequest) -> list[RowSample | str] | str:
+    async def sample_ranges(self, request: HashSampleRequest) -> list[RowSample | str] | str:
         progress_time = time.monotonic()
 
         def record_progress() -> None:
@@ -63,7 +63,7 @@ class RangeSampler:
         return samples
 
     def _sample_range(
-        self, request: SampleRequest, rows: RowRange, on_progress: Callable[[], None]
+        self, request: HashSampleRequest, rows: RowRange, on_progress: Callable[[], None]
     ) -> RowSample | str:
         files = self._files.find_files(request.dataset, rows[0])
         names = request.settings.key_columns or (files[0].all_names if files else ())

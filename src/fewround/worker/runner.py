@@ -176,9 +176,13 @@ class TaskRunner:
             self._results_directory,
         )
         cache = self._row_caches[task.token.job_id].setdefault(ranges, RowCache(self._shared_cache))
-        return asyncio.wrap_future(self._executor.submit(self._compute, request, rows, cache))
+        return asyncio.wrap_future(
+            self._executor.submit(self._compute_aggregate, request, rows, cache)
+        )
 
-    def _compute(self, request: Request[Any], rows: _TaskRows, cache: RowCache) -> Aggregate:
+    def _compute_aggregate(
+        self, request: Request[Any], rows: _TaskRows, cache: RowCache
+    ) -> Aggregate:
         try:
             rows.check_interrupt()
             return run_request(request, rows, cache)

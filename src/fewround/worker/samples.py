@@ -8,11 +8,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from fewround.protocol.datasets import RowRange
-from fewround.protocol.messages import SampleReply, SampleRequest
+from fewround.protocol.messages import HashSampleReply, HashSampleRequest
 from fewround.protocol.samples import HASH_LIMIT, HashSettings, RowSample, add_rate_margin
 from fewround.storage.scanner import Scanner
 from fewround.storage.state_files import load_state, save_state
-from fewround.worker.range_samples import Sampler
+from fewround.worker.range_samples import HashSampler
 
 _SAMPLE_FORMAT = 4  # must change with the hash of a row
 
@@ -23,22 +23,22 @@ class _SavedSamples(Struct, array_like=True):
 
 
 class SampleService:
-    def __init__(self, scanner: Scanner, state_directory: Path, sampler: Sampler) -> None:
+    def __init__(self, scanner: Scanner, state_directory: Path, sampler: HashSampler) -> None:
         self._scanner = scanner
         self._directory = state_directory / "samples"
         self._sampler = sampler
         self._saved: dict[str, _SavedSamples] = {}  # by dataset
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._replies: set[asyncio.Task[SampleReply]] = set()
+        self._replies: set[asyncio.Task[HashSampleReply]] = set()
 
-    async def answer_request(self, request: SampleRequest) -> SampleReply:
+    async def answer_request(self, request: HashSampleRequest) -> HashSampleReply:
         """If the call is cancelled, the samples are still saved for the next request."""
         reply = asyncio.create_task(self._create_reply(request))
         self._replies.add(reply)
         reply.add_done_callback(self._replies.discard)
         return await asyncio.shield(reply)
 
-    async def _create_reply(self, request: SampleRequest) -> SampleReply:
+    async def _create_reply(self, request: HashSampleRequest) -> HashSampleReply:
         maximum_hash = add_rate_margin(request.maximum_hash)
         async with self._locks[request.dataset]:
             results = await asyncio.to_thread(self._find_samples, request, maximum_hash)
@@ -48,13 +48,15 @@ class SampleService:
                     replace(request, ranges=missing, maximum_hash=maximum_hash)
                 )
                 if isinstance(computed, str):
-                    return SampleReply(request.request_id, [computed] * len(request.ranges))
+                    return HashSampleReply(request.request_id, [computed] * len(request.ranges))
                 results.update(zip(missing, computed, strict=True))
                 await asyncio.to_thread(self._save_samples, request.dataset, results, maximum_hash)
-        return SampleReply(request.request_id, [results.get(rows, "") for rows in request.ranges])
+        return HashSampleReply(
+            request.request_id, [results.get(rows, "") for rows in request.ranges]
+        )
 
     def _find_samples(
-        self, request: SampleRequest, maximum_hash: int
+        self, request: HashSampleRequest, maximum_hash: int
     ) -> dict[RowRange, RowSample | str]:
         samples = self._load_samples(request.dataset, request.settings)
         probe_digest = sum(request.probes) % HASH_LIMIT

@@ -58,8 +58,8 @@ def run_worker(configuration: WorkerConfiguration) -> None:
     children = [fork_child(settings) for _ in range(core_count if core_count > 1 else 0)]
     scanner = Scanner(configuration.data_directory, state_directory)
     for dataset in scanner.list_datasets():
-        scanner.scan(dataset)
-    run_node(configuration.name, _serve(configuration, scanner, settings, children))
+        scanner.scan_dataset(dataset)
+    run_node(configuration.name, _serve_coordinators(configuration, scanner, settings, children))
 
 
 def _divide_resources(configuration: WorkerConfiguration) -> tuple[int, EngineSettings]:
@@ -74,7 +74,7 @@ def _divide_resources(configuration: WorkerConfiguration) -> tuple[int, EngineSe
     return core_count, EngineSettings(configuration.name, *directories, cache_bytes // core_count)
 
 
-async def _serve(
+async def _serve_coordinators(
     configuration: WorkerConfiguration,
     scanner: Scanner,
     settings: EngineSettings,

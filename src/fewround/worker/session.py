@@ -21,13 +21,13 @@ from fewround.protocol.messages import (
     Cancellation,
     Contribution,
     CoordinatorMessage,
+    HashSampleRequest,
     Heartbeat,
     LeaderState,
     Probe,
     Registration,
     RegistrationRequest,
     ReleaseRequest,
-    SampleRequest,
     Scan,
     ScanReply,
     Task,
@@ -86,10 +86,10 @@ class Session:
             case Task():
                 await self._start_task(message)
             case Scan():
-                if message.announcement:
-                    self._record_announcement(message.announcement)
+                if message.leader_state:
+                    self._record_leader_state(message.leader_state)
                 self._start_request(message.scan_id, self._run_scan(message))
-            case SampleRequest():
+            case HashSampleRequest():
                 self._start_request(("samples", message.request_id), self._send_samples(message))
             case Cancellation(token, index) if (token, index) in self._requests:
                 self._requests[token, index].cancel()
@@ -97,7 +97,7 @@ class Session:
                 if release := worker.tasks.release_ranges(message):
                     await self._send_message(release)
             case LeaderState():
-                self._record_announcement(message)
+                self._record_leader_state(message)
             case Probe():
                 await self._send_message(Heartbeat())
             case RegistrationRequest():
@@ -112,16 +112,16 @@ class Session:
                 await self._send_heartbeat()
                 self._group.create_task(self._send_heartbeats())
 
-    def _record_announcement(self, announcement: LeaderState) -> None:
+    def _record_leader_state(self, leader_state: LeaderState) -> None:
         worker = self._worker
-        if not worker.revision_file.record_revision(announcement.store_revision):
+        if not worker.revision_file.record_revision(leader_state.store_revision):
             raise ConnectionError("a later leader has replaced this coordinator")
         if worker.leader_session and worker.leader_session is not self:
             worker.leader_session.cancel_requests()
         worker.leader_session = self
-        worker.engine.retain_jobs(announcement.active_job_ids)
-        worker.preparation.retain_jobs(announcement.active_job_ids)
-        worker.inventories.retain_jobs(announcement.active_job_ids)
+        worker.engine.retain_jobs(leader_state.active_job_ids)
+        worker.preparation.retain_jobs(leader_state.active_job_ids)
+        worker.inventories.retain_jobs(leader_state.active_job_ids)
 
     async def _start_task(self, task: Task) -> None:
         if packed := task.packed_ranges:
@@ -148,7 +148,7 @@ class Session:
         reply = await self._worker.inventories.answer_scan(scan)
         await self._send_message(self._deltas.pack_reply(reply))
 
-    async def _send_samples(self, request: SampleRequest) -> None:
+    async def _send_samples(self, request: HashSampleRequest) -> None:
         await self._send_message(await self._worker.samples.answer_request(request))
 
     async def _send_heartbeats(self) -> None:

@@ -11,10 +11,10 @@ from fewround.protocol.datasets import Inventory, Snapshot
 from fewround.protocol.messages import (
     Cancellation,
     Contribution,
+    HashSampleReply,
     Heartbeat,
     Release,
     ReleaseRequest,
-    SampleReply,
     Scan,
     ScanReply,
     Task,
@@ -38,7 +38,7 @@ class WorkerDisconnected(Struct, frozen=True):
 class MessageReceived(Struct, frozen=True):
     worker: str
     message: (
-        Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest | Release | SampleReply
+        Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest | Release | HashSampleReply
     )
 
 

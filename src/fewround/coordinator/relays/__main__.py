@@ -14,11 +14,11 @@ from msgspec.structs import replace
 from fewround.coordinator.relays.channel import (
     Admission,
     Channel,
-    Closure,
+    ConnectionClosed,
+    ConnectionOpened,
     CoordinatorRecord,
     Delivery,
     Handshake,
-    Opening,
     Ready,
     SharedRequest,
     TaskDelivery,
@@ -63,13 +63,13 @@ class Relay:
             return worker.response
         meter = UploadMeter(self._uploads, connection_id, request.transport)
         self._sockets[connection_id] = worker
-        self.channel.send_record(Opening(connection_id, worker.credentials))
+        self.channel.send_record(ConnectionOpened(connection_id, worker.credentials))
         try:
             while await self._forward_frame(connection_id, worker):
                 meter.finish_message()
         finally:
             self._sockets.pop(connection_id).close()
-            self.channel.send_record(Closure(connection_id))
+            self.channel.send_record(ConnectionClosed(connection_id))
         return worker.response
 
     async def report_liveness(self) -> None:

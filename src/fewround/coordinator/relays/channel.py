@@ -27,7 +27,7 @@ class Delivery(_Record):
     content: memoryview
 
 
-class Closure(_Record):
+class ConnectionClosed(_Record):
     connection_id: int
 
 
@@ -42,7 +42,7 @@ class Handshake(_Record):
     credentials: Credentials
 
 
-class Opening(_Record):
+class ConnectionOpened(_Record):
     """The WebSocket of an admitted worker is open."""
 
     connection_id: int
@@ -67,8 +67,8 @@ class TaskDelivery(_Record):
     content: memoryview
 
 
-RelayRecord = Delivery | Closure | Ready | Handshake | Opening
-CoordinatorRecord = Delivery | Closure | Admission | SharedRequest | TaskDelivery
+RelayRecord = Delivery | ConnectionClosed | Ready | Handshake | ConnectionOpened
+CoordinatorRecord = Delivery | ConnectionClosed | Admission | SharedRequest | TaskDelivery
 
 
 class Channel(asyncio.BufferedProtocol):

@@ -17,10 +17,10 @@ from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from fewround.coordinator.relays.channel import (
     Admission,
     Channel,
-    Closure,
+    ConnectionClosed,
+    ConnectionOpened,
     Delivery,
     Handshake,
-    Opening,
     RelayRecord,
     SharedRequest,
     TaskDelivery,
@@ -129,18 +129,18 @@ class RelayProcess:
         elif isinstance(record, Handshake):
             rejection = self._check_worker(record.credentials)
             self.channel.send_record(Admission(record.connection_id, rejection))
-        elif isinstance(record, Opening):
+        elif isinstance(record, ConnectionOpened):
             connection = _RelayedConnection(self, record.connection_id, record.credentials)
             self.connections[record.connection_id] = connection
             self._tasks.add(task := asyncio.create_task(self._serve_worker(connection, record)))
             task.add_done_callback(self._tasks.discard)
-        elif isinstance(record, Closure):
+        elif isinstance(record, ConnectionClosed):
             if connection := self.connections.get(record.connection_id):
                 connection.close()
         else:
             self.started.set()
 
-    async def _serve_worker(self, connection: WorkerConnection, opening: Opening) -> None:
+    async def _serve_worker(self, connection: WorkerConnection, opening: ConnectionOpened) -> None:
         if self._check_worker(opening.credentials):  # another process has taken the name since
             connection.close()
         else:
@@ -177,5 +177,5 @@ class _RelayedConnection(WorkerConnection):
 
     def close(self) -> None:
         if self._relay.connections.pop(self._id, None):
-            self._relay.channel.send_record(Closure(self._id))
+            self._relay.channel.send_record(ConnectionClosed(self._id))
             self._closed.set()
