@@ -13,18 +13,19 @@ from dataclasses import dataclass, field
 
 from support import (
     DATASET,
-    check_fit,
+    compare_fit,
     create_parser,
     describe_exchanges,
     describe_seconds,
     generate_data,
+    get_estimates,
     prepare_machine,
     shuffle_terms,
     start_cluster,
 )
 
 from fewround import Client
-from fewround.synthetic.pooled import list_pooled_files, read_pooled_rows
+from fewround.synthetic.pooled import fit_pooled, list_pooled_files, read_pooled_rows
 
 LOADED_FIT_COUNT = 3  # for each cluster
 
@@ -36,7 +37,7 @@ class Measurements:
 
     def print_summary(self):
         for key, values in sorted(self.seconds.items()):
-            print(f"{', '.join(key):<15} {describe_seconds(values)}")
+            print(f"{', '.join(key):<15} {describe_seconds(values)}", flush=True)
 
 
 def list_levels(truth):
@@ -78,12 +79,10 @@ INTERFACES = {"command": fit_with_command, "Python": fit_with_client}
 
 def measure_clusters(data_root, truth, measurements, evict=False):
     """Add a cold fit and several loaded fits to `measurements`, on a new cluster per interface."""
-    generator = random.Random(len(measurements.documents))
+    generator = random.Random(0)  # the same formulas on every cluster, which share pooled fits
+    cases = [("cold", truth["formula"])]
+    cases += [("loaded", create_unseen_formula(truth, generator)) for _ in range(LOADED_FIT_COUNT)]
     for interface, run_fit in INTERFACES.items():
-        cases = [("cold", truth["formula"])]
-        cases += [
-            ("loaded", create_unseen_formula(truth, generator)) for _ in range(LOADED_FIT_COUNT)
-        ]
         with start_cluster(data_root) as cluster:
             measurements.seconds["commit", "command"].append(cluster.commit_seconds)
             if evict:
@@ -98,7 +97,13 @@ def measure_clusters(data_root, truth, measurements, evict=False):
 
 def check_measurements(measurements, table, truth):
     """Return the largest drift of all timed fits."""
-    return max(check_fit(fit, table, len(truth["coefficients"])) for fit in measurements.documents)
+    pooled_fits, drifts = {}, []
+    for document in measurements.documents:
+        estimates = get_estimates(document)
+        if (names := tuple(estimates)) not in pooled_fits:
+            pooled_fits[names] = fit_pooled(table, estimates)
+        drifts.append(compare_fit(document, pooled_fits[names], len(truth["coefficients"])))
+    return max(drifts)
 
 
 def main():
@@ -112,11 +117,11 @@ def main():
         measurements = Measurements()
         for _ in range(arguments.repeats):
             measure_clusters(data_root, truth, measurements, arguments.evict)
+        measurements.print_summary()
         drift = check_measurements(measurements, read_pooled_rows(data_root, DATASET), truth)
     page_cache = "evicted after the commit" if arguments.evict else "warm from the commit"
     print(f"{arguments.rows:,} rows on {arguments.workers} workers; page cache {page_cache}")
     print(f"All {len(measurements.documents)} fits checked; largest drift {drift:.1e} SE")
-    measurements.print_summary()
 
 
 if __name__ == "__main__":
