@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from itertools import chain
 from operator import itemgetter
 
+from fewround.coordinator.core.balancing import assign_evenly
 from fewround.coordinator.core.parts import Part
 from fewround.protocol.messages import RowRange, count_rows
 
@@ -20,6 +21,8 @@ _OVERLOAD_RATIO = 1.1
 # this share of the median load, except from a straggler. See journal/assignment.md.
 _MOVE_SHARE = 0.01
 _STRAGGLER_RATIO = 1.5  # to the median load
+# Below this share of the assigned rows, reading the new blocks takes longer than any imbalance.
+_INCREMENT_SHARE = 0.1
 
 Candidate = tuple[RowRange, Sequence[str]]  # a range and the workers that may take it
 Owners = dict[tuple[str, int], str]  # by block id and start row, the worker that has it cached
@@ -52,6 +55,10 @@ class Schedule:
             self._row_counts.setdefault(name, 0)
             self._parts.pop(name, None)
         unowned = self._assign_to_owners(_split_large_ranges(candidates, self._row_counts), owners)
+        new = [each for each in unowned if each[0][:2] not in owners]
+        if count_rows(map(itemgetter(0), new)) < _INCREMENT_SHARE * sum(self._row_counts.values()):
+            self._choose_owners(new, speeds, owners)
+            unowned = self._assign_to_owners(iter(unowned), owners)
         unowned.sort(key=lambda candidate: candidate[0][1] - candidate[0][2])  # largest first
         for candidate in unowned:
             (block_id, start, stop), holders = candidate
@@ -111,6 +118,18 @@ class Schedule:
             for name in (target, owner)
         }
         return room[owner] >= 0 and room[target] < row_count
+
+    def _choose_owners(
+        self, candidates: Sequence[Candidate], speeds: Mapping[str, float], owners: Owners
+    ) -> None:
+        """Balance the rows of `candidates` alone, since only they must be decoded."""
+
+        def get_load(name: str) -> tuple[float, str]:
+            return self._row_counts[name] / speeds.get(name, 1.0), name
+
+        holders = {rows: sorted(names, key=get_load) for rows, names in candidates}
+        for name, ranges in assign_evenly(holders).items():
+            owners.update(((block_id, start), name) for block_id, start, _ in ranges)
 
     def _assign_to_owners(self, candidates: Iterator[Candidate], owners: Owners) -> list[Candidate]:
         """Return the candidates that have several holders and no owner among them."""

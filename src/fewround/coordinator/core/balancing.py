@@ -1,0 +1,72 @@
+"""Assignment of ranges that must be read, so that no holder reads much more than necessary.
+
+A greedy choice gives some workers two of a night's files, even if there is one for each worker.
+"""
+
+from collections import Counter, defaultdict, deque
+from collections.abc import Mapping, Sequence
+
+from fewround.protocol.messages import RowRange
+
+_REDUCTION_RATIO = 0.9  # a smaller reduction of the highest row count is not searched for
+
+Holders = Mapping[RowRange, Sequence[str]]  # at least one for each range, the preferred first
+
+
+def assign_evenly(holders: Holders) -> dict[str, list[RowRange]]:
+    """Return the ranges of each worker that gets any."""
+    assignment = _Assignment(holders)
+    row_counts = assignment.row_counts
+    while row_counts and (limit := _REDUCTION_RATIO * max(row_counts.values())):
+        overloaded = [name for name, count in row_counts.most_common() if count > limit]
+        if not all(assignment.reduce_rows(name, limit) for name in overloaded):
+            break
+    return {name: ranges for name, ranges in assignment.ranges.items() if ranges}
+
+
+class _Assignment:
+    def __init__(self, holders: Holders) -> None:
+        self.ranges: defaultdict[str, list[RowRange]] = defaultdict(list)
+        self.row_counts: Counter[str] = Counter()
+        self._holders = holders
+        for rows in sorted(holders, key=_count_rows, reverse=True):
+            self._add_range(min(holders[rows], key=self.row_counts.__getitem__), rows)
+
+    def reduce_rows(self, worker: str, limit: float) -> bool:
+        """Return whether `worker` could get down to `limit` rows, without another exceeding it."""
+        while self.row_counts[worker] > limit:
+            if not (path := self._find_path(worker, limit)):
+                return False
+            for source, rows, target in path:
+                self.ranges[source].remove(rows)
+                self.row_counts[source] -= _count_rows(rows)
+                self._add_range(target, rows)
+        return True
+
+    def _find_path(self, worker: str, limit: float) -> list[tuple[str, RowRange, str]]:
+        """Search breadth first for an augmenting path, as (source, range, target) of each move."""
+        moves: dict[str, tuple[str, RowRange, str]] = {}  # by target
+        queue = deque([(worker, 1.0)])  # with the rows that each must give up
+        while queue:
+            source, required_count = queue.popleft()
+            for rows in self.ranges[source]:
+                for target in self._holders[rows] if _count_rows(rows) >= required_count else ():
+                    if target == worker or target in moves:
+                        continue
+                    moves[target] = source, rows, target
+                    if (excess := self.row_counts[target] + _count_rows(rows) - limit) > 0:
+                        queue.append((target, excess))
+                        continue
+                    path = [moves[target]]
+                    while path[-1][0] != worker:
+                        path.append(moves[path[-1][0]])
+                    return path
+        return []
+
+    def _add_range(self, worker: str, rows: RowRange) -> None:
+        self.ranges[worker].append(rows)
+        self.row_counts[worker] += _count_rows(rows)
+
+
+def _count_rows(rows: RowRange) -> int:
+    return rows[2] - rows[1]

@@ -1,0 +1,54 @@
+"""The assignment of a night's files to their holders."""
+
+import random
+
+import pytest
+
+from fewround.coordinator.core.balancing import assign_evenly
+from fewround.coordinator.core.scheduler import Schedule
+
+
+def create_ring(generator, prefix, worker_count=200):
+    """Return one file for each worker, with a replica on the next one, in random order."""
+    indices = generator.sample(range(worker_count), worker_count)
+    return {
+        (f"{prefix}-{index}", 0, generator.randrange(90_000, 110_000)): [
+            f"worker-{index}",
+            f"worker-{(index + 1) % worker_count}",
+        ]
+        for index in indices
+    }
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_each_worker_of_a_ring_reads_one_file(seed):
+    assignment = assign_evenly(create_ring(random.Random(seed), "new"))
+
+    assert [len(ranges) for ranges in assignment.values()] == [1] * 200
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_each_range_goes_to_one_of_its_holders(seed):
+    generator, workers = random.Random(seed), list("abcdefgh")
+    holders = {
+        (str(index), 5, 5 + generator.choice([1, 10, 1000, generator.randrange(1, 1000)])): (
+            generator.sample(workers, generator.randint(1, 3))
+        )
+        for index in range(seed)
+    }
+
+    assignment = assign_evenly(holders)
+
+    assert sorted(rows for ranges in assignment.values() for rows in ranges) == sorted(holders)
+    assert all(name in holders[rows] for name, ranges in assignment.items() for rows in ranges)
+
+
+def test_schedule_gives_each_worker_one_file_of_a_night():
+    generator, schedule, owners = random.Random(0), Schedule(), {}
+    committed = [item for night in range(50) for item in create_ring(generator, night).items()]
+    schedule.add_rows(committed, {}, owners)
+
+    schedule.add_rows(list(create_ring(generator, "new").items()), {}, owners)
+
+    parts = [part for _, part in schedule.list_parts()]
+    assert {sum(key.startswith("new") for key, _, _ in part) for part in parts} == {1}
