@@ -49,7 +49,7 @@ async def test_requests_that_wait_for_a_scan_share_the_next_one():
 
 @run_in_event_loop
 async def test_scan_that_raises_is_reported_as_a_problem():
-    service = InventoryService(MagicMock(**{"scan.side_effect": MemoryError}), AsyncMock())
+    service = InventoryService(MagicMock(**{"scan_dataset.side_effect": MemoryError}), AsyncMock())
     reply = await service.answer_scan(Scan(1, "claims", None, None))
     assert "MemoryError" in reply.inventory.problems[0].message
 
@@ -67,7 +67,7 @@ def test_packed_ranges_take_one_bit_per_file_and_name_each_row_once():
 @run_in_event_loop
 async def test_task_packed_for_an_earlier_inventory_is_requested_again():
     service = InventoryService(
-        MagicMock(**{"scan.side_effect": lambda _: Inventory()}), AsyncMock()
+        MagicMock(**{"scan_dataset.side_effect": lambda _: Inventory()}), AsyncMock()
     )
     first = await service.answer_scan(Scan(1, "claims", None, None))
     await service.answer_scan(Scan(2, "claims", None, None))
