@@ -11,7 +11,7 @@ from fewround.errors import RefusalError
 from fewround.kernels.scores import compute_scores
 from fewround.model.design import EncodedBatch
 from fewround.model.families import get_family
-from fewround.passes.dense_derivatives import _evaluate_rows
+from fewround.passes.dense_derivatives import evaluate_rows
 from fewround.protocol.rows import Column
 from fewround.protocol.specification import ModelSpecification
 from tests.support.batches import create_design
@@ -63,7 +63,7 @@ def test_row_functions_agree_with_the_dense_formulas_and_the_kernel(link, respon
     specification, predictor = specify_link(link), np.linspace(-12, 5, 1001)
     family, responses = get_family(specification), np.full(1001, response)
     actual = family.evaluate_rows(responses, predictor)
-    expected = _evaluate_rows(specification, responses, predictor)
+    expected = evaluate_rows(specification, responses, predictor)
     np.testing.assert_allclose(actual, expected, rtol=1e-8, atol=1e-13)
     columns = [Column("float", values) for values in (responses, predictor)]
     batch = EncodedBatch(1001, (), (), columns[0], None, columns[1], None)
