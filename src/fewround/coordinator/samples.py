@@ -5,7 +5,7 @@ The store has none of them. A new leader obtains them again from the workers, wh
 
 import asyncio
 import itertools
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Set
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 import xxhash
 from msgspec.structs import replace
 
+from fewround.coordinator.core.balancing import assign_evenly
 from fewround.coordinator.core.machine import Core
 from fewround.coordinator.core.worker_registry import Liveness
 from fewround.coordinator.datasets import RowComparison
@@ -42,6 +43,7 @@ from fewround.store.records import HeldBlock
 _POLL_SECONDS = 0.1
 _RETRANSMISSION_POLL_COUNT = 20
 _MAXIMUM_REPLY_HASHES = 2**21
+_MERGE_DELAY_SECONDS = 3.0  # at 40 billion rows, a merge takes a second of CPU time
 
 Assignment = Mapping[str, list[RowRange]]  # by worker
 
@@ -61,6 +63,24 @@ class _Batch:
             self.finished.set()
 
 
+class _PendingIndex:
+    """An index that a thread computes when it is needed, or else after the job that follows."""
+
+    def __init__(self, settings: HashSettings, compute_index: Callable[[], SampleIndex]) -> None:
+        self.settings = settings
+        self._is_needed = asyncio.Event()
+        self._task = asyncio.create_task(self._compute_later(compute_index))
+
+    async def get_index(self) -> SampleIndex:
+        self._is_needed.set()
+        return await asyncio.shield(self._task)
+
+    async def _compute_later(self, compute_index: Callable[[], SampleIndex]) -> SampleIndex:
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._is_needed.wait(), _MERGE_DELAY_SECONDS)
+        return await asyncio.to_thread(compute_index)
+
+
 def compute_salt(store_id: str, dataset: str) -> int:
     """The store's identity is random, and no client sees it."""
     return xxhash.xxh3_64_intdigest(f"{store_id}/{dataset}".encode()) % HASH_LIMIT
@@ -77,7 +97,7 @@ class SampleCollector:
         self._send_message = send_message
         self._request_ids = itertools.count()
         self._batches: list[_Batch] = []
-        self._indexes: dict[str, tuple[HashSettings, asyncio.Future[SampleIndex]]] = {}
+        self._indexes: dict[str, _PendingIndex] = {}
 
     def record_reply(self, worker: str, reply: HashSampleReply) -> None:
         for batch in self._batches:
@@ -91,8 +111,8 @@ class SampleCollector:
         settings = HashSettings(salt, dataset.key_columns)
         maximum_hash = compute_maximum_hash(difference.row_count)
         index = EMPTY_INDEX
-        if (known := self._indexes.get(dataset.name)) and known[0] == settings:
-            index = await asyncio.shield(known[1])
+        if (known := self._indexes.get(dataset.name)) and known.settings == settings:
+            index = await known.get_index()
         if index.maximum_hash < maximum_hash:
             index = EMPTY_INDEX
         template = HashSampleRequest(0, dataset.name, settings, maximum_hash, (), True)
@@ -105,7 +125,7 @@ class SampleCollector:
         if samples:
             restored = await asyncio.to_thread(SampleIndex.from_samples, samples, HASH_LIMIT - 1)
             kept_ids = index.digests.keys()
-            index = await asyncio.shield(self._update_index(template, index, restored, kept_ids))
+            index = await self._update_index(template, index, restored, kept_ids).get_index()
 
         def compare_samples() -> tuple[SampleIndex, list[Obstacle]]:
             new = SampleIndex.from_samples(new_samples, index.maximum_hash)
@@ -121,17 +141,14 @@ class SampleCollector:
 
     def _update_index(
         self, request: HashSampleRequest, index: SampleIndex, added: SampleIndex, kept_ids: Set[str]
-    ) -> asyncio.Future[SampleIndex]:
-        """Merge in a thread, so that a commit need not wait for it."""
-
+    ) -> _PendingIndex:
         def merge_indexes() -> SampleIndex:
             merged = index.merge(added, kept_ids)
             _ = merged.statistics, merged.occupied_buckets  # cached for the next commit
             return merged
 
-        future = asyncio.get_running_loop().run_in_executor(None, merge_indexes)
-        self._indexes[request.dataset] = request.settings, future
-        return future
+        self._indexes[request.dataset] = _PendingIndex(request.settings, merge_indexes)
+        return self._indexes[request.dataset]
 
     async def _collect_missing_samples(
         self, template: HashSampleRequest, difference: Difference, index: SampleIndex
@@ -174,10 +191,10 @@ class SampleCollector:
         parts: dict[RowRange, RowSample] = {}
         problems: dict[RowRange, tuple[str, str]] = {}
         # Any holder of a committed block may be the one that has saved its sample.
-        assignment: defaultdict[str, list[RowRange]] = defaultdict(list)
+        assignment: dict[str, list[RowRange]] = {}
         for rows, names in holders.items():
             for name in names if rows[0] not in new_ids and len(names) > 1 else ():
-                assignment[name].append(rows)
+                assignment.setdefault(name, []).append(rows)
         reads_files = False
         while assignment or not reads_files:
             for worker, rows, result in await self._request_all(template, assignment, reads_files):
@@ -198,18 +215,12 @@ class SampleCollector:
             by_block[rows[0]].append(sample)
         return {key: merge_samples(samples) for key, samples in by_block.items()}, failures
 
-    def _assign_ranges(
-        self, holders: Mapping[RowRange, list[str]]
-    ) -> defaultdict[str, list[RowRange]]:
-        """Give each range to the responsive holder that has the fewest rows so far."""
-        assignment: defaultdict[str, list[RowRange]] = defaultdict(list)
-        row_counts: Counter[str] = Counter()
-        for rows, names in holders.items():
-            if responsive := list(filter(self._is_responsive, sorted(names))):
-                worker = min(responsive, key=row_counts.__getitem__)
-                assignment[worker].append(rows)
-                row_counts[worker] += rows[2] - rows[1]
-        return assignment
+    def _assign_ranges(self, holders: Mapping[RowRange, list[str]]) -> dict[str, list[RowRange]]:
+        """Give each range to one of its responsive holders."""
+        responsive = {
+            rows: sorted(filter(self._is_responsive, names)) for rows, names in holders.items()
+        }
+        return assign_evenly({rows: names for rows, names in responsive.items() if names})
 
     async def _request_all(
         self, template: HashSampleRequest, assignment: Assignment, reads_files: bool
