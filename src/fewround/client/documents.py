@@ -61,8 +61,11 @@ def decode_result(
 def read_document(path: str | os.PathLike[str]) -> bytes:
     """Return a JSON file as UTF-8. An editor or a shell may have saved it in another encoding."""
     content = Path(path).read_bytes()
+    encoding = json.detect_encoding(content)
+    if encoding == "utf-8" and content.isascii():
+        return content
     try:
-        return content.decode(json.detect_encoding(content)).encode()
+        return content.decode(encoding).encode()
     except UnicodeError as error:
         message = f"{path} is truncated or is not JSON ({error}). {REWRITE_HINT}"
         raise ClientError("invalid_result", message) from None

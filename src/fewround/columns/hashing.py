@@ -8,7 +8,7 @@ import pyarrow as pa
 import xxhash
 from numpy.typing import NDArray
 
-from fewround.columns.row_loops import digest_texts, gather_entries, mix_words
+from fewround.columns.row_loops import add_entries, add_float_hashes, digest_texts, mix_words
 from fewround.protocol.rows import Column
 from fewround.protocol.samples import Hashes
 
@@ -20,16 +20,19 @@ def hash_rows(columns: Mapping[str, Column], row_count: int, salt: int) -> Hashe
     hashes = np.zeros(row_count, np.uint64)
     for name, column in columns.items():
         seed = xxhash.xxh3_64_intdigest(name.encode(), salt)
-        entries = None if column.dictionary is None else _hash_values(column.dictionary, seed)
+        entries = None
+        if column.dictionary is not None:
+            entries = np.zeros(len(column.dictionary), np.uint64)
+            _add_hashes(column.dictionary, seed, entries)
         for start in range(0, row_count, _TILE_ROW_COUNT):
             tile = slice(start, start + _TILE_ROW_COUNT)
-            values = column.values[tile]
-            terms = (
-                _hash_values(values, seed) if entries is None else gather_entries(entries, values)
-            )
+            totals = hashes[tile] if column.nulls is None else np.zeros_like(hashes[tile])
+            if entries is None:
+                _add_hashes(column.values[tile], seed, totals)
+            else:
+                add_entries(entries, column.values[tile], totals)
             if column.nulls is not None:
-                terms *= ~column.nulls[tile]
-            hashes[tile] += terms
+                hashes[tile] += totals * ~column.nulls[tile]
     return mix_words(hashes, salt) >> np.uint64(1)
 
 
@@ -45,16 +48,11 @@ def create_digest_column(texts: pa.Array) -> Column:
     return Column("integer", digests, nulls=nulls)
 
 
-def _hash_values(values: NDArray[Any], seed: int) -> Hashes:
-    if values.dtype == object:
-        return mix_words(create_digest_column(pa.array(values, pa.large_string())).values, seed)
-    if values.dtype.kind != "f":
-        return mix_words(values.astype(np.int64, copy=False).view(np.uint64), seed)
-    # A writer may store the same integers as floats, as pandas does if one of them is null.
-    floats = values.astype(np.float64, copy=False)
-    with np.errstate(invalid="ignore"):
-        integers = floats.astype(np.int64)
-    words = np.where(integers == floats, integers, floats.view(np.int64))
-    hashes = mix_words(words.view(np.uint64), seed)
-    hashes *= floats == floats
-    return hashes
+def _add_hashes(values: NDArray[Any], seed: int, totals: Hashes) -> None:
+    if values.dtype.kind == "f":
+        # A writer may store the same integers as floats, as pandas does if one of them is null.
+        add_float_hashes(values, seed, totals)
+    elif values.dtype == object:
+        totals += mix_words(create_digest_column(pa.array(values, pa.large_string())).values, seed)
+    else:
+        totals += mix_words(values.astype(np.int64, copy=False).view(np.uint64), seed)

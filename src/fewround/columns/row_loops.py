@@ -9,7 +9,12 @@ from numba.core import cgutils
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
-from fewround.jit import define_allocating_kernel, define_kernel, prefetch_address
+from fewround.jit import (
+    define_allocating_kernel,
+    define_kernel,
+    define_subroutine,
+    prefetch_address,
+)
 
 _TILE_ROW_COUNT = 2048
 _SPARSE_INTERVAL = 16  # hardware prefetchers do not follow indices that are further apart
@@ -63,6 +68,18 @@ def mix_words(words: NDArray[np.uint64], increment: int) -> NDArray[np.uint64]:
     return hashes
 
 
+def add_entries(entries: NDArray[np.uint64], indices: NDArray[Any], totals: NDArray[Any]) -> None:
+    """Compute `totals += entries[indices]` for valid, unsigned `indices`."""
+    _add_entries(_view_bits(entries), _view_bits(indices), totals)
+
+
+def add_float_hashes(values: NDArray[Any], increment: int, totals: NDArray[np.uint64]) -> None:
+    """Add `mix_words` of each whole number's integer, or else of its bits. A NaN adds nothing."""
+    floats = (values if values.dtype == np.float32 else values.astype(float, copy=False)).view()
+    floats.flags.writeable = False
+    _add_float_hashes(floats, np.uint64(increment), totals)
+
+
 def digest_texts(offsets: NDArray[np.int64], content: NDArray[np.uint8]) -> NDArray[np.uint64]:
     """Return a digest of each text. That of a whole number, as `str` writes it, is its value."""
     digests = np.empty(len(offsets) - 1, np.uint64)
@@ -87,9 +104,11 @@ def find_band_indices(
 def compile_row_loops() -> None:
     for float_type in (np.float32, np.float64):
         find_band_indices(np.zeros(1, float_type), np.zeros(1), np.zeros(1))
+        add_float_hashes(np.zeros(1, float_type), 0, np.zeros(1, np.uint64))
     for index_type in (np.uint8, np.uint16, np.uint32):
         indices = np.zeros(1, index_type)
         find_used_entries(indices, 1)
+        add_entries(np.zeros(1, np.uint64), indices, np.zeros(1, np.uint64))
         for entry_type in (np.uint8, np.uint16, np.uint32, np.uint64):
             for entry_count in (1, 2 * _SPARSE_INTERVAL):
                 gather_entries(np.zeros(entry_count, entry_type), indices)
@@ -103,6 +122,12 @@ def compile_row_loops() -> None:
 def _gather_entries(entries: NDArray[Any], indices: NDArray[Any], output: NDArray[Any]) -> None:
     for row in range(len(indices)):
         output[row] = entries[indices[row]]
+
+
+@define_kernel
+def _add_entries(entries: NDArray[Any], indices: NDArray[Any], totals: NDArray[Any]) -> None:
+    for row in range(len(indices)):
+        totals[row] += entries[indices[row]]
 
 
 @intrinsic  # type: ignore[untyped-decorator]
@@ -158,15 +183,29 @@ def _mark_entries(indices: NDArray[Any], is_used: NDArray[np.bool_]) -> None:
             return
 
 
+@define_subroutine
+def _mix_word(state: np.uint64) -> np.uint64:
+    state = (state ^ (state >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    state = (state ^ (state >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return state ^ (state >> np.uint64(31))
+
+
+@define_kernel
+def _add_float_hashes(values: NDArray[Any], increment: np.uint64, totals: NDArray[Any]) -> None:
+    for row in range(len(values)):
+        value = np.float64(values[row])
+        is_whole = (value == np.floor(value)) & (value >= -(2.0**63)) & (value < 2.0**63)
+        integer = np.uint64(np.int64(value if is_whole else 0.0))
+        word = integer if is_whole else np.float64(value).view(np.uint64)
+        totals[row] += _mix_word(word + increment) * np.uint64(not np.isnan(value))
+
+
 @define_kernel
 def _mix_bits(bits: NDArray[np.uint64], increment: np.uint64, hashes: NDArray[Any]) -> None:
     """Write the upper bits of each output, as many as `hashes` holds."""
     shift = np.uint64(64 - 8 * hashes.itemsize)
     for row in range(len(bits)):
-        state = bits[row] + increment
-        state = (state ^ (state >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-        state = (state ^ (state >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-        hashes[row] = (state ^ (state >> np.uint64(31))) >> shift
+        hashes[row] = _mix_word(bits[row] + increment) >> shift
 
 
 @define_kernel

@@ -161,6 +161,7 @@ class Leader:
             if not self.jobs.active:  # they would wait for it
                 snapshot = await self.repository.load_snapshot(dataset, snapshot_id)
                 self.driver.handle_event(SnapshotCommitted(snapshot))
+                _ = snapshot.block_columns  # cached for the job's result
 
         if not self._is_ended:
             self._tasks.create_task(prepare_plan())
