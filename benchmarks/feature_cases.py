@@ -115,7 +115,7 @@ CASES = {
     "negative_binomial": create_family_case(
         "claim_count",
         create_log_moments(lambda mean: mean + mean**2 / 2),
-        True,
+        False,
         "exposure",
         family="negative_binomial",
         shape=2.0,
