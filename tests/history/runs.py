@@ -122,6 +122,7 @@ def run_local(
         workload.repeat_step("producer", producer.run_next_delivery)
         inject_faults(injector, workload, seconds)
         workload.stop_clients()
+        workload.refit_models()  # so that the next refits find stored sums on the disks
         injector.run_episode([injector.inject_total_kill])
         workload.refit_models()
         injector.run_episode([injector.inject_total_state_loss])
