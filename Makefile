@@ -10,7 +10,7 @@ demo: install
 test: install
 	tools/install-etcd
 	$(BIN)/python -c "from fewround.worker.precompilation import compile_kernels; compile_kernels()"
-	$(BIN)/pytest --numprocesses logical --maxprocesses 8
+	$(BIN)/pytest --numprocesses logical --maxprocesses 12 --dist worksteal
 
 lint: install
 	$(BIN)/ruff check .

@@ -19,7 +19,7 @@ from fewround.worker import service
 from fewround.worker.runner import TaskRunner
 
 ROOT = Path(sys.argv[1])
-run_task, compute = TaskRunner.run_task, TaskRunner._compute
+run_task, compute = TaskRunner.run_task, TaskRunner._compute_aggregate
 create_reserve, open_socket = SqliteStore._create_reserve, service._open_socket
 
 
@@ -55,7 +55,7 @@ async def open_socket_unless_blocked(client, url, query):
 
 
 service._open_socket = open_socket_unless_blocked
-TaskRunner.run_task, TaskRunner._compute = pause_and_run_task, spin_and_compute
+TaskRunner.run_task, TaskRunner._compute_aggregate = pause_and_run_task, spin_and_compute
 SqliteStore._create_reserve = create_reserve_unless_full
 # Faults are set by an exchange's index, so every fit must have all exchanges.
 LevelsCache.find_reply = lambda *_: None

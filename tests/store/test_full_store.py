@@ -1,7 +1,6 @@
 """A full store gives a clear error, loses nothing, and accepts deletions."""
 
 import asyncio
-import itertools
 import random
 from base64 import b64encode
 
@@ -20,8 +19,8 @@ QUOTA_BYTES = 32 * 2**20
 class LimitedSqliteStore(SqliteStore):
     """SQLite reports its page limit with the same error as a full disk."""
 
-    def _connect(self):
-        connection = super()._connect()
+    def _open_connection(self):
+        connection = super()._open_connection()
         connection.execute(f"PRAGMA max_page_count = {QUOTA_BYTES // 4096}")
         return connection
 
@@ -33,7 +32,7 @@ def create_result(number):
 async def fill_delete_and_continue(store):
     async with open_repository(store) as repository:
         with pytest.raises(StoreFullError, match=r"Nothing was written.*fewround delete"):
-            for number in itertools.count():
+            for number in range(100):  # far more than the quota holds
                 await repository.finish_job(create_status(str(number)), create_result(number))
         assert len(repository.jobs) == number >= 8
         assert await read_entries(store, f"results/{number}/") == {}
