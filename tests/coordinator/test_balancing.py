@@ -12,10 +12,9 @@ def create_ring(generator, prefix, worker_count=200):
     """Return one file for each worker, with a replica on the next one, in random order."""
     indices = generator.sample(range(worker_count), worker_count)
     return {
-        (f"{prefix}-{index}", 0, generator.randrange(90_000, 110_000)): [
-            f"worker-{index}",
-            f"worker-{(index + 1) % worker_count}",
-        ]
+        (f"{prefix}-{index}", 0, generator.randrange(90_000, 110_000)): generator.sample(
+            [f"worker-{index}", f"worker-{(index + 1) % worker_count}"], 2
+        )
         for index in indices
     }
 

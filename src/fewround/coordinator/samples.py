@@ -43,7 +43,9 @@ from fewround.store.records import HeldBlock
 _POLL_SECONDS = 0.1
 _RETRANSMISSION_POLL_COUNT = 20
 _MAXIMUM_REPLY_HASHES = 2**21
-_MERGE_DELAY_SECONDS = 3.0  # at 40 billion rows, a merge takes a second of CPU time
+# At 40 billion rows a merge takes a second of CPU time, so it waits for the job after a commit.
+_MERGE_POLL_SECONDS = 0.5
+_MERGE_POLL_COUNT = 6
 
 Assignment = Mapping[str, list[RowRange]]  # by worker
 
@@ -66,8 +68,11 @@ class _Batch:
 class _PendingIndex:
     """An index that a thread computes when it is needed, or else after the job that follows."""
 
-    def __init__(self, settings: HashSettings, compute_index: Callable[[], SampleIndex]) -> None:
+    def __init__(
+        self, settings: HashSettings, core: Core, compute_index: Callable[[], SampleIndex]
+    ) -> None:
         self.settings = settings
+        self._core = core
         self._is_needed = asyncio.Event()
         self._task = asyncio.create_task(self._compute_later(compute_index))
 
@@ -76,8 +81,11 @@ class _PendingIndex:
         return await asyncio.shield(self._task)
 
     async def _compute_later(self, compute_index: Callable[[], SampleIndex]) -> SampleIndex:
-        with suppress(TimeoutError):
-            await asyncio.wait_for(self._is_needed.wait(), _MERGE_DELAY_SECONDS)
+        for _ in range(_MERGE_POLL_COUNT):
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._is_needed.wait(), _MERGE_POLL_SECONDS)
+            if self._is_needed.is_set() or not self._core.jobs:
+                break
         return await asyncio.to_thread(compute_index)
 
 
@@ -147,7 +155,7 @@ class SampleCollector:
             _ = merged.statistics, merged.occupied_buckets  # cached for the next commit
             return merged
 
-        self._indexes[request.dataset] = _PendingIndex(request.settings, merge_indexes)
+        self._indexes[request.dataset] = _PendingIndex(request.settings, self._core, merge_indexes)
         return self._indexes[request.dataset]
 
     async def _collect_missing_samples(
