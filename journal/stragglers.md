@@ -1,0 +1,69 @@
+# Busy clusters and slow machines
+
+All runs have 100 one-core virtual machines with 50 million rows each, two replicas, TLS and etcd,
+and the same machines and files throughout. Each series ran once.
+
+## Problem
+
+`benchmarks/busy_cluster.py` reproduced the collapse of 0.2.0: 1,578 fits per hour for one client,
+808 for twenty. During the benchmark's 50 fits the workers read 557 GB, five times the dataset, and
+the four fits after the burst took 3.8, 2.7, 1.4 and 1.1 times their usual time. The code showed
+three causes; the reads confirm that rows were moved, but not the share of each:
+
+1. A task was hedged by its age, so time behind another job in the worker's queue counted as slowness.
+2. A hedge's columns evicted the replica's own.
+3. A part that a quorum left out lost its worker, and the next exchange gave it to any holder.
+
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| How slow is a task? | Its age; its time with a core, and its finished rows | The second, in each heartbeat. A queued task is never hedged |
+| How does a replica take the end of a task? | Both compute it and the first reply wins; the owner releases ranges first | A release. A task's sums cannot be divided afterwards, so one overlapping file would discard all of the owner's work |
+| Where is a task cut? | Inside the row loop; between separate calls of the engine | Between calls, of at least 2 million rows per core. A cache keyed by a task's rows then never holds a partial task, and child processes need no change |
+| Who may take rows? | Any holder; a holder without a task of any job | The second, which turns transfers off in a busy cluster |
+| Who decodes released rows for the next fit? | The replica keeps them; the owner, while idle | The owner, with the mechanism that also warms a restarted worker |
+
+A replica needs about 80 ns for a row that it must decode, against 17 for the owner's pass. Eight
+idle replicas together are still faster than one straggler. Tasks with a sample are not divided,
+since the next exchange needs the same sample, and neither is a single file.
+
+## Results
+
+The second column includes the shared samples and the single round of `shared-work.md`; the
+scheduling changes were not timed alone.
+
+| | 0.2.0 | Commit 701131f |
+|---|---|---|
+| One client, fits per hour | 1,578 | 2,484 |
+| Twenty clients, fits per hour | 808 | 3,025 |
+| Their latency, median and worst | 78 s, 107 s | 24 s, 29 s |
+| Files read per 10 fits | 111 GB | 3.6 GB |
+| High priority during the burst | 1.79, 2.59, 2.14 | 1.10, 1.05, 1.63 |
+| First fit after the burst | 3.83 | 1.00 |
+| First exchange of a cold fit | 8.9 s | 4.8 s, for a mean of 3.6 s per worker |
+
+A round still takes 1.0 to 1.3 s for a mean of 0.85 s per worker. The machines ran the same pass at
+7 to 27 ns per row, with a median of 17. About 30 transfers per round moved 1.5% of the rows. More is
+limited by the caches: a fast machine has no room for twice its share.
+
+## What failed
+
+The first version collapsed under faults. With one worker killed or paused in each of ten fits, the
+fits took 3.1 to 10.9 s, with a median of 7.7, and grew slower through the series.
+
+- Rebalancing had filled the fast workers' caches, and borrowed blocks could evict nothing that had
+  been read in the last ten minutes, not even blocks that had since moved away. Rows of a failed
+  worker were decoded in every exchange.
+- A restarted worker got its rows back at once. Validation was cached, so it decoded them in the
+  summary, which cannot be divided: 2.2 to 5.6 s.
+- Those times lowered the workers' measured speeds, which moved more rows: a worker had 13 to 77 files.
+
+Commit 1d62297 keeps 15% of each cache free of own rows, treats blocks that moved away as borrowed,
+and leaves a restarted worker out of new plans until it is warm. Eight fits with a fault then took
+2.85 to 3.34 s, and 5.6 and 6.3 s in two. One machine had been lost before that series, and in those
+two the paused or killed worker held the only other copy of some of its files.
+
+The simulation caught a missing epoch check in only 7 of 6,000 schedules, and the new timing moved
+those out of the test's seeds. It now replays a former leader's reply when the matching task starts,
+which catches 109.
