@@ -69,3 +69,10 @@ ns per row, best of three on a loaded machine. The unchanged zstd rows show the 
 | `synth` (zstd) | 55 | 69 |
 
 Row groups of 10,000 rows remain the worst case, with no single large term. Polars files are bound by zstd.
+
+## The children's log
+
+Children first inherited the worker's standard error. They end a few milliseconds after a killed
+worker, so the log's file system was still busy once the worker had been reaped, and an immediate
+`umount` failed. They now write to one non-blocking pipe, which the worker copies to its log. The
+cost is that lines are lost if the worker is killed or the pipe is full.

@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 from unittest.mock import Mock
 
 import numpy as np
@@ -156,3 +157,14 @@ def test_no_child_outlives_a_killed_worker():
         process_ids = list(map(int, parent.stdout.readline().split()))
     assert len(process_ids) == 2
     assert wait_until(lambda: all(map(has_ended, process_ids)), 30)
+
+
+@run_in_event_loop
+async def test_children_log_through_the_worker_and_do_not_hold_its_log_file(data, capsys):
+    engine, process_ids = create_pool(data)
+    outputs = [Path(f"/proc/{pid}/fd/{number}") for pid in process_ids for number in (1, 2)]
+    assert not any(path.samefile(f"/proc/self/fd/{path.name}") for path in outputs)
+    for path in outputs:
+        path.write_text("a child's line\n")
+    await engine.run_task(create_task(data))
+    assert capsys.readouterr().err.count("a child's line\n") == len(outputs)

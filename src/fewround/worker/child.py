@@ -20,6 +20,7 @@ from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.storage.reader import BlockReader
 from fewround.storage.records import BlockFile
 from fewround.worker.channel import Channel
+from fewround.worker.child_log import list_redirections
 from fewround.worker.engine import EngineSettings
 from fewround.worker.precompilation import compile_kernels
 from fewround.worker.range_samples import RangeSampler
@@ -81,8 +82,10 @@ def fork_child(settings: EngineSettings) -> ChildProcess:
     """
     parent_id, (connection, child_connection) = os.getpid(), socket.socketpair()
     with child_connection:
+        redirections = list_redirections(child_connection.fileno())
         if not (process_id := os.fork()):
-            os.dup2(child_connection.fileno(), 0)
+            for source, target in redirections:
+                os.dup2(source, target)
             os.closerange(3, os.sysconf("SC_OPEN_MAX"))  # the parent's locks and other sockets
             _run_child(parent_id, settings)
     return process_id, connection
@@ -93,11 +96,12 @@ def spawn_child(settings: EngineSettings) -> ChildProcess:
     connection, child_connection = socket.socketpair()
     argument = pickle.dumps((PROTOCOL_VERSION, os.getpid(), settings)).hex()
     with child_connection:
+        redirections = list_redirections(child_connection.fileno())
         process_id = os.posix_spawn(
             sys.executable,
             [sys.executable, "-P", "-m", __name__, argument],
             os.environ,
-            file_actions=[(os.POSIX_SPAWN_DUP2, child_connection.fileno(), 0)],
+            file_actions=[(os.POSIX_SPAWN_DUP2, *pair) for pair in redirections],
         )
     return process_id, connection
 

@@ -22,6 +22,7 @@ from fewround.storage.scanner import Scanner
 from fewround.worker.assignment import RowAssignment, align_parts, group_segments
 from fewround.worker.channel import Channel, ChannelClosedError
 from fewround.worker.child import ChildProcess, FilesByBlock, spawn_child
+from fewround.worker.child_log import start_log_forwarding
 from fewround.worker.engine import EngineSettings
 
 # Checks are counted instead of seconds, so that a paused worker does not kill its children.
@@ -103,6 +104,7 @@ class EnginePool:
         self._settings = settings
         cores = sorted(os.sched_getaffinity(0))
         self._cores = cores if len(cores) == len(processes) else None  # None if cores are to spare
+        start_log_forwarding()
         self._children = [self._adopt_child(*item) for item in enumerate(processes)]
         self._assignments: dict[str, RowAssignment] = {}  # by dataset
         self._generation = scanner.generation
