@@ -230,6 +230,26 @@ contribution's checksum covers the ranges that the worker kept, and the audit co
 that the coordinator counted. No fault, rate, seed or mutation was removed. But no mutation showed that a
 lost release is caught; one that counts released ranges as covered now does.
 
+### Runs of 0.3.0
+
+Four runs of 270 s at bfa3f2a, on one machine with four workers. None had a violation. *Stored* counts the
+refits whose last round used stored sums. The first two began on 0.2.0, which made 160 of their fits, and
+had their state on a tmpfs that was filled five times.
+
+| Store, seed, options | Faults | Commit requests | Snapshots | Fits | Of them refits | Stored | Largest drift |
+|---|---|---|---|---|---|---|---|
+| SQLite, 31; 20 clients, upgrade, `--identity column` | 94 | 647 | 58 | 743 | 315 | 95 | 0.0027 |
+| etcd, 32; 20 clients, upgrade, `--small-limits` (50 releases) | 78 | 686 | 63 | 769 | 398 | 120 | 0.0024 |
+| SQLite, 33; no pause between deliveries, `--small-limits` | 80 | 1,192 | 160 | 214 | 115 | 30 | 0.0002 |
+| etcd, 34; no pause between deliveries, `--identity key` | 99 | 967 | 139 | 215 | 110 | 11 | 0.0004 |
+
+Ten runs in the preceding half hour had 997 faults, 9,832 commit requests and 4,108 fits. Their only report
+was the true refusal above. At bfa3f2a, 100,000 simulated schedules had 285,195 faults, 45 million events
+and no violation.
+
+In the run with seed 32, one coordinator logged 12 tracebacks from uvloop, about TLS connections that were
+already closed. No check failed, and I did not trace them further.
+
 ### Runs of 0.2.0
 
 These figures were in `docs/guarantees.md`. No run had a violation.
