@@ -48,14 +48,37 @@ deae033. Every other answer was checked.
 - The regression is the command's start: about 90 ms over `Client.fit`, against 35. `-X importtime`
   attributes most of it to `http.client`, with `email` and `ssl`, and to msgspec. The libraries replaced
   our own HTTP client and untyped results ([command-start-up.md](command-start-up.md)), and they stay.
-  Even a start of 35 ms would give only 19.4 times glum's cold time on this machine.
+  Even a start of 35 ms would give only 18 to 19.4 times glum's speed, cold, on this machine.
 - After the even burst, all five following fits were slow, in both releases. After the skewed burst,
   none was. The two benchmarks ran at the same time and reached their phases at different times, so
   the other one's load is a likely cause. It was not separated.
 
 ## Commit 3c78980
 
-docs/performance.md has these runs' figures. In addition, `commits.py --rows 2e7` took 2.54 s for the
+docs/performance.md has this series' families, layouts, faults, components, robust errors and slower
+peers. glum loaded in 0.93 s and fitted in 7.51 s (three runs), and one cold fit took 0.396 s in Python
+and 0.474 s as a command: ratios of 21.1 and 17.7. With its own formula matrix and standard errors, glum
+fitted the integer splines in 28.2 s; the page uses its faster `float32` time.
+
+`commits.py --rows 2e7` took 2.54 s for the
 first commit and 0.35 s (0.42) for a night, and a first commit of 8 million rows in 4,000 files took
 2.9 s against 0.48 in 8 files. Timeouts ended glum's lasso, glum's float splines and the Gaussian case.
 The monotonic spline's one run, 1.67 s, was beside H2O and Spark; an earlier series had 0.64.
+
+## Commit 4cea724
+
+`peers.py --repeats 1 --peers glum glum glum`, with only `commits.py` on one other core:
+
+| Seconds | Runs |
+|---|---|
+| glum: load; fit | 0.937, 0.840, 0.803; 7.700, 6.768, 6.637 |
+| Cold, Python | 0.377, 0.387, 0.385 |
+| Cold, command | 0.430, 0.399, 0.474 |
+| 50 million rows: first commit; nights | 5.653; 0.301, 0.283, 0.323 |
+
+The medians give ratios of 19.8 and 17.7, and glum's best run 19.3 and 17.3. This series replaces the
+21.1 above, which rested on one cold fit, so **the target of 20 is missed**. Half of a cold fit is
+decoding, at 54 ns per row against 34 for reading, hashing and libzstd alone.
+
+`penalties.py`, `splines.py` and `selection.py` then ran together, three times each, for the page's
+table. Float splines and five folds miss their targets, and no attempt at either was made here.
