@@ -19,9 +19,9 @@ available once, so the commands were rehearsed twice on 16 machines.
 Between the rehearsals, 600 million rows on 12 workers went from 7.2 to 5.3 s cold and from 3.0 to
 1.9 s loaded, on different machines.
 
-## The run
+## The run of 0.2.0
 
-Commit b2aca8f; `docs/performance.md` has the hardware and the summary. Seconds through the CLI:
+Commit b2aca8f, with one-core workers and four-core coordinators. Seconds through the CLI:
 
 | Case | Each run |
 |---|---|
@@ -49,3 +49,30 @@ of 0.0045. The coordinator peaked at 827 MiB, and the one worker that was inspec
   second and cancelled, so it decodes only a part of its files in each fit. Up to 40 workers took no
   part in the later rounds of the fault series, and fault-free fits afterwards still spent 0.8 to
   0.9 s in `levels`. Decoding the rest while idle would remove that; it was not built.
+
+## The run of 0.3.0
+
+Commit 3c78980; `docs/performance.md` has the hardware and the summary. Seconds through the CLI:
+
+| Case | Each run |
+|---|---|
+| First `dataset create`; first commit | 1.5; 30.9 |
+| Cold | 8.42 |
+| Loaded | 2.96, 2.77, 2.89, 3.09, 3.13, 2.62, 2.54 |
+| Loaded, through the Python client | 2.66, 2.69, 3.93 |
+| 8 workers killed or paused in each fit | 4.00, 5.24, 5.16, 5.45, 5.40, 6.72, 5.01, 5.96, 5.11, 6.62, 5.13, 4.89 |
+| First refit | 5.67 |
+| Next night, commit + refit | 1.99 + 1.21, 1.76 + 1.07, 1.74 + 1.15 |
+| The same after a restart, with empty page caches and 125 MiB/s disks | 4.36 + 1.38 |
+| Fits after such a restart | 20.3, 4.9, 5.6 |
+
+Every result passed `verify`. The first refit and the last two nights were also compared with a fit from
+the rows. The leader's resident memory was about 1.1 GiB.
+
+- The commit is now the larger part of a night. On one machine it takes 0.30 s for as many new rows per
+  core, so most of its 1.8 s comes with the number of workers and files. It was not profiled at this size.
+- The fault series did not improve in its tail. With 1% of 800 workers failing in each fit, most
+  exchanges meet a fault, and each then waits for a replica to decode. Keeping replicas decoded needs
+  twice the cache, which 4 GiB does not hold.
+- The leader's 1.57 s of CPU time per fit is over three times the figure with emulated workers. Those
+  five fits took about 4.2 s each, and the idle leader uses 0.1 s per second, which explains a part.

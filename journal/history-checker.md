@@ -250,6 +250,11 @@ and no violation.
 In the run with seed 32, one coordinator logged 12 tracebacks from uvloop, about TLS connections that were
 already closed. No check failed, and I did not trace them further.
 
+One run at 3c78980 used 12 separate machines and 20 clients for 140 s, without deliveries. Its eight
+faults were power losses of one or all workers or coordinators, pauses and a partition. It checked 1,142
+fits, 192 of them with a silent worker and 59 across a change of leader, and found no violation. The
+largest drift was 0.0013. Of its refits, 298 read no rows, 41 some and 68 all, and 154 had no stored sums.
+
 ### Runs of 0.2.0
 
 These figures were in `docs/guarantees.md`. No run had a violation.
