@@ -109,7 +109,7 @@ def run_year(scenario, site, cluster, night_count):
         if share >= 1:
             print(f"Night {night}: {share:.2f} passes, {seconds:.2f} s", flush=True)
             wait_for_idle_workers(workers)
-        if night % FIT_INTERVAL_NIGHTS == 0:
+        if night % FIT_INTERVAL_NIGHTS == 0 or night == night_count:
             cluster.run_command("verify", previous, "--recompute")
             fits.append(run_job(*fit_words)[1:])
     total_core_seconds = measure_core_seconds(workers) - started_core_seconds
@@ -117,8 +117,9 @@ def run_year(scenario, site, cluster, night_count):
     fit_core_seconds = statistics.fmean(core for _, core in fits)
     print(summarize_nights(shares, round_counts))
     print(f"commit                {describe_seconds(commit_seconds)}")
-    print(f"refit, stored sums    {describe_seconds(seconds[shares < 1])}")
-    print(f"refit, full pass      {describe_seconds(seconds[shares >= 1])}")
+    for label, is_selected in (("stored sums", shares < 1), ("full pass", shares >= 1)):
+        if is_selected.any():
+            print(f"refit, {label:<15}{describe_seconds(seconds[is_selected])}")
     print(f"fit, loaded           {describe_seconds([seconds for seconds, _ in fits])}")
     print(
         f"Worker core-seconds: {fit_core_seconds:.2f} for a fit, {core_seconds.mean():.2f} for a"
