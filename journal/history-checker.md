@@ -230,6 +230,12 @@ contribution's checksum covers the ranges that the worker kept, and the audit co
 that the coordinator counted. No fault, rate, seed or mutation was removed. But no mutation showed that a
 lost release is caught; one that counts released ranges as covered now does.
 
+**Review of five changed expectations**, by a reader who wrote none. The tombstone expectation, the
+verification skip and the rows of `new_blocks` are as strict as before, or stricter. Two were too weak:
+the refusal code of 0.2.0 was allowed for a job that was only submitted before the upgrade, and a refusal
+for a rollback was allowed as soon as its delivery began. They now require that the job ended before
+the upgrade did, and that the reinstating commit had begun. `test_cause_checks.py` has both cases.
+
 ### Runs of 0.3.0
 
 Four runs of 270 s at bfa3f2a, on one machine with four workers. None had a violation. *Stored* counts the
@@ -254,6 +260,11 @@ One run at 3c78980 used 12 separate machines and 20 clients for 140 s, without d
 faults were power losses of one or all workers or coordinators, pauses and a partition. It checked 1,142
 fits, 192 of them with a silent worker and 59 across a change of leader, and found no violation. The
 largest drift was 0.0013. Of its refits, 298 read no rows, 41 some and 68 all, and 154 had no stored sums.
+
+Two runs of 240 s repeated the check on the released source, with the two stricter expectations, and
+found no violation. On etcd (seed 51; 20 clients, upgrade, `--small-limits`) it checked 774 fits and
+584 commit requests, and on SQLite (seed 52; no pause between deliveries, `--identity key`) 386 and 672.
+The largest drift was 0.0020.
 
 ### Runs of 0.2.0
 

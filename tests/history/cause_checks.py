@@ -64,12 +64,18 @@ def list_redelivered_paths(history, job, snapshot, worker):
 
 
 def list_reinstated_paths(history, job, snapshot):
-    """Return the paths at which a rollback after `snapshot` had put a version during `job`."""
+    """Return the paths of the rollbacks after `snapshot` whose commit began before `job` ended."""
+    commit_times = [
+        call["start"]
+        for call in history.list_calls("commit_dataset")
+        if call["request"].get("reinstate")
+    ]
     later = history.deliveries[history.snapshot_indices[snapshot] + 1 :]
     delivered = {
         (block["path"], block["id"])
         for delivery in later
-        if delivery.get("kind") == "rollback" and delivery["start"] < job.finished_at
+        if delivery.get("kind") == "rollback"
+        and any(delivery["start"] <= time < job.finished_at for time in commit_times)
         for block in delivery["blocks"]
     } - {(block["path"], block["id"]) for block in history.get_descriptions(snapshot)}
     return {
@@ -132,7 +138,10 @@ def explain_false_uncommitted_refusal(history, job, snapshot, paths):
 
 
 def precedes_upgrade(history, job):
-    return any(x["action"] == "upgrade" for x in history.list_faults(job.submitted_at, math.inf))
+    """Use the coordinator's finish time, since a client may observe the final status late."""
+    times = [body["finished_at"] for _, body in job.observations if body.get("finished_at")]
+    faults = history.list_faults(min(times, default=job.finished_at), math.inf)
+    return any(fault["action"] == "upgrade" for fault in faults)
 
 
 def explain_false_refusal(history, job):

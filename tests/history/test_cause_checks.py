@@ -1,0 +1,42 @@
+"""The exceptions of the refusal check apply only to the histories that justify them."""
+
+import pytest
+
+from tests.history.cause_checks import explain_false_refusal
+from tests.history.history import History, Job
+from tests.history.oracle import FORMER_REFUSAL_CODES
+
+
+def create_refused_job(code, terms, *, finished_at, observed_at, formula="claims ~ power"):
+    reason = {"code": code, "message": "refused", "retryable": True, "terms": terms}
+    body = {"status": "refused", "snapshot": "second", "finished_at": finished_at, "reason": reason}
+    submission = {"snapshot": None, "model": {"formula": formula}}
+    return Job("job", [({"end": observed_at}, body)], submission, submitted_at=5)
+
+
+@pytest.mark.parametrize(("finished_at", "is_allowed"), [(9, True), (50, False)])
+def test_former_refusal_code_is_allowed_only_before_the_upgrade(finished_at, is_allowed):
+    history = History([{"type": "fault", "action": "upgrade", "nodes": [], "start": 10, "end": 12}])
+    [(formula, code)] = FORMER_REFUSAL_CODES.items()
+    job = create_refused_job(code, [], finished_at=finished_at, observed_at=100, formula=formula)
+    assert (explain_false_refusal(history, job) is None) == is_allowed
+
+
+@pytest.mark.parametrize(("commit_start", "is_allowed"), [(19, True), (30, False)])
+def test_tombstone_is_a_cause_only_once_its_reinstating_commit_began(commit_start, is_allowed):
+    deliveries = [
+        {"snapshot": "first", "blocks": [{"path": "a", "id": "old"}], "start": 0, "end": 1},
+        {"snapshot": "second", "blocks": [{"path": "a", "id": "new"}], "start": 2, "end": 3},
+        {"snapshot": "third", "blocks": [{"path": "a", "id": "old"}], "start": 18, "end": 60},
+    ]
+    deliveries[-1]["kind"] = "rollback"
+    commit = {"operation": "commit_dataset", "request": {"reinstate": ["a"]}, "error": "timeout"}
+    history = History(
+        [
+            *({"type": "delivery", **delivery} for delivery in deliveries),
+            {"type": "disk", "worker": "w", "start": 0, "end": 0, "files": {"a": ["old", 0, 1]}},
+            {"type": "call", "start": commit_start, "end": 60, "response": None, **commit},
+        ]
+    )
+    job = create_refused_job("uncommitted_changes", ["a"], finished_at=20, observed_at=20)
+    assert (explain_false_refusal(history, job) is None) == is_allowed
