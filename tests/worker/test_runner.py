@@ -128,12 +128,17 @@ async def test_core_stays_reserved_between_the_tasks_of_a_job_of_higher_priority
     assert (await asyncio.wait_for(ordinary, 30)).row_count == 1
 
 
+def write_blocks_beyond_cache(directory, block_count):
+    """The cache holds three of the blocks."""
+    data = DataDirectory(directory, cache_bytes=3 * 82_000)
+    for index in range(block_count):
+        data.write_file(str(index), {"y": np.random.default_rng(index).random(10_000)})
+    return data, [entry.block_id for entry in data.scan_files().values()]
+
+
 @run_in_event_loop
 async def test_full_cache_at_once_replaces_only_blocks_that_no_active_job_reads(tmp_path):
-    data = DataDirectory(tmp_path, cache_bytes=3 * 82_000)
-    for index in range(5):
-        data.write_file(str(index), {"y": np.random.default_rng(index).random(10_000)})
-    block_ids = [entry.block_id for entry in data.scan_files().values()]
+    data, block_ids = write_blocks_beyond_cache(tmp_path, 5)
     request = encode_value(next(bind_design(ModelSpecification(formula="y ~ 1"), None)).request)
     task_runner = TaskRunner(data.reader)
 
@@ -153,10 +158,7 @@ async def test_full_cache_at_once_replaces_only_blocks_that_no_active_job_reads(
 
 @run_in_event_loop
 async def test_borrowed_blocks_replace_only_each_other(tmp_path):
-    data = DataDirectory(tmp_path, cache_bytes=3 * 82_000)
-    for index in range(6):
-        data.write_file(str(index), {"y": np.random.default_rng(index).random(10_000)})
-    block_ids = [entry.block_id for entry in data.scan_files().values()]
+    data, block_ids = write_blocks_beyond_cache(tmp_path, 6)
     request = encode_value(next(bind_design(ModelSpecification(formula="y ~ 1"), None)).request)
     task_runner = TaskRunner(data.reader)
 
