@@ -93,3 +93,12 @@ and 40 billion rows ran.
 Merging the summary with the pilot was not tried. The local fits need an estimate from pooled cross
 products, so a first exchange with a few workers would remain, and it would be poor on files that
 are partitioned by a predictor.
+
+## Changed tests
+
+- `tests/coordinator/faulty_node.py` disables `LevelsCache`. Its faults are set by an exchange's index, and
+  a cached reply would remove an exchange, so the fault would hit another one or none. Only the history
+  checker runs the cache under process faults.
+- One seeded test of the sample now averages five draws.
+
+Neither change has had an independent review.
