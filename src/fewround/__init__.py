@@ -19,7 +19,7 @@ __all__ = [
     "fit",
     "terms",
 ]
-__version__ = "0.3.0"
+__version__ = "0.4.0"
 
 if TYPE_CHECKING:
     from fewround.client.client import Client

@@ -13,7 +13,7 @@ from fewround.errors import Reason
 from fewround.protocol.specification import ModelSpecification
 from fewround.protocol.spline_notes import describe_splines
 
-FORMAT_VERSION = 2  # version 1 lacks only fields that have a default
+FORMAT_VERSION = 3  # earlier versions lack only fields that have a default
 
 Count = Annotated[int, Meta(ge=0, le=2**53)]
 UnixSeconds = Annotated[float, Meta(ge=0, le=1e11)]

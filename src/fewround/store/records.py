@@ -5,7 +5,7 @@ from msgspec import Struct
 
 from fewround.protocol.commit import SnapshotSummary
 
-STORE_FORMAT_VERSION = 2  # version 1 lacks only fields that have a default
+STORE_FORMAT_VERSION = 3  # earlier versions lack only fields that have a default
 
 HEAD_KEY = "head"
 TERM_PREFIX = "terms/"  # + term id: the last revision of a term that has ended
