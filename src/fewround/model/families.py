@@ -174,13 +174,6 @@ def get_family(specification: ModelSpecification) -> Family:
                 ["link"],
             )
         family = by_link[specification.link]
-    if specification.exposure is not None and family.link == "identity":
-        raise RefusalError(
-            "invalid_model",
-            f"Exposure multiplies the mean, which the identity link of the {name} family cannot"
-            " express. Pass the column as weights or as an offset.",
-            ["exposure"],
-        )
     if specification.dispersion is not None:
         family = replace(family, has_fixed_dispersion=specification.dispersion == "fixed")
     return _bind_parameter(family, specification)

@@ -24,20 +24,19 @@ from fewround.expressions.syntax import (
     translate_node,
 )
 from fewround.limits import MAXIMUM_FORMULA_LENGTH, MAXIMUM_PARAMETER_COUNT
+from fewround.model.combinations import Feature, check_combination, check_folds, collect_features
 from fewround.model.consistency import check_exposure_is_not_offset, check_response_is_not_predictor
 from fewround.model.design import Input, Roles, SplineOptions
 from fewround.model.families import get_family
 from fewround.model.penalty_syntax import (
     DIRECTIONS,
     Credibility,
-    check_covariance_is_valid,
     check_elastic_net,
     combine_credibilities,
     read_credibility,
 )
 from fewround.model.spline_syntax import parse_spline
 from fewround.model.term_algebra import Operand, OperandTerm, expand_formula
-from fewround.model.validation_options import check_cross_validation
 from fewround.protocol.aggregate import Label
 from fewround.protocol.specification import ModelSpecification
 
@@ -80,6 +79,7 @@ class ParsedModel:
     roles: Roles
     terms: tuple[FormulaTerm, ...]
     removed_columns: tuple[str, ...]  # of operands that `-` removes; they must still exist
+    features: Feature
 
     def list_components(self) -> list[Component]:
         return list(dict.fromkeys(item for term in self.terms for item in term.components))
@@ -124,10 +124,11 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
         where=parse_where(specification.fitted_condition),
     )
     removed_columns = list_columns(*(parse_operand(operand).expression for operand in removed))
-    model = ParsedModel(roles, tuple(terms), tuple(removed_columns))
-    is_shrunk = any(item.credibility or item.direction for item in model.list_components())
-    check_covariance_is_valid(specification, is_shrunk)
-    check_cross_validation(specification, any(term.credibility == "auto" for term in terms))
+    is_monotonic = any(item.direction for term in terms for item in term.components)
+    features = collect_features(specification, (term.credibility for term in terms), is_monotonic)
+    model = ParsedModel(roles, tuple(terms), tuple(removed_columns), features)
+    check_folds(specification)
+    check_combination(features)
     check_exposure_is_not_offset(roles.exposure, roles.offset)
     check_response_is_not_predictor(
         Input(response.name, response.expression),

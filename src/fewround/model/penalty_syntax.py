@@ -46,13 +46,3 @@ def check_elastic_net(specification: ModelSpecification) -> None:
     if l1_ratio is not None and alpha is None:
         message = "l1_ratio has no effect without alpha. Set alpha, or omit l1_ratio."
         raise RefusalError("invalid_model", message, ["l1_ratio"])
-
-
-def check_covariance_is_valid(specification: ModelSpecification, has_shrunk_term: bool) -> None:
-    is_robust = specification.covariance == "robust" or specification.cluster is not None
-    if is_robust and (specification.alpha or has_shrunk_term):
-        message = (
-            "Robust and clustered standard errors ignore the bias of alpha, credibility and"
-            " monotonic terms, so they are not valid for this model. Omit covariance and cluster."
-        )
-        raise RefusalError("invalid_model", message, ["covariance"])

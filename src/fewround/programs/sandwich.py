@@ -29,9 +29,6 @@ def resolve_covariance(specification: ModelSpecification) -> ModelSpecification:
     """Return the model with the covariance that its cluster column implies."""
     if specification.cluster is None:
         return specification
-    if specification.covariance == "model":
-        message = "Clustered errors are robust errors. Omit the covariance 'model', or the cluster."
-        raise RefusalError("invalid_model", message, ["covariance", "cluster"])
     return structs.replace(specification, covariance="robust")
 
 

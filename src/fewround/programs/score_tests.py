@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError
 from fewround.expressions.syntax import refuse_text
+from fewround.model.combinations import Feature, check_combination
 from fewround.model.consistency import check_response_is_not_predictor
 from fewround.model.design import Design, Factor, Input, Term, Variable
 from fewround.model.formula import FormulaTerm, ParsedModel, parse_model
@@ -62,7 +63,7 @@ def bind_candidates(design: Design, texts: Sequence[str]) -> Steps[list[Candidat
     model = parse_model(design.specification)
     additions = {text: _parse_addition(design.specification, model, text) for text in texts}
     terms = (*model.terms, *(term for item in additions.values() for term in item))
-    union = ParsedModel(model.roles, terms, ())
+    union = ParsedModel(model.roles, terms, (), model.features)
     operands = yield from bind_operands(design.specification, union, design)
     return [_code_candidate(text, model.terms, item, operands) for text, item in additions.items()]
 
@@ -74,6 +75,7 @@ def _parse_addition(
         raise refuse_text(text, "an added term is written as on the right of ~, such as C(a):b")
     formula = f"`(response)` ~ 0 + {text}"
     addition = parse_model(ModelSpecification(formula=formula, terms=specification.terms))
+    check_combination(addition.features | Feature.TERMS_COMMAND)
     if addition.roles.offset or addition.removed_columns:
         raise refuse_text(text, "an added term has no offset() and removes no term")
     assert model.roles.response is not None

@@ -9,9 +9,9 @@ from scipy.linalg import null_space
 from scipy.special import chdtrc
 
 from fewround.errors import RefusalError, abbreviate_names
+from fewround.model.combinations import Feature, check_combination, find_conflict
 from fewround.model.design import Design
 from fewround.model.formula import parse_model
-from fewround.model.penalty import is_penalized
 from fewround.model.saved import convert_to_working, load_model
 from fewround.passes.settings import Settings
 from fewround.programs.binding import rebind_design
@@ -47,19 +47,15 @@ _STATIONARY_DECREASE = 1e-3
 def compute_term_changes(fit: SavedFit, additions: Sequence[str]) -> Program:
     """Test adding each of `additions` or, if there are none, dropping each term of `fit`."""
     fitted, coefficients = load_model(fit)
-    if is_penalized(fitted):
-        message = (
-            "Deviance and score tests are not valid with alpha, credibility or monotonic terms."
-            " Test the model without them, or compare fits by their `folds` or `holdout`."
-        )
-        raise RefusalError("invalid_model", message, ["terms"])
+    features = parse_model(fitted.specification).features
+    check_combination(features | Feature.TERMS_COMMAND)
     estimate = convert_to_working(fitted, coefficients)
     candidates = yield from bind_candidates(fitted, additions)
     bound = yield from rebind_design(fitted, fitted.specification.fitted_condition)
     design = replace(bound.design, specification=fitted.specification)
     sampling = choose_sampling(Settings(), bound.selected_row_count)
     context = yield from create_fit_context(design, sampling)
-    describe_change = partial(_describe_change, design.specification.covariance != "robust")
+    describe_change = partial(_describe_change, not find_conflict(features | Feature.DEVIANCE_TEST))
     untested: list[str] = []
     if candidates:
         scores = yield from compute_scores(design, estimate, candidates)

@@ -2,26 +2,13 @@
 
 from typing import Any
 
-from msgspec import structs
-
+from fewround.model.combinations import Feature, find_conflict
 from fewround.model.design import Design
+from fewround.model.formula import parse_model
 from fewround.protocol.results import FitResult
 from fewround.results.nesting import ModelSpace
 
-# With any other model setting, such as a penalty, a change of the deviance is not chi-squared.
-_LIKELIHOOD_SETTINGS = {"family", "link", "power", "shape"}
-_ROW_SETTINGS = {
-    "formula",
-    "terms",
-    "exposure",
-    "offset",
-    "weights",
-    "where",
-    "holdout",
-    "folds",
-    "fold_by",
-    "dispersion",
-}
+_LIKELIHOOD_SETTINGS = ("family", "link", "power", "shape")
 
 
 def compute_deviance_test(
@@ -37,7 +24,7 @@ def compute_deviance_test(
     if (
         not degrees_of_freedom
         or larger.manifest.diagnostics.is_exact_fit
-        or not all(map(_is_maximum_likelihood, (smaller, larger)))
+        or not all(map(_has_deviance_test, (smaller, larger)))
         or _describe_likelihood(*first) != _describe_likelihood(*second)
         or not ModelSpace(larger_design, larger.merged_levels).contains(
             ModelSpace(smaller_design, smaller.merged_levels)
@@ -58,11 +45,8 @@ def compute_deviance_test(
     }
 
 
-def _is_maximum_likelihood(fit: FitResult) -> bool:
-    settings = {name for name, value in structs.asdict(fit.model).items() if value}
-    if fit.model.covariance == "model":
-        settings.remove("covariance")
-    return fit.penalty is None and settings <= _LIKELIHOOD_SETTINGS | _ROW_SETTINGS
+def _has_deviance_test(fit: FitResult) -> bool:
+    return not find_conflict(parse_model(fit.model).features | Feature.DEVIANCE_TEST)
 
 
 def _describe_likelihood(fit: FitResult, design: Design) -> list[object]:
