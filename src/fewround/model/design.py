@@ -34,6 +34,8 @@ class Roles(Struct, frozen=True, kw_only=True):
     offset: Input | None = None
     weights: Input | None = None
     where: Input | None = None
+    # A row in which one of these is zero is read as if `where` excluded it, but counts as selected.
+    multipliers: tuple[Input, ...] = ()
     text_columns: tuple[str, ...] = ()  # partition columns whose numbers and dates stand for text
     time_zones: tuple[tuple[str, str], ...] = ()  # each timestamp column that has one, and its zone
     # A fit of release 0.2.0 reads times in UTC, an extension type as its storage, and a partition
@@ -50,6 +52,8 @@ class Factor(Struct, frozen=True, kw_only=True):
     expression: Expression = ONE  # gives each row's label
     missing_label: Label = None  # the label of null rows; None refuses them
     fallback_index: int | None = None  # the level of any other label; None refuses those
+    # The labels of a time factor, earliest first (see `model.periods`). Formats 1 and 2 have None.
+    periods: tuple[Label, ...] | None = None
 
 
 class Power(Struct, frozen=True):
