@@ -185,6 +185,45 @@ class NewBlocks(Record, kw_only=True):
     actual: float
     expected: float
     ratio: float | None
+    # The ratios that sampling noise could turn into `ratio`, and the one that the limit expects.
+    lower: float | None = None
+    upper: float | None = None
+    usual_ratio: float | None = None
+
+
+class Delivery(Record, kw_only=True):
+    """The `NewBlocks` of one night."""
+
+    row_count: Count
+    ratio: Annotated[float, Meta(gt=0)]
+
+
+class FileTotals(Record, kw_only=True):
+    """Of a new or restated file, under the previous fit."""
+
+    path: str
+    actual: float
+    expected: float
+
+
+class TermChange(Record, kw_only=True):
+    term: str
+    change: float  # the standard deviation over the rows of the change in the term's effect
+
+
+LimitName = Literal["mean_rate_change", "rms_rate_change", "delivery_ratio"]
+LimitStatus = Literal["passed", "broken", "not_set"]
+
+
+class Limit(Record, kw_only=True):
+    """See `protocol.limits`. Only a broken limit has `files` or `terms`, the largest first."""
+
+    name: LimitName
+    value: float | None  # None if it is undefined, which breaks any bound
+    bound: float | None  # of the magnitude of `value`
+    status: LimitStatus
+    files: list[FileTotals] = []
+    terms: list[TermChange] = []
 
 
 class RefitChanges(Record, kw_only=True):
@@ -193,7 +232,10 @@ class RefitChanges(Record, kw_only=True):
     new_blocks: NewBlocks | None  # None if the store lacks the previous snapshot
     rate_change: float | None  # of the expected total of the refit's rows; None unless positive
     max_rate_change: float | None
-    exceeds_max_rate_change: bool
+    exceeds_max_rate_change: bool  # whether any limit is broken
+    limits: list[Limit] = []  # read them with `protocol.limits.list_limits`
+    recent_deliveries: list[Delivery] = []  # of the chain of previous fits; this one is the last
+    previous_job_id: str | None = None  # of a fit with `previous`; a refit has `manifest.refit`
 
 
 class ShapeEstimate(Record, kw_only=True):
@@ -272,7 +314,7 @@ class FitResult(Result, kw_only=True, tag="fit"):
     merged_levels: list[MergedLevel]
     design: dict[str, Any]  # a `Design`, which `model.saved.load_model` validates
     manifest: FitManifest
-    changes: RefitChanges | None = None  # of a refit
+    changes: RefitChanges | None = None  # of a refit, or of a fit with `previous`
     # None in results of 0.2.0, which estimated the dispersion by other rules (docs/results.md).
     observation_count: Count | None = None
     actual_over_expected: float | None = None

@@ -5,7 +5,7 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct, structs
 
 from fewround.protocol.datasets import DatasetName
-from fewround.protocol.results import FitResult, Label, Record, SavedBasis
+from fewround.protocol.results import Delivery, FitResult, Label, Record, SavedBasis
 from fewround.protocol.specification import FitOptions, ModelSpecification
 
 Identifier = Annotated[str, Meta(max_length=200)]  # of a job or a snapshot
@@ -28,6 +28,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     coefficients: list[SavedCoefficient]
     approved_levels: dict[str, list[Label]] = {}  # see `RefitEntry`
     basis: SavedBasis | None = None
+    recent_deliveries: list[Delivery] = []  # see `RefitChanges`
 
 
 def extract_saved_fit(fit: FitResult) -> SavedFit:
@@ -43,4 +44,5 @@ def extract_saved_fit(fit: FitResult) -> SavedFit:
         coefficients=[SavedCoefficient(entry.name, entry.estimate) for entry in fit.coefficients],
         approved_levels=manifest.refit.approved_levels if manifest.refit else {},
         basis=manifest.refit.basis if manifest.refit else None,
+        recent_deliveries=fit.changes.recent_deliveries if fit.changes else [],
     )

@@ -1,0 +1,61 @@
+"""The limits on what a night may change (docs/refit.md): their rule, and their text."""
+
+from fewround.errors import abbreviate_names
+from fewround.protocol.results import Limit, LimitName, LimitStatus, NewBlocks, RefitChanges
+
+DEFAULT_MAX_DELIVERY_RATIO = 1.5  # if only `max_rate_change` is set
+
+LIMIT_TITLES: dict[LimitName, str] = {
+    "mean_rate_change": "Change in the mean rate",
+    "rms_rate_change": "Root mean square change of the rows' rates",
+    "delivery_ratio": "Delivery ratio",
+}
+
+
+def create_limit(name: LimitName, value: float | None, bound: float | None) -> Limit:
+    status: LimitStatus = "not_set"
+    if bound is not None:
+        status = "passed" if value is not None and abs(value) <= bound else "broken"
+    return Limit(name=name, value=value, bound=bound, status=status)
+
+
+def list_limits(changes: RefitChanges) -> list[Limit]:
+    """A result of release 0.3.0 has only the limit on the mean rate."""
+    return changes.limits or [
+        create_limit("mean_rate_change", changes.rate_change, changes.max_rate_change)
+    ]
+
+
+def list_broken_limits(changes: RefitChanges) -> list[Limit]:
+    return [limit for limit in list_limits(changes) if limit.status == "broken"]
+
+
+def compute_delivery_ratio(blocks: NewBlocks | None) -> float | None:
+    """Return the factor, at least 1, between `usual_ratio` and the range of `lower` to `upper`."""
+    if blocks is None:
+        return None
+    if blocks.actual == blocks.expected == 0:  # no new row is fitted
+        return 1.0
+    if blocks.lower is None or not blocks.upper or not blocks.usual_ratio:
+        return None
+    return max(1.0, blocks.lower / blocks.usual_ratio, blocks.usual_ratio / blocks.upper)
+
+
+def format_value(limit: Limit) -> str:
+    if limit.value is None:
+        return "undefined"
+    formats = {"mean_rate_change": "+.2%", "rms_rate_change": ".2%", "delivery_ratio": ".2f"}
+    return format(limit.value, formats[limit.name])
+
+
+def format_bound(limit: Limit) -> str:
+    if limit.bound is None:
+        return "not set"
+    return format(limit.bound, ".2f" if limit.name == "delivery_ratio" else ".2%")
+
+
+def describe_causes(limit: Limit) -> str:
+    """Return the files or terms behind `limit`, or an empty string. The names are users' text."""
+    files = [f"{x.path} (actual {x.actual:,.1f}, expected {x.expected:,.1f})" for x in limit.files]
+    terms = [f"{x.term} ({x.change:.2%})" for x in limit.terms]
+    return abbreviate_names(files + terms)
