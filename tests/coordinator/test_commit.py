@@ -220,6 +220,22 @@ def test_idempotency_key_returns_its_own_snapshot(dataset):
     dataset.expect_blocks(X, Y)
 
 
+@pytest.mark.parametrize("disks", [{"a": [X]}, {"a": [X], "b": [X]}], ids=["equal", "new holder"])
+def test_commit_without_changes_keeps_its_idempotency_key(dataset, disks):
+    first = dataset.create_and_commit({"a": [X]}).snapshot
+    night = {"expect_rows": 1, "idempotency_key": "night/1"}
+    dataset.commit(disks, "dry_run", dry_run=True, idempotency_key="night/1")
+    assert dataset.commit(disks, "unchanged", parent=first, **night).snapshot == first
+    restated = {"a": [RESTATED_X], "b": []}
+    dataset.expect_refusal("reused_key", restated, parent=first, **night)
+    second = dataset.commit(restated, expect_rows=1, idempotency_key="night/2").snapshot
+    for later in (restated, {"a": [RESTATED_X, Y], "b": []}):
+        assert dataset.commit(later, "unchanged", parent=second, **night).snapshot == first
+    with pytest.raises(ConflictError, match="other options"):
+        dataset.commit(restated, idempotency_key="night/1")
+    dataset.expect_blocks(RESTATED_X)
+
+
 def test_file_list_keeps_the_files_of_a_silent_worker(dataset):
     dataset.create_and_commit({"a": [X], "b": [Y]})
     assert dataset.expect_refusal("unlisted_files", {"a": [X]}, files=["x"]).paths == ("y",)

@@ -107,7 +107,7 @@ def check_fresh_reads(history):
 def list_latest_snapshots(history):
     """Return (call, delivery index) for each call that read or set the latest snapshot.
 
-    A repeated commit may return the snapshot that its idempotency key has made.
+    A repeated commit may return the snapshot that its idempotency key first returned.
     """
     created = defaultdict(set)  # by key, the snapshots that it may have made
     for call in history.list_calls("commit_dataset"):
@@ -117,12 +117,19 @@ def list_latest_snapshots(history):
                 for delivery in history.deliveries
                 if delivery["start"] < call["end"] and call["start"] < delivery["end"]
             )
+        key = call["request"].get("idempotency_key")
+        if call["error"]:  # it may have recorded the snapshot that was the latest
+            earlier = [each for each in history.deliveries if each["end"] <= call["start"]]
+            created[key].update(each["snapshot"] for each in earlier[-1:])
     created.pop(None, None)
-    pairs = [
-        (call, response["snapshot"])
-        for call, response in history.list_responses("commit_dataset", "get_dataset")
-        if response["snapshot"] not in created[call["request"].get("idempotency_key")]
-    ]
+    responses = history.list_responses("commit_dataset", "get_dataset")
+    pairs = []
+    for call, response in sorted(responses, key=lambda pair: pair[0]["end"]):
+        key, snapshot = call["request"].get("idempotency_key"), response["snapshot"]
+        if snapshot not in created[key]:
+            pairs.append((call, snapshot))
+        if key and response["status"] == "unchanged":
+            created[key].add(snapshot)
     for job in history.jobs.values():
         if job.submission["snapshot"] in (None, "latest"):
             call = {"operation": f"job {job.id}", "client": job.observations[0][0]["client"]}

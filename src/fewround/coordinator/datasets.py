@@ -18,7 +18,7 @@ from fewround.protocol.commit import BlockLocation, CommitOutcome, DatasetDescri
 from fewround.protocol.datasets import Inventory
 from fewround.store.changelog import count_rows
 from fewround.store.interface import ConflictError, StoreFullError
-from fewround.store.records import DatasetRecord, SnapshotRecord
+from fewround.store.records import SnapshotRecord
 from fewround.store.repository import Repository
 
 
@@ -40,7 +40,7 @@ async def commit_dataset(
     `compare_rows` is None only if the inventories describe no real files.
     """
     dataset = repository.datasets[name]
-    earlier = _find_earlier_commit(dataset, request)
+    earlier = _find_earlier_commit(repository, name, request)
     if earlier and not request.parent == earlier.summary.id == dataset.latest_snapshot:
         return _create_repeated_outcome(name, earlier)
     difference = compute_difference(
@@ -108,16 +108,20 @@ def _compute_request_digest(request: CommitRequest) -> str:
     return xxhash.xxh3_64_hexdigest(content)
 
 
-def _find_earlier_commit(dataset: DatasetRecord, request: CommitRequest) -> SnapshotRecord | None:
+def _find_earlier_commit(
+    repository: Repository, name: str, request: CommitRequest
+) -> SnapshotRecord | None:
+    """Return the snapshot of the commit with the idempotency key of `request`."""
     key = request.idempotency_key
-    records = (record for record in dataset.snapshots.values() if record.idempotency_key == key)
-    earlier = next(records, None) if key else None
-    if earlier and earlier.request_digest != _compute_request_digest(request):
+    earlier = repository.find_commit(name, key) if key else None
+    if earlier is None:
+        return None
+    if earlier.request_digest != _compute_request_digest(request):
         raise ConflictError(
-            f"Idempotency key {key!r} has made snapshot {earlier.summary.id} with other options. "
-            "Use a new key."
+            f"Idempotency key {key!r} belongs to a commit of snapshot {earlier.snapshot_id} with "
+            "other options. Use a new key."
         )
-    return earlier
+    return repository.datasets[name].snapshots[earlier.snapshot_id]
 
 
 def _create_repeated_outcome(name: str, earlier: SnapshotRecord) -> CommitOutcome:

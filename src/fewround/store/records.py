@@ -12,6 +12,7 @@ TERM_PREFIX = "terms/"  # + term id: the last revision of a term that has ended
 JOB_PREFIX = "jobs/"  # + job id/: JobStatus
 DATASET_PREFIX = "datasets/"  # + name: DatasetRecord, without `snapshots`
 SNAPSHOT_PREFIX = "snapshots/"  # + name/sequence/: SnapshotRecord
+COMMIT_PREFIX = "commits/"  # + name/digest of the key/: KeyedCommit that made no snapshot
 
 # Blobs: compressed, split into chunks under the prefix, and never overwritten.
 SUBMISSION_PREFIX = "submissions/"  # + job id/
@@ -24,6 +25,7 @@ ALL_PREFIXES = (
     JOB_PREFIX,
     DATASET_PREFIX,
     SNAPSHOT_PREFIX,
+    COMMIT_PREFIX,
     SUBMISSION_PREFIX,
     RESULT_PREFIX,
     CHANGE_PREFIX,
@@ -80,6 +82,14 @@ class SnapshotRecord(Struct, frozen=True, array_like=True):
     request_digest: str = ""  # detects a key that is reused for another request
 
 
+class KeyedCommit(Struct, frozen=True, array_like=True):
+    """The snapshot that a commit returned, and that each retry with its key returns again."""
+
+    idempotency_key: str
+    request_digest: str
+    snapshot_id: str
+
+
 class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     name: str
     worker_count: int
@@ -102,6 +112,10 @@ def get_identity(block_id: str, path: str, row_count: int) -> str:
     Empty files with one schema have equal bytes, so their identity includes the path.
     """
     return block_id if row_count else xxhash.xxh3_128_hexdigest(f"{block_id}/{path}".encode())
+
+
+def format_commit_key(name: str, idempotency_key: str) -> str:
+    return f"{COMMIT_PREFIX}{name}/{xxhash.xxh3_128_hexdigest(idempotency_key.encode())}/"
 
 
 def format_sequence_key(prefix: str, name: str, sequence: int) -> str:

@@ -18,6 +18,7 @@ from fewround.store.identities import IdentitySet, pack_identities
 from fewround.store.interface import ConflictError, Store, StoreFormatError
 from fewround.store.records import (
     CHANGE_PREFIX,
+    COMMIT_PREFIX,
     DATASET_PREFIX,
     IDENTITY_PREFIX,
     JOB_PREFIX,
@@ -25,7 +26,9 @@ from fewround.store.records import (
     SNAPSHOT_PREFIX,
     SUBMISSION_PREFIX,
     DatasetRecord,
+    KeyedCommit,
     SnapshotRecord,
+    format_commit_key,
     format_sequence_key,
 )
 from fewround.store.term import Term, compress_blob
@@ -63,11 +66,16 @@ class Repository:
     """
 
     def __init__(
-        self, term: Term, datasets: dict[str, DatasetRecord], jobs: dict[str, JobStatus]
+        self,
+        term: Term,
+        datasets: dict[str, DatasetRecord],
+        jobs: dict[str, JobStatus],
+        commits: dict[str, KeyedCommit],
     ) -> None:
         self._term = term
         self._datasets = datasets
         self._jobs = jobs
+        self._commits = commits  # by `format_commit_key`
         self._write_lock = asyncio.Lock()
         self._cache_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._blocks: dict[str, tuple[int, BlockTable]] = {}  # with their sequence
@@ -78,16 +86,18 @@ class Repository:
     async def open(cls, store: Store) -> Self:
         """Begin a term. This process must have acquired the leadership of `store`."""
         term = await Term.begin(store)
-        datasets, snapshots, jobs = await asyncio.gather(
+        datasets, snapshots, jobs, commits = await asyncio.gather(
             term.read_records(DATASET_PREFIX, DatasetRecord),
             term.read_records(SNAPSHOT_PREFIX, SnapshotRecord),
             term.read_records(JOB_PREFIX, JobStatus),
+            term.read_records(COMMIT_PREFIX, KeyedCommit),
         )
         await term.confirm_leadership()  # no other leader wrote between the reads
         for key, snapshot in snapshots.items():
             datasets[key.partition("/")[0]].snapshots[snapshot.summary.id] = snapshot
         ordered_jobs = sorted(jobs.values(), key=lambda job: job.submitted_at)
-        return cls(term, datasets, {job.job_id: job for job in ordered_jobs})
+        commits = {COMMIT_PREFIX + key: commit for key, commit in commits.items()}
+        return cls(term, datasets, {job.job_id: job for job in ordered_jobs}, commits)
 
     @property
     def epoch(self) -> int:
@@ -151,6 +161,17 @@ class Repository:
         members = tuple(member for member in dataset.members if member != worker)
         await self._save_dataset(replace(dataset, members=members))
 
+    def find_commit(self, name: str, idempotency_key: str) -> KeyedCommit | None:
+        """Return the accepted commit with this key, whether or not it made its snapshot."""
+        for record in self._datasets[name].snapshots.values():
+            if record.idempotency_key == idempotency_key:
+                return KeyedCommit(idempotency_key, record.request_digest, record.summary.id)
+        return self._commits.get(format_commit_key(name, idempotency_key))
+
+    def get_latest_blocks(self, name: str) -> BlockTable:
+        """Return the latest snapshot's blocks. `load_blocks` must have run in this term."""
+        return self._blocks[name][1]
+
     async def load_blocks(self, dataset: DatasetRecord) -> BlockTable:
         """Return the blocks of `dataset`'s latest snapshot, with their last holders."""
         async with self._cache_locks[CHANGE_PREFIX + dataset.name]:
@@ -207,7 +228,14 @@ class Repository:
         dataset = replace(
             expected, members=tuple(sorted(members)), change_times=dict(change_times or {})
         )
+        commits = {}  # saved unless a new snapshot records the key
+        if idempotency_key and expected.latest_snapshot:
+            commit = KeyedCommit(idempotency_key, request_digest, expected.latest_snapshot)
+            commits[format_commit_key(name, idempotency_key)] = commit
         if dataset == expected and blocks == previous and expected.latest_snapshot is not None:
+            if commits:
+                await self._term.write(commits, {})
+                self._commits |= commits
             return expected
         committed_ids = await self._load_identity_set(name)
         entry = create_entry(
@@ -217,6 +245,7 @@ class Repository:
         records = _create_dataset_records(entry.dataset)
         if entry.snapshot is not None:
             records[format_sequence_key(SNAPSHOT_PREFIX, name, sequence)] = entry.snapshot
+            commits = {}
         contents = {
             CHANGE_PREFIX: msgspec.msgpack.encode(entry.changes),
             IDENTITY_PREFIX: pack_identities(entry.new_identities),
@@ -225,7 +254,8 @@ class Repository:
             format_sequence_key(prefix, name, sequence): await compress_blob(content)
             for prefix, content in contents.items()
         }
-        await self._term.write(records, blobs)
+        await self._term.write(records | commits, blobs)
+        self._commits |= commits
         self._datasets[name] = entry.dataset
         self._blocks[name] = (sequence, blocks)
         self._committed_ids[name] = committed_ids.merge_new(entry.new_identities)
