@@ -97,8 +97,19 @@ def has_damaged_or_changing_copy(history, job, path):
     return False
 
 
+def are_removed_by_later_delivery(history, job, snapshot, paths):
+    """Return whether a delivery that began before `job` ended lacks the blocks at `paths`."""
+    ids = {block["id"] for block in history.get_descriptions(snapshot) if block["path"] in paths}
+    return any(
+        delivery["start"] < job.finished_at
+        and ids.isdisjoint(block["id"] for block in delivery["blocks"])
+        for delivery in history.deliveries[history.snapshot_indices[snapshot] + 1 :]
+    )
+
+
 def explain_false_block_refusal(history, job, snapshot, paths):
-    if job.finished_at - job.submitted_at < job.submission["delay_timeout"]:
+    is_early = job.finished_at - job.submitted_at < job.submission["delay_timeout"]
+    if is_early and not are_removed_by_later_delivery(history, job, snapshot, paths):
         return "it came before delay_timeout"
     blocks = {block["path"]: block for block in history.get_descriptions(snapshot)}
     if not paths or not set(paths) <= blocks.keys():

@@ -9,7 +9,7 @@ def schedule_faults(world):
 
 
 def inject_fault(world):
-    fault = world.random.choice(FAULTS)
+    fault = world.random.choice(world.faults)
     world.statistics.update(["faults", fault.__name__])
     fault(world, world.random.choice(world.workers), world.random.uniform(0.1, 6))
 

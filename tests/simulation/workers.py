@@ -58,6 +58,8 @@ class SimulatedWorker:
         self.disk_version = 0
         self.seconds_per_task = 0.05
         self.uncommitted_files = []
+        self.disk_fault = None  # the inventory that it reports instead of its files
+        self.scan_blocked_until = 0.0
         self.paused_until = 0.0
         self.is_running = True
         self.incarnation = 0  # a restart ends the tasks of the previous one
@@ -76,6 +78,10 @@ class SimulatedWorker:
         entry = FileEntry(f"{block.path}.{start}", block.id, stop - start, piece=piece)
         self.set_files([*self.files, entry])
 
+    def set_disk_fault(self, inventory):
+        self.disk_fault = inventory
+        self.disk_version += 1
+
     def set_files(self, files):
         self.files = files
         self.disk_version += 1
@@ -83,13 +89,13 @@ class SimulatedWorker:
     def answer_scan(self, scan, now):
         version = f"{self.name}/{self.disk_version}"
         files = (*self.files, *self.uncommitted_files)
-        inventory = None if version == scan.known_version else Inventory(files)
+        inventory = None if version == scan.known_version else self.disk_fault or Inventory(files)
         return ScanReply(scan.scan_id, scan.dataset, scan.job_id, now, version, inventory)
 
     def answer_task(self, running):
         task, ranges = running.task, running.ranges
         for block_id, start, stop in ranges:
-            if not self.has_rows(block_id, start, stop):
+            if self.disk_fault or not self.has_rows(block_id, start, stop):
                 return TaskFailure(task.token, task.index, block_id, "no such file")
         checksum = compute_checksum(bytes(task.request), ranges)
         aggregate = Aggregate(sums=np.array([float(checksum)]))

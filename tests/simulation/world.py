@@ -9,6 +9,7 @@ import itertools
 import random
 from collections import Counter
 from dataclasses import dataclass, field
+from types import SimpleNamespace
 
 from fewround.coordinator.core import events
 from fewround.coordinator.core.machine import Core
@@ -56,6 +57,8 @@ class Store:
 
 
 class World:
+    faults = faults.FAULTS
+
     def __init__(self, seed, worker_count):
         self.random = random.Random(seed)
         self.now = 0.0
@@ -75,6 +78,8 @@ class World:
         self._queue = []
         self._sequence = itertools.count()
         self.snapshot = self._create_snapshot()
+        blocks = {block.id: SimpleNamespace(holders=()) for block in self.snapshot.blocks}
+        self.latest_commit = events.LatestCommit(list(self.workers_by_name), blocks)
 
     def run(self):
         self.elect_leader()
@@ -157,15 +162,23 @@ class World:
             is_whole = len(scanned_workers) == len(self.workers)
             require(is_whole, "scan: an exchange closed before a healthy worker was scanned")
 
-    def _submit_job(self, index):
-        job = self.jobs[f"job-{index}"] = events.JobOpened(
-            job_id=f"job-{index}",
+    def create_job(self, job_id):
+        return events.JobOpened(
+            job_id=job_id,
             snapshot=self.snapshot,
             committed_ids=self.random.choice([None, {block.id for block in self.snapshot.blocks}]),
             priority=self.random.randint(0, 1),
             submitted_at=self.now,
             delay_timeout=self.random.choice([0.5, 1800, 1800, 1800]),
+            get_latest_commit=lambda: self.latest_commit,
         )
+
+    def check_refusal(self, job, reason):
+        require(job.delay_timeout < 1, "refused before its delay timeout")
+        require(self.statistics["faults"] or self.loss_rate or self.delay_rate, "no cause")
+
+    def _submit_job(self, index):
+        job = self.jobs[f"job-{index}"] = self.create_job(f"job-{index}")
         self.handle_event(self.leaders[-1], job)
 
     def _execute(self, leader, instruction):
@@ -195,8 +208,7 @@ class World:
                 self.schedule(0.01, self._save_result, leader, job_id, "refused")
             case events.RefuseJob(job_id, reason):
                 require(reason.code == "unreachable_blocks" and reason.terms, "no stated reason")
-                require(self.jobs[job_id].delay_timeout < 1, "refused before its delay timeout")
-                require(self.statistics["faults"] or self.loss_rate or self.delay_rate, "no cause")
+                self.check_refusal(self.jobs[job_id], reason)
                 self.schedule(0.01, self._save_result, leader, job_id, "refused")
             case _:
                 require(False, f"unexpected instruction {instruction}")
@@ -238,8 +250,9 @@ class World:
     def _deliver_to_worker(self, leader, worker, incarnation, message):
         if incarnation != worker.incarnation:
             return
-        if self.now < worker.paused_until:
-            delay = worker.paused_until - self.now + 1e-6
+        resumes_at = max(worker.paused_until, worker.scan_blocked_until * isinstance(message, Scan))
+        if self.now < resumes_at:
+            delay = resumes_at - self.now + 1e-6
             self.schedule(delay, self._deliver_to_worker, leader, worker, incarnation, message)
         elif isinstance(message, Scan):
             self._send_to_leader(leader, worker, worker.answer_scan(message, self.now))

@@ -3,6 +3,8 @@
 import os
 import sys
 from argparse import ArgumentParser, Namespace
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import msgspec
 
@@ -26,7 +28,8 @@ from fewround.client.documents import decode_result, read_document, require_comp
 from fewround.client.errors import ClientError
 from fewround.client.review_text import format_verification
 from fewround.client.submissions import is_file_name
-from fewround.errors import RefusalError
+from fewround.client.text import escape_text
+from fewround.errors import RefusalError, abbreviate_names
 from fewround.protocol.results import EvaluationResult, FitResult, RefusedResult
 
 
@@ -65,8 +68,11 @@ def run_report(arguments: Namespace) -> int:
     evaluations = [load_result(x, arguments, EvaluationResult) for x in arguments.evaluation]
     text = f"Wrote {path}."
     if not arguments.second and not evaluations:
-        if has_selection or not is_file_name(arguments.fit):
+        if has_selection:
             evaluations = _run_evaluations(fits[0], arguments)
+        elif not is_file_name(arguments.fit):
+            with _skip_unreachable_rows():
+                evaluations = _run_evaluations(fits[0], arguments)
         else:
             text += (
                 f" `fewround report {fits[0].job_id}` adds exposure and actual against expected."
@@ -104,7 +110,8 @@ def run_tables(arguments: Namespace) -> int:
     if arguments.evaluation:
         evaluation = load_result(arguments.evaluation, arguments, EvaluationResult)
     elif arguments.per_value and not is_file_name(arguments.fit):
-        evaluation = _evaluate_fitted_rows(fit, arguments)
+        with _skip_unreachable_rows():
+            evaluation = _evaluate_fitted_rows(fit, arguments)
     if arguments.output is not None:
         write_output(arguments.output, format_rating_tables(fit, evaluation, arguments.per_value))
     if arguments.json:
@@ -141,6 +148,20 @@ def _write_refusal_page(error: RefusalError | ClientError, arguments: Namespace)
     text = f"Wrote {path}. Job {job_id} was refused ({reason.code})."
     print_document({"path": path, "reason": msgspec.to_builtins(reason)}, text, arguments.json)
     return True
+
+
+@contextmanager
+def _skip_unreachable_rows() -> Iterator[None]:
+    """Continue without an evaluation that the user did not ask for, if its files are gone."""
+    try:
+        yield
+    except RefusalError as error:
+        if error.reason.code != "unreachable_blocks":
+            raise
+        print_notice(
+            "The output has no exposures and no actual against expected, because no worker has "
+            f"these files of the fit: {escape_text(abbreviate_names(error.reason.terms))}."
+        )
 
 
 def _run_evaluations(fit: FitResult, arguments: Namespace) -> list[EvaluationResult]:

@@ -6,13 +6,14 @@ import time
 from collections.abc import Callable, Container, Coroutine, Set
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 import structlog
 from msgspec.structs import replace
 
 from fewround.coordinator import catalog, metrics
-from fewround.coordinator.core.events import JobOpened
+from fewround.coordinator.core.events import JobOpened, LatestCommit
 from fewround.coordinator.documents import abbreviate_status, encode_unsuccessful_job
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError, JobFailedError
@@ -79,6 +80,7 @@ class JobService:
         self._driver = driver
         self._create_task = create_task
         self._levels = LevelsCache()
+        self._latest_commits: dict[str, LatestCommit] = {}  # by dataset
         self._submission_lock = asyncio.Lock()
         self._latest_result = ("", b"")  # a cache for the request that follows its job
         # The order of the jobs depends on the clocks of earlier leaders, so it only breaks ties.
@@ -221,6 +223,7 @@ class JobService:
         fits, new_blocks = await catalog.load_fits(repository, submission), None
         if isinstance(submission, RefitSubmission):
             new_blocks = await catalog.list_new_blocks(repository, fits["fit"], snapshot)
+        await repository.load_blocks(repository.datasets[status.dataset])
         job = JobOpened(
             job_id=status.job_id,
             snapshot=snapshot,
@@ -229,12 +232,22 @@ class JobService:
             submitted_at=status.submitted_at,
             delay_timeout=submission.delay_timeout,
             change_times=repository.datasets[status.dataset].change_times,
+            get_latest_commit=partial(self._get_latest_commit, status.dataset),
         )
         members = set(repository.datasets[status.dataset].members)
         program = create_program(submission, fits, new_blocks)
         # Another kind of job may have no other exchange with which to cover its rows.
         levels = self._levels if isinstance(submission, FitSubmission) else LevelsCache()
         return Execution(self._driver, job, program, members, levels)
+
+    def _get_latest_commit(self, dataset: str) -> LatestCommit:
+        """Return the same object until the dataset changes."""
+        blocks = self._repository.get_latest_blocks(dataset)
+        members = self._repository.datasets[dataset].members
+        known = self._latest_commits.get(dataset)
+        if known is None or known.blocks is not blocks or known.members is not members:
+            known = self._latest_commits[dataset] = LatestCommit(members, blocks)
+        return known
 
     async def _load_known_ids(self, snapshot: Snapshot) -> Container[str]:
         """Return the blocks of `snapshot` and the tombstones."""

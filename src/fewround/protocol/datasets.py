@@ -41,6 +41,7 @@ class FileProblem(Struct, frozen=True, array_like=True):
     path: str
     message: str
     changed_at: float = 0.0
+    is_content_invalid: bool = False  # it was read in full, so it hides no block
 
 
 class Inventory(Struct, frozen=True):

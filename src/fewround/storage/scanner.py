@@ -186,7 +186,8 @@ def _create_inventory(records: dict[str, _Record], listing: Listing) -> Inventor
     for path in sorted(records):
         file, status = records[path].file, listing.files[path]
         if file is None:
-            problems.append(FileProblem(path, records[path].problem, status.st_ctime))
+            is_invalid = records[path].signature is not None
+            problems.append(FileProblem(path, records[path].problem, status.st_ctime, is_invalid))
         else:
             row_count = file.stop - file.start
             entries.append(

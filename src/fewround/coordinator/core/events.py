@@ -1,6 +1,9 @@
 """The inputs and outputs of the coordinator core."""
 
-from collections.abc import Container, Mapping
+from collections.abc import Callable, Container, Mapping, Sequence, Set
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Protocol
 
 from msgspec import Struct
 
@@ -46,6 +49,23 @@ class TimeElapsed(Struct, frozen=True):
     seconds: float
 
 
+class _HeldBlock(Protocol):
+    @property
+    def holders(self) -> Sequence[str]: ...
+
+
+@dataclass(frozen=True, eq=False)
+class LatestCommit:
+    """A dataset's members, and the blocks of its latest snapshot by identity."""
+
+    members: Sequence[str]
+    blocks: Mapping[str, _HeldBlock]
+
+    @cached_property
+    def holders(self) -> Set[str]:
+        return {name for block in self.blocks.values() for name in block.holders}
+
+
 class JobOpened(Struct, frozen=True, kw_only=True):
     job_id: str
     snapshot: Snapshot
@@ -54,6 +74,8 @@ class JobOpened(Struct, frozen=True, kw_only=True):
     submitted_at: float
     delay_timeout: float
     change_times: Mapping[str, float] = {}  # `DatasetRecord.change_times`
+    # A function, since a later commit may remove the job's blocks. None if no commit can follow.
+    get_latest_commit: Callable[[], LatestCommit] | None = None
 
 
 class ExchangeRequested(Struct, frozen=True, kw_only=True):

@@ -21,11 +21,13 @@ from fewround.coordinator.core.parts import merge_parts
 from fewround.coordinator.core.planner import Plan, Planner
 from fewround.coordinator.core.reasons import (
     describe_pending_scans,
+    describe_removed_blocks,
     describe_uncommitted_paths,
     describe_unreachable_rows,
     find_redelivered_paths,
     find_uncommitted_paths,
 )
+from fewround.coordinator.core.removed_blocks import RemovalCheck
 from fewround.coordinator.core.row_coverage import Discard, RowCoverage
 from fewround.coordinator.core.worker_registry import (
     LATE_SECONDS,
@@ -68,6 +70,8 @@ class JobRun:
         self._covers_snapshot = True  # of the current exchange
         self._discarded: Counter[Discard] = Counter()
         self._uncommitted_paths: dict[str, list[str]] = {}
+        self._removal_check = RemovalCheck(job.snapshot, scan, registry, locations)
+        self._removed_block_ids: Set[str] = frozenset()  # and known to be on no worker
 
     def start_exchange(
         self, request: ExchangeRequested, epoch: int, planner: Planner
@@ -89,6 +93,7 @@ class JobRun:
         A resumed job counts as submitted now, since the clocks of two leaders may disagree,
         unless the worker still has the inventory that it sent to the earlier leader.
         """
+        self._removal_check.record_scan(worker, reply)
         requested_at = self.scan.record_reply(worker, reply)
         if requested_at is None or self.job.committed_ids is None:
             return
@@ -119,6 +124,7 @@ class JobRun:
 
     def drop_worker(self, worker: str) -> None:
         self.scan.pending.pop(worker, None)
+        self._removal_check.drop_worker(worker)
         if self.exchange:
             self.exchange.drop_worker(worker)
 
@@ -130,6 +136,11 @@ class JobRun:
         self._update_delay_reason()
         if self.delay_reason:
             self._delayed_seconds += elapsed_seconds if was_delayed else 0.0
+            if self.exchange and self.job.get_latest_commit:
+                instructions += self._removal_check.record_unreachable_rows(
+                    self.exchange.unreachable, self.job.get_latest_commit()
+                )
+                self._removed_block_ids = self._removal_check.find_lost_blocks()
             scanned_at = max(self._opened_at, self._locations.rescanned_at)
             if self.is_started and self._registry.now - scanned_at > _RESCAN_SECONDS:
                 self._locations.rescanned_at = self._registry.now
@@ -143,12 +154,17 @@ class JobRun:
     def update_state(self, is_admitted: bool) -> list[Instruction]:
         """Return the instructions of the job's next transition, if its state allows one."""
         job_id = self.job.job_id
+        if self._removed_block_ids:
+            reason = describe_removed_blocks(self.job.snapshot, self._removed_block_ids)
+            return [RefuseJob(job_id, reason)]
         if self.delay_reason and self._delayed_seconds > self.job.delay_timeout:
             return [RefuseJob(job_id, self.delay_reason)]
         if self._is_waiting_for_scans():
             return self._start_program() if self._can_start_early and is_admitted else []
         if self._uncommitted_paths:
-            reason = describe_uncommitted_paths(self.job.snapshot, self._uncommitted_paths)
+            reason = describe_uncommitted_paths(
+                self.job.snapshot, self._uncommitted_paths, self._locations.inventories
+            )
             return [RefuseJob(job_id, reason)]
         if not is_admitted:  # delayed jobs that resume together are admitted again in order
             return []

@@ -1,6 +1,6 @@
 """The reasons for which the cluster's state delays or refuses a job."""
 
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.errors import Reason, abbreviate_names, create_reason
@@ -48,7 +48,9 @@ def find_redelivered_paths(
     return sorted(set(paths).difference(snapshot.block_columns[1])) if paths else []
 
 
-def describe_uncommitted_paths(snapshot: Snapshot, paths: Mapping[str, list[str]]) -> Reason:
+def describe_uncommitted_paths(
+    snapshot: Snapshot, paths: Mapping[str, list[str]], inventories: Mapping[str, Inventory]
+) -> Reason:
     """`paths` has each worker's uncommitted paths."""
     located = (f"{path} on {worker}" for worker in sorted(paths) for path in paths[worker])
     message = (
@@ -56,6 +58,14 @@ def describe_uncommitted_paths(snapshot: Snapshot, paths: Mapping[str, list[str]
         f"{abbreviate_names(located)}. Run `fewround dataset commit {snapshot.dataset}` to "
         f"include them, or pass `--snapshot {snapshot.id}` to fit without them."
     )
+    unreadable = [
+        f"{problem.path} on {worker} ({problem.message.rstrip('.')})"
+        for worker in sorted(paths)
+        for problem in inventories[worker].problems
+        if problem.path in paths[worker]
+    ]
+    if unreadable:
+        message += f" No commit can include these: {abbreviate_names(unreadable, limit=3)}."
     terms = sorted({path for worker_paths in paths.values() for path in worker_paths})
     return create_reason("uncommitted_changes", message, terms)
 
@@ -96,15 +106,25 @@ def describe_unreachable_rows(
         message += (
             f" The workers have other versions of {abbreviate_names(sorted(replaced))} than "
             f"snapshot {snapshot.id}. To fit those, commit them if they are not committed, and "
-            "submit the job again. Otherwise restore the snapshot's versions on any worker."
+            "pass `--snapshot latest`. Otherwise restore the snapshot's versions on any worker."
         )
     if replaced != path_set:
         message += (
             " Restart the workers that hold these files, or restore the committed files on any "
             f"worker; `fewround dataset show {snapshot.dataset}` lists their hashes. If a later "
-            f"commit than snapshot {snapshot.id} removed them, submit the job again."
+            f"commit than snapshot {snapshot.id} removed them, pass `--snapshot latest`."
         )
     return create_reason("unreadable_block" if problems else "unreachable_blocks", message, paths)
+
+
+def describe_removed_blocks(snapshot: Snapshot, block_ids: Iterable[str]) -> Reason:
+    paths = sorted(snapshot.blocks[snapshot.block_indices[key]].path for key in block_ids)
+    message = (
+        f"A later commit has replaced or removed these files of snapshot {snapshot.id}, and no "
+        f"worker has them any more: {abbreviate_names(paths)}. Restore those versions on any "
+        "worker, or run the job on the current rows with `--snapshot latest`."
+    )
+    return create_reason("unreachable_blocks", message, paths)
 
 
 def describe_pending_scans(snapshot: Snapshot, workers: Sequence[str]) -> Reason:

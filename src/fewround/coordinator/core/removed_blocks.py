@@ -1,0 +1,89 @@
+"""Detects that a job waits for blocks that a later commit has removed, and that no worker has."""
+
+from collections.abc import Sequence, Set
+
+from fewround.coordinator.core.block_locations import BlockLocations
+from fewround.coordinator.core.events import LatestCommit, Send
+from fewround.coordinator.core.inventory_scan import InventoryScan
+from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
+from fewround.protocol.datasets import Snapshot
+from fewround.protocol.messages import RowRange, Scan, ScanReply
+
+
+class RemovalCheck:
+    """A removed block is lost if it has no holder both before and after a scan of every member.
+
+    One scan is not enough: it can miss a file that moves from one worker to another.
+    """
+
+    def __init__(
+        self,
+        snapshot: Snapshot,
+        scan: InventoryScan,
+        registry: WorkerRegistry,
+        locations: BlockLocations,
+    ) -> None:
+        self._scan = scan
+        self._snapshot = snapshot
+        self._registry = registry
+        self._locations = locations
+        self._unreachable: Sequence[RowRange] = ()
+        self._commit: LatestCommit | None = None
+        self._block_ids: set[str] = set()  # removed, and with rows that have no holder
+        self._first_scan_id = 0  # of the scans that were requested after `_block_ids` last grew
+        self._scanned_workers: set[str] = set()  # by those scans, on their present connection
+
+    def record_scan(self, worker: str, reply: ScanReply) -> None:
+        if reply.dataset == self._snapshot.dataset and reply.scan_id >= self._first_scan_id:
+            self._scanned_workers.add(worker)
+
+    def drop_worker(self, worker: str) -> None:
+        self._scanned_workers.discard(worker)
+
+    def record_unreachable_rows(
+        self, unreachable: Sequence[RowRange], commit: LatestCommit
+    ) -> list[Send]:
+        """`unreachable` must be a new object whenever a holder has changed."""
+        if unreachable is self._unreachable and commit is self._commit:
+            return []
+        self._unreachable, self._commit = unreachable, commit
+        removed = (rows for rows in unreachable if rows[0] not in commit.blocks)
+        previous_ids = self._block_ids
+        self._block_ids = {
+            rows[0]
+            for rows, holders in self._locations.find_holders(removed)
+            if self._locations.retired_workers.issuperset(holders)
+        }
+        if self._block_ids <= previous_ids:
+            return []
+        instructions = self._scan.request_all_scans()
+        scans = (each.message for each in instructions if isinstance(each.message, Scan))
+        self._first_scan_id = min((scan.scan_id for scan in scans), default=0)
+        self._scanned_workers.clear()
+        return instructions
+
+    def find_lost_blocks(self) -> Set[str]:
+        commit = self._commit
+        if not (self._block_ids and commit):
+            return frozenset()
+        workers = {*commit.members, *self._registry.list_workers(Liveness.READY, Liveness.LATE)}
+        if not workers <= self._scanned_workers:
+            return frozenset()
+        blocks, indices = self._snapshot.blocks, self._snapshot.block_indices
+        paths = {blocks[indices[block_id]].path for block_id in self._block_ids}
+        is_certain = all(self._has_complete_inventory(name, paths, commit) for name in workers)
+        return self._block_ids if is_certain else frozenset()
+
+    def _has_complete_inventory(self, worker: str, paths: Set[str], commit: LatestCommit) -> bool:
+        """Return False if the worker may have a block of `paths` that its inventory lacks."""
+        inventory = self._locations.inventories[worker]
+        return (
+            self._registry.get_liveness(worker) is Liveness.READY
+            and not inventory.stall_reason
+            and all(
+                problem.is_content_invalid and problem.path not in paths
+                for problem in inventory.problems
+            )
+            # A volume that is not mounted looks like an empty directory.
+            and (bool(inventory.files) or worker not in commit.holders)
+        )
