@@ -154,7 +154,7 @@ def map_design(design: Design, common_levels: Mapping[str, Sequence[Label]]) -> 
             terms.append(replace(term, parameter_indices=indices))
     core = replace(
         design,
-        factors=tuple(factors),
+        factors=tuple(replace(factor, periods=()) for factor in factors),
         variables=tuple(replace(item, minimum=0.0, maximum=0.0) for item in design.variables),
         terms=tuple(terms),
         parameter_names=("",) * len(core_rows),

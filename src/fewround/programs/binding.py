@@ -20,6 +20,7 @@ from fewround.model.formula import (
     parse_model,
     parse_where,
 )
+from fewround.model.periods import add_later_periods
 from fewround.passes.levels import Probe
 from fewround.programs.bases import Basis, fit_bases, list_spline_arguments
 from fewround.programs.column_statistics import ColumnStatistics, summarize_inputs
@@ -115,7 +116,8 @@ def bind_operands(
     numeric = [
         component for name, component in components.items() if name not in statistics.factors
     ]
-    _check_frozen_kinds(numeric, frozen)
+    if frozen:
+        _check_frozen_kinds(model.list_components(), statistics, frozen)
     observed = tuple(
         create_observed_factor(components[name], summary)
         for name, summary in statistics.factors.items()
@@ -150,6 +152,7 @@ def rebind_design(
 
     `where` replaces the design's own. Each of `extra_factors`, a column's name or an expression,
     is appended to `design.factors` without a term; its null rows have the label "(null)".
+    A period after the latest one of a time factor becomes a level with that period's parameters.
     """
     extras = [parse_factor(text) for text in extra_factors]
     inputs = [Input(factor.name, factor.expression) for factor in design.factors]
@@ -163,15 +166,16 @@ def rebind_design(
     statistics = yield from summarize_inputs(
         specification, replace(design.roles, where=parse_where(where)), probes
     )
-    for factor in design.factors:
+    for index, factor in enumerate(design.factors):
         component = Component(
             name=factor.name, expression=factor.expression, missing_label=factor.missing_label
         )
         observed = create_observed_factor(component, statistics.factors[factor.name])
         check_label_types(observed, factor.levels)
         if factor.fallback_index is None:
+            design = add_later_periods(design, index, observed.levels)
             rows = replace(design, specification=specification, roles=statistics.roles)
-            yield from check_known_labels(rows, observed, factor.levels)
+            yield from check_known_labels(rows, observed, design.factors[index].levels)
     variables = tuple(
         replace(
             item,
@@ -242,14 +246,22 @@ def _keep_shifts(statistics: ColumnStatistics, frozen: Design) -> None:
             statistics.numbers[power.expression] = dataclasses.replace(summary, mean=power.shift)
 
 
-def _check_frozen_kinds(numeric: Sequence[Component], frozen: Design | None) -> None:
-    factor_names = {factor.name for factor in frozen.factors} if frozen else set()
-    if names := [component.name for component in numeric if component.name in factor_names]:
-        message = (
-            f"{', '.join(names)} had text in the earlier fit and has numbers now."
-            " Rewrite the files with the earlier type, or fit without the earlier design."
-        )
-        raise RefusalError("invalid_value", message, names)
+def _check_frozen_kinds(
+    components: Sequence[Component], statistics: ColumnStatistics, frozen: Design
+) -> None:
+    """Refuse data that turns a numeric operand of `frozen` into a factor, or the reverse."""
+    factor_names = {factor.name for factor in frozen.factors}
+    earlier = parse_model(frozen.specification).list_components()
+    for component in components:
+        name = component.name
+        is_factor, was_factor = name in statistics.factors, name in factor_names
+        if is_factor != was_factor and (was_factor or component in earlier):
+            old, new = ("numbers", "text") if is_factor else ("text", "numbers")
+            message = (
+                f"{name} had {old} in the earlier fit and has {new} now, which would change its"
+                " term. Rewrite the files with the earlier type, or fit without the earlier design."
+            )
+            raise RefusalError("invalid_value", message, [name])
 
 
 def _add_terms(

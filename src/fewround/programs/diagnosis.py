@@ -18,6 +18,7 @@ from fewround.model.matrices import (
     Decomposition,
     unpack_triangle,
 )
+from fewround.model.periods import select_periods
 from fewround.model.predictor_bounds import IndexArray
 from fewround.passes.diagnosis import DiagnosisRequest, list_indicator_terms
 from fewround.protocol.aggregate import FloatArray
@@ -79,7 +80,12 @@ def _suggest_grouping(design: Design, cell_indices: IndexArray) -> str:
     terms = list_indicator_terms(design)
     stops = np.cumsum([len(term.parameter_indices) for term in terms])
     term_indices = np.searchsorted(stops, cell_indices, side="right")
-    factors = (design.factors[i] for index in term_indices for i in terms[index].factor_indices)
+    factors = {design.factors[i] for index in term_indices for i in terms[index].factor_indices}
+    if all(select_periods(factor, factor.levels) for factor in factors):
+        return (
+            "Check that the claims of these periods were delivered. If they have none, exclude"
+            " their rows, or merge each with an adjacent period by clip() or group()."
+        )
     if any(map(_is_ordered, factors)):
         return (
             "Merge each ordered level with an adjacent one, by clip() or by wider bands in cut(),"

@@ -10,6 +10,7 @@ from fewround.limits import MAXIMUM_LEVEL_COUNT
 from fewround.model.design import Design, Factor, Input
 from fewround.model.families import get_family
 from fewround.model.formula import Component
+from fewround.model.periods import order_periods
 from fewround.passes.levels import (
     LevelTotalsRequest,
     Probe,
@@ -222,4 +223,12 @@ class _LevelChoice:
                 "reference", fallback if reference in self._merged else reference
             ),
             fallback_index=None if fallback is None else self.levels.index(fallback),
+            periods=self._order_periods(),
         )
+
+    def _order_periods(self) -> tuple[Label, ...]:
+        """A formula that lists the levels or names a fallback has its own rule for new periods."""
+        if self._component.levels is not None or self._component.fallback is not None:
+            return ()
+        labels = (*self.levels, *self._merged)
+        return order_periods(replace(self._observed, levels=labels), self._frozen)

@@ -1,28 +1,13 @@
 """The levels of a refit, which follow the data where the saved model implies them."""
 
-import re
 from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from fewround.expressions.nodes import list_columns
 from fewround.model.design import Design, Factor
 from fewround.model.formula import Component
+from fewround.model.periods import find_latest_period, is_period
 from fewround.protocol.aggregate import Label
-
-# A year, alone or with a quarter, month, week or day: 2031, 203101, '2031-01-15', '2031Q1'.
-_PERIOD = re.compile(r"(19|20|21)\d\d(\d{1,2}|\d{4}|([-_/. ]?[QHMW]|[-_/.])\d.*)?", re.IGNORECASE)
-_PERIOD_WORDS = frozenset({"year", "quarter", "month", "week", "date", "period"})
-_WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
-
-
-def is_period(factor: Factor, label: Label) -> bool:
-    """Return whether `factor` is a time factor of which `label` can be a level."""
-    levels = [level for level in factor.levels if level != factor.missing_label]
-    if levels and all(_PERIOD.fullmatch(str(level)) for level in levels):
-        return bool(_PERIOD.fullmatch(str(label)))
-    names = [factor.name, factor.expression.operator, *list_columns(factor.expression)]
-    return any(word.lower() in _PERIOD_WORDS for word in _WORD.findall(" ".join(names)))
 
 
 def follow_levels(saved: Factor, observed: Factor, component: Component) -> list[Label]:
@@ -33,7 +18,7 @@ def follow_levels(saved: Factor, observed: Factor, component: Component) -> list
     """
     present = set(observed.levels)
     kept = {level: level for level in saved.levels if level in present}
-    if component.fallback is not None or component.levels is not None or not kept:
+    if component.fallback is not None or component.levels is not None:
         return list(saved.levels)
     is_open = observed.expression.operator == "cut" or component.credibility is not None
     levels = [
@@ -73,12 +58,8 @@ def add_default_levels(design: Design) -> Design:
     def choose_default(factor: Factor) -> int:
         if factor.fallback_index is not None:
             return factor.fallback_index
-        periods = [
-            index
-            for index, level in enumerate(factor.levels)
-            if level != factor.missing_label and is_period(factor, level)
-        ]
-        return periods[-1] if periods else factor.reference_index
+        latest_index = find_latest_period(factor)
+        return factor.reference_index if latest_index is None else latest_index
 
     factors = (replace(factor, fallback_index=choose_default(factor)) for factor in design.factors)
     return replace(design, factors=tuple(factors))

@@ -5,6 +5,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fewround.model.design import Design, Term
+from fewround.model.periods import is_period
 from fewround.model.strata import (
     CoreMapping,
     SumsBasis,
@@ -12,7 +13,6 @@ from fewround.model.strata import (
     list_stratified_factors,
     map_design,
 )
-from fewround.programs.refit_levels import is_period
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.specification import ModelSpecification
 

@@ -16,8 +16,10 @@ from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
 from fewround.expressions.times import ISO_TIME
 from fewround.kernels.predictor import compute_predictor
+from fewround.model.design import Factor
 from fewround.model.encoding import Encoder, create_scoring_design
 from fewround.model.families import get_family
+from fewround.model.periods import find_latest_period
 from fewround.model.saved import convert_to_working, load_model
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import FitResult
@@ -90,14 +92,16 @@ class Scorer:
 
     def list_notices(self) -> list[str]:
         """Return a sentence for each column with rows so far that the fit does not cover."""
-        causes = {
-            "with an unknown level used the fallback": self.fallback_row_counts,
-            "outside the fitted range": self.extrapolation.row_counts,
-        }
+        entries = [
+            (factor.name, count, _describe_replacement(factor))
+            for factor in self._design.factors
+            if (count := self.fallback_row_counts[factor.name])
+        ]
+        extrapolated = self.extrapolation.row_counts.items()
+        entries += [(name, count, "outside the fitted range") for name, count in extrapolated]
         return [
             f"{name}: {count:,} {'row' if count == 1 else 'rows'} {cause}."
-            for cause, row_counts in causes.items()
-            for name, count in row_counts.items()
+            for name, count, cause in entries
             if count
         ]
 
@@ -132,6 +136,12 @@ class Scorer:
         if text is not None and name in self.list_text_columns():
             return Column("string", np.zeros(row_count, np.uint8), np.array([text], object))
         return create_partition_column(text, row_count)
+
+
+def _describe_replacement(factor: Factor) -> str:
+    if factor.fallback_index is None and (index := find_latest_period(factor)) is not None:
+        return f"of a later period used the latest period, {factor.levels[index]!r}"
+    return "with an unknown level used the fallback"
 
 
 def _is_text_level(level: Label) -> bool:

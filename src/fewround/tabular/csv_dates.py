@@ -10,32 +10,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from fewround.expressions.month_names import MONTHS
 from fewround.tabular.csv_cells import Cells, match_values
 
 Times = NDArray[np.datetime64]  # NaT for a cell that is null or invalid
 
-# English, French and German. A prefix of three or more letters is an abbreviation.
-MONTH_NAMES = (
-    "january janvier januar jänner",
-    "february février februar",
-    "march mars märz mrz",
-    "april avril",
-    "may mai",
-    "june juin juni",
-    "july juillet juli",
-    "august août",
-    "september septembre",
-    "october octobre oktober",
-    "november novembre",
-    "december décembre dezember",
-)
-MONTHS = {
-    name[:length]: str(month)
-    for month, names in enumerate(MONTH_NAMES, 1)
-    for name in names.split()
-    for length in range(3, len(name) + 1)
-    if name[:length] != "jui"  # juin or juillet
-}
 YEAR, DAY = r"(?P<year>\d{4}|\d\d)", r"(?P<day>\d\d?)"
 MONTH, MONTH_NAME = r"(?P<month>\d\d?)", r"(?P<month>[a-zäéû]{3,9})\.?"
 TIME = (

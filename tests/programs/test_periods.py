@@ -1,0 +1,226 @@
+"""The order of periods, and what a refit, `predict` and `evaluate` do with a later one."""
+
+import msgspec
+import numpy as np
+import pandas as pd
+import pytest
+
+from fewround import Fit, RefusalError
+from fewround.expressions.nodes import create_column
+from fewround.model.design import Factor
+from fewround.model.periods import map_later_periods, order_periods
+from fewround.programs.fit import fit_model
+from fewround.programs.metrics import evaluate_fit
+from fewround.protocol.results import FitResult
+from fewround.protocol.saved_fits import extract_saved_fit
+from fewround.protocol.specification import FitOptions, ModelSpecification
+from tests.programs.test_refit import fit_claims, get_levels, refit_locally
+from tests.support.fits import create_policies, fit_locally, split_frame
+from tests.support.rows import run_program
+
+# A column's name and consecutive periods, whose sorted order is mostly another one.
+CALENDARS = [
+    ("month", [11, 12, 1, 2, 3]),
+    ("month", ["11", "12", "01", "02", "03"]),
+    ("month", ["8", "9", "10", "11", "12"]),
+    ("month", ["Nov", "Dec", "Jan", "Feb", "Mar"]),
+    ("period", ["November", "Dezember", "Januar", "Februar", "März"]),
+    ("month", ["Nov 2030", "Dec 2030", "Jan 2031", "Feb 2031", "Mar 2031"]),
+    ("month", ["11/2030", "12/2030", "1/2031", "2/2031", "3/2031"]),
+    ("quarter", ["Q3 2030", "Q4 2030", "Q1 2031", "Q2 2031", "Q3 2031"]),
+    ("week", [51, 52, 1, 2, 3]),
+    ("week", ["W8", "W9", "W10", "W11", "W12"]),
+    ("code", ["2031-8", "2031-9", "2031-10", "2031-11", "2031-12"]),
+    ("code", [203011, 203012, 20311, 20312, 20313]),
+    ("code", ["2031-W8", "2031-W9", "2031-W10", "2031-W11", "2031-W12"]),
+    ("development_month", [22, 23, 24, 25, 26]),
+]
+
+
+def create_factor(name, labels):
+    return Factor(name=name, levels=tuple(sorted(labels)), expression=create_column(name))
+
+
+def create_periods(column, labels, row_count=1500):
+    """Each period has another claim rate, so that a wrong level changes the predictions."""
+    frames = [create_policies(row_count, seed) for seed in range(len(labels))]
+    return [
+        frame.assign(claims=frame.claims * (index + 1), **{column: label})
+        for index, (frame, label) in enumerate(zip(frames, labels, strict=True))
+    ]
+
+
+def load_saved_fit(document):
+    return document and extract_saved_fit(msgspec.convert(document, FitResult))
+
+
+def evaluate_locally(document, frame, severity=None):
+    program = evaluate_fit(load_saved_fit(document), None, [], severity=load_saved_fit(severity))
+    return run_program(program, split_frame(frame))
+
+
+def fit_with_design(document, frame, formula, **settings):
+    model = ModelSpecification(formula=formula, **settings)
+    program = fit_model(model, FitOptions(), design_from=load_saved_fit(document))
+    return run_program(program, split_frame(frame))
+
+
+def list_merges(document):
+    return [(item["level"], item["fallback"]) for item in document["merged_levels"]]
+
+
+@pytest.mark.parametrize(("name", "labels"), [*CALENDARS, ("quarter", ["Q3", "Q4", "Q1", "Q2"])])
+def test_labels_give_the_order_of_any_window(name, labels):
+    for start in range(len(labels) - 2):
+        window = labels[start : start + 3]
+        factor = create_factor(name, window)
+        assert list(order_periods(factor)) == window
+        for label in labels[start + 3 :]:
+            assert map_later_periods(factor, [label]) == {label: factor.levels.index(window[-1])}
+
+
+@pytest.mark.parametrize(("name", "cycle_length"), [("month", 12), ("week", 52), ("period", 13)])
+def test_rolling_window_keeps_its_order_over_several_years(name, cycle_length):
+    generator = np.random.default_rng(cycle_length)
+    window, previous = [1, 2], None
+    for _ in range(200):
+        factor = create_factor(name, window)
+        periods = order_periods(factor, previous)
+        assert list(periods) == window
+        previous = msgspec.structs.replace(factor, periods=periods)
+        if len(window) == cycle_length or generator.random() < 0.2:
+            window = window[1:] or window
+        else:
+            window = [*window, window[-1] % cycle_length + 1]
+
+
+@pytest.mark.parametrize(
+    ("name", "earlier", "label", "expected"),
+    [
+        ("month", [11, 12], 10, [10, 11, 12]),
+        ("period", [4, 6], 5, [4, 5, 6]),
+        ("code", [2030, 2031], 2029, [2029, 2030, 2031]),
+    ],
+)
+def test_period_that_is_delivered_late_is_not_the_latest(name, earlier, label, expected):
+    factor = create_factor(name, [*earlier, label])
+    assert list(order_periods(factor, create_factor(name, earlier))) == expected
+
+
+@pytest.mark.parametrize(("column", "labels"), [*CALENDARS[:4], CALENDARS[10]])
+def test_period_without_a_claim_counts_as_the_latest(column, labels):
+    frames = create_periods(column, labels)
+    document = fit_claims(pd.concat(frames[:2]), f"C({column})")
+    document = refit_locally(document, pd.concat(frames[:2]), frames[2])
+    assert document["design"]["factors"][0]["periods"] == labels[:3]
+    document = refit_locally(document, pd.concat(frames[:3]), frames[3][:5].assign(claims=0))
+    assert list_merges(document) == [(labels[3], labels[2])]
+
+
+def test_arrival_orders_labels_that_show_no_time():
+    frames = create_periods("period", ["winter", "spring", "summer", "autumn", "frost"])
+    old, pending = pd.concat(frames[:2]), frames[3][:5].assign(claims=0)
+    document = fit_claims(old, "period")
+    with pytest.raises(RefusalError, match="which other period is the latest"):
+        refit_locally(document, old, pending)
+    with pytest.raises(RefusalError, match="no level 'autumn'"):
+        Fit(document).predict(pending)
+    old = pd.concat(frames[:3])
+    document = refit_locally(refit_locally(document, old), old, pending)
+    assert list_merges(document) == [("autumn", "summer")]
+    document = refit_locally(document, pd.concat([old, pending]), frames[4])
+    document = refit_locally(document, pd.concat(frames))  # the claims of autumn arrive last
+    assert document["design"]["factors"][0]["periods"] == ["summer", "autumn", "frost"]
+
+
+@pytest.mark.parametrize("other_term", ["C(area, credibility=10)", "increasing(C(power))"])
+def test_period_without_a_claim_is_merged_beside_a_penalized_term(other_term):
+    frames = create_periods("month", [12, 1, 2])
+    old = pd.concat(frames[:2])
+    document = fit_claims(old, f"C(month) + {other_term}")
+    assert list_merges(refit_locally(document, old, frames[2][:5].assign(claims=0))) == [(2, 1)]
+
+
+@pytest.mark.parametrize("terms", ["C(month) + age", "C(month) * age"])
+@pytest.mark.parametrize("size", [1, 2])
+@pytest.mark.parametrize("has_stored_sums", [False, True])
+def test_window_that_replaces_all_periods_is_refitted(terms, size, has_stored_sums):
+    frames = create_periods("month", [10, 11, 12, 1])
+    old, new = pd.concat(frames[:size]), pd.concat(frames[-size:])
+    previous = fit_claims(old, terms)
+    if has_stored_sums:
+        previous = refit_locally(previous, old)
+    document, expected = refit_locally(previous, new), fit_claims(new, terms)
+    assert get_levels(document) == get_levels(expected)
+    assert np.abs((Fit(document).params - Fit(expected).params) / Fit(expected).bse).max() < 2e-4
+    previous_total = Fit(previous).predict(new.assign(month=old.month.max())).sum()
+    rate_change = document["changes"]["rate_change"]
+    assert rate_change == pytest.approx(new.claims.sum() / previous_total - 1, abs=1e-4)
+
+
+def test_other_factor_whose_labels_are_all_replaced_is_refused():
+    frame = create_policies()
+    with pytest.raises(RefusalError, match="no level 'a'"):
+        refit_locally(fit_claims(frame, "C(area)"), frame.assign(area=frame.area.str.lower()))
+
+
+@pytest.mark.parametrize("replaces_window", [False, True])
+def test_missing_claims_are_named_and_each_remedy_works(replaces_window):
+    *frames, new = create_periods("month", ["2030-11", "2030-12", "2031-01"])
+    old, empty = pd.concat(frames), new.assign(claims=0)
+    previous = fit_claims(old, "month")
+    with pytest.raises(RefusalError, match=r"'2031-01'.*missing from the delivery") as raised:
+        refit_locally(previous, *([empty] if replaces_window else [old, empty]))
+    assert "fallback" not in str(raised.value)
+    assert len(get_levels(refit_locally(previous, old, new))[0]) == 3
+    assert len(get_levels(refit_locally(previous, old))[0]) == 2
+    with pytest.raises(RefusalError, match="claims of these periods were delivered") as raised:
+        fit_claims(pd.concat([old, empty]), "month")
+    assert "fallback" not in str(raised.value)
+
+
+@pytest.mark.parametrize(
+    ("term", "column", "levels", "label"),
+    [
+        ("C(year)", "year", [2029, 2031], 2028),
+        ("C(year)", "year", [2029, 2031], 2030),
+        ("C(year)", "year", [2029, 2031], 9999),
+        ("C(year, levels=[2029, 2030])", "year", [2029, 2030], 2031),
+        ("C(month)", "month", [11, 12], 99),
+        ("C(month)", "month", [12, 2], 1),
+        ("month", "month", ["Nov", "Dec"], "Jna"),
+        ("C(zone)", "zone", [1, 2], 3),
+    ],
+)
+def test_other_unknown_labels_are_not_scored(term, column, levels, label):
+    *frames, new = create_periods(column, [*levels, label])
+    document = fit_claims(pd.concat(frames), term)
+    with pytest.raises(RefusalError, match=f"no level {label!r}"):
+        Fit(document).predict(new)
+    with pytest.raises(RefusalError, match=f"no level {label!r}"):
+        evaluate_locally(document, new)
+
+
+@pytest.mark.parametrize("terms", ["power", "fuel:power", "I(power)", "rating"])
+@pytest.mark.parametrize("was_text", [False, True])
+def test_earlier_design_keeps_the_kind_of_each_term(terms, was_text):
+    numbers = create_policies()
+    text = numbers.assign(power=numbers.power.astype(str))
+    old, new = (text, numbers) if was_text else (numbers, text)
+    formula = f"claims ~ {terms}"
+    settings = {"terms": {"rating": "power"}} if terms == "rating" else {}
+    previous = fit_locally(old, formula, **settings)
+    message = "had text in the earlier fit" if was_text else "had numbers in the earlier fit"
+    with pytest.raises(RefusalError, match=message):
+        refit_locally(previous, new)
+    with pytest.raises(RefusalError, match=message):
+        fit_with_design(previous, new, formula, **settings)
+
+
+def test_earlier_design_allows_a_formula_that_changes_a_kind():
+    frame = create_policies()
+    previous = fit_locally(frame, "claims ~ power")
+    document = fit_with_design(previous, frame, "claims ~ C(power) + fuel")
+    assert document["deviance"] == pytest.approx(
+        fit_locally(frame, "claims ~ C(power) + fuel")["deviance"]
+    )
