@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from fewround.protocol.datasets import FileProblem
+from fewround.storage.job_markers import classify_job_files
 
 _TABLE_MARKERS = {
     "_delta_log": "a Delta",
@@ -62,11 +63,9 @@ def list_files(root: Path, on_progress: Callable[[], None]) -> Listing:
                 continue
             child_ancestors = _extend_ancestors(ancestors, status)
             prefix = f"{path}/" if ancestors else ""
-            for name in _list_directory(Path(full_path)):
-                if not name.startswith(("_", ".")):
-                    pending.append((prefix + name, child_ancestors))
-                elif _TEMPORARY_NAME.fullmatch(name):
-                    listing.temporary_paths.append(_escape_path(prefix + name))
+            visible_names, temporary_names = _list_directory(Path(full_path))
+            pending += [(prefix + name, child_ancestors) for name in visible_names]
+            listing.temporary_paths += [_escape_path(prefix + name) for name in temporary_names]
             continue
         except FileNotFoundError:
             if not Path(full_path).is_symlink():
@@ -103,11 +102,34 @@ def _escape_path(path: str) -> str:
     return os.fsencode(path).decode(errors="backslashreplace")
 
 
-def _list_directory(directory: Path) -> list[str]:
+def _list_directory(directory: Path) -> tuple[list[str], set[str]]:
+    """Return the names that may have the dataset's rows, and those of unfinished writes."""
     names = os.listdir(directory)  # noqa: PTH208
     if table_format := _detect_table_format(directory, names.__contains__):
         raise ValueError(_describe_table(f"{table_format} table"))
-    return names
+    hidden = {name for name in names if name.startswith(("_", "."))}
+    if not hidden:
+        return names, set()
+    temporary, removed = classify_job_files(directory, names)
+    temporary.update(filter(_TEMPORARY_NAME.fullmatch, hidden))
+    hidden -= _find_partitions(directory, hidden - temporary, names)
+    skipped = hidden | temporary | removed
+    return [name for name in names if name not in skipped], temporary
+
+
+def _find_partitions(directory: Path, hidden: set[str], names: list[str]) -> set[str]:
+    """Return the directories of partition columns whose names begin with "_", as `_batch=2`.
+
+    Beside `month=2`, `_month=1` is instead a partition that was renamed to hide it.
+    """
+    candidates = [name for name in hidden if name.startswith("_") and "=" in name]
+    columns = {name.partition("=")[0] for name in names if "=" in name} if candidates else set()
+    return {
+        name
+        for name in candidates
+        if name[1:].partition("=")[0] not in columns
+        and not (directory / name).is_file()  # a broken link or a read error must be reported
+    }
 
 
 def _check_link_target(path: Path, table_formats: dict[Path, str | None]) -> None:
