@@ -172,8 +172,7 @@ def test_concurrent_readers_and_scans(tmp_path):
 
 @pytest.mark.parametrize(("limit_mib", "expected_mib"), [(4096, 2048), (1536, 512), (512, 64)])
 def test_default_capacity_follows_the_cgroup_limit(monkeypatch, limit_mib, expected_mib):
-    monkeypatch.setattr(cache.psutil, "virtual_memory", lambda: SimpleNamespace(total=2**40))
-    monkeypatch.setattr(cache, "_read_cgroup_limits", lambda: [limit_mib * 2**20])
+    monkeypatch.setattr(cache, "read_memory_limit", lambda: limit_mib * 2**20)
     assert cache.compute_default_capacity() == expected_mib * 2**20
 
 

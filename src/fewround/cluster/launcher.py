@@ -37,6 +37,7 @@ def launch_nodes(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
 
 def launch_workers(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
     gc.disable()  # a collection would leave gaps that the workers fill, copying their pages
+    from fewround.resources import count_usable_cores
     from fewround.storage.cache import compute_default_capacity
     from fewround.worker.precompilation import compile_kernels
     from fewround.worker.service import run_worker
@@ -55,7 +56,7 @@ def launch_workers(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
             data_directory=str(Path(cluster.layout.data_root) / node.name),
             state_directory=str(node.state_directory),
             cache_bytes=max(cache_share - PROCESS_BYTES, cache_share // 4),
-            thread_count=math.ceil(len(cores) / worker_count),
+            thread_count=math.ceil(count_usable_cores() / worker_count),
         )
         index = cluster.layout.worker_names.index(node.name)
         os.sched_setaffinity(0, select_worker_cores(cores, worker_count, index))  # inherited

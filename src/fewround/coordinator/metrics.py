@@ -2,6 +2,9 @@
 
 from prometheus_client import Counter, Gauge, Histogram
 
+from fewround.coordinator.core.row_coverage import Discard
+from fewround.protocol.api import FINAL_STATES
+
 _SECONDS_BUCKETS = (0.03, 0.1, 0.3, 1, 3, 10, 30, 100, 300, 1800)
 
 IS_LEADER = Gauge("fewround_leader", "1 if this coordinator serves requests")
@@ -18,3 +21,9 @@ DISCARDED_CONTRIBUTIONS = Counter(
     "fewround_discarded_contributions", "Contributions not counted, by cause", ["cause"]
 )
 WORKER_BYTES = Counter("fewround_worker_bytes", "Bytes of finished jobs' messages")
+
+# Prometheus sees no increase in a series that first appears with the value 1.
+for _status in sorted(FINAL_STATES):
+    FINISHED_JOBS.labels(_status)
+for _discard in Discard:
+    DISCARDED_CONTRIBUTIONS.labels(_discard.value)

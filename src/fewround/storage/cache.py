@@ -4,14 +4,11 @@ import threading
 import time
 from collections import OrderedDict
 from collections.abc import Set
-from contextlib import suppress
 from dataclasses import dataclass
-from pathlib import Path
-
-import psutil
 
 from fewround.columns.construction import count_column_bytes
 from fewround.protocol.rows import Column
+from fewround.resources import read_memory_limit as read_memory_limit
 
 # A block's identity, a start and a stop row or the id of a merged batch, and a column's name.
 CacheKey = tuple[str, int, int, str] | tuple[str, str, str]
@@ -125,20 +122,3 @@ def compute_default_capacity() -> int:
     """Return half of the memory that the process may use, or less if that is under 2 GiB."""
     memory_bytes = read_memory_limit()
     return int(max(min(memory_bytes // 2, memory_bytes - _WORKING_MEMORY_BYTES), memory_bytes // 8))
-
-
-def read_memory_limit() -> int:
-    return int(min([psutil.virtual_memory().total, *_read_cgroup_limits()]))
-
-
-def _read_cgroup_limits() -> list[int]:
-    root = Path("/sys/fs/cgroup")
-    limit_files = [root / "memory/memory.limit_in_bytes"]  # cgroup v1
-    with suppress(OSError):
-        group = Path(Path("/proc/self/cgroup").read_text().rpartition("::/")[2].strip())
-        limit_files += (root / path / "memory.max" for path in (group, *group.parents))
-    limits = []
-    for limit_file in limit_files:
-        with suppress(OSError, ValueError):  # the file is absent, or its content is "max"
-            limits.append(int(limit_file.read_text()))
-    return limits

@@ -11,6 +11,7 @@ import msgspec
 from msgspec import Struct
 
 from fewround.protocol.datasets import DatasetName, FileEntry, FileProblem, Inventory
+from fewround.resources import count_usable_cores
 from fewround.storage.checksums import FileChangedError, Signature, get_signature
 from fewround.storage.directories import Listing, describe_read_error, list_files
 from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recent
@@ -140,7 +141,7 @@ def _update_records(
         if path in previous and previous[path].signature == get_signature(status)
     }
     changed = {path: status for path, status in statuses.items() if path not in records}
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+    with ThreadPoolExecutor(count_usable_cores()) as executor:
         futures = {
             path: executor.submit(_create_record, directory, path, status, on_progress)
             for path, status in changed.items()

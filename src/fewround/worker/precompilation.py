@@ -23,6 +23,7 @@ from fewround.kernels.partition import compile_partition
 from fewround.node import limit_library_threads
 from fewround.passes.histograms import compile_histograms
 from fewround.passes.quantiles import compile_quantiles
+from fewround.resources import count_usable_cores
 from fewround.storage.compilation import compile_metadata_parsers, compile_page_decoders
 
 # In an order that gives two processes, or one for each step, shares of similar duration.
@@ -84,7 +85,7 @@ def _fill_cache(on_notice: Callable[[str], None]) -> None:
     with _lock_cache():
         if _is_cache_complete():
             return
-        count = min(len(os.sched_getaffinity(0)), _MAXIMUM_PROCESS_COUNT)
+        count = min(count_usable_cores(), _MAXIMUM_PROCESS_COUNT)
         with ExitStack() as children:  # the caller compiles whatever a failed child leaves out
             for index in range(1, count):
                 command = [sys.executable, "-P", "-m", __name__, str(index), str(count)]

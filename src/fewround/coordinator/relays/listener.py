@@ -15,6 +15,7 @@ from fewround.coordinator.relays.process import CheckWorker, RelayProcess
 from fewround.coordinator.service import Coordinator
 from fewround.coordinator.worker_socket import serve_socket
 from fewround.protocol.messages import CONNECT_PATH
+from fewround.resources import count_usable_cores
 from fewround.tls import WORKER_PROTOCOL_NAME, create_server_context
 
 _LISTEN_BACKLOG = 4096  # every worker reconnects at once after a restart
@@ -41,7 +42,7 @@ class _Listener:
         self._marker = (WORKER_PROTOCOL_NAME if context else f"GET {CONNECT_PATH}?").encode()
         relay_count, self._direct_limit = coordinator.configuration.relay_count, 0
         if relay_count is None:
-            relay_count = min(len(os.sched_getaffinity(0)) - 1, _MAXIMUM_DEFAULT_RELAY_COUNT)
+            relay_count = min(count_usable_cores() - 1, _MAXIMUM_DEFAULT_RELAY_COUNT)
             self._direct_limit = _DIRECT_WORKER_COUNT
         self._relay_count = relay_count
         self._relay_indices = itertools.cycle(range(relay_count))
