@@ -155,7 +155,7 @@ def test_all_errors_of_a_pass_are_reported_without_values():
         d=[0, -77772, 0, 1, 1],
         a=["p", None, "p", "q", "q"],
         e=[-77773.0, 1.0, 0.0, 0.0, 0.0],
-        w=[1, 1, 1, 1, -77774],
+        w=[1, -77774, 1, 1, 1],
     )
     second = create_table(x=[None, None], d=[1, 1], a=["p", "p"], e=[1, 1], w=[1, 1])
     refusal = get_refusal("y ~ x + x:a + log(d) + a", first, second, exposure="e", weights="w")
@@ -199,9 +199,9 @@ def test_response_outside_the_domain(options, response):
 
 
 def test_valid_edge_cases():
-    table = create_table(y=[True, False], e=[1.0, 0.0], w=[0, 1])
-    assert bind_tables("y ~ 1", table, exposure="e", weights="w").selected_row_count == 2
-    assert bind_tables("y ~ 1", table, family="binomial").selected_row_count == 2
+    table = create_table(y=[True, False, True], e=[1.0, 0.0, 1.0], w=[0, 1, 1])
+    assert bind_tables("y ~ 1", table, exposure="e", weights="w").selected_row_count == 3
+    assert bind_tables("y ~ 1", table, family="binomial").selected_row_count == 3
 
 
 @pytest.mark.parametrize(

@@ -171,11 +171,13 @@ def test_zero_exposure_and_extreme_values(frequency):
     frame.loc[100:102, "income"] = [np.inf, -np.inf, 1e9]
     program = evaluate_fit(parse_fit(frequency), None, ["income", "constant", "empty"])
     evaluation = run_program(program, [create_source(frame)])
+    assert evaluation["row_count"] == 40_000
+    frame = frame[100:]
     totals = compute_totals(frame, "poisson", Fit(frequency).predict(frame))
     income = get_table(evaluation, "income")
     assert_groups_match(income, totals, assign_bands(frame.income, income.index))
     assert len(income) > 6
-    assert list(get_table(evaluation, "constant").row_count) == [40_000]
+    assert list(get_table(evaluation, "constant").row_count) == [39_900]
     assert list(get_table(evaluation, "empty").index) == ["(null)"]
 
 

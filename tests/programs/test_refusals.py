@@ -187,11 +187,12 @@ def test_constant_column_is_aliased(value):
     assert set(reason.terms) - {"Intercept"} == {"u"}
 
 
-def test_level_without_exposure_is_aliased():
+def test_listed_level_without_exposure_is_aliased():
     frame = create_frame("poisson")
     frame.loc[frame.a == 4, ["e", "y"]] = 0.0
-    reason = get_reason(frame, exposure="e")
-    assert (reason.code, reason.terms) == ("aliasing", ("C(a)[T.4]",))
+    reason = get_reason(frame, f"y ~ C(a, levels={sorted(set(frame.a.tolist()))})", exposure="e")
+    assert reason.code == "aliasing"
+    assert [term[-3:] for term in reason.terms] == ["[4]"]
 
 
 @pytest.mark.parametrize("unit", [1e-9, 1, 1e9])

@@ -161,4 +161,5 @@ class _FactorEncoder:
 
 def create_scoring_design(design: Design) -> Design:
     """Return `design` for rows to be scored: all are selected, and their response is zero."""
-    return replace(design, roles=replace(design.roles, response=None, weights=None, where=None))
+    roles = replace(design.roles, response=None, weights=None, where=None, multipliers=())
+    return replace(design, roles=roles)

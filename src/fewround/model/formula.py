@@ -116,12 +116,14 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
         offsets.insert(0, offset)
     for condition in (specification.where, specification.holdout):  # each must be valid by itself
         parse_where(condition)
+    exposure, weights = _parse_role(specification.exposure), _parse_role(specification.weights)
     roles = Roles(
         response=Input(response.name, response.expression),
-        exposure=_parse_role(specification.exposure),
+        exposure=exposure,
         offset=functools.reduce(_add_inputs, offsets) if offsets else None,
-        weights=_parse_role(specification.weights),
+        weights=weights,
         where=parse_where(specification.fitted_condition),
+        multipliers=tuple(filter(None, (weights, exposure))),
     )
     removed_columns = list_columns(*(parse_operand(operand).expression for operand in removed))
     is_monotonic = any(item.direction for term in terms for item in term.components)

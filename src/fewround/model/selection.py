@@ -4,16 +4,19 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fewround.columns.operations import (
     NUMERIC_KINDS,
+    can_be_zero,
     count_rows,
     get_entries,
     get_range,
     get_values,
     is_entirely_null,
     mark_nan_as_null,
+    mark_other_rows,
     select_rows,
 )
 from fewround.columns.row_loops import find_true_indices
@@ -51,7 +54,13 @@ _DATE_HINT = "Use year(), month() or a difference of dates, or make it a factor 
 
 def list_role_inputs(roles: Roles) -> list[Input]:
     """Return the inputs of `roles`, except `where`."""
-    return [item for item in (roles.response, roles.exposure, roles.offset, roles.weights) if item]
+    items = (roles.response, roles.exposure, roles.offset, roles.weights, *roles.multipliers)
+    return list(dict.fromkeys(filter(None, items)))
+
+
+def create_selection_roles(roles: Roles) -> Roles:
+    """Return roles that select the same rows as `roles`, and evaluate nothing else."""
+    return replace(roles, response=None, exposure=None, offset=None, weights=None)
 
 
 class ColumnPlan:
@@ -66,7 +75,10 @@ class ColumnPlan:
 
 
 class Selection:
-    """Evaluates inputs on the selected rows. A method that returns None has recorded an error."""
+    """Evaluates inputs on the selected rows. A method that returns None has recorded an error.
+
+    `selected_row_count` includes the rows with a zero multiplier, and `row_count` does not.
+    """
 
     def __init__(self, batch: Batch, plan: ColumnPlan, checks_values: bool = True) -> None:
         self.errors: list[DataError] = []
@@ -84,9 +96,34 @@ class Selection:
         if self.row_count:  # excluded rows may even lack a column
             self._columns = self._read_columns(batch, plan, plan.value_names)
         if row_indices is not None and 0 < self.row_count < batch.row_count:
-            self._columns = {
-                name: select_rows(column, row_indices) for name, column in self._columns.items()
-            }
+            self._keep_rows(row_indices)
+        self.selected_row_count = self.row_count
+        for item in plan.roles.multipliers:
+            if self.row_count and not self.errors:
+                self._remove_zero_rows(item, plan.roles)
+
+    def _keep_rows(self, row_indices: NDArray[np.integer[Any]]) -> None:
+        self.row_count = len(row_indices)
+        self._columns = {
+            name: select_rows(column, row_indices) for name, column in self._columns.items()
+        }
+
+    def _remove_zero_rows(self, multiplier: Input, roles: Roles) -> None:
+        """A null multiplier and a claim without exposure stay, for `evaluate_roles` to report."""
+        column = self._evaluate_input(multiplier)
+        if column is None or column.kind not in NUMERIC_KINDS or not can_be_zero(column):
+            return
+        is_kept = mark_other_rows(column, 0)
+        if column.nulls is not None:
+            is_kept |= column.nulls
+        if self.checks_values and roles.response and multiplier == roles.exposure:
+            response = self._evaluate_input(roles.response)
+            if response is None or response.kind not in NUMERIC_KINDS:
+                return
+            has_claim, nulls = mark_other_rows(response, 0), mark_nan_as_null(response).nulls
+            is_kept |= has_claim if nulls is None else has_claim & ~nulls
+        if not is_kept.all():
+            self._keep_rows(find_true_indices(is_kept))
 
     def _read_columns(
         self, batch: Batch, plan: ColumnPlan, names: Sequence[str]

@@ -61,7 +61,6 @@ class DenseSums:
     observed: FloatArray
     expected: FloatArray | None  # None if it equals `observed`
     score_products: FloatArray | None  # Σ score² x x', for robust errors without clusters
-    row_count: int = 0
     observation_count: int = 0
     deviance: float = 0.0
     pearson: float = 0.0
@@ -100,7 +99,6 @@ class DenseSumsRequest(DesignRequest[DenseSums], frozen=True):
         size = len(self.estimate)
         entries, weights, terms = _evaluate_chunk(self.design, self.estimate, batch, rows)
         score, observed, expected, deviance, pearson = terms
-        sums.row_count += len(weights)
         sums.observation_count += int(np.count_nonzero(weights))
         sums.deviance += weights @ deviance
         sums.pearson += weights @ pearson

@@ -48,13 +48,12 @@ class Probe(Struct, frozen=True):
 
 
 def resolve_roles(roles: Roles, column_names: Container[str]) -> Roles:
+    def resolve_input(item: Input) -> Input:
+        return Input(item.name, resolve_alternatives(item.expression, column_names))
+
     items = {name: getattr(roles, name) for name in ("exposure", "offset", "weights")}
-    resolved = {
-        name: Input(item.name, resolve_alternatives(item.expression, column_names))
-        for name, item in items.items()
-        if item is not None
-    }
-    return replace(roles, **resolved)
+    resolved = {name: resolve_input(item) for name, item in items.items() if item is not None}
+    return replace(roles, multipliers=tuple(map(resolve_input, roles.multipliers)), **resolved)
 
 
 @dataclass(slots=True)
@@ -72,6 +71,7 @@ class LevelsResult:
     probes: tuple[ProbeSummary, ...]
     selected_row_count: int = 0
     excluded_row_count: int = 0
+    observation_count: int = 0  # the selected rows without a zero multiplier
     column_kinds: ColumnKinds = field(default_factory=dict)
     deferred_columns: set[Label] = field(default_factory=set)
     errors: list[DataError] = field(default_factory=list)
@@ -128,8 +128,9 @@ class _Validator:
     def add_batch(self, batch: Batch) -> None:
         plan, inputs = self._get_plan(batch)
         selection = Selection(batch, plan)
-        self._result.selected_row_count += selection.row_count
-        self._result.excluded_row_count += batch.row_count - selection.row_count
+        self._result.selected_row_count += selection.selected_row_count
+        self._result.excluded_row_count += batch.row_count - selection.selected_row_count
+        self._result.observation_count += selection.row_count
         if selection.row_count:
             selection.evaluate_roles(plan.roles, self._family)
             for index, item in enumerate(inputs):
@@ -137,7 +138,7 @@ class _Validator:
                 if batch.category_orders and item.expression.operator == "column":
                     order = batch.category_orders.get(str(item.expression.constants[0]))
                     self._result.probes[index].category_orders.add(order)
-        names = self._column_names if selection.row_count else plan.condition_names
+        names = self._column_names if selection.selected_row_count else plan.condition_names
         record_column_kinds(self._result.column_kinds, batch, names, plan.roles)
         deferred = selection.mistyped_columns.difference(plan.roles.text_columns)
         deferred = {name for name in deferred if batch.columns[name].is_partition}
@@ -245,7 +246,7 @@ class LevelTotalsRequest(DesignRequest[tuple[FloatArray, ...]], frozen=True):
         exposure = np.ones(batch.row_count)
         for column in filter(None, (batch.exposure, batch.weights)):
             exposure *= get_values(column)
-        claim_rows = np.flatnonzero((get_values(batch.response) != 0) & (exposure > 0))
+        claim_rows = np.flatnonzero(get_values(batch.response))
         for totals, column in zip(result, batch.factors, strict=True):
             levels, size = get_values(column).astype(np.intp), totals.shape[1]
             totals += (

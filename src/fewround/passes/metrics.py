@@ -75,6 +75,7 @@ class ScoreRanges:
 
     scores: Range = field(default_factory=Range)
     responses: Range = field(default_factory=Range)
+    row_count: int = 0
     total: float = 0.0
     square_total: float = 0.0
 
@@ -87,6 +88,7 @@ class ScoreRangeRequest(DesignRequest[ScoreRanges], frozen=True):
 
     def add_batch(self, result: ScoreRanges, batch: EncodedBatch) -> None:
         scores = compute_predictor(self.design, self.estimate, replace(batch, exposure=None))
+        result.row_count += batch.row_count
         result.total += scores.sum()
         result.square_total += float(scores @ scores)
         _extend_range(result.scores, Column("float", scores))

@@ -66,7 +66,8 @@ class RowCache:
             if not encoded.row_count:
                 continue
             item = _compute_seed(batch), encoded
-            is_costly = design.roles.where or batch.row_count < _SMALL_BATCH_ROW_COUNT
+            is_filtered = design.roles.where or encoded.row_count < batch.row_count
+            is_costly = is_filtered or batch.row_count < _SMALL_BATCH_ROW_COUNT
             if not (retained and is_costly and retained.add_batch(item)):
                 retained = None
             yield item

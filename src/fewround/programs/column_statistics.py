@@ -51,6 +51,7 @@ class ColumnStatistics:
     roles: Roles
     selected_row_count: int
     excluded_row_count: int
+    observation_count: int
     numbers: dict[Expression, NumberSummary]
     factors: dict[str, LabelSummary]  # by the probe's name
 
@@ -75,14 +76,20 @@ def summarize_inputs(
     selected_row_count, excluded_row_count = result.selected_row_count, result.excluded_row_count
     if not selected_row_count:
         raise _refuse_empty_selection(roles, excluded_row_count)
+    if not (count := result.observation_count):
+        message = (
+            "Every selected row has zero exposure or zero weight, so there is no observation."
+            " Check the exposure and weights columns and the row filter."
+        )
+        raise RefusalError("invalid_value", message)
     column_names = {key for key in kinds if "absent" not in kinds[key]}
     statistics = ColumnStatistics(
-        resolve_roles(roles, column_names), selected_row_count, excluded_row_count, {}, {}
+        resolve_roles(roles, column_names), selected_row_count, excluded_row_count, count, {}, {}
     )
     for probe, summary in zip(probes, result.probes, strict=True):
         expression = resolve_alternatives(probe.input.expression, column_names)
         if summary.extremes:
-            statistics.numbers[expression] = _summarize_number(summary, selected_row_count)
+            statistics.numbers[expression] = _summarize_number(summary, count)
             _check_spread(probe.input, statistics.numbers[expression])
         else:
             order = json.loads(str(next(iter(summary.category_orders), None) or "[]"))

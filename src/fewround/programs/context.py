@@ -86,12 +86,6 @@ class FitContext:
 def create_fit_context(design: Design, sampling: Sampling) -> Steps[FitContext]:
     """Run the summary, and refuse a model that it shows to have no estimate."""
     summary = yield from summarize_rows(design, sampling)
-    if summary.informative_row_count == 0:
-        raise RefusalError(
-            "invalid_value",
-            "Every selected row has zero exposure or zero weight, so there is nothing to fit."
-            " Check the exposure and weights columns and the row filter.",
-        )
     if min(summary.class_counts) == 0 and sampling.interval > 1:
         sampling = structs.replace(sampling, interval=1)
         summary = yield from summarize_rows(design, sampling)

@@ -3,10 +3,10 @@
 from dataclasses import replace
 
 from fewround.expressions.nodes import Expression, create_constant
-from fewround.model.column_types import copy_column_types
-from fewround.model.design import Design, Input, Roles
+from fewround.model.design import Design, Input
 from fewround.model.families import Family
 from fewround.model.predictor_bounds import PredictorBounds
+from fewround.model.selection import create_selection_roles
 from fewround.passes.levels import Probe
 from fewround.programs.certificate import Certificate, certify_step
 from fewround.programs.column_statistics import summarize_inputs
@@ -19,17 +19,15 @@ _PREDICTOR_MARGIN = 0.25
 
 def bind_offset_range(design: Design, family: Family) -> Steps[Family]:
     """Return `family` with the range of offset + log(exposure), if its rate depends on it."""
-    roles, zero = design.roles, create_constant(0)
+    roles = design.roles
     if family.rate_function is None:
         return family
     if roles.offset is None and roles.exposure is None:
         return replace(family, offset_range=(0.0, 0.0))
-    offset = roles.offset.expression if roles.offset else zero
+    offset = roles.offset.expression if roles.offset else create_constant(0)
     if roles.exposure:
-        exposure = roles.exposure.expression
-        total = Expression("add", (offset, Expression("log", (exposure,))))
-        offset = Expression("where", (Expression("greater", (exposure, zero)), total, zero))
-    selection = copy_column_types(Roles(where=roles.where), roles)
+        offset = Expression("add", (offset, Expression("log", (roles.exposure.expression,))))
+    selection = create_selection_roles(roles)
     probes = [Probe(Input("offset", offset), "number")]
     statistics = yield from summarize_inputs(design.specification, selection, probes, "ranges")
     summary = statistics.numbers[offset]

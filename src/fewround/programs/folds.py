@@ -5,8 +5,9 @@ from msgspec.structs import replace
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_constant
 from fewround.model.column_types import copy_column_types
-from fewround.model.design import Design, Factor, Input, Roles
+from fewround.model.design import Design, Factor, Input
 from fewround.model.formula import Component, parse_factor
+from fewround.model.selection import create_selection_roles
 from fewround.passes.fold_keys import FoldKeysRequest
 from fewround.passes.levels import Probe
 from fewround.programs.column_statistics import summarize_inputs
@@ -25,7 +26,7 @@ def add_fold_factor(design: Design) -> Steps[Design]:
     specification = design.specification
     name, fold_count = specification.fold_by, specification.folds
     assert name is not None and fold_count is not None
-    roles = copy_column_types(Roles(where=design.roles.where), design.roles)
+    roles = create_selection_roles(design.roles)
     is_null = Probe(Input(name, Expression("isnull", (parse_factor(name).expression,))), "number")
     statistics = yield from summarize_inputs(specification, roles, [is_null], "fold_keys")
     ((expression, summary),) = statistics.numbers.items()

@@ -10,10 +10,11 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import create_column, list_columns, resolve_alternatives
-from fewround.model.column_types import add_text_columns, copy_column_types
+from fewround.model.column_types import add_text_columns
 from fewround.model.design import Design, Input, Roles, Variable
 from fewround.model.formula import parse_factor, parse_where
 from fewround.model.saved import convert_to_working, load_model
+from fewround.model.selection import create_selection_roles
 from fewround.passes.histograms import EDGE_COUNT
 from fewround.passes.metrics import (
     ColumnRangeRequest,
@@ -114,13 +115,13 @@ def _evaluate_rows(
 ) -> Steps[EvaluationResult]:
     bound = yield from rebind_design(fitted, where, extra_factors)
     design = bound.design
-    scored = replace(design, factors=fitted.factors)
+    scored = replace(design, factors=design.factors[: len(fitted.factors)])
     ranges = yield from run_exchange("scores", ScoreRangeRequest(scored, estimate))
     request = EvaluationRequest(
         replace(design, variables=(*design.variables, *(item.variable for item in bandings))),
         estimate,
         np.array([item.edges for item in bandings]).reshape(len(bandings), EDGE_COUNT),
-        *_locate_scores(ranges, bound.selected_row_count),
+        *_locate_scores(ranges),
     )
     sums = yield from run_exchange("evaluation", request)
     overall = describe_group(None, sums.scores.sum(axis=0))
@@ -129,7 +130,7 @@ def _evaluate_rows(
     return EvaluationResult(
         fit_job_id="",
         where=where,
-        row_count=overall.row_count,
+        row_count=bound.selected_row_count,
         exposure=overall.exposure,
         actual=overall.actual,
         expected=overall.expected,
@@ -160,7 +161,7 @@ def choose_groupings(
             categorical.append(text)
         else:
             inputs[component.expression] = Input(text, component.expression)
-    roles = copy_column_types(Roles(where=parse_where(where)), design.roles)
+    roles = replace(create_selection_roles(design.roles), where=parse_where(where))
     if not inputs:
         return [], categorical
     ranges = yield from _find_ranges(roles, tuple(inputs.values()))
@@ -196,9 +197,9 @@ def _find_ranges(roles: Roles, inputs: tuple[Input, ...]) -> Steps[ColumnRanges]
     return (yield from run_exchange("columns", ColumnRangeRequest(typed_roles, inputs)))
 
 
-def _locate_scores(ranges: ScoreRanges, row_count: int) -> tuple[float, float]:
+def _locate_scores(ranges: ScoreRanges) -> tuple[float, float]:
     """Return the mean of the scores and twice their standard deviation."""
-    mean, mean_square = ranges.total / row_count, ranges.square_total / row_count
+    mean, mean_square = ranges.total / ranges.row_count, ranges.square_total / ranges.row_count
     spread, variance = ranges.scores.maximum - ranges.scores.minimum, mean_square - mean * mean
     if variance > 1e-12 * mean_square:
         return mean, 2 * math.sqrt(variance)

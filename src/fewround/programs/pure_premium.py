@@ -78,7 +78,8 @@ def _combine_roles(frequency: Roles, severity: Design) -> Roles:
         arguments_sum = Expression("add", (frequency.offset.expression, roles.offset.expression))
         offset = Input(f"{frequency.offset.name} + {roles.offset.name}", arguments_sum)
     exposure = _multiply_inputs(frequency.exposure, frequency.weights)
-    combined = Roles(response=amount, exposure=exposure, offset=offset)
+    multipliers = (exposure,) if exposure else ()
+    combined = Roles(response=amount, exposure=exposure, offset=offset, multipliers=multipliers)
     return replace(
         copy_column_types(combined, frequency),
         text_columns=tuple(sorted({*frequency.text_columns, *roles.text_columns})),

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError
 from fewround.model.design import Design, Variable
+from fewround.model.selection import create_selection_roles
 from fewround.passes.quantiles import (
     MAXIMUM_DISTINCT_COUNT,
     DistinctValuesRequest,
@@ -87,8 +88,7 @@ class _Search:
 
 def find_quantiles(design: Design, queries: Sequence[QuantileQuery]) -> Steps[list[FloatArray]]:
     """Answer all `queries` in shared exchanges, for the rows that `design` selects."""
-    roles = replace(design.roles, response=None, exposure=None, offset=None, weights=None)
-    design = replace(design, roles=roles)
+    design = replace(design, roles=create_selection_roles(design.roles))
     answers: dict[QuantileQuery, FloatArray] = {}
     if listed := [item for item in queries if item.ignores_repeats and not item.has_bin_per_value]:
         variables = tuple(query.variable for query in listed)

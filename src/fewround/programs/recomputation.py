@@ -11,6 +11,7 @@ from fewround.model.saved import convert_to_working, load_model
 from fewround.passes.dense_derivatives import check_family_is_supported
 from fewround.passes.dense_sums import DenseSums, DenseSumsRequest
 from fewround.programs.cluster_sketch import Covariance, sketch_covariance
+from fewround.programs.column_statistics import summarize_inputs
 from fewround.programs.penalized_recomputation import load_penalty, recompute_penalized_step
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Program, Steps, run_exchange
@@ -34,6 +35,7 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
     reported_estimate = convert_to_working(design, reported)  # refuses a singular transform
     transform = get_coefficient_transform(design)
     estimate, penalty = reported, load_penalty(fit, design, transform)
+    statistics = yield from summarize_inputs(design.specification, design.roles, [])
     for _ in range(MAXIMUM_PASS_COUNT):
         request = DenseSumsRequest(design, convert_to_working(design, estimate))
         sums = yield from run_exchange("recompute", request)
@@ -67,7 +69,7 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
     chosen = errors if sandwich is None else np.sqrt(np.maximum(sandwich.matrix.diagonal(), 1e-300))
     columns = (design.parameter_names, estimate.tolist(), chosen.tolist(), drifts.tolist())
     return RecomputationResult(
-        row_count=sums.row_count,
+        row_count=statistics.selected_row_count,
         drift=float(drifts.max()),
         deviance=sums.deviance
         - float(working_step @ (2 * sums.score - sums.observed @ working_step)),

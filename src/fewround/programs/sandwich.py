@@ -7,8 +7,9 @@ from scipy.special import fdtrc
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column
 from fewround.model.column_types import copy_column_types
-from fewround.model.design import Design, Input, Roles
+from fewround.model.design import Design, Input
 from fewround.model.matrices import Decomposition, unpack_triangle
+from fewround.model.selection import create_selection_roles
 from fewround.passes.levels import Probe
 from fewround.passes.round import RoundRequest
 from fewround.passes.score_products import ScoreProductsRequest
@@ -27,7 +28,7 @@ _MAXIMUM_LOG_ERROR = 0.002
 
 def resolve_covariance(specification: ModelSpecification) -> ModelSpecification:
     """Return the model with the covariance that its cluster column implies."""
-    if specification.cluster is None:
+    if specification.cluster is None or specification.covariance is not None:
         return specification
     return structs.replace(specification, covariance="robust")
 
@@ -38,7 +39,7 @@ def check_cluster_column(design: Design) -> Steps[Design]:
     if name is None:
         return design
     is_null = Expression("isnull", (create_column(name),))
-    roles = copy_column_types(Roles(where=design.roles.where), design.roles)
+    roles = create_selection_roles(design.roles)
     probes = [Probe(Input(name, is_null), "number")]
     statistics = yield from summarize_inputs(design.specification, roles, probes, "clusters")
     if statistics.numbers[is_null].maximum:
