@@ -184,6 +184,49 @@ def test_date_that_contradicts_the_date_format_is_refused(read_text):
         read_text("x\n12/25/2023\n", date_formats=["%d/%m/%Y"])
 
 
+@pytest.mark.parametrize("date_format", ["%Y%m%d", "%d%m%Y", "%y/%m/%d", "%Y-%m-%d", "%d/%m/%Y"])
+@pytest.mark.parametrize(
+    "cells", ["202411|202412", "1122024|2112024", "01-02-24|03-04-24", "25.12.23|01.02.24", "7|8"]
+)
+def test_date_format_leaves_a_column_of_another_format_as_it_is(read_text, date_format, cells):
+    def read_column(**options):
+        try:
+            return read_text("x\n" + cells.replace("|", "\n"), **options)["x"].to_pylist()
+        except RefusalError as error:
+            return str(error)
+
+    assert read_column(date_formats=[date_format]) == read_column()
+
+
+def test_date_format_accepts_unpadded_fields_and_optional_times(read_text):
+    table = read_text("x,y\n1/2/55,a\n03/04/24 13:30,b\n,c\n", date_formats=["%d/%m/%y"])
+    expected = [datetime.datetime(2055, 2, 1), datetime.datetime(2024, 4, 3, 13, 30), None]
+    assert table["x"].to_pylist() == expected
+
+
+def test_named_date_format_applies_to_its_column_only(read_text):
+    text = "start,end,policy\n01/02/2024,01/02/2024,20240105\n"
+    with pytest.raises(RefusalError, match=r"ambiguous.*--date-format 'start=%d/%m/%Y'"):
+        read_text(text, date_formats=["%d/%m/%Y", "%m/%d/%Y"])
+    table = read_text(text, date_formats=["%d/%m/%Y"], column_date_formats={"end": "%m/%d/%Y"})
+    dates = {"start": datetime.date(2024, 2, 1), "end": datetime.date(2024, 1, 2)}
+    assert table.to_pylist() == [{**dates, "policy": 20240105}]
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"date_formats": ["%Y%m%d"]}, "'20240231' in row 4"),
+        ({"column_date_formats": {"x": "%Y%m%d"}}, "'20240231' in row 4"),
+        ({"column_date_formats": {"x": "%d/%m/%Y"}}, "'20240105' in row 2"),
+        ({"column_date_formats": {"y": "%Y%m%d"}}, "no column 'y'"),
+    ],
+)
+def test_cell_without_the_stated_date_format_is_refused(read_text, options, message):
+    with pytest.raises(RefusalError, match=message):
+        read_text("x\n20240105\n20240106\n20240231\n", **options)
+
+
 def test_look_alikes_are_not_refused(read_text):
     assert read_text("x\n1.125\n")["x"].to_pylist() == [1.125]
     assert read_text("x;y\n1.125;0,5\n")["x"].to_pylist() == [1125]

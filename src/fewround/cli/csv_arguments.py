@@ -30,8 +30,8 @@ def add_csv_arguments(parser: argparse.ArgumentParser) -> None:
         type=parse_date_format,
         action="append",
         default=[],
-        metavar="FORMAT",
-        help="the format of ambiguous dates, such as %%d/%%m/%%Y (repeatable)",
+        metavar="[COLUMN=]FORMAT",
+        help="a date format such as %%d/%%m/%%Y, for COLUMN or any that has it (repeatable)",
     )
     group.add_argument(
         "--keep-last-row", action="store_true", help="read a last row that looks like totals"
@@ -55,7 +55,9 @@ def parse_delimiter(text: str) -> str:
     return delimiter
 
 
-def parse_date_format(text: str) -> str:
+def parse_date_format(argument: str) -> tuple[str, str]:
+    """Return the column's name, which may be empty, and the format."""
+    name, _, text = argument.rpartition("=")
     try:
         is_valid = datetime.strptime(SAMPLE_TIME.strftime(text), text).year == SAMPLE_TIME.year
     except (ValueError, re.error):
@@ -63,7 +65,7 @@ def parse_date_format(text: str) -> str:
     if not is_valid:
         message = f"expected a strptime format with a year, such as %d/%m/%Y, got {text!r}"
         raise argparse.ArgumentTypeError(message)
-    return text
+    return name, text
 
 
 def create_csv_format(arguments: argparse.Namespace) -> CsvFormat:
@@ -71,7 +73,8 @@ def create_csv_format(arguments: argparse.Namespace) -> CsvFormat:
         encoding=arguments.encoding,
         delimiter=arguments.delimiter,
         decimal_mark=arguments.decimal,
-        date_formats=arguments.date_format,
+        date_formats=[text for name, text in arguments.date_format if not name],
+        column_date_formats={name: text for name, text in arguments.date_format if name},
         keeps_last_row=arguments.keep_last_row,
         skipped_line_count=arguments.skip_lines,
         text_columns=arguments.text,

@@ -6,7 +6,7 @@ import io
 import itertools
 import re
 import shutil
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import reduce
 from pathlib import Path
@@ -31,6 +31,7 @@ class CsvFormat(Struct, frozen=True, kw_only=True):
     delimiter: str | None = None
     decimal_mark: str | None = None
     date_formats: Sequence[str] = ()  # in the syntax of strptime
+    column_date_formats: Mapping[str, str] = {}  # by column; they override `date_formats`
     skipped_line_count: int = 0  # before the header
     keeps_last_row: bool = False  # even if it looks like a row of totals
     text_columns: Collection[str] = ()  # kept as text even if they look like numbers

@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fewround.expressions.month_names import MONTHS
-from fewround.tabular.csv_cells import Cells, match_values
+from fewround.tabular.csv_cells import Cells, CsvFormat, match_values
 
 Times = NDArray[np.datetime64]  # NaT for a cell that is null or invalid
 
@@ -21,60 +21,49 @@ TIME = (
     r"(?:(?:t|,? +|:)(?P<hour>\d\d?):(?P<minute>[0-5]\d)(?::(?P<second>[0-5]\d(?:\.\d+)?))?"
     r"[ \x{202f}]?(?P<period>[ap]m)?)?"
 )
-# Patterns for lowercase cells, with the order that `--date-format` must have to select them.
-LAYOUTS = (
-    (rf"(?P<year>\d{{4}})[-/.]{MONTH}[-/.]{DAY}", ""),
-    (rf"{DAY}\.?[-/ ]?{MONTH_NAME}[-/ ]?{YEAR}", ""),
-    (rf"{MONTH_NAME}[-/ ]{DAY},?[-/ ]{YEAR}", ""),
-    (rf"{DAY}\. ?{MONTH}\. ?(?P<year>\d{{4}})", ""),
-    (r"(?P<day>\d\d)\.(?P<month>\d\d)\.(?P<year>\d\d)", ""),
-    (rf"{DAY}[-/]{MONTH}[-/]{YEAR}", "dmy"),
-    (rf"{MONTH}[-/]{DAY}[-/]{YEAR}", "mdy"),
-    (r"(?P<year>\d\d)[-/](?P<month>\d\d)[-/](?P<day>\d\d)", "ymd"),
+ISO_LAYOUT = rf"(?P<year>\d{{4}})[-/.]{MONTH}[-/.]{DAY}"
+LAYOUTS = (  # patterns for lowercase cells
+    ISO_LAYOUT,
+    rf"{DAY}\.?[-/ ]?{MONTH_NAME}[-/ ]?{YEAR}",
+    rf"{MONTH_NAME}[-/ ]{DAY},?[-/ ]{YEAR}",
+    rf"{DAY}\. ?{MONTH}\. ?(?P<year>\d{{4}})",
+    r"(?P<day>\d\d)\.(?P<month>\d\d)\.(?P<year>\d\d)",
+    rf"{DAY}[-/]{MONTH}[-/]{YEAR}",
+    rf"{MONTH}[-/]{DAY}[-/]{YEAR}",
+    r"(?P<year>\d\d)[-/](?P<month>\d\d)[-/](?P<day>\d\d)",
 )
 SAMPLE_VALUE_COUNT = 1000  # a layout that none of the first distinct cells has is not tried
 # Excel reads these two-digit years as 1930 to 1968, and POSIX as 2030 to 2068.
 AMBIGUOUS_YEARS = range(30, 69)
 
 
-def convert_dates(cells: Cells, date_formats: Sequence[str]) -> pa.Array | None:
+def convert_dates(cells: Cells, csv_format: CsvFormat) -> pa.Array | None:
     """Return `cells.values` as dates or timestamps, or None if the column has other content.
 
     Raises ValueError if the dates have several readings, or if most cells but not all are dates.
     """
-    for date_format in date_formats:
-        if (times := parse_formatted_times(cells.values, date_format)) is not None:
-            return create_time_array(times)
-    sample = pc.utf8_lower(cells.values[:SAMPLE_VALUE_COUNT])
-    layouts = [item for item in LAYOUTS if match_values(sample, item[0] + TIME).true_count]
-    if not layouts:
+    if named_format := csv_format.column_date_formats.get(cells.name):
+        times = parse_formatted_times(cells.values, named_format)
+        check_all_dates(cells, times, named_format)
+        return create_time_array(times)
+    sample = cells.values[:SAMPLE_VALUE_COUNT]
+    formats = [item for item in csv_format.date_formats if has_format(sample, item)]
+    readings = [parse_formatted_times(cells.values, item) for item in formats]
+    if (stated := select_reading(cells, readings, " or ".join(formats))) is not None:
+        return create_time_array(readings[stated])
+    sample = pc.utf8_lower(sample)
+    if not (layouts := [item for item in LAYOUTS if match_values(sample, item + TIME).true_count]):
         return None
-    orders = {get_field_order(date_format) for date_format in date_formats}
+    for date_format in csv_format.date_formats:  # cells that contradict it are not reordered
+        swapped = re.sub("%[dm]", lambda field: "%m" if field[0] == "%d" else "%d", date_format)
+        if has_format(sample, swapped):
+            check_all_dates(cells, parse_formatted_times(cells.values, date_format), date_format)
     lowercase = pc.utf8_lower(cells.values)
-    readings = [(order, *parse_times(lowercase, pattern)) for pattern, order in layouts]
-    is_missing = cells.values.is_null().to_numpy(zero_copy_only=False)
-    complete = [
-        (times, has_ambiguous_year)
-        for order, times, has_ambiguous_year in readings
-        if (np.isnat(times) == is_missing).all() and (not order or not orders or order in orders)
-    ]
-    hint = (
-        "Pass --date-format, such as %d/%m/%Y or %m/%d/%Y, or --text "
-        f"{cells.name!r} to keep the cells as labels."
-    )
-    if not complete:
-        is_date = ~np.isnat([times for _, times, _ in readings])
-        if not cells.is_majority(pa.array(is_date.any(axis=0), mask=is_missing)):
-            return None
-        is_invalid = ~is_date[is_date.sum(axis=1).argmax()] & ~is_missing
-        cell = cells.describe_first(pa.array(is_invalid if is_invalid.any() else ~is_missing))
-        expected = " or ".join(date_formats) or "that of the other cells"
-        raise ValueError(f"{cell} is not a date in the expected format ({expected}). {hint}")
-    times, has_ambiguous_year = complete[0]
-    for other, _ in complete[1:]:
-        if (differs := (other != times) & ~is_missing).any():
-            cell = cells.describe_first(pa.array(differs))
-            raise ValueError(f"{cell} is ambiguous: no cell shows which field is the day. {hint}")
+    parsed = [parse_times(lowercase, layout) for layout in layouts]
+    index = select_reading(cells, [times for times, _ in parsed], "that of the other cells")
+    if index is None:
+        return None
+    times, has_ambiguous_year = parsed[index]
     if has_ambiguous_year.any():
         raise ValueError(
             f"{cells.describe_first(pa.array(has_ambiguous_year))} has no century. Write the year "
@@ -83,29 +72,78 @@ def convert_dates(cells: Cells, date_formats: Sequence[str]) -> pa.Array | None:
     return create_time_array(times)
 
 
-def get_field_order(date_format: str) -> str:
-    return "".join(sorted("dmy", key=lambda field: date_format.lower().find(f"%{field}")))
-
-
-def parse_formatted_times(values: pa.Array, date_format: str) -> Times | None:
-    """Return None unless every value has `date_format`. Arrow's strptime accepts 31 February."""
-    try:
-        times = [
-            datetime.strptime(value.as_py(), date_format) if value.is_valid else None
-            for value in values
-        ]
-    except re.error:
-        raise ValueError(f"--date-format {date_format!r} has a field twice.") from None
-    except ValueError:
+def select_reading(cells: Cells, readings: Sequence[Times], expected: str) -> int | None:
+    """Return the index of a reading of every cell, or None if most cells have no reading."""
+    if not readings:
         return None
-    return np.array([time and time.replace(tzinfo=None) for time in times], "M8[us]")
+    is_missing, is_date = get_null_mask(cells.values), ~np.isnat(readings)
+    complete = np.flatnonzero((is_date != is_missing).all(axis=1)).tolist()
+    if not complete:
+        if cells.is_majority(pa.array(is_date.any(axis=0), mask=is_missing)):
+            check_all_dates(cells, readings[is_date.sum(axis=1).argmax()], expected)
+        return None
+    for index in complete[1:]:
+        if (differs := (readings[index] != readings[complete[0]]) & ~is_missing).any():
+            raise ValueError(
+                f"{cells.describe_first(pa.array(differs))} is ambiguous: no cell shows which field"
+                f" is the day. {suggest_options(cells.name)}"
+            )
+    return int(complete[0])
+
+
+def check_all_dates(cells: Cells, times: Times, expected: str) -> None:
+    if (is_invalid := np.isnat(times) & ~get_null_mask(cells.values)).any():
+        raise ValueError(
+            f"{cells.describe_first(pa.array(is_invalid))} is not a date in the expected format"
+            f" ({expected}). Correct or empty the cell. {suggest_options(cells.name)}"
+        )
+
+
+def suggest_options(name: str) -> str:
+    return (
+        f"To state the column's format, pass one such as --date-format {f'{name}=%d/%m/%Y'!r}."
+        f" To keep its cells as labels, pass --text {name!r}."
+    )
+
+
+def get_null_mask(values: pa.Array) -> NDArray[np.bool_]:
+    return np.asarray(values.is_null().to_numpy(zero_copy_only=False))
+
+
+def has_format(values: pa.Array, date_format: str) -> bool:
+    return not np.isnat(parse_formatted_times(values, date_format)).all()
+
+
+def parse_formatted_times(values: pa.Array, date_format: str) -> Times:
+    """Return the time of each value that has `date_format`. A time of day may follow a date."""
+    time_of_day = np.zeros(len(values), "m8[us]")
+    if not re.search("%[HIXc]", date_format):
+        parts = pc.extract_regex(values, f"(?is)^(?P<date>.*?)(?P<time>{TIME})$")
+        values, clock = pc.struct_field(parts, "date"), pc.utf8_lower(parts.field("time"))
+        on_epoch = pc.binary_join_element_wise("1970-01-01", clock, "")
+        time_of_day = parse_times(on_epoch, ISO_LAYOUT)[0] - np.datetime64(0, "us")
+    # strptime accepts one digit for a field, so %Y%m%d would match 202411.
+    adjacent_fields = re.findall("(?:%[YymdjHIMS]){2,}", date_format)
+
+    def parse_value(text: str | None) -> datetime | None:
+        try:
+            time = datetime.strptime(text or "", date_format)  # Arrow's accepts 31 February
+        except re.error:
+            raise ValueError(f"--date-format {date_format!r} has a field twice.") from None
+        except ValueError:
+            return None
+        is_exact = text and all(time.strftime(fields) in text for fields in adjacent_fields)
+        return time.replace(tzinfo=None) if is_exact else None
+
+    times: Times = np.array(list(map(parse_value, values.to_pylist())), "M8[us]") + time_of_day
+    return times
 
 
 def parse_times(values: pa.Array, date_pattern: str) -> tuple[Times, NDArray[np.bool_]]:
     """Return the time of each value, and whether its century is ambiguous."""
     fields = pc.extract_regex(values, f"^{date_pattern}{TIME}$")
     times, has_ambiguous_year = np.full(len(values), "NaT", "M8[us]"), np.zeros(len(values), bool)
-    rows = np.flatnonzero(fields.is_valid().to_numpy(zero_copy_only=False))
+    rows = np.flatnonzero(~get_null_mask(fields))
     fields = fields.take(rows)
 
     def convert_field(text: pa.Array) -> NDArray[Any]:

@@ -32,7 +32,7 @@ def convert_columns(columns: Sequence[Cells], csv_format: CsvFormat, delimiter: 
     converted = {}
     for name, cells in list(candidates.items()):
         try:
-            converted[name] = convert_non_numbers(cells, csv_format.date_formats)
+            converted[name] = convert_non_numbers(cells, csv_format)
         except ValueError as error:
             errors.append(error)
         if name not in converted or converted[name] is not None:
@@ -56,11 +56,11 @@ def convert_columns(columns: Sequence[Cells], csv_format: CsvFormat, delimiter: 
     return pa.table(arrays)
 
 
-def convert_non_numbers(cells: Cells, date_formats: Sequence[str]) -> pa.Array | None:
+def convert_non_numbers(cells: Cells, csv_format: CsvFormat) -> pa.Array | None:
     """Return `cells.values` as booleans or times, or None if they are neither."""
     if has_only_matches(cells.values, "(?i)true|false"):
         return pc.equal(pc.utf8_lower(cells.values), "true")
-    return convert_dates(cells, date_formats)
+    return convert_dates(cells, csv_format)
 
 
 def replace_by_null(values: pa.Array, pattern: str) -> pa.Array:

@@ -47,7 +47,7 @@ def read_csv(path: Path, csv_format: CsvFormat) -> pa.Table:
     columns = select_named_columns(columns)
     names = [cells.name for cells in columns]
     check_names(names)
-    for name in set(csv_format.text_columns).difference(names):
+    for name in {*csv_format.text_columns, *csv_format.column_date_formats}.difference(names):
         raise ValueError(f"there is no column {name!r}.{suggest_match(name, names)}")
     return convert_columns(columns, csv_format, delimiter)
 
