@@ -16,8 +16,9 @@ import xxhash
 from msgspec.structs import replace
 
 from fewround.node import limit_library_threads
-from fewround.passes.registry import PROTOCOL_VERSION
+from fewround.passes.registry import PROTOCOL_VERSION, decode_request, is_hash_request
 from fewround.protocol import messages
+from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileEntry, Inventory
 from fewround.protocol.inventory_deltas import InventoryDeltas
@@ -108,9 +109,12 @@ class EmulatedWorker:
                     scan_id, dataset, job_id, time.time(), version, inventory
                 )
                 await self.send_message(self.deltas.pack_reply(reply))
-            case messages.HashSampleRequest():
-                samples = [create_sample(rows, message.maximum_hash) for rows in message.ranges]
-                await self.send_message(messages.HashSampleReply(message.request_id, samples))
+            case messages.Task(token, index, ranges=ranges) if is_hash_request(message.request):
+                maximum_hash = decode_request(message.request).maximum_hash
+                samples = [(rows, create_sample(rows, maximum_hash)) for rows in ranges]
+                row_count, aggregate = messages.count_rows(ranges), Aggregate(samples=samples)
+                reply = messages.Contribution(token, index, row_count, 0.0, aggregate)
+                await self.send_message(reply)
             case messages.Task():
                 self.tasks.create_task(self.run_task(message))
 

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from fewround.datasets.probes import add_sampled_probes, list_probes, plan_probe_search
+from fewround.passes.row_hashes import sample_batch
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.samples import HASH_LIMIT, HashSettings
-from fewround.worker.range_samples import sample_batch
 
 MAXIMUM_HASH = HASH_LIMIT // 1000
 

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from fewround.passes.registry import decode_request
+from fewround.passes.row_hashes import HashRequest
 from fewround.programs.fit import fit_model
 from fewround.protocol import messages
 from fewround.protocol.aggregate import Aggregate, DataError
@@ -58,6 +59,7 @@ def samples():
         maxima=[1.0],
         labels={"area": {"A", 2, None}},
         errors=[DataError("null_value", "x", "problem")],
+        samples=[(ranges[0], sample)],
     )
     inventory = Inventory((FileEntry("a", "0" * 32, 5, 1.0),))
     return {
@@ -68,16 +70,14 @@ def samples():
             messages.TaskFailure(TOKEN, 0, None, "cause"),
             messages.Heartbeat((messages.TaskProgress("job", 1, 0, 0.5, 3),)),
             messages.Release(TOKEN, 0, ranges),
-            messages.HashSampleReply(1, [sample, "cause"]),
         ],
         "coordinator": [
             messages.Scan(1, "claims", None, "job"),
             messages.Task(TOKEN, 0, (0, 1.0), "claims", (("0" * 32, 0, 5),), msgspec.Raw(b"\x80")),
             messages.Cancellation(TOKEN, 0),
             messages.ReleaseRequest(TOKEN, 0, ranges),
-            messages.HashSampleRequest(1, "claims", HashSettings(1, ("a",)), 9, ranges, True, (2,)),
         ],
-        "request": list(requests.values()),
+        "request": [*requests.values(), HashRequest(HashSettings(1, ("a",)), 9, (2,))],
     }
 
 

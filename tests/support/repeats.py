@@ -10,10 +10,10 @@ from fewround.datasets.probes import (
 )
 from fewround.datasets.repeats import find_repeats
 from fewround.datasets.sample_index import SampleIndex, compute_maximum_hash
+from fewround.passes.row_hashes import sample_batch
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.samples import HashSettings
 from fewround.store.records import HeldBlock
-from fewround.worker.range_samples import sample_batch
 
 
 def find_repeated_files(kept, new, salt, has_key=False, *, dropped=(), kind="float"):

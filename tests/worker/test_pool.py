@@ -11,17 +11,18 @@ from unittest.mock import Mock
 import numpy as np
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from fewround.cluster.processes import wait_until
+from fewround.passes.row_hashes import HashRequest
 from fewround.programs.binding import bind_design
 from fewround.protocol.codec import encode_value
-from fewround.protocol.messages import HashSampleRequest, Task, Token
-from fewround.protocol.samples import HASH_LIMIT, HashSettings
+from fewround.protocol.messages import Task, Token
+from fewround.protocol.samples import HASH_LIMIT, HashSettings, merge_samples
 from fewround.protocol.specification import ModelSpecification
 from fewround.worker import assignment, pool, service
 from fewround.worker.child import spawn_child
 from fewround.worker.engine import EngineSettings
-from fewround.worker.range_samples import RangeSampler
 from fewround.worker.runner import TaskRunner
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.stores import run_in_event_loop
@@ -107,13 +108,29 @@ async def test_cancelled_task_leaves_the_children_serving(data):
 @run_in_event_loop
 async def test_row_samples_equal_those_of_one_process(data):
     data.write_file("large", {"x": np.arange(200_000) % 150_000}, row_group_size=40_000)
-    (engine, process_ids), ranges = create_pool(data), (*create_task(data).ranges, ("gone", 0, 5))
-    request = HashSampleRequest(0, DATASET, HashSettings(7, ()), HASH_LIMIT // 10, ranges, True)
-    expected = await RangeSampler(data.scanner).sample_ranges(request)
-    assert expected[3].counts.max() == 2
-    assert "No file" in expected[4]
+    request = encode_value(HashRequest(HashSettings(7, ()), HASH_LIMIT // 10))
+    (engine, process_ids), task = create_pool(data), replace(create_task(data), request=request)
+    expected = dict((await TaskRunner(data.reader).run_task(task)).aggregate.samples)
+    large = [sample for rows, sample in expected.items() if rows[0] == task.ranges[3][0]]
+    assert len(large) > 1
+    assert merge_samples(large).counts.max() == 2
     os.kill(process_ids[0], signal.SIGKILL)
-    assert await engine.sample_ranges(request) == expected
+    reply = await engine.run_task(task)
+    assert (reply.row_count, len(reply.aggregate.samples)) == (203_000, len(expected))
+    assert dict(reply.aggregate.samples) == expected
+    assert not await engine.list_cached_blocks()
+    failure = await engine.run_task(replace(task, ranges=(*task.ranges, ("gone", 0, 5))))
+    assert failure.block_id == "gone"
+    assert "No file" in failure.message
+
+
+@run_in_event_loop
+async def test_child_that_is_paused_before_its_first_answer_is_replaced(data, monkeypatch):
+    monkeypatch.setattr(pool, "_MISSED_PING_COUNT", 2)
+    (engine, process_ids), task = create_pool(data), create_task(data)
+    os.kill(process_ids[0], signal.SIGSTOP)
+    await check_answer(await asyncio.wait_for(engine.run_task(task), 100), data, task)
+    assert not psutil.pid_exists(process_ids[0])
 
 
 @pytest.mark.parametrize(

@@ -24,12 +24,10 @@ from fewround.coordinator.core.events import (
 )
 from fewround.coordinator.core.machine import Core
 from fewround.coordinator.errors import ApiError, JobFailedError
-from fewround.coordinator.samples import SampleCollector
 from fewround.errors import RefusalError
 from fewround.protocol.datasets import Inventory
 from fewround.protocol.messages import (
     CoordinatorMessage,
-    HashSampleReply,
     Heartbeat,
     Scan,
     ScanReply,
@@ -43,7 +41,6 @@ class Driver:
 
     def __init__(self, epoch: int, send_message: SendMessage) -> None:
         self.core = Core(epoch)
-        self.samples = SampleCollector(self.core, send_message)
         self.byte_counts: Counter[str] = Counter()  # by open job
         self._send_message = send_message
         self._is_aborted = False
@@ -64,24 +61,25 @@ class Driver:
                     self._replies[instruction.job_id].put_nowait(instruction)
 
     def handle_message(self, event: MessageReceived, byte_count: int) -> None:
-        if isinstance(event.message, HashSampleReply):
-            self.samples.record_reply(event.worker, event.message)
-        else:
-            self._count_bytes(event.message, byte_count)
+        self._count_bytes(event.message, byte_count)
         self.handle_event(event)
 
-    async def scan_dataset(self, dataset: str) -> dict[str, Inventory]:
+    async def scan_dataset(
+        self, dataset: str, awaited_workers: frozenset[str] = frozenset()
+    ) -> dict[str, Inventory]:
         """Return a fresh inventory of each worker that is not silent."""
-        if self._is_aborted:
-            raise ApiError("not_leader", "the term has ended")
+        self._check_term()
         request_id = secrets.token_hex(8)
         self._scans[request_id] = asyncio.get_running_loop().create_future()
         scan = self._scans[request_id]
-        self.handle_event(InventoriesRequested(request_id, dataset))
+        self.handle_event(InventoriesRequested(request_id, dataset, awaited_workers))
         return await asyncio.shield(scan)
 
     def abort_scans(self) -> None:
-        self._is_aborted = self.samples.is_aborted = True
+        """End the waits of HTTP requests, which the end of the term does not cancel."""
+        self._is_aborted = True
+        for replies in self._replies.values():
+            replies.put_nowait(None)
         while self._scans:
             self._scans.popitem()[1].set_exception(ApiError("not_leader", "the term has ended"))
 
@@ -103,12 +101,19 @@ class Driver:
         del self._replies[job_id], self.byte_counts[job_id]
 
     async def _receive_instruction(self, job_id: str) -> Any:
-        match instruction := await self._replies[job_id].get():
+        self._check_term()
+        instruction = await self._replies[job_id].get()
+        self._check_term()
+        match instruction:
             case RefuseJob(reason=reason):
                 raise RefusalError(reason.code, reason.message, reason.terms)
             case FailJob(error=error):
                 raise JobFailedError(error)
         return instruction
+
+    def _check_term(self) -> None:
+        if self._is_aborted:
+            raise ApiError("not_leader", "the term has ended")
 
     def _count_bytes(self, message: Any, byte_count: int) -> None:
         if not isinstance(message, Heartbeat):

@@ -8,17 +8,11 @@ from aiohttp import web
 from msgspec import Meta, Struct
 
 from fewround.coordinator import catalog
-from fewround.coordinator.datasets import (
-    RowComparison,
-    commit_dataset,
-    describe_dataset,
-    record_members,
-)
+from fewround.coordinator.commits import run_commit
+from fewround.coordinator.datasets import describe_dataset
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Access, Leader
 from fewround.coordinator.middleware import create_json_response, require_leader
-from fewround.coordinator.samples import compute_salt
-from fewround.datasets.difference import Difference
 from fewround.protocol.api import FINAL_STATES, AnySubmission, CommitRequest, DatasetCreation
 
 
@@ -102,25 +96,7 @@ async def _get_latest_snapshot(request: web.Request, leader: Leader) -> web.Resp
 async def _commit_dataset(request: web.Request, leader: Leader) -> web.Response:
     name = _get_dataset_name(request, leader)
     commit: CommitRequest = await _read_body(request, CommitRequest, {})
-    async with leader.commit_locks[name]:
-        await leader.repository.confirm_leadership()  # the wait for the lock may have been long
-        inventories = await leader.driver.scan_dataset(name)
-        leader.check_serving()  # a worker that connected during the scan may know a later store
-
-        async def compare_rows(difference: Difference) -> RowComparison:
-            salt = compute_salt(leader.repository.store_revision.store_id, name)
-            comparison = await leader.driver.samples.compare_rows(difference, salt)
-            leader.check_serving()
-            return comparison
-
-        locations = leader.driver.core.get_locations(name)  # also has the scans of fits
-        absent = locations.inventories.keys() - inventories.keys() - locations.retired_workers
-        await record_members(leader.repository, name, {w: locations.inventories[w] for w in absent})
-        outcome = await commit_dataset(leader.repository, name, commit, inventories, compare_rows)
-    leader.broadcast_leader_state()
-    if outcome.status == "committed" and outcome.snapshot:
-        leader.prepare_snapshot(name, outcome.snapshot)
-    return create_json_response(outcome)
+    return create_json_response(await run_commit(leader, name, commit))
 
 
 async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:

@@ -19,6 +19,7 @@ from fewround.passes.metrics import ColumnRangeRequest, EvaluationRequest, Score
 from fewround.passes.partial_score import PartialScoreRequest
 from fewround.passes.quantiles import DistinctValuesRequest, WindowCountsRequest
 from fewround.passes.round import RoundRequest
+from fewround.passes.row_hashes import HashRequest
 from fewround.passes.sample_sums import SampleSumsRequest
 from fewround.passes.score import ScoreRequest
 from fewround.passes.score_products import ScoreProductsRequest
@@ -40,6 +41,7 @@ AnyRequest = (
     | DistinctValuesRequest
     | EvaluationRequest
     | FoldKeysRequest
+    | HashRequest
     | LevelTotalsRequest
     | LevelsRequest
     | LikelihoodRequest
@@ -80,9 +82,17 @@ class _RequestTag(msgspec.Struct):
     type: str
 
 
-def is_block_request(encoded: msgspec.Raw) -> bool:
-    """Return whether a request is a `BlockRequest`, without decoding its fields."""
-    tags = (StoredBindingRequest.__name__, StoredRoundRequest.__name__)
+def read_request_type(encoded: msgspec.Raw) -> str:
+    """Return the class name of a request, without decoding its fields."""
     with suppress(msgspec.DecodeError):  # its task reports that
-        return msgspec.msgpack.decode(encoded, type=_RequestTag).type in tags
-    return False
+        return msgspec.msgpack.decode(encoded, type=_RequestTag).type
+    return ""
+
+
+def is_block_request(encoded: msgspec.Raw) -> bool:
+    names = (StoredBindingRequest.__name__, StoredRoundRequest.__name__)
+    return read_request_type(encoded) in names
+
+
+def is_hash_request(encoded: msgspec.Raw) -> bool:
+    return read_request_type(encoded) == HashRequest.__name__

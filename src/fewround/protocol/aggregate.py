@@ -5,7 +5,7 @@ A result is a dataclass. The type of a field decides how the results of disjoint
     float, int, FloatArray              addition
     Range                               the smallest interval that contains both
     set, dict of sets                   union
-    list of DataError                   concatenation
+    list of DataError, RangeSamples     concatenation
     dataclass, tuple, None              field by field
 """
 
@@ -20,6 +20,8 @@ from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from fewround.errors import ReasonCode
+from fewround.protocol.datasets import RowRange
+from fewround.protocol.samples import RowSample
 
 FloatArray = NDArray[np.float64]
 Label = bool | int | float | str | None
@@ -54,6 +56,10 @@ class Range:
         self.maximum = max(self.maximum, float(maximum))
 
 
+class RangeSamples(list[tuple[RowRange, RowSample]]):
+    """The row samples of disjoint ranges. A result has at most one such field."""
+
+
 class Aggregate(Struct, array_like=True):
     """A packed result. The coordinator's time per reply grows with its number of arrays."""
 
@@ -61,6 +67,7 @@ class Aggregate(Struct, array_like=True):
     maxima: list[float] = []  # a minimum is negated
     labels: dict[str, set[Label]] = {}
     errors: list[DataError] = []  # an aggregate with errors needs no other field
+    samples: list[tuple[RowRange, RowSample]] = []
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -78,6 +85,8 @@ def pack_result(result: object) -> Aggregate:
         elif isinstance(leaf, set | dict):
             sets = leaf if isinstance(leaf, dict) else {"": leaf}
             aggregate.labels |= {f"{index}:{key}": labels for key, labels in sets.items() if labels}
+        elif isinstance(leaf, RangeSamples):
+            aggregate.samples += leaf
         elif isinstance(leaf, list):
             aggregate.errors += leaf
         else:
@@ -100,6 +109,8 @@ def unpack_result(aggregate: Aggregate, template: Result) -> Result:
             leaves.append(
                 {key[len(prefix) :]: set_ for key, set_ in items if key.startswith(prefix)}
             )
+        elif isinstance(leaf, RangeSamples):
+            leaves.append(RangeSamples(aggregate.samples))
         elif isinstance(leaf, list):
             leaves.append(aggregate.errors)
         else:
@@ -115,6 +126,7 @@ def merge_aggregates(aggregates: Sequence[Aggregate]) -> Aggregate:
     if merged.errors:
         return merged
     for aggregate in aggregates:
+        merged.samples += aggregate.samples
         if not merged.sums.size:
             merged.sums = aggregate.sums.copy()
         elif aggregate.sums.size:

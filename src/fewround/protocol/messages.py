@@ -11,7 +11,6 @@ from fewround.protocol.codec import create_decoder
 from fewround.protocol.datasets import DatasetName, Inventory, StoreRevision
 from fewround.protocol.datasets import RowRange as RowRange
 from fewround.protocol.packing import PackedRanges
-from fewround.protocol.samples import Hash, HashSettings, RowSample
 
 CONNECT_PATH = "/v1/workers/connect"
 # A ping is sent after this many idle seconds; a connection without a reply is closed.
@@ -88,18 +87,6 @@ class Cancellation(_Message, frozen=True):
     index: int
 
 
-class HashSampleRequest(_Message, frozen=True):
-    """Asks for the hashes up to at least `maximum_hash` of each range."""
-
-    request_id: int
-    dataset: DatasetName
-    settings: HashSettings
-    maximum_hash: Hash
-    ranges: tuple[RowRange, ...]
-    reads_files: bool  # False asks only for saved samples
-    probes: tuple[Hash, ...] = ()  # hashes to look for in all rows, sampled or not
-
-
 class Registration(_Message, frozen=True):
     store_revision: StoreRevision | None
     cached_block_ids: tuple[str, ...]
@@ -141,11 +128,6 @@ class ScanReply(_Message, frozen=True):
     unchanged_files: tuple[str, bytes] | None = None
 
 
-class HashSampleReply(_Message, frozen=True):
-    request_id: int
-    results: list[RowSample | str]  # for each range, its sample or the reason why there is none
-
-
 class Contribution(_Message, frozen=True):
     token: Token
     index: int
@@ -175,24 +157,10 @@ class TaskRequest(_Message, frozen=True):
 
 
 CoordinatorMessage = (
-    RegistrationRequest
-    | Probe
-    | LeaderState
-    | Scan
-    | Task
-    | Cancellation
-    | ReleaseRequest
-    | HashSampleRequest
+    RegistrationRequest | Probe | LeaderState | Scan | Task | Cancellation | ReleaseRequest
 )
 WorkerMessage = (
-    Registration
-    | Heartbeat
-    | ScanReply
-    | Contribution
-    | TaskFailure
-    | TaskRequest
-    | Release
-    | HashSampleReply
+    Registration | Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest | Release
 )
 
 decode_coordinator_message = create_decoder(CoordinatorMessage).decode

@@ -95,8 +95,8 @@ class BlockReader:
             except (FileChangedError, OSError, ValueError, pa.ArrowException) as error:
                 failures[file] = self._report_failure(dataset, file, error)
 
-    def create_uncached_reader(self) -> "BlockReader":
-        return BlockReader(self._scanner, 0)
+    def create_uncached_reader(self, digests_text: bool = False) -> "BlockReader":
+        return BlockReader(self._scanner, 0, digests_text)
 
     def has_unchanged_rows(self, dataset: str, block_id: str, start: int, stop: int) -> bool:
         """Return whether one file has these rows of a block, and is as it was scanned."""

@@ -167,10 +167,10 @@ class RowAssignment:
 
 def group_segments(
     ranges: Ranges, group_count: int, list_boundaries: Callable[[str], Sequence[int]]
-) -> list[dict[int, RowRange]]:
-    """Cut `ranges` only at boundaries, into about `group_count` groups, by index in `ranges`."""
+) -> list[Ranges]:
+    """Cut `ranges` only at boundaries, into about `group_count` groups."""
     size = capacity = count_rows(ranges) // group_count + 1
-    groups: list[dict[int, RowRange]] = [{}]
+    groups: list[dict[int, RowRange]] = [{}]  # by index in `ranges`
     for index, (block_id, start, stop) in enumerate(ranges):
         cuts = [row for row in list_boundaries(block_id) if start < row < stop]
         for low, high in pairwise((start, *cuts, stop)):
@@ -179,7 +179,7 @@ def group_segments(
                 capacity = size
             groups[-1][index] = (block_id, groups[-1].get(index, (block_id, low))[1], high)
             capacity -= high - low
-    return groups
+    return [tuple(group.values()) for group in groups]
 
 
 def align_parts(parts: Sequence[Ranges], ranges: Iterable[RowRange]) -> list[Ranges]:

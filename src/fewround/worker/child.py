@@ -23,7 +23,6 @@ from fewround.worker.channel import Channel
 from fewround.worker.child_log import list_redirections
 from fewround.worker.engine import EngineSettings
 from fewround.worker.precompilation import compile_kernels
-from fewround.worker.range_samples import RangeSampler
 from fewround.worker.runner import TaskRunner
 
 ChildProcess = tuple[int, socket.socket]  # the process id, and the parent's end of the channel
@@ -69,7 +68,6 @@ class _ChildRunner(TaskRunner):
     def __init__(self, files: _ParentFiles, settings: EngineSettings) -> None:
         super().__init__(BlockReader(files, settings.cache_bytes), settings.results_directory)
         self.update_files = files.update_files
-        self.sample_ranges = RangeSampler(files).sample_ranges
 
     def answer_ping(self) -> None:
         pass

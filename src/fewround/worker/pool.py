@@ -5,21 +5,22 @@ import os
 import signal
 import socket
 import threading
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Iterable, Iterator, Sequence, Set
 from contextlib import suppress
 from functools import partial
+from itertools import chain
 from typing import Any
 
+import psutil
 import structlog
 from msgspec.structs import replace
 
-from fewround.passes.registry import is_block_request
+from fewround.passes.registry import is_block_request, is_hash_request
 from fewround.passes.stored_results import split_ranges
 from fewround.protocol.aggregate import merge_aggregates
-from fewround.protocol.messages import Contribution, HashSampleRequest, RowRange, Task, TaskFailure
-from fewround.protocol.samples import RowSample, merge_samples
+from fewround.protocol.messages import Contribution, Task, TaskFailure
 from fewround.storage.scanner import Scanner
-from fewround.worker.assignment import RowAssignment, align_parts, group_segments
+from fewround.worker.assignment import Ranges, RowAssignment, align_parts, group_segments
 from fewround.worker.channel import Channel, ChannelClosedError
 from fewround.worker.child import ChildProcess, FilesByBlock, spawn_child
 from fewround.worker.child_log import start_log_forwarding
@@ -31,7 +32,7 @@ _MISSED_PING_COUNT = 10
 _MISSED_FIRST_PING_COUNT = 120  # a new interpreter may have to compile the kernels
 _ATTEMPT_COUNT = 3  # a task that kills every child must fail in the end
 _LISTING_TIMEOUT_SECONDS = 0.5
-_SAMPLE_GROUPS_PER_CHILD = 8
+_HASH_GROUPS_PER_CHILD = 8
 
 logger = structlog.get_logger()
 
@@ -82,11 +83,15 @@ class _Child:
             threading.Thread(target=os.waitpid, args=(self.process_id, 0), daemon=True).start()
 
     async def _ping_process(self, check_count: int) -> bool:
-        reply = self.channel.call_method("answer_ping")
+        """A stopped process is not compiling, so it never gets more than the usual count."""
+        reply, stopped_count = self.channel.call_method("answer_ping"), 0
         try:
             for _ in range(check_count):
                 if (await asyncio.wait([reply], timeout=_PING_SECONDS))[0]:
                     return reply.result() is None
+                stopped_count += psutil.Process(self.process_id).status() == psutil.STATUS_STOPPED
+                if stopped_count == _MISSED_PING_COUNT:
+                    break
             return False
         finally:
             reply.cancel()
@@ -110,17 +115,14 @@ class EnginePool:
         self._generation = scanner.generation
 
     def balance_task(self, task: Task) -> None:
-        self._get_assignment(task.dataset).balance_ranges(task.ranges)
+        if not is_hash_request(task.request):
+            self._get_assignment(task.dataset).balance_ranges(task.ranges)
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
-        parts = self._get_assignment(task.dataset).divide_ranges(task.ranges)
-        if is_block_request(task.request):
-            parts = align_parts(parts, split_ranges(task.ranges))
         task = replace(task, packed_ranges=None)
         calls = [
-            asyncio.create_task(self._run_part(index, replace(task, ranges=part)))
-            for index, part in enumerate(parts)
-            if part or not (index or task.ranges)
+            asyncio.create_task(self._run_parts(index, task, parts))
+            for index, parts in self._divide_task(task).items()
         ]
         try:
             for call in asyncio.as_completed(calls):
@@ -130,12 +132,7 @@ class EnginePool:
             for running in calls:
                 running.cancel()
         replies = [reply for call in calls if isinstance(reply := call.result(), Contribution)]
-        return replace(
-            replies[0],
-            row_count=sum(reply.row_count for reply in replies),
-            seconds=max(reply.seconds for reply in replies),
-            aggregate=merge_aggregates([reply.aggregate for reply in replies]),
-        )
+        return _merge_replies(replies, max(reply.seconds for reply in replies))
 
     def retain_jobs(self, job_ids: Set[str]) -> None:
         for child in self._children:
@@ -159,31 +156,22 @@ class EnginePool:
         calls = (child.channel.call_method("reserve_memory", share) for child in self._children)
         await asyncio.gather(*calls, return_exceptions=True)
 
-    async def sample_ranges(self, request: HashSampleRequest) -> list[RowSample | str] | str:
-        """Nothing is cached, so each child takes the next group of rows when it is free."""
-        list_boundaries = partial(self._list_boundaries, request.dataset)
-        group_count = _SAMPLE_GROUPS_PER_CHILD * len(self._children)
-        groups = iter(group_segments(request.ranges, group_count, list_boundaries))
-        results: list[list[RowSample | str]] = [[] for _ in request.ranges]
-        problems: list[str] = []
-
-        async def sample_groups(index: int) -> None:
-            while not problems and (group := next(groups, None)):
-                part = replace(request, ranges=tuple(group.values()))
-                try:
-                    reply = await self._call_child(
-                        index, part.dataset, part.ranges, "sample_ranges", part
-                    )
-                except ChannelClosedError as error:
-                    reply = f"{str(error).capitalize()}."
-                if isinstance(reply, str):
-                    problems.append(reply)
-                else:
-                    for range_index, result in zip(group, reply, strict=True):
-                        results[range_index].append(result)
-
-        await asyncio.gather(*map(sample_groups, range(len(self._children))))
-        return problems[0] if problems else list(map(_merge_results, results))
+    def _divide_task(self, task: Task) -> dict[int, Iterator[Ranges]]:
+        """Return the parts of each child that has any."""
+        if is_hash_request(task.request):  # nothing is cached, so a free child takes the next part
+            list_boundaries = partial(self._list_boundaries, task.dataset)
+            group_count = _HASH_GROUPS_PER_CHILD * len(self._children)
+            groups = iter(group_segments(task.ranges, group_count, list_boundaries))
+            first_groups = zip(range(len(self._children)), groups, strict=False)
+            return {index: chain([group], groups) for index, group in first_groups}
+        parts = self._get_assignment(task.dataset).divide_ranges(task.ranges)
+        if is_block_request(task.request):
+            parts = align_parts(parts, split_ranges(task.ranges))
+        return {
+            index: iter([part])
+            for index, part in enumerate(parts)
+            if part or not (index or task.ranges)
+        }
 
     def _adopt_child(self, index: int, process: ChildProcess) -> _Child:
         """Pin it, or the scheduler often wakes two children on one core."""
@@ -192,29 +180,33 @@ class EnginePool:
                 os.sched_setaffinity(process[0], [self._cores[index]])
         return _Child(*process, self._scanner)
 
-    async def _run_part(self, index: int, task: Task) -> Contribution | TaskFailure:
-        try:
-            reply: Contribution | TaskFailure = await self._call_child(
-                index, task.dataset, task.ranges, "run_task", task
-            )
-        except ChannelClosedError as error:
-            return TaskFailure(task.token, task.index, None, str(error))
-        return reply
+    async def _run_parts(
+        self, index: int, task: Task, parts: Iterator[Ranges]
+    ) -> Contribution | TaskFailure:
+        replies = []
+        for part in parts:
+            reply = await self._run_part(index, replace(task, ranges=part))
+            if isinstance(reply, TaskFailure):
+                return reply
+            replies.append(reply)
+        return _merge_replies(replies, sum(reply.seconds for reply in replies))
 
-    async def _call_child(
-        self, index: int, dataset: str, ranges: Sequence[RowRange], name: str, *arguments: Any
-    ) -> Any:
-        """Call a method that reads `ranges`, in a new process if the child ends."""
+    async def _run_part(self, index: int, task: Task) -> Contribution | TaskFailure:
+        """Run `task` on a child, or in a new process if the child ends."""
         for _ in range(_ATTEMPT_COUNT):
             with suppress(ChannelClosedError, OSError):
                 if self._children[index].channel.service.done():
                     self._children[index] = self._adopt_child(index, spawn_child(self._settings))
                 child = self._children[index]
-                child.send_files((dataset, block_id) for block_id, _, _ in ranges)
-                return await child.channel.call_method(name, *arguments)
-        raise ChannelClosedError(
+                child.send_files((task.dataset, block_id) for block_id, _, _ in task.ranges)
+                reply: Contribution | TaskFailure = await child.channel.call_method(
+                    "run_task", task
+                )
+                return reply
+        message = (
             f"a child process ended {_ATTEMPT_COUNT} times; check the worker's memory and its log"
         )
+        return TaskFailure(task.token, task.index, None, message)
 
     def _get_assignment(self, dataset: str) -> RowAssignment:
         self._forget_removed_blocks()
@@ -237,6 +229,12 @@ class EnginePool:
                 child.refresh_files()
 
 
-def _merge_results(results: list[RowSample | str]) -> RowSample | str:
-    samples = [result for result in results if isinstance(result, RowSample)]
-    return next((r for r in results if isinstance(r, str)), None) or merge_samples(samples)
+def _merge_replies(replies: Sequence[Contribution], seconds: float) -> Contribution:
+    if len(replies) == 1:
+        return replies[0]
+    return replace(
+        replies[0],
+        row_count=sum(reply.row_count for reply in replies),
+        seconds=seconds,
+        aggregate=merge_aggregates([reply.aggregate for reply in replies]),
+    )

@@ -16,7 +16,7 @@ from typing import Any
 import structlog
 
 from fewround.passes.execution import run_request
-from fewround.passes.registry import decode_request
+from fewround.passes.registry import decode_request, is_hash_request
 from fewround.passes.row_cache import RowCache
 from fewround.passes.shared_cache import SharedCache
 from fewround.protocol.aggregate import Aggregate
@@ -112,7 +112,7 @@ class TaskRunner:
             pass
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
-        if task.token.job_id != PREPARATION_JOB_ID:
+        if _uses_column_cache(task):
             self._activate_blocks(task)
         entry = self._queue.add_entry(task.rank)
         self._release_entries(self._reserved_entries.pop(task.token.job_id, []))
@@ -165,9 +165,11 @@ class TaskRunner:
 
     def _start_thread(self, task: Task, entry: QueueEntry) -> asyncio.Future[Aggregate]:
         request, ranges = decode_request(task.request), task.ranges
-        is_cached = task.token.job_id != PREPARATION_JOB_ID
+        reader = self._reader
+        if not _uses_column_cache(task):
+            reader = reader.create_uncached_reader(digests_text=is_hash_request(task.request))
         rows = _TaskRows(
-            self._reader if is_cached else self._reader.create_uncached_reader(),
+            reader,
             task.dataset,
             ranges,
             count_rows(ranges),
@@ -188,3 +190,8 @@ class TaskRunner:
             return run_request(request, rows, cache)
         finally:
             self._queue.reserve_core(rows.entry)
+
+
+def _uses_column_cache(task: Task) -> bool:
+    """A commit reads every column, and those that no model uses must evict none."""
+    return task.token.job_id != PREPARATION_JOB_ID and not is_hash_request(task.request)

@@ -1,18 +1,28 @@
-"""Samples of row hashes for commits. Each range of a block is read once, and its sample saved."""
+"""The saved results of a commit's pass. Each range of a block is read once."""
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Iterable, Sequence
 from pathlib import Path
+from threading import Lock
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fewround.protocol.datasets import RowRange
-from fewround.protocol.messages import HashSampleReply, HashSampleRequest
-from fewround.protocol.samples import HASH_LIMIT, HashSettings, RowSample, add_rate_margin
+from fewround.passes.registry import decode_request
+from fewround.passes.row_hashes import HashRequest
+from fewround.protocol.aggregate import Aggregate
+from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
+from fewround.protocol.samples import (
+    HASH_LIMIT,
+    HashSettings,
+    RowSample,
+    add_rate_margin,
+    merge_samples,
+)
 from fewround.storage.scanner import Scanner
 from fewround.storage.state_files import load_state, save_state
-from fewround.worker.range_samples import HashSampler
+from fewround.worker.tasks import TaskService
 
 _SAMPLE_FORMAT = 4  # must change with the hash of a row
 
@@ -23,60 +33,57 @@ class _SavedSamples(Struct, array_like=True):
 
 
 class SampleService:
-    def __init__(self, scanner: Scanner, state_directory: Path, sampler: HashSampler) -> None:
+    def __init__(self, scanner: Scanner, state_directory: Path, tasks: TaskService) -> None:
         self._scanner = scanner
         self._directory = state_directory / "samples"
-        self._sampler = sampler
+        self._tasks = tasks
         self._saved: dict[str, _SavedSamples] = {}  # by dataset
-        self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._replies: set[asyncio.Task[HashSampleReply]] = set()
+        self._lock = Lock()  # a thread outlives a cancelled task
 
-    async def answer_request(self, request: HashSampleRequest) -> HashSampleReply:
-        """If the call is cancelled, the samples are still saved for the next request."""
-        reply = asyncio.create_task(self._create_reply(request))
-        self._replies.add(reply)
-        reply.add_done_callback(self._replies.discard)
-        return await asyncio.shield(reply)
-
-    async def _create_reply(self, request: HashSampleRequest) -> HashSampleReply:
-        maximum_hash = add_rate_margin(request.maximum_hash)
-        async with self._locks[request.dataset]:
-            results = await asyncio.to_thread(self._find_samples, request, maximum_hash)
-            missing = tuple(rows for rows in request.ranges if rows not in results)
-            if missing and request.reads_files:
-                computed = await self._sampler.sample_ranges(
-                    replace(request, ranges=missing, maximum_hash=maximum_hash)
-                )
-                if isinstance(computed, str):
-                    return HashSampleReply(request.request_id, [computed] * len(request.ranges))
-                results.update(zip(missing, computed, strict=True))
-                await asyncio.to_thread(self._save_samples, request.dataset, results, maximum_hash)
-        return HashSampleReply(
-            request.request_id, [results.get(rows, "") for rows in request.ranges]
+    async def run_task(self, task: Task) -> Contribution | TaskFailure:
+        """Run a `HashRequest` on the ranges without a saved sample. Each range gets one sample."""
+        request = decode_request(task.request)
+        assert isinstance(request, HashRequest)
+        samples = await asyncio.to_thread(self._find_samples, task, request)
+        missing = tuple(rows for rows in task.ranges if rows not in samples)
+        reply = Contribution(task.token, task.index, 0, 0.0, Aggregate())
+        if missing and request.reads_files:
+            computed = await self._tasks.run_task(replace(task, ranges=missing))
+            if isinstance(computed, TaskFailure):
+                return computed
+            reply = computed
+            new = await asyncio.to_thread(_merge_by_range, missing, reply.aggregate.samples)
+            await asyncio.to_thread(self._save_samples, task.dataset, request, new)
+            samples |= new
+        return replace(
+            reply,
+            row_count=count_rows(task.ranges) - count_rows(reply.released_ranges),
+            aggregate=replace(reply.aggregate, samples=list(samples.items())),
         )
 
-    def _find_samples(
-        self, request: HashSampleRequest, maximum_hash: int
-    ) -> dict[RowRange, RowSample | str]:
-        samples = self._load_samples(request.dataset, request.settings)
+    def _find_samples(self, task: Task, request: HashRequest) -> dict[RowRange, RowSample]:
+        with self._lock:
+            samples = self._load_samples(task.dataset, request.settings)
         probe_digest = sum(request.probes) % HASH_LIMIT
         return {
-            rows: sample.truncate(maximum_hash)
-            for rows in request.ranges
+            rows: sample.truncate(add_rate_margin(request.maximum_hash))
+            for rows in task.ranges
             if (sample := samples.get(rows)) and sample.maximum_hash >= request.maximum_hash
             if not request.probes or sample.probe_digest == probe_digest
         }
 
     def _save_samples(
-        self, dataset: str, results: dict[RowRange, RowSample | str], maximum_hash: int
+        self, dataset: str, request: HashRequest, new: dict[RowRange, RowSample]
     ) -> None:
-        saved = self._saved[dataset]
-        saved.samples = {
-            rows: sample.truncate(maximum_hash)
-            for rows, sample in (saved.samples | results).items()
-            if isinstance(sample, RowSample) and self._scanner.find_files(dataset, rows[0])
-        }
-        save_state(self._directory / dataset, saved, _SAMPLE_FORMAT)
+        maximum_hash = add_rate_margin(request.maximum_hash)
+        with self._lock:
+            samples = self._load_samples(dataset, request.settings) | new
+            self._saved[dataset].samples = {
+                rows: sample.truncate(maximum_hash)
+                for rows, sample in samples.items()
+                if self._scanner.find_files(dataset, rows[0])
+            }
+            save_state(self._directory / dataset, self._saved[dataset], _SAMPLE_FORMAT)
 
     def _load_samples(self, dataset: str, settings: HashSettings) -> dict[RowRange, RowSample]:
         saved = self._saved.get(dataset) or load_state(
@@ -86,3 +93,17 @@ class SampleService:
             saved = _SavedSamples(settings, {})
         self._saved[dataset] = saved
         return saved.samples
+
+
+def _merge_by_range(
+    ranges: Sequence[RowRange], batch_samples: Iterable[tuple[RowRange, RowSample]]
+) -> dict[RowRange, RowSample]:
+    """Return the sample of each of `ranges` that was read. A batch lies within one of them."""
+    by_block: defaultdict[str, list[tuple[int, RowSample]]] = defaultdict(list)
+    for (block_id, first_row, _), sample in batch_samples:
+        by_block[block_id].append((first_row, sample))
+    return {
+        (block_id, start, stop): merge_samples(samples)
+        for block_id, start, stop in ranges
+        if (samples := [sample for row, sample in by_block[block_id] if start <= row < stop])
+    }

@@ -28,7 +28,6 @@ from fewround.worker.inventories import InventoryService
 from fewround.worker.pool import EnginePool
 from fewround.worker.precompilation import compile_kernels
 from fewround.worker.preparation import Preparation
-from fewround.worker.range_samples import RangeSampler
 from fewround.worker.runner import TaskRunner
 from fewround.worker.samples import SampleService
 from fewround.worker.session import Session, Worker
@@ -88,12 +87,12 @@ async def _serve_coordinators(
     )
     inventories = InventoryService(scanner, engine)
     await inventories.reserve_memory(_RESERVATION_TIMEOUT_SECONDS)
-    samples = SampleService(scanner, Path(settings.state_directory), pool or RangeSampler(scanner))
     revision_file = RevisionFile(Path(configuration.state_directory, REVISION_FILE_NAME))
     warm_up_path = Path(configuration.state_directory, WARM_UP_FILE_NAME)
     warm_up = WarmUp(engine, scanner, warm_up_path, core_count * settings.cache_bytes)
     warm_up.resume()
     tasks = TaskService(engine, core_count, warm_up, pool.balance_task if pool else lambda _: None)
+    samples = SampleService(scanner, Path(settings.state_directory), tasks)
     preparation = Preparation(scanner, engine, settings.results_directory)
     worker = Worker(inventories, engine, revision_file, samples, tasks, preparation)
     uses_tls = any(url.startswith("https:") for url in configuration.coordinators)

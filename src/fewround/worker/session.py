@@ -11,6 +11,7 @@ import aiohttp
 from msgspec.structs import replace
 
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
+from fewround.passes.registry import is_hash_request
 from fewround.protocol.aggregate import Aggregate, DataError
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileProblem, Inventory
@@ -21,7 +22,6 @@ from fewround.protocol.messages import (
     Cancellation,
     Contribution,
     CoordinatorMessage,
-    HashSampleRequest,
     Heartbeat,
     LeaderState,
     Probe,
@@ -89,8 +89,6 @@ class Session:
                 if message.leader_state:
                     self._record_leader_state(message.leader_state)
                 self._start_request(message.scan_id, self._run_scan(message))
-            case HashSampleRequest():
-                self._start_request(("samples", message.request_id), self._send_samples(message))
             case Cancellation(token, index) if (token, index) in self._requests:
                 self._requests[token, index].cancel()
             case ReleaseRequest():
@@ -141,15 +139,14 @@ class Session:
         self._has_work.set()
 
     async def _run_task(self, task: Task) -> None:
-        self._worker.preparation.record_task(task)
-        await self._send_message(await self._worker.tasks.run_task(task))
+        worker = self._worker
+        worker.preparation.record_task(task)
+        service = worker.samples if is_hash_request(task.request) else worker.tasks
+        await self._send_message(await service.run_task(task))
 
     async def _run_scan(self, scan: Scan) -> None:
         reply = await self._worker.inventories.answer_scan(scan)
         await self._send_message(self._deltas.pack_reply(reply))
-
-    async def _send_samples(self, request: HashSampleRequest) -> None:
-        await self._send_message(await self._worker.samples.answer_request(request))
 
     async def _send_heartbeats(self) -> None:
         while True:

@@ -10,12 +10,13 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
-import msgspec
 from msgspec.structs import replace
 
 from fewround.passes.dense_sums import DenseSumsRequest
 from fewround.passes.levels import LevelsRequest
+from fewround.passes.registry import read_request_type
 from fewround.passes.round import RoundRequest
+from fewround.passes.row_hashes import HashRequest
 from fewround.passes.summary import SummaryRequest
 from fewround.protocol.aggregate import merge_aggregates
 from fewround.protocol.messages import (
@@ -33,18 +34,13 @@ from fewround.worker.engine import Engine
 from fewround.worker.warm_up import WarmUp
 
 # These take long, have small results, and keep nothing for the next pass over the same task.
-_DIVISIBLE_REQUESTS = {kind.__name__ for kind in (DenseSumsRequest, LevelsRequest, RoundRequest)}
+_DIVISIBLE_REQUESTS = {
+    kind.__name__ for kind in (DenseSumsRequest, HashRequest, LevelsRequest, RoundRequest)
+}
 _WARMING_REQUESTS = {LevelsRequest.__name__, SummaryRequest.__name__}  # they read every column
 _MINIMUM_STEP_ROWS_PER_CORE = 2_000_000  # a step's fixed cost is about 3% of a round over these
 _MINIMUM_STEP_COUNT = 4
 _STEP_SHARE = 1 / 7  # of the rows that remain
-
-
-class _RequestHeader(msgspec.Struct):
-    type: str
-
-
-_decode_header = msgspec.msgpack.Decoder(_RequestHeader).decode
 
 
 @dataclass(slots=True)
@@ -85,7 +81,7 @@ class TaskService:
         self._accounted_at = 0.0
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
-        request_type = _decode_header(task.request).type
+        request_type = read_request_type(task.request)
         key, running = (task.token, task.index), _RunningTask(task, deque())
         is_long = count_rows(task.ranges) >= _MINIMUM_STEP_COUNT * self._minimum_step_rows
         self._on_task(task)

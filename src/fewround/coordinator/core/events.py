@@ -14,7 +14,6 @@ from fewround.protocol.datasets import Inventory, Snapshot
 from fewround.protocol.messages import (
     Cancellation,
     Contribution,
-    HashSampleReply,
     Heartbeat,
     Release,
     ReleaseRequest,
@@ -40,9 +39,7 @@ class WorkerDisconnected(Struct, frozen=True):
 
 class MessageReceived(Struct, frozen=True):
     worker: str
-    message: (
-        Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest | Release | HashSampleReply
-    )
+    message: Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest | Release
 
 
 class TimeElapsed(Struct, frozen=True):
@@ -76,6 +73,10 @@ class JobOpened(Struct, frozen=True, kw_only=True):
     change_times: Mapping[str, float] = {}  # `DatasetRecord.change_times`
     # A function, since a later commit may remove the job's blocks. None if no commit can follow.
     get_latest_commit: Callable[[], LatestCommit] | None = None
+    # True for the exchange of a commit. `snapshot` has only the blocks to read, and a scan has
+    # just found their holders.
+    is_commit: bool = False
+    holder_index: int | None = None  # of a commit: which ready holder to ask, instead of balancing
 
 
 class ExchangeRequested(Struct, frozen=True, kw_only=True):
@@ -97,6 +98,7 @@ class JobClosed(Struct, frozen=True):
 class InventoriesRequested(Struct, frozen=True):
     request_id: str
     dataset: str
+    awaited_workers: frozenset[str] = frozenset()  # even while briefly silent or disconnected
 
 
 class SnapshotCommitted(Struct, frozen=True):

@@ -260,9 +260,7 @@ class ExchangeRun:
                 break  # this task does not end the exchange
             if entry.offers:
                 continue
-            ranges = entry.part.list_in_file_order(
-                self._locations.inventories[entry.worker], self._locations.versions[entry.worker]
-            )
+            ranges = self._list_ranges_in_task_order(entry)
             whole = set(ranges)
             candidates = (
                 item for item in self._locations.find_holders(reversed(ranges)) if item[0] in whole
@@ -279,6 +277,13 @@ class ExchangeRun:
                 request = ReleaseRequest(self.coverage.token, index, tuple(entry.offers))
                 instructions.append(Send(entry.worker, request))
         return instructions
+
+    def _list_ranges_in_task_order(self, entry: Assignment) -> Sequence[RowRange]:
+        if self._job.is_commit:
+            return entry.part
+        return entry.part.list_in_file_order(
+            self._locations.inventories[entry.worker], self._locations.versions[entry.worker]
+        )
 
     def _apply_release(
         self, entry: Assignment, ranges: Iterable[RowRange], offers: dict[RowRange, str]
@@ -407,5 +412,7 @@ class ExchangeRun:
         assignment = Assignment(worker, task, part, now, now)
         self._assignments.append(assignment)
         self.outstanding[task.index] = assignment
+        if self._job.is_commit:  # packing would visit all of the worker's files
+            return Send(worker, task)
         inventory, version = self._locations.inventories[worker], self._locations.versions[worker]
         return Send(worker, task, part.pack_ranges(inventory, version))

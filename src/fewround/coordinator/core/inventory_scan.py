@@ -1,6 +1,6 @@
 """One scan of a dataset on every worker."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import Send
@@ -8,6 +8,7 @@ from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.messages import Scan, ScanReply
 
 RETRANSMISSION_SECONDS = 10.0
+_MAXIMUM_WAIT_SECONDS = 60.0  # for an awaited worker that keeps reconnecting, and never answers
 
 
 class InventoryScan:
@@ -20,6 +21,7 @@ class InventoryScan:
         registry: WorkerRegistry,
         locations: BlockLocations,
         scan_ids: Iterator[int],
+        awaited_workers: Set[str] = frozenset(),
     ) -> None:
         self.dataset = dataset
         self.pending: dict[str, float] = {}  # by worker, when its scan was first requested
@@ -29,7 +31,8 @@ class InventoryScan:
         self._locations = locations
         self._scan_ids = scan_ids
         self._first_scan_id = next(scan_ids)
-        self._retransmitted_at = registry.now
+        self._awaited_workers = awaited_workers
+        self._created_at = self._retransmitted_at = registry.now
 
     def expect_reply(self, worker: str) -> None:
         """Wait for the worker's next scan of the dataset, whichever `InventoryScan` requests it."""
@@ -60,6 +63,14 @@ class InventoryScan:
             return []
         self._retransmitted_at = self._registry.now
         return [self.request_scan(worker) for worker in self.pending]
+
+    def is_complete(self) -> bool:
+        """Return whether only silent workers have not answered, and no awaited one may return."""
+        if self.is_waiting_for(Liveness.READY, Liveness.LATE):
+            return False
+        return self._registry.now - self._created_at > _MAXIMUM_WAIT_SECONDS or not any(
+            map(self._registry.is_recently_heard, self._awaited_workers - self.answered)
+        )
 
     def is_waiting_for(self, *states: Liveness) -> bool:
         return any(self._registry.get_liveness(worker) in states for worker in self.pending)

@@ -60,6 +60,7 @@ class JobRun:
         self._locations = locations
         self._opened_at = registry.now
         self._delayed_seconds = 0.0
+        self._is_delay_over = False
         self._described_ranges: object = None
         self._scanned_workers: list[str] | None = None  # once the job's scan has ended
         self._can_start_early = bool(job.snapshot.row_count) and all(
@@ -78,6 +79,10 @@ class JobRun:
     ) -> list[Send]:
         token = Token(epoch, self.job.job_id, self._exchange_count, request.digest)
         self._exchange_count += 1
+        if self.job.is_commit:
+            self._plan = planner.create_commit_plan(
+                self.job.snapshot, self._locations, self.job.holder_index
+            )
         plan = self._plan or planner.create_plan(self.job.snapshot, self._locations)
         self._plan = plan
         self._covers_snapshot = request.block_ids is None
@@ -134,6 +139,7 @@ class JobRun:
             instructions += self.exchange.check_timeouts(busy_workers)
         was_delayed = self.delay_reason is not None  # else the delay began within this tick
         self._update_delay_reason()
+        self._is_delay_over = False
         if self.delay_reason:
             self._delayed_seconds += elapsed_seconds if was_delayed else 0.0
             if self.exchange and self.job.get_latest_commit:
@@ -141,6 +147,9 @@ class JobRun:
                     self.exchange.unreachable, self.job.get_latest_commit()
                 )
                 self._removed_block_ids = self._removal_check.find_lost_blocks()
+            self._is_delay_over = (
+                self._delayed_seconds > self.job.delay_timeout or self._has_commit_lost_rows()
+            )
             scanned_at = max(self._opened_at, self._locations.rescanned_at)
             if self.is_started and self._registry.now - scanned_at > _RESCAN_SECONDS:
                 self._locations.rescanned_at = self._registry.now
@@ -157,7 +166,7 @@ class JobRun:
         if self._removed_block_ids:
             reason = describe_removed_blocks(self.job.snapshot, self._removed_block_ids)
             return [RefuseJob(job_id, reason)]
-        if self.delay_reason and self._delayed_seconds > self.job.delay_timeout:
+        if self.delay_reason and self._is_delay_over:
             return [RefuseJob(job_id, self.delay_reason)]
         if self._is_waiting_for_scans():
             return self._start_program() if self._can_start_early and is_admitted else []
@@ -186,6 +195,15 @@ class JobRun:
     def _start_program(self) -> list[Instruction]:
         was_started, self.is_started = self.is_started, True
         return [] if was_started else [StartProgram(self.job.job_id)]
+
+    def _has_commit_lost_rows(self) -> bool:
+        """A commit does not wait for a file. Its other tasks get some time to find more of them."""
+        if not (self.job.is_commit and self.exchange):
+            return False
+        if self.exchange.outstanding and self._delayed_seconds < SILENT_SECONDS:
+            return False
+        holders = self._locations.find_holders(self.exchange.unreachable)
+        return not all(names for _, names in holders)
 
     def _is_waiting_for_scans(self) -> bool:
         """A responsive worker may be hashing the files that must refuse the job."""

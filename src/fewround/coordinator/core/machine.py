@@ -2,6 +2,7 @@
 
 import itertools
 from collections import Counter, defaultdict
+from collections.abc import Set
 
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
@@ -23,7 +24,7 @@ from fewround.coordinator.core.events import (
 from fewround.coordinator.core.inventory_scan import InventoryScan
 from fewround.coordinator.core.job import JobRun
 from fewround.coordinator.core.planner import Planner
-from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
+from fewround.coordinator.core.worker_registry import WorkerRegistry
 from fewround.protocol.messages import (
     Contribution,
     Heartbeat,
@@ -89,14 +90,15 @@ class Core:
                 self.jobs[event.job_id] = JobRun(
                     event, scan, self.registry, self._locations[dataset]
                 )
-                instructions += scan.request_all_scans()
+                if not event.is_commit:  # which has just scanned the dataset
+                    instructions += scan.request_all_scans()
             case ExchangeRequested() if event.job_id in self.jobs:
                 run = self.jobs[event.job_id]
                 instructions += run.start_exchange(event, self.epoch, self._planner)
             case JobClosed(job_id) if job_id in self.jobs:
                 instructions += self.jobs.pop(job_id).cancel_tasks()
-            case InventoriesRequested(request_id, dataset):
-                self._scans[request_id] = self._create_scan(dataset, None)
+            case InventoriesRequested(request_id, dataset, awaited_workers):
+                self._scans[request_id] = self._create_scan(dataset, None, awaited_workers)
                 instructions += self._scans[request_id].request_all_scans()
             case SnapshotCommitted(snapshot):
                 self._planner.prepare_plan(snapshot, self._locations[snapshot.dataset])
@@ -152,16 +154,19 @@ class Core:
     def _report_complete_scans(self) -> list[Instruction]:
         instructions: list[Instruction] = []
         for request_id, scan in list(self._scans.items()):
-            if not scan.is_waiting_for(Liveness.READY, Liveness.LATE):
+            if scan.is_complete():
                 del self._scans[request_id]
                 known = self._locations[scan.dataset].inventories
                 inventories = {worker: known[worker] for worker in sorted(scan.answered)}
                 instructions.append(ReportInventories(request_id, inventories))
         return instructions
 
-    def _create_scan(self, dataset: str, job_id: str | None) -> InventoryScan:
+    def _create_scan(
+        self, dataset: str, job_id: str | None, awaited_workers: Set[str] = frozenset()
+    ) -> InventoryScan:
+        locations = self._locations[dataset]
         return InventoryScan(
-            dataset, job_id, self.registry, self._locations[dataset], self._scan_ids
+            dataset, job_id, self.registry, locations, self._scan_ids, awaited_workers
         )
 
     def _list_scans(self) -> list[InventoryScan]:

@@ -3,11 +3,12 @@
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
+from fewround.coordinator.core.balancing import assign_evenly
 from fewround.coordinator.core.block_locations import NO_COPIES, BlockLocations, Copies
 from fewround.coordinator.core.parts import Part
 from fewround.coordinator.core.row_coverage import RowSet
 from fewround.coordinator.core.scheduler import Owners, Schedule
-from fewround.coordinator.core.worker_registry import WorkerRegistry
+from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.messages import count_rows
 
@@ -63,6 +64,22 @@ class Planner:
             raise AssertionError(f"a plan has {row_count} of {snapshot.row_count} rows")
         self._schedules[snapshot.dataset] = saved
         return Plan(parts, saved.unassigned_rows)
+
+    def create_commit_plan(
+        self, snapshot: Snapshot, locations: BlockLocations, holder_index: int | None
+    ) -> Plan:
+        """Assign rows that no worker has cached, and leave the dataset's schedule as it is."""
+        ready = set(self._registry.list_workers(Liveness.READY))
+        holders, unassigned_rows = {}, RowSet({})
+        for rows, all_holders in locations.find_holders(RowSet(snapshot.ranges_by_block)):
+            if not (names := sorted(ready.intersection(all_holders))):
+                unassigned_rows.add([rows])
+            else:
+                holders[rows] = (
+                    names if holder_index is None else [names[holder_index % len(names)]]
+                )
+        parts = [(name, Part(ranges)) for name, ranges in assign_evenly(holders).items()]
+        return Plan(parts, unassigned_rows)
 
     def prepare_plan(self, snapshot: Snapshot, locations: BlockLocations) -> None:
         """Do the next job's work for each block, unless it would move an absent worker's rows."""

@@ -10,6 +10,7 @@ from fewround.protocol.messages import BUSY_HEARTBEAT_SECONDS, IDLE_HEARTBEAT_SE
 
 LATE_SECONDS = 3 * BUSY_HEARTBEAT_SECONDS
 SILENT_SECONDS = 4 * IDLE_HEARTBEAT_SECONDS
+BRIEF_SILENCE_SECONDS = 15.0  # a commit waits this long for the scan of a worker that it needs
 _SPEED_SMOOTHING = 0.25
 _OWN_CACHE_SHARE = 0.85  # the rest is for the rows of a failed or slow neighbour
 _MAXIMUM_WARMING_SHARE = 0.125  # the replicas' caches have no room for the rows of more workers
@@ -39,6 +40,7 @@ class WorkerRegistry:
         self.speeds: dict[str, float] = {}  # relative to the median worker
         self.row_limits: dict[str, float] = {}  # beyond them, a worker's cache is too small
         self._workers: dict[str, _Worker] = {}
+        self._last_message_times: dict[str, float] = {}  # of the workers that have disconnected
 
     def add_worker(self, name: str, cache_row_count: int | None = None) -> None:
         self.row_limits[name] = _OWN_CACHE_SHARE * (cache_row_count or math.inf)
@@ -46,13 +48,23 @@ class WorkerRegistry:
         self.version += 1
 
     def remove_worker(self, name: str) -> None:
-        del self._workers[name]
+        self._last_message_times[name] = self._workers.pop(name).last_message_time
         self.version += 1
 
     def get_liveness(self, name: str) -> Liveness | None:
         """Return None for a worker that is not connected."""
         worker = self._workers.get(name)
         return worker.liveness if worker else None
+
+    def is_recently_heard(self, name: str) -> bool:
+        """The silence of a worker that has never connected counts from the start of the term."""
+        worker = self._workers.get(name)
+        heard_at = worker.last_message_time if worker else self._last_message_times.get(name, 0.0)
+        return self.now - heard_at <= BRIEF_SILENCE_SECONDS
+
+    def list_known_workers(self) -> set[str]:
+        """Return the workers that have connected in this term."""
+        return self._workers.keys() | self._last_message_times.keys()
 
     def list_workers(self, *states: Liveness) -> list[str]:
         return [name for name, worker in self._workers.items() if worker.liveness in states]

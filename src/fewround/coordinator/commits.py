@@ -1,0 +1,50 @@
+"""The steps of a commit that involve workers: the scan, and the comparison of rows."""
+
+from fewround.coordinator.datasets import RowComparison, commit_dataset, record_members
+from fewround.coordinator.leader import Leader
+from fewround.coordinator.samples import compute_salt
+from fewround.datasets.difference import Difference
+from fewround.protocol.api import CommitRequest
+from fewround.protocol.commit import CommitOutcome
+from fewround.protocol.datasets import Inventory
+
+
+async def run_commit(leader: Leader, name: str, request: CommitRequest) -> CommitOutcome:
+    """Wait for briefly silent workers only if the commit would be refused without them."""
+    async with leader.commit_locks[name]:
+        await leader.repository.confirm_leadership()  # the wait for the lock may have been long
+        inventories = await leader.driver.scan_dataset(name)
+        outcome = await _commit_inventories(leader, name, request, inventories)
+        if outcome.status == "refused" and (absent := _list_absent(leader, name, inventories)):
+            inventories = await leader.driver.scan_dataset(name, absent.union(inventories))
+            if not absent.isdisjoint(inventories):
+                outcome = await _commit_inventories(leader, name, request, inventories)
+    leader.broadcast_leader_state()
+    if outcome.status == "committed" and outcome.snapshot:
+        leader.prepare_snapshot(name, outcome.snapshot)
+    return outcome
+
+
+def _list_absent(leader: Leader, name: str, inventories: dict[str, Inventory]) -> frozenset[str]:
+    """Return the workers that `inventories` lacks, and that may still return."""
+    core = leader.driver.core
+    workers = core.registry.list_known_workers().union(leader.repository.datasets[name].members)
+    workers -= inventories.keys() | core.get_locations(name).retired_workers
+    return frozenset(filter(core.registry.is_recently_heard, workers))
+
+
+async def _commit_inventories(
+    leader: Leader, name: str, request: CommitRequest, inventories: dict[str, Inventory]
+) -> CommitOutcome:
+    leader.check_serving()  # a worker that connected during the scan may know a later store
+
+    async def compare_rows(difference: Difference) -> RowComparison:
+        salt = compute_salt(leader.repository.store_revision.store_id, name)
+        comparison = await leader.samples.compare_rows(difference, salt)
+        leader.check_serving()
+        return comparison
+
+    locations = leader.driver.core.get_locations(name)  # also has the scans of fits
+    absent = locations.inventories.keys() - inventories.keys() - locations.retired_workers
+    await record_members(leader.repository, name, {w: locations.inventories[w] for w in absent})
+    return await commit_dataset(leader.repository, name, request, inventories, compare_rows)

@@ -1,0 +1,110 @@
+"""The pass of a commit: a sample of the hashes of each batch's rows."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from fewround.columns.hashing import hash_rows
+from fewround.errors import RefusalError, suggest_match
+from fewround.passes.contract import ColumnRequest
+from fewround.protocol.aggregate import DataError, RangeSamples
+from fewround.protocol.rows import Batch
+from fewround.protocol.samples import (
+    HASH_LIMIT,
+    PROBE_COUNT,
+    Hash,
+    Hashes,
+    HashSettings,
+    RowSample,
+    add_rate_margin,
+    pack_counts,
+)
+
+_EXAMINED_ROW_COUNT = 4096  # of each batch, for the residue mask and for an identifier
+_MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
+_PROBE_MASK = 2**20 - 1
+_PANDAS_INDEX_PREFIX = "__index_level_"  # a rewrite adds such a column, or renumbers it
+
+
+@dataclass(slots=True)
+class HashResult:
+    samples: RangeSamples = field(default_factory=RangeSamples)
+    errors: list[DataError] = field(default_factory=list)
+
+
+class HashRequest(ColumnRequest[HashResult], frozen=True):
+    """Asks for every row hash up to at least `maximum_hash`. Its columns are not cached."""
+
+    merges_blocks = False
+
+    settings: HashSettings
+    maximum_hash: Hash
+    probes: tuple[Hash, ...] = ()  # hashes to look for in all rows, sampled or not
+    reads_files: bool = True  # False asks only for the samples that the worker has saved
+
+    def create_result(self) -> HashResult:
+        return HashResult()
+
+    def list_columns(self) -> Sequence[str] | None:
+        return self.settings.key_columns or None
+
+    def add_batch(self, result: HashResult, batch: Batch) -> None:
+        maximum_hash = add_rate_margin(self.maximum_hash)
+        try:
+            sample = sample_batch(batch, self.settings, maximum_hash, self.probes)
+        except RefusalError as error:
+            result.errors.append(
+                DataError(error.reason.code, "", error.reason.message, batch.block_id)
+            )
+        else:
+            rows = batch.block_id, batch.start, batch.start + batch.row_count
+            result.samples.append((rows, sample))
+
+
+def sample_batch(
+    batch: Batch, settings: HashSettings, maximum_hash: int, probes: tuple[int, ...] = ()
+) -> RowSample:
+    columns = {name: c for name, c in batch.columns.items() if c.kind != "unsupported"}
+    for name in settings.key_columns:
+        if name not in columns:
+            problem = "has an unsupported type" if name in batch.columns else "is missing"
+            hint = "" if name in batch.columns else suggest_match(name, batch.column_names)
+            raise RefusalError(
+                "invalid_value",
+                f"The key column {name!r} {problem}.{hint} `dataset create --key` changes the key.",
+            )
+    if not settings.key_columns:
+        columns = {n: c for n, c in columns.items() if not n.startswith(_PANDAS_INDEX_PREFIX)}
+    hashes = hash_rows(columns, batch.row_count, settings.salt)
+    sampled, counts = np.unique(hashes[hashes <= maximum_hash], return_counts=True)
+    examined = slice(None, None, -(-batch.row_count // _EXAMINED_ROW_COUNT))
+    residues = hashes[examined] % np.uint64(63)
+    has_identifier = batch.row_count >= _MINIMUM_IDENTIFIER_ROW_COUNT and any(
+        column.kind in ("integer", "string")
+        and (column.dictionary is None or len(column.dictionary) >= len(residues))
+        and np.diff(np.sort(column.values[examined])).all()
+        for column in columns.values()
+    )
+    residue_mask = int(np.bitwise_or.reduce(np.uint64(1) << residues))
+    digest = int(hashes.sum()) % HASH_LIMIT
+    lowest = sampled if len(sampled) >= PROBE_COUNT else np.unique(hashes)
+    return RowSample(
+        maximum_hash,
+        sampled.tobytes(),
+        pack_counts(counts),
+        digest,
+        residue_mask,
+        has_identifier,
+        tuple(lowest[:PROBE_COUNT].tolist()),
+        _find_probes(hashes, np.array(probes, np.uint64)) if probes else (),
+        sum(probes) % HASH_LIMIT,
+    )
+
+
+def _find_probes(hashes: Hashes, probes: Hashes) -> tuple[int, ...]:
+    """A table of the probes' low bits spares sorting all but a few of the `hashes`."""
+    is_candidate = np.zeros(_PROBE_MASK + 1, np.bool_)
+    is_candidate[probes.view(np.int64) & _PROBE_MASK] = True
+    candidates = hashes[is_candidate[hashes.view(np.int64) & _PROBE_MASK]]
+    return tuple(np.intersect1d(candidates, probes).tolist())
