@@ -21,6 +21,7 @@ from fewround.protocol.results import ShapeEstimate
 _ALTERNATION_LIMIT = 20
 _STEP_COUNT_LIMIT = 60
 _STEP_LIMIT = 2.0  # of the logarithm of the shape
+_MINIMUM_MOMENT_STEP = 1e-6
 # Relative to a mean response of at least 1. Beyond it, the variance is Poisson's within 0.01%.
 _MAXIMUM_SHAPE = 1e4
 
@@ -80,8 +81,11 @@ def _maximize_likelihood(
             if drift <= tolerance and abs(step) <= tolerance and sums.curvature < 0:
                 error = 1 / math.sqrt(-sums.curvature)
                 return context, ShapeEstimate(standard_error=error, estimated_drift=drift)
-        if sums.excess_total > 0 and (sums.mean_total > shape * sums.excess_total) == (slope > 0):
-            step = min(max(math.log(sums.mean_total / sums.excess_total / shape), -20.0), 20.0)
+        if sums.excess_total > 0:
+            moment_step = math.log(sums.mean_total / sums.excess_total / shape)
+            # One outlying mean makes the moment estimate 1, which is also the initial shape.
+            if moment_step * slope > 0 and abs(moment_step) > _MINIMUM_MOMENT_STEP:
+                step = min(max(moment_step, -20.0), 20.0)
         lower, upper = (shape, upper) if slope > 0 else (lower, shape)
         shape *= math.exp(step)
         shape = min(shape if lower < shape < upper else math.sqrt(lower * upper), limit)
