@@ -54,6 +54,8 @@ class Factor(Struct, frozen=True, kw_only=True):
     fallback_index: int | None = None  # the level of any other label; None refuses those
     # The labels of a time factor, earliest first (see `model.periods`). Formats 1 and 2 have None.
     periods: tuple[Label, ...] | None = None
+    # The levels that a monotonic term constrains, in their order. Formats 1 and 2 have None.
+    monotonic_levels: tuple[Label, ...] | None = None
 
 
 class Power(Struct, frozen=True):

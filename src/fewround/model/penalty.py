@@ -92,6 +92,10 @@ class Penalty:
         """Only credibility is a model of the coefficients, which gives them a covariance."""
         return not (self.alpha or self.directions.any())
 
+    @property
+    def has_estimated_strength(self) -> bool:
+        return any(group.is_estimated for group in self.groups)
+
     def replace_strengths(self, strengths: Sequence[float]) -> "Penalty":
         pairs = zip(self.groups, strengths, strict=True)
         return replace(self, groups=tuple(replace(group, strength=float(x)) for group, x in pairs))
@@ -227,11 +231,14 @@ def _list_monotonic_sequence(design: Design, terms: Sequence[Term]) -> list[int]
         is_complete = spline and spline.options.spans_constant and len(spline.columns) == len(terms)
         return indices if is_complete else [-1, *indices]
     factor = design.factors[terms[0].factor_indices[0]]
-    # A level of null rows alone is appended to the others, and has no position in their order.
-    is_unordered = (
-        isinstance(factor.missing_label, str) and factor.levels[-1] == factor.missing_label
-    )
-    return list(terms[0].parameter_indices[: -1 if is_unordered else None])
+    labels = factor.monotonic_levels
+    if labels is None:  # a fit of format 2 did not constrain a last level of missing text
+        is_free = (
+            isinstance(factor.missing_label, str) and factor.levels[-1] == factor.missing_label
+        )
+        labels = factor.levels[: -1 if is_free else None]
+    indices_by_label = dict(zip(factor.levels, terms[0].parameter_indices, strict=True))
+    return [indices_by_label[label] for label in labels if label in indices_by_label]
 
 
 def _add_differences(

@@ -30,6 +30,7 @@ from fewround.programs.levels import (
     choose_levels,
     create_observed_factor,
 )
+from fewround.programs.monotonic_levels import order_monotonic_levels
 from fewround.programs.variables import (
     VariablePlan,
     factorize_expression,
@@ -124,6 +125,10 @@ def bind_operands(
     )
     factors, merged_levels = yield from choose_levels(
         replace(design, factors=observed), components, frozen, follows_data, pending_periods
+    )
+    factors = tuple(
+        order_monotonic_levels(x, components[x.name], statistics.factors[x.name], bool(frozen))
+        for x in factors
     )
     design, bases = yield from fit_bases(design, numeric, statistics, frozen, start)
     for basis in bases.values():

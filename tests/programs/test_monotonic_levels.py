@@ -1,0 +1,122 @@
+"""The order of a monotonic factor's levels, and the levels that it constrains."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from scipy.optimize import isotonic_regression
+
+import fewround
+
+ROW_COUNT = 300  # of each level
+RATES = [0.5, 1.5, 1.0, 3.0]  # the second and the third violate the order
+
+
+def create_frame(labels, rates=RATES):
+    generator = np.random.default_rng(0)
+    counts = generator.poisson(np.repeat(rates, ROW_COUNT))
+    return pd.DataFrame({"grade": pd.Series(labels).repeat(ROW_COUNT).to_list(), "y": counts})
+
+
+def get_level_means(values):
+    return np.asarray(values).reshape(-1, ROW_COUNT).mean(axis=1)
+
+
+def predict_levels(frame, term, **options):
+    fit = fewround.fit(frame.sample(frac=1, random_state=0), f"y ~ {term}", **options)
+    return get_level_means(fit.predict(frame))
+
+
+def compute_isotonic_rates(frame):
+    return isotonic_regression(get_level_means(frame.y)).x
+
+
+@pytest.mark.parametrize(
+    "labels",
+    [
+        [2, 9, 10, 11],
+        ["2", "9", "10", "11"],
+        ["-10", "-2", "0.5", "3"],
+        ["band 2", "band 9", "band 10", "band 100"],
+        ["R-2", "R-9", "R-10", "R-11"],
+        ["<5", "5-9", "10 to 19", "20+"],
+        ["(0, 5]", "(5, 10]", "(10, 50]", "(50, 100]"],
+        ["A", "B", "C", "D"],
+        ["2030-9", "2030-10", "2031-1", "2031-2"],
+        list(pd.date_range("2030-11-30", periods=4, freq="ME").date),
+    ],
+    ids=str,
+)
+def test_evident_order_is_used(labels):
+    frame = create_frame(labels)
+    actual = predict_levels(frame, "increasing(C(grade))")
+    assert actual == pytest.approx(compute_isotonic_rates(frame), rel=1e-3)
+
+
+@pytest.mark.parametrize(
+    "labels",
+    [
+        ["low", "medium", "high", "top"],
+        ["AAA", "AA", "A", "B"],
+        ["1", "2", "3", "many"],
+        ["500", "1,500", "2,500", "3,500"],
+        ["3 months", "6 months", "1 year", "2 years"],
+        ["11-2030", "12-2030", "01-2031", "02-2031"],
+        ["1", "01", "2", "3"],
+    ],
+    ids=str,
+)
+def test_other_text_needs_levels_or_an_ordered_categorical(labels):
+    frame = create_frame(labels)
+    with pytest.raises(fewround.RefusalError, match=r"no evident order.*levels=\["):
+        fewround.fit(frame, "y ~ increasing(grade)")
+    expected = pytest.approx(compute_isotonic_rates(frame), rel=1e-3)
+    assert predict_levels(frame, f"increasing(C(grade, levels={labels}))") == expected
+    ordered = frame.assign(grade=pd.Categorical(frame.grade, labels, ordered=True))
+    assert predict_levels(ordered, "increasing(grade)") == expected
+
+
+@pytest.mark.parametrize(
+    ("options", "reference"), [("", "2"), (", Treatment(reference='11')", "11")]
+)
+def test_coefficients_are_listed_in_the_order_of_the_constraint(options, reference):
+    labels = ["2", "9", "10", "11"]
+    term = f"increasing(C(grade{options}))"
+    coefficients = fewround.fit(create_frame(labels), f"y ~ {term}").result.coefficients
+    expected = [f"{term}[T.{label}]" for label in labels if label != reference]
+    assert [coefficient.name for coefficient in coefficients[1:]] == expected
+
+
+def test_order_of_an_earlier_design_is_not_inherited():
+    frame = create_frame(["2", "9", "10", "11"])
+    earlier = fewround.fit(frame, "y ~ C(grade)")
+    actual = predict_levels(frame, "increasing(C(grade))", design_from=earlier)
+    assert actual == pytest.approx(compute_isotonic_rates(frame), rel=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("labels", "options"),
+    [
+        (["A", "B", "C"], "missing='unknown'"),
+        (["A", "B", "C"], "missing='unknown', levels=['unknown', 'A', 'B', 'C']"),
+        (["A", "B", "C"], "missing='unknown', levels=['A', 'unknown', 'B', 'C']"),
+        ([1, 2, 3], "missing=-1"),
+        ([1, 2, 3], "missing=99"),
+        ([1, 2, 3], "missing='unknown'"),
+    ],
+)
+@pytest.mark.parametrize("null_rate", [0.1, 4.0])
+def test_level_of_null_rows_alone_is_not_constrained(labels, options, null_rate):
+    frame = create_frame([*labels, None], [*RATES[:3], null_rate])
+    expected = [*compute_isotonic_rates(frame.dropna()), get_level_means(frame.y)[-1]]
+    actual = predict_levels(frame, f"increasing(C(grade, {options}))")
+    assert actual == pytest.approx(expected, rel=1e-3)
+
+
+@pytest.mark.parametrize("labels", [["A", "B", "C"], [1, 2, 3]], ids=str)
+@pytest.mark.parametrize("index", range(3))
+def test_level_that_also_takes_null_rows_is_constrained(labels, index):
+    frame = create_frame(labels, [2.0, 1.5, 1.0])
+    is_null = (frame.grade == labels[index]) & (frame.index % 2 == 0)
+    term = f"increasing(C(grade, missing={labels[index]!r}))"
+    actual = predict_levels(frame.assign(grade=frame.grade.mask(is_null)), term)
+    assert actual == pytest.approx([frame.y.mean()] * 3, rel=1e-3)
