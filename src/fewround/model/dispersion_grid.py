@@ -55,6 +55,19 @@ def sum_on_grid(
     return multiplicity * sums + constant, multiplicity * errors
 
 
+def interpolate_maximum(values: FloatArray, best: int) -> tuple[float, float, float]:
+    """Return the maximum's offset from the index `best`, its value and its interpolation error."""
+    cell = best if values[best + 1] > values[best - 1] else best - 1
+    differences = values[cell + POINT_OFFSETS] - values[best]
+    polynomial = np.polynomial.Polynomial(INTERPOLATION @ differences)
+    candidates = np.append(np.clip(polynomial.deriv().roots().real, 0.0, 1.0), best - cell)
+    position = float(candidates[polynomial(candidates).argmax()])
+    margin = POINT_COUNT // 2
+    difference = np.diff(values[best - margin : best + margin + 1], POINT_COUNT)[0]
+    maximum = float(values[best] + polynomial(position))
+    return cell + position - best, maximum, ERROR_FACTOR * abs(float(difference))
+
+
 def _sum_positions(
     family: Family, positions: FloatArray, indices: range
 ) -> tuple[FloatArray, FloatArray]:

@@ -39,6 +39,7 @@ class Solution:
     deviance_error_bound: float
     is_exact_fit: bool  # the residuals are rounding errors, so the standard errors are too
     penalized: PenalizedStep | None = None
+    credibility_dispersion: float | None = None  # at which strengths were estimated
 
     def is_accurate(self, tolerance: float) -> bool:
         return self.is_exact_fit or (

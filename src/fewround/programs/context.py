@@ -34,6 +34,7 @@ class FitContext:
     event_decomposition: Decomposition
     is_diagnosis_deferred: bool
     penalty: Penalty | None = None
+    saturated_log_likelihoods: FloatArray | None = None  # see `credibility_dispersion`
 
     @property
     def residual_degrees_of_freedom(self) -> int:

@@ -29,7 +29,7 @@ def solve_with_credibility(
 ) -> PenalizedStep | None:
     """Return the step with estimated strengths, whose search starts from those of `penalty`."""
     step = solve_penalized_step(penalty, model)
-    if not any(group.is_estimated for group in penalty.groups):
+    if not penalty.has_estimated_strength:
         return step
     for _ in range(_ALTERNATION_LIMIT):
         if step is None or not (dispersion := get_dispersion(step)) > 0:

@@ -13,6 +13,7 @@ from fewround.passes.sampling import Sampling
 from fewround.passes.settings import Settings
 from fewround.programs.binding import BoundDesign, bind_design
 from fewround.programs.context import FitContext, create_fit_context
+from fewround.programs.credibility_dispersion import add_saturated_likelihoods
 from fewround.programs.cross_validation import cross_validate
 from fewround.programs.inference import (
     compute_information_criteria,
@@ -94,6 +95,7 @@ def fit_design(
     sampling = choose_sampling(settings, bound.selected_row_count)
     design = yield from check_cluster_column(bound.design)
     context = yield from create_fit_context(design, sampling)
+    context = yield from add_saturated_likelihoods(context)
     validation = None
     if specification.has_path:
         context, validation = yield from select_alpha(context, options.tolerance)
@@ -171,7 +173,7 @@ def describe_fit(
             diagnostics=_describe_diagnostics(convergence, options.tolerance),
         ),
     )
-    return result if step is None else apply_penalty_to_result(result, step)
+    return result if step is None else apply_penalty_to_result(result, solution)
 
 
 def find_pilot(

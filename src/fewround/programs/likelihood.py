@@ -4,7 +4,6 @@ import math
 from dataclasses import dataclass, replace
 
 import numpy as np
-from numpy.polynomial import Polynomial
 
 from fewround.model import dispersion_grid as grid
 from fewround.passes.encoded_rows import create_null_design
@@ -87,7 +86,7 @@ def _maximize_likelihood(
         if context.family.has_fixed_dispersion:
             offset, value, error = 0.0, float(values[best]), 0.0
         elif margin < best < len(indices) - margin - 1:
-            offset, value, error = _interpolate_maximum(values, best)
+            offset, value, error = grid.interpolate_maximum(values, best)
         else:
             shift = (len(indices) - 4 * margin) * (1 if best > margin else -1)
             indices = range(indices.start + shift, indices.stop + shift)
@@ -97,15 +96,3 @@ def _maximize_likelihood(
         error += sums.interpolation_errors[best] + solution.deviance_error_bound / (2 * dispersion)
         return GoodnessOfFit(value, float(error), dispersion)
     return GoodnessOfFit()
-
-
-def _interpolate_maximum(values: FloatArray, best: int) -> tuple[float, float, float]:
-    """Return the maximum's offset from the index `best`, its value and its interpolation error."""
-    cell = best if values[best + 1] > values[best - 1] else best - 1
-    polynomial = Polynomial(grid.INTERPOLATION @ (values[cell + grid.POINT_OFFSETS] - values[best]))
-    candidates = np.append(np.clip(polynomial.deriv().roots().real, 0.0, 1.0), best - cell)
-    position = float(candidates[polynomial(candidates).argmax()])
-    margin = grid.POINT_COUNT // 2
-    difference = np.diff(values[best - margin : best + margin + 1], grid.POINT_COUNT)[0]
-    maximum = float(values[best] + polynomial(position))
-    return cell + position - best, maximum, grid.ERROR_FACTOR * abs(float(difference))

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 
@@ -10,6 +11,7 @@ from fewround.model.penalty import Penalty
 from fewround.programs.accuracy import Solution, assess_step
 from fewround.programs.context import FitContext
 from fewround.programs.credibility import solve_with_credibility
+from fewround.programs.credibility_dispersion import estimate_credibility_dispersion
 from fewround.programs.curvature import certify_within_range
 from fewround.programs.penalized_step import (
     PenalizedStep,
@@ -70,15 +72,9 @@ def compute_newton_step(context: FitContext, sums: RoundSums) -> NewtonStep:
 def _compute_penalized_step(context: FitContext, penalty: Penalty, sums: RoundSums) -> NewtonStep:
     """The step's context has the credibility that `sums` estimate."""
     family, row_count = context.family, context.summary.informative_row_count
-
-    def get_dispersion(step: PenalizedStep) -> float:
-        if not context.has_estimated_dispersion:
-            return 1.0
-        pearson = sums.pearson if family.curvature_rate else sums.deviance - step.deviance_decrease
-        return float(pearson / max(row_count - step.degrees_of_freedom.sum(), 1.0))
-
+    estimate_dispersion = partial(estimate_credibility_dispersion, context, sums)
     model = create_quadratic_model(penalty, sums.estimate, sums.gradient, sums.hessian)
-    step = solve_with_credibility(penalty, model, get_dispersion)
+    step = solve_with_credibility(penalty, model, estimate_dispersion)
     if step is None:
         return NewtonStep(
             context, sums, Decomposition(sums.hessian), np.zeros(len(model.score)), None
@@ -105,4 +101,6 @@ def _compute_penalized_step(context: FitContext, penalty: Penalty, sums: RoundSu
     )
     coefficients = step.penalty.compute_coefficients(context.transform, step.point)
     solution = replace(solution, coefficients=coefficients, penalized=step)
+    if penalty.has_estimated_strength:
+        solution = replace(solution, credibility_dispersion=estimate_dispersion(step))
     return NewtonStep(context, sums, decomposition, step.step, solution, step)

@@ -4,19 +4,21 @@ import math
 
 from msgspec import structs
 
-from fewround.programs.penalized_step import PenalizedStep
+from fewround.programs.accuracy import Solution
 from fewround.protocol.results import CredibilityEntry, FitResult, PenaltySummary
 
 
-def apply_penalty_to_result(result: FitResult, step: PenalizedStep) -> FitResult:
+def apply_penalty_to_result(result: FitResult, solution: Solution) -> FitResult:
     """Keep the posterior errors of a model with credibility alone, and tests of its other terms."""
-    penalty = step.penalty
+    step = solution.penalized
+    assert step is not None
+    penalty, dispersion = step.penalty, solution.credibility_dispersion or result.dispersion
     groups = [
         CredibilityEntry(
             term=group.term,
             strength=group.strength,
             is_estimated=group.is_estimated,
-            standard_deviation=math.sqrt(result.dispersion / group.strength),
+            standard_deviation=math.sqrt(dispersion / group.strength),
             coefficient_count=len(group.indices),
             effective_degrees_of_freedom=float(step.degrees_of_freedom[group.indices].sum()),
         )
