@@ -12,6 +12,7 @@ from fewround.columns.operations import (
     is_entirely_null,
 )
 from fewround.expressions.nodes import resolve_alternatives
+from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.kernels.predictor import compute_predictor
 from fewround.kernels.sums import compute_sums
 from fewround.model.column_types import ColumnKinds, record_column_kinds
@@ -103,6 +104,7 @@ class EvaluationTotals:
     levels: tuple[FloatArray, ...]  # of each factor
     bands: tuple[FloatArray, ...]  # of each banded variable
     deviance: float = 0.0
+    saturated_log_likelihood: float = 0.0  # only of a family with a shape
 
 
 class EvaluationRequest(DesignRequest[EvaluationTotals], frozen=True):
@@ -124,6 +126,9 @@ class EvaluationRequest(DesignRequest[EvaluationTotals], frozen=True):
     def add_batch(self, result: EvaluationTotals, batch: EncodedBatch) -> None:
         scores = compute_predictor(self.design, self.estimate, replace(batch, exposure=None))
         result.deviance += self._compute_deviance(batch, scores)
+        if self.design.specification.shape is not None:
+            family = get_family(self.design.specification)
+            result.saturated_log_likelihood += compute_saturated_log_likelihood(family, 1, [batch])
         for start in range(0, batch.row_count, CHUNK_ROW_COUNT):
             rows = slice(start, start + CHUNK_ROW_COUNT)
             totals = compute_row_totals(batch, rows, self._compute_means(batch, scores[rows], rows))

@@ -71,10 +71,10 @@ def cross_validate(
     design = yield from add_fold_factor(context.design)
     setting = Setting(context.penalty, solution.estimate, solution.dispersion)
     (fits,) = yield from fit_folds(context, design, [setting], tolerance)
-    return describe_folds(fits)
+    return describe_folds(context, fits)
 
 
-def describe_folds(fits: Sequence[FoldFit]) -> CrossValidation:
+def describe_folds(context: FitContext, fits: Sequence[FoldFit]) -> CrossValidation:
     folds = [
         FoldFigures(
             row_count=fit.row_count,
@@ -86,7 +86,10 @@ def describe_folds(fits: Sequence[FoldFit]) -> CrossValidation:
         for fit in fits
         if fit.fold is not None
     ]
-    return CrossValidation(deviance=sum(fold.deviance for fold in folds), folds=folds)
+    deviance, log_likelihood = sum(fold.deviance for fold in folds), None
+    if context.design.specification.shape is not None:
+        log_likelihood = context.summary.saturated_log_likelihood - deviance / 2
+    return CrossValidation(deviance=deviance, log_likelihood=log_likelihood, folds=folds)
 
 
 def fit_folds(

@@ -81,7 +81,9 @@ def evaluate_fit(
     bandings, extra_factors = yield from choose_groupings(design, where, by)
     result = yield from _evaluate_rows(design, estimate, where, bandings, extra_factors)
     if severity is not None:
-        result = replace(result, deviance=None, severity_job_id=severity.job_id)
+        result = replace(
+            result, deviance=None, log_likelihood=None, severity_job_id=severity.job_id
+        )
     return replace(result, fit_job_id=fit.job_id)
 
 
@@ -127,6 +129,7 @@ def _evaluate_rows(
     overall = describe_group(None, sums.scores.sum(axis=0))
     has_gini = ranges.responses.minimum >= 0 and overall.actual > 0
     gini, gini_error_bound = compute_gini(sums.scores) if has_gini else (None, None)
+    log_likelihood = sums.saturated_log_likelihood - sums.deviance / 2
     return EvaluationResult(
         fit_job_id="",
         where=where,
@@ -136,6 +139,7 @@ def _evaluate_rows(
         expected=overall.expected,
         ratio=overall.ratio,
         deviance=sums.deviance,
+        log_likelihood=None if fitted.specification.shape is None else log_likelihood,
         gini=gini,
         gini_error_bound=gini_error_bound,
         lift=compute_lift(sums.scores),

@@ -52,7 +52,7 @@ def select_alpha(
     index = int(np.argmin([point.held_out_deviance for point in path]))
     specification = structs.replace(specification, alpha=alphas[index])
     design = structs.replace(context.design, specification=specification)
-    validation = structs.replace(describe_folds(fits[index]), path=path)
+    validation = structs.replace(describe_folds(context, fits[index]), path=path)
     return replace(context, design=design, penalty=penalties[index]), validation
 
 

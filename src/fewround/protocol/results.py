@@ -270,6 +270,7 @@ class HoldoutFigures(Record, kw_only=True):
     ratio: float | None
     deviance: float
     gini: float | None
+    log_likelihood: float | None = None  # only of a negative binomial; comparable across shapes
 
 
 class FoldFigures(Record, kw_only=True):
@@ -295,6 +296,7 @@ class CrossValidation(Record, kw_only=True):
     deviance: float  # the sum over `folds`
     folds: Annotated[list[FoldFigures], Meta(min_length=2)]
     path: list[PathPoint] = []  # by descending alpha; the other fields are of the chosen one
+    log_likelihood: float | None = None  # only of a negative binomial; comparable across shapes
 
 
 class FitResult(Result, kw_only=True, tag="fit"):
@@ -405,6 +407,7 @@ class EvaluationResult(Result, kw_only=True, tag="evaluate"):
     lift: list[Group]
     tables: list[GroupTable]
     severity_job_id: str | None = None  # the fit that multiplies the other to a pure premium
+    log_likelihood: float | None = None  # only of a negative binomial; comparable across shapes
 
 
 class RecomputedCoefficient(Record, kw_only=True):
