@@ -59,5 +59,6 @@ the layouts that the first 1,000 distinct cells show removed 5 s.
 | Placeholders are few distinct words among more distinct numbers | A list of words, which knows only some languages; the share of rows, which missed a mostly empty column |
 | A last row is a total if it sums 10 nonzero values, or sums half of the numeric columns and has a label | Any matching sum: sparse claim counts such as 1, 1, 2 match by chance |
 | The order of day and month is found per column | Per file: one option settles it with no guess |
+| `--date-format` applies where it matches exactly, or to a named column | Using its field order for other layouts: `%Y%m%d` for one column made another's `25/12/23` the year 2025. Plain `strptime`: it read `202411` as 1 January. A full round trip through `strftime`: it rejects `1/2/2024` |
 
 The four English labels of a total remain, for a row that holds averages.

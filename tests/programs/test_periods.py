@@ -1,5 +1,7 @@
 """The order of periods, and what a refit, `predict` and `evaluate` do with a later one."""
 
+import copy
+
 import msgspec
 import numpy as np
 import pandas as pd
@@ -11,7 +13,7 @@ from fewround.model.design import Factor
 from fewround.model.periods import map_later_periods, order_periods
 from fewround.programs.fit import fit_model
 from fewround.programs.metrics import evaluate_fit
-from fewround.protocol.results import FitResult
+from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.protocol.saved_fits import extract_saved_fit
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.programs.test_refit import fit_claims, get_levels, refit_locally
@@ -56,7 +58,7 @@ def load_saved_fit(document):
 
 def evaluate_locally(document, frame, severity=None):
     program = evaluate_fit(load_saved_fit(document), None, [], severity=load_saved_fit(severity))
-    return run_program(program, split_frame(frame))
+    return msgspec.convert(run_program(program, split_frame(frame)), EvaluationResult)
 
 
 def fit_with_design(document, frame, formula, **settings):
@@ -177,6 +179,40 @@ def test_missing_claims_are_named_and_each_remedy_works(replaces_window):
     with pytest.raises(RefusalError, match="claims of these periods were delivered") as raised:
         fit_claims(pd.concat([old, empty]), "month")
     assert "fallback" not in str(raised.value)
+
+
+@pytest.mark.parametrize("terms", ["C({0}) + age", "fuel * C({0}) + C({0}):age"])
+@pytest.mark.parametrize(("column", "labels"), [CALENDARS[0], CALENDARS[3], CALENDARS[10]])
+def test_later_period_is_scored_as_the_latest(column, labels, terms, caplog):
+    frames = create_periods(column, labels)
+    document, later = fit_claims(pd.concat(frames[:3]), terms.format(column)), pd.concat(frames[3:])
+    expected = Fit(document).predict(later.assign(**{column: labels[2]}))
+    earlier_format = copy.deepcopy(document)
+    for factor in earlier_format["design"]["factors"]:
+        del factor["periods"]
+    for item in (document, earlier_format):
+        assert np.array_equal(Fit(item).predict(later), expected)
+        evaluation = evaluate_locally(item, later)
+        assert evaluation.expected == pytest.approx(expected.sum())
+        table = next(table for table in evaluation.tables if table.name == f"C({column})")
+        assert {group.label for group in table.groups} == set(labels[3:])
+    assert f"3,000 rows of a later period used the latest period, {labels[2]!r}" in caplog.text
+
+
+def test_holdout_of_a_later_period_is_scored_as_the_latest():
+    frames = create_periods("month", [12, 1, 2])
+    document = fit_locally(pd.concat(frames), "claims ~ C(month)", holdout="month == 2")
+    assert document["holdout"]["expected"] == pytest.approx(frames[1].claims.sum())
+
+
+def test_pure_premium_scores_a_later_period_in_both_models():
+    frames = create_periods("year", [2029, 2030, 2031])
+    frequency = fit_claims(pd.concat(frames[:2]), "C(year)")
+    severity = fit_locally(frames[0], "cost ~ C(year) + age", family="gamma")
+    expected = Fit(frequency).predict(frames[2].assign(year=2030))
+    expected *= Fit(severity).predict(frames[2].assign(year=2029))
+    evaluation = evaluate_locally(frequency, frames[2], severity)
+    assert evaluation.expected == pytest.approx(expected.sum())
 
 
 @pytest.mark.parametrize(

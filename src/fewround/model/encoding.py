@@ -19,6 +19,7 @@ from fewround.errors import abbreviate_names
 from fewround.model.deferred_columns import DeferredColumns
 from fewround.model.design import Design, EncodedBatch, Factor, Input
 from fewround.model.families import get_family
+from fewround.model.periods import map_later_periods
 from fewround.model.selection import ColumnPlan, Selection
 from fewround.protocol.aggregate import DataError
 from fewround.protocol.rows import Batch, Column
@@ -30,7 +31,8 @@ _MINIMUM_DEFERRED_ROW_COUNT = 2**14  # for fewer, lowering a spline costs more t
 class Encoder:
     """Encodes many batches for one design. `checks_values` is needless on rows that were bound.
 
-    `fallback_row_counts` receives, by factor, the rows whose label the fallback level replaces.
+    With `fallback_row_counts`, a later period counts as the latest one. It receives, by factor, the
+    rows whose label that period or the fallback level replaces.
     """
 
     def __init__(
@@ -93,7 +95,7 @@ class Encoder:
 class _FactorEncoder:
     def __init__(self, factor: Factor, fallback_row_counts: Counter[str] | None) -> None:
         self._factor = factor
-        self._fallback_row_counts = None if factor.fallback_index is None else fallback_row_counts
+        self._fallback_row_counts = fallback_row_counts
         self._input = Input(factor.name, factor.expression)
         self._indices = {label: index for index, label in enumerate(factor.levels)}
         self._unknown_index = -1 if factor.fallback_index is None else factor.fallback_index
@@ -116,8 +118,11 @@ class _FactorEncoder:
             column = Column(column.kind, values, np.array(labels, object))
         indices = [self._indices.get(label, self._unknown_index) for label in labels]
         if self._fallback_row_counts is not None:
-            is_unknown = np.array([label not in self._indices for label in labels])
-            self._fallback_row_counts[self._factor.name] += count_rows(column, is_unknown)
+            later = map_later_periods(self._factor, labels) if -1 in indices else {}
+            indices = list(map(later.get, labels, indices))
+            is_unknown = np.array([label not in self._indices for label in labels], bool)
+            if row_count := count_rows(column, is_unknown):
+                self._fallback_row_counts[self._factor.name] += row_count
         if -1 in indices:
             if selection.checks_values:
                 self._report_unknown(
@@ -149,9 +154,8 @@ class _FactorEncoder:
 
     def _report_unknown(self, selection: Selection, column: Column, indices: Sequence[int]) -> None:
         if row_count := count_rows(column, np.array(indices) < 0):
-            unknown = [
-                repr(label) for label in get_used_entries(column) if label not in self._indices
-            ]
+            is_known = dict(zip(get_entries(column), np.array(indices) >= 0, strict=True))
+            unknown = [repr(label) for label in get_used_entries(column) if not is_known[label]]
             problem = (
                 f"{self._factor.name} has no level {abbreviate_names(unknown)}. Correct the data,"
                 " or fit a model that names a fallback level with C(..., fallback='label')."
