@@ -3,12 +3,11 @@
 from argparse import ArgumentParser, Namespace
 from typing import Any
 
-from fewround.cli.arguments import add_client_arguments
+from fewround.cli.arguments import add_client_arguments, create_client
 from fewround.cli.output import (
     EXIT_FAILURE,
     check_output_path,
     print_document,
-    print_notice,
 )
 from fewround.cli.progress import wait_with_progress
 from fewround.cli.result_arguments import (
@@ -18,7 +17,6 @@ from fewround.cli.result_arguments import (
     load_verified_fit,
 )
 from fewround.cli.results import print_result
-from fewround.client.client import Client
 from fewround.client.documents import decode_result, require_complete_result
 from fewround.client.errors import ClientError
 from fewround.client.review_text import format_comparison, format_verification
@@ -29,10 +27,6 @@ from fewround.protocol.results import (
 )
 
 SELECTION_KEYS = ("where", "holdout", "by", "dataset", "snapshot")
-OLD_SNAPSHOT_HINT = (
-    "\nThese are the rows of the fit. If later commits have replaced them, cancel this job and pass"
-    " `--snapshot latest`."
-)
 
 
 def add_verify_arguments(parser: ArgumentParser) -> None:
@@ -119,14 +113,9 @@ def evaluate_on_cluster(
     fit: FitResult, arguments: Namespace, severity: FitResult | None = None
 ) -> bytes:
     selection = {key: getattr(arguments, key) for key in SELECTION_KEYS}
-    has_own_rows = arguments.snapshot is None and arguments.dataset is None
-    hint = OLD_SNAPSHOT_HINT if has_own_rows else ""
-    return run_job(create_evaluation(fit, severity=severity, **selection), arguments, hint)
+    return run_job(create_evaluation(fit, severity=severity, **selection), arguments)
 
 
-def run_job(submission: dict[str, Any], arguments: Namespace, delay_hint: str = "") -> bytes:
-    def print_delay(notice: str) -> None:
-        print_notice(notice + delay_hint * ("unreachable_blocks" in notice))
-
-    client = Client(arguments.config, on_notice=print_delay)
+def run_job(submission: dict[str, Any], arguments: Namespace) -> bytes:
+    client = create_client(arguments)
     return wait_with_progress(client, client.submit(submission)["job_id"])

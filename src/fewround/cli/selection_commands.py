@@ -8,7 +8,7 @@ from fewround.cli.input_files import read_model_file
 from fewround.cli.output import check_output_path
 from fewround.cli.result_arguments import add_result_arguments, load_result
 from fewround.cli.results import print_result
-from fewround.cli.review_commands import OLD_SNAPSHOT_HINT, run_job
+from fewround.cli.review_commands import run_job
 from fewround.client.submissions import create_description, create_term_tests
 from fewround.protocol.results import FitResult
 
@@ -65,5 +65,4 @@ def run_terms(arguments: Namespace) -> int:
     check_output_path(arguments.output)
     fit = load_result(arguments.fit, arguments, FitResult)
     submission = create_term_tests(fit, arguments.add, arguments.snapshot)
-    hint = "" if arguments.snapshot else OLD_SNAPSHOT_HINT
-    return print_result(run_job(submission, arguments, hint), arguments)
+    return print_result(run_job(submission, arguments), arguments)

@@ -52,20 +52,23 @@ def describe_uncommitted_paths(
     snapshot: Snapshot, paths: Mapping[str, list[str]], inventories: Mapping[str, Inventory]
 ) -> Reason:
     """`paths` has each worker's uncommitted paths."""
-    located = (f"{path} on {worker}" for worker in sorted(paths) for path in paths[worker])
-    message = (
-        f"Dataset {snapshot.dataset!r} has files that are not committed: "
-        f"{abbreviate_names(located)}. Run `fewround dataset commit {snapshot.dataset}` to "
-        f"include them, or pass `--snapshot {snapshot.id}` to fit without them."
-    )
-    unreadable = [
-        f"{problem.path} on {worker} ({problem.message.rstrip('.')})"
-        for worker in sorted(paths)
-        for problem in inventories[worker].problems
-        if problem.path in paths[worker]
-    ]
+    readable, unreadable = [], []
+    for worker in sorted(paths):
+        problems = {problem.path: problem.message for problem in inventories[worker].problems}
+        for path in paths[worker]:
+            if path in problems:
+                unreadable.append(f"{path} on {worker} ({problems[path].rstrip('.')})")
+            else:
+                readable.append(f"{path} on {worker}")
+    message = f"Dataset {snapshot.dataset!r} has files that are not committed"
+    if readable:
+        message += (
+            f": {abbreviate_names(readable)}. Run `fewround dataset commit {snapshot.dataset}` to "
+            "include them"
+        )
     if unreadable:
-        message += f" No commit can include these: {abbreviate_names(unreadable, limit=3)}."
+        message += f". No commit can include {abbreviate_names(unreadable, limit=3)}. Correct them"
+    message += f", or pass `--snapshot {snapshot.id}` to fit without them."
     terms = sorted({path for worker_paths in paths.values() for path in worker_paths})
     return create_reason("uncommitted_changes", message, terms)
 
