@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from fewround.columns.construction import count_column_bytes
 from fewround.protocol.rows import Column
-from fewround.resources import read_memory_limit as read_memory_limit
+from fewround.resources import read_memory_limit
 
 # A block's identity, a start and a stop row or the id of a merged batch, and a column's name.
 CacheKey = tuple[str, int, int, str] | tuple[str, str, str]

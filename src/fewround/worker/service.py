@@ -2,7 +2,6 @@
 
 import asyncio
 import gc
-import os
 import random
 import secrets
 from pathlib import Path
@@ -16,8 +15,9 @@ from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.node import configure_allocator, run_node, sleep_before_retry
 from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.messages import CONNECT_PATH, MAXIMUM_RECONNECT_SECONDS, PING_SECONDS
+from fewround.resources import count_usable_cores, read_memory_limit
 from fewround.storage.block_results import compute_code_version
-from fewround.storage.cache import compute_default_capacity, read_memory_limit
+from fewround.storage.cache import compute_default_capacity
 from fewround.storage.reader import BlockReader
 from fewround.storage.scanner import Scanner
 from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
@@ -67,7 +67,7 @@ def _divide_resources(configuration: WorkerConfiguration) -> tuple[int, EngineSe
     if cache_bytes is None:
         cache_bytes = compute_default_capacity()
     affordable_count = (read_memory_limit() - cache_bytes - _PARENT_BYTES) // _CHILD_BYTES
-    available_count = max(min(len(os.sched_getaffinity(0)), affordable_count), 1)
+    available_count = max(min(count_usable_cores(), affordable_count), 1)
     core_count = min(configuration.thread_count or available_count, available_count)
     directories = configuration.data_directory, configuration.state_directory
     return core_count, EngineSettings(configuration.name, *directories, cache_bytes // core_count)
