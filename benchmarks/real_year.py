@@ -101,7 +101,9 @@ def run_year(scenario, site, cluster, night_count):
             "dataset", "commit", DATASET, "--expect-rows", row_count
         )
         result_path = previous.with_name("next.json")
-        document, seconds, core_seconds = run_job("refit", previous, "--output", result_path)
+        document, seconds, core_seconds = run_job(
+            "refit", previous, "--max-rate-change", "5%", "--output", result_path
+        )
         os.replace(result_path, previous)  # noqa: PTH105
         manifest = document["manifest"]
         share = compute_read_share(manifest)

@@ -14,13 +14,15 @@ import pyarrow as pa
 from nights.scenario import FORMULA, Scenario, summarize_nights
 
 from fewround.columns.construction import convert_column
-from fewround.columns.operations import select_rows
+from fewround.columns.operations import get_float_values, select_rows
 from fewround.node import limit_library_threads
 from fewround.passes.execution import run_request
 from fewround.passes.row_cache import RowCache
 from fewround.programs.fit import fit_model
 from fewround.programs.refit import refit_model
+from fewround.programs.refit_changes import Bounds
 from fewround.protocol.datasets import Block
+from fewround.protocol.limits import list_broken_limits
 from fewround.protocol.results import convert_to_document
 from fewround.protocol.rows import Batch
 from fewround.protocol.saved_fits import extract_saved_fit
@@ -40,6 +42,9 @@ class Source:
             own = {"exposure": file.exposure, "claim_count": file.claims, "year": year}
             columns = {name: convert_column(pa.chunked_array([x])) for name, x in own.items()}
             columns |= {name: select_rows(x, file.patterns) for name, x in self._patterns.items()}
+            for name, scale in file.scales.items():
+                values = get_float_values(columns[name]) * scale
+                columns[name] = convert_column(pa.chunked_array([values]))
             selected = {name: columns[name] for name in column_names if name in columns}
             yield Batch(block_id, 0, len(year), selected, list(columns))
 
@@ -76,29 +81,47 @@ def run_program(program, source):
     return result, [block_id for block_ids in reads for block_id in block_ids]
 
 
+def convert_patterns(scenario):
+    return {x: convert_column(pa.chunked_array([y])) for x, y in scenario.columns.items()}
+
+
+def list_blocks(scenario):
+    return {f"{key}.{file.version}": file for key, file in scenario.files.items()}
+
+
+def create_refit(result, files, known_ids):
+    """Return the program of a night, with the limits of deploy/nightly.sh."""
+    saved = msgspec.structs.replace(extract_saved_fit(result), dataset="claims")
+    new = [Block(key, key, round(x.row_count)) for key, x in files.items() if key not in known_ids]
+    return refit_model(saved, new, Bounds(0.05))
+
+
 def run_year(scenario, night_count, directory):
-    patterns = {x: convert_column(pa.chunked_array([y])) for x, y in scenario.columns.items()}
+    patterns = convert_patterns(scenario)
     model = ModelSpecification(formula=FORMULA, exposure="exposure")
     program, files, result = fit_model(model, FitOptions()), {}, None
     shares, round_counts, drift_ratios = [], [], []
     for night in range(night_count + 1):
-        known, files = files, {f"{key}.{x.version}": x for key, x in scenario.files.items()}
+        known, files = files, list_blocks(scenario)
         if result:
-            saved = msgspec.structs.replace(extract_saved_fit(result), dataset="claims")
-            program = refit_model(saved, [Block(key, key, 1) for key in files.keys() - known])
+            program = create_refit(result, files, known)
         result, read_ids = run_program(program, Source(patterns, files, directory))
         diagnostics = result.manifest.diagnostics
         drift_ratios.append(
             scenario.check_fit(convert_to_document(result)) / diagnostics.drift_bound
         )
         if night:
+            if broken := list_broken_limits(result.changes):
+                raise AssertionError(f"night {night} raised a false alarm: {broken}")
             shares.append(sum(files[key].row_count for key in read_ids) / scenario.count_rows())
             round_counts.append(diagnostics.round_count)
             if shares[-1] >= 1:
                 print(f"Night {night}: {shares[-1]:.2f} passes", flush=True)
         scenario.deliver_night()
     print(summarize_nights(shares, round_counts))
-    print(f"Every night is within its bound; the largest drift is {max(drift_ratios):.2f} of it")
+    print(
+        f"No night breaks a limit or its bound; the largest drift is {max(drift_ratios):.2f} of it"
+    )
 
 
 def main():

@@ -7,10 +7,11 @@
 # --files, because only the producer knows that a delivery is complete.
 # A scheduler can repeat the call after any failure. FEWROUND_CONFIG names the cluster, and
 # DESIGN_FROM, if set, the approved job or result file whose levels are kept.
-# The latest earlier night is refitted, and MAX_RATE_CHANGE (default: 0.05) limits the change in the
-# mean rate. The model is fitted anew if no night is published, if DATASET, MODEL.toml or DESIGN_FROM
-# has changed since that night, or if NEW_FIT=1.
-# Exit codes: 0 published, 3 refused or beyond MAX_RATE_CHANGE, 2 usage, 1 anything else.
+# The latest earlier night is refitted. The model is fitted anew if no night is published, if DATASET,
+# MODEL.toml or DESIGN_FROM has changed since that night, or if NEW_FIT=1. Either way, MAX_RATE_CHANGE
+# (default: 0.05) and MAX_DELIVERY_RATIO (default: 1.5) limit the changes against that night.
+# ACCEPT_JOB=ID publishes the result of that job although it breaks a limit.
+# Exit codes: 0 published, 3 refused or beyond a limit, 2 usage, 1 anything else.
 set -euo pipefail
 
 is_result_stated=false
@@ -53,19 +54,39 @@ while IFS= read -r name && [[ $name != "$night" ]]; do
 done < <(find "$output_directory/" -maxdepth 1 -name '.*.inputs' -printf '%f\n' |
     sed -E 's/^\.(.*)\.inputs$/\1/' | cat - <(echo "$night") | sort -V)
 
-if [[ $previous && ${NEW_FIT:-} != 1 && $(<"$output_directory/.$previous.inputs") == "$inputs" ]]; then
-    limit=${MAX_RATE_CHANGE:-0.05}
-    origin="$(sha256sum <"$output_directory/$previous.json") $limit"
-    command=(refit "$output_directory/$previous.json" --max-rate-change "$limit")
+command=(fit "$dataset" --model "$model" ${DESIGN_FROM:+--design-from "$DESIGN_FROM"})
+origin=$inputs
+if [[ $previous ]]; then
+    published=$output_directory/$previous.json
+    if [[ ${NEW_FIT:-} != 1 && $(<"$output_directory/.$previous.inputs") == "$inputs" ]]; then
+        command=(refit "$published") origin=refit
+    else
+        command+=(--previous "$published")
+    fi
+    limits=(--max-rate-change "${MAX_RATE_CHANGE:-0.05}" --max-delivery-ratio "${MAX_DELIVERY_RATIO:-1.5}")
+    command+=("${limits[@]}")
+    origin+=" $(sha256sum <"$published") ${limits[*]}"
 else
-    origin=$inputs
-    command=(fit "$dataset" --model "$model" ${DESIGN_FROM:+--design-from "$DESIGN_FROM"})
+    echo "No earlier night is published in $output_directory, so no limit applies" >&2
 fi
 
 # The same inputs give the same key, so a retry waits for the job of the earlier attempt.
 key=$(echo "$night $snapshot $origin" | sha256sum | cut -c -32)
+rm -f "$pending"
 fewround "${command[@]}" --snapshot "$snapshot" --priority 100 \
-    --idempotency-key "nightly-$key" --output "$pending"
+    --idempotency-key "nightly-$key" --output "$pending" || exit_code=$?
+if ((exit_code == 3)) && grep -qsF '"exceeds_max_rate_change":true' "$pending"; then
+    job_id=$(grep -oP '^\{[^{]*"job_id":"\K\w+' "$pending")
+    if [[ $job_id != "${ACCEPT_JOB:-}" ]]; then
+        echo "$result is not published. Review $pending, and repeat this call:" \
+            "with a new --idempotency-key after you have corrected the files," \
+            "or with ACCEPT_JOB=$job_id to publish it as it is." >&2
+        exit 3
+    fi
+    echo "ACCEPT_JOB accepts the broken limits of job $job_id" >&2
+elif ((exit_code != 0)); then
+    exit "$exit_code"
+fi
 fewround verify "$pending"
 
 echo "$inputs" >"$output_directory/.$night.inputs"

@@ -10,7 +10,7 @@ which gives the same gradient and Hessian as any number of rows.
 """
 
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -43,6 +43,7 @@ class DataFile:
     claims: np.ndarray
     reported_share: float = 0.0
     version: int = 0
+    scales: dict[str, float] = field(default_factory=dict)  # by column, of a bad delivery
 
     @property
     def month(self):
@@ -54,11 +55,11 @@ class DataFile:
 
 
 class Scenario:
-    def __init__(self, row_count, seed, is_aggregated, month_file_count=1):
+    def __init__(self, row_count, seed, is_aggregated, month_file_count=1, late_share=LATE_SHARE):
         self.files = {}  # by name
         self.night = 0
         self._generator = np.random.default_rng(seed)
-        self._is_aggregated = is_aggregated
+        self._is_aggregated, self._late_share = is_aggregated, late_share
         self._day_row_count = row_count / (WINDOW_MONTH_COUNT * MONTH_DAY_COUNT)
         self._first_day = (FIRST_MONTH + WINDOW_MONTH_COUNT) * MONTH_DAY_COUNT
         self._create_patterns(row_count, seed)
@@ -110,7 +111,7 @@ class Scenario:
 
     def _report_claims(self, file):
         age = max(self._first_day + self.night - file.day, 0)
-        share = 1 - LATE_SHARE * np.exp(-age / MEAN_DELAY_DAYS)
+        share = 1 - self._late_share * np.exp(-age / MEAN_DELAY_DAYS)
         claims = self._generator.poisson(file.means * (share - file.reported_share))
         file.reported_share = share
         if claims.any():

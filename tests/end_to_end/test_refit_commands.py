@@ -2,6 +2,7 @@
 
 import json
 import pickle
+import re
 import shutil
 import subprocess
 import sys
@@ -113,7 +114,9 @@ def test_month_without_claims_is_saved_and_exits_with_3(cluster, tmp_path):
     delivery = NEW.assign(claims=0)
     first, path = fit_and_deliver(cluster, "claim-free", delivery), tmp_path / "held.json"
     words = ("refit", first.job_id, "--output", path, "--max-rate-change")
-    assert "the limit is 5.00%" in cluster.run_command(*words, "5%", exit_code=3).stderr
+    message = cluster.run_command(*words, "5%", exit_code=3).stderr
+    for part in ("the limit is 5.00%", "the limit is 1.50", "Files: c.parquet (actual 0.0,"):
+        assert part in message
     held, frame = Fit.load(path), pd.concat([OLD, delivery], ignore_index=True)
     assert_is_pooled_fit(held, frame)
     assert cluster.client.get_job(held.job_id)["status"] == "complete"
@@ -123,11 +126,41 @@ def test_month_without_claims_is_saved_and_exits_with_3(cluster, tmp_path):
     )
     assert changes.new_blocks.ratio == 0
     assert "beyond the rate change limit of 5.00%" in held.render_report()
-    cluster.run_command(*words, 0.2)
+    assert "breaks 1 limit.\nDelivery ratio" in cluster.run_command(*words, 0.2, exit_code=3).stderr
+    cluster.run_command(*words, 0.2, "--max-delivery-ratio", 1000)
+    cluster.run_command(*words, 0.2, "--max-delivery-ratio", 0.5, exit_code=2)
     cluster.run_command(*words, 5, exit_code=2)
     with pytest.raises(RateChangeError) as raised:
         cluster.client.refit(first, max_rate_change=0.05)
     assert pickle.loads(pickle.dumps(raised.value)).fit.result.changes.exceeds_max_rate_change
+    with pytest.raises(RateChangeError, match="Delivery ratio"):
+        cluster.client.refit(first, max_delivery_ratio=2)
+    assert held.verify() == []
+    cluster.client.refit(held, max_rate_change=0.05)  # each remedy of the message works
+    write_block(cluster, "claim-free", "c", NEW)
+    cluster.client.commit_dataset("claim-free")
+    cluster.run_command(*words, "5%")
+
+
+def test_fit_of_another_model_has_the_limits_of_a_refit(cluster):
+    first = fit_and_deliver(cluster, "remodelled", NEW.eval("exposure = 12 * exposure"))
+    formula, settings = "claims ~ C(area) + fuel", {"family": "negative_binomial", "shape": 9}
+    words = ("fit", "remodelled", "--formula", formula, "--exposure", "exposure")
+    limit = ("--max-rate-change", "5%")
+    assert "need --previous" in cluster.run_command(*words, *limit, exit_code=2).stderr
+    outcome = cluster.run_command(*words, *limit, "--previous", first.job_id, exit_code=3)
+    assert f"Changes against job {first.job_id}" in outcome.stdout
+    for part in ("breaks 3 limits", "Files: c.parquet", "Terms: age"):
+        assert part in outcome.stderr
+    with pytest.raises(RateChangeError) as raised:
+        cluster.client.fit("remodelled", formula, previous=first, max_rate_change=0, **settings)
+    assert raised.value.fit.verify() == []
+    body = {"kind": "fit", "dataset": "remodelled", "model": {"formula": formula}}
+    with pytest.raises(ClientError, match="need a `previous` fit"):
+        cluster.client.run(body | {"max_delivery_ratio": 2})
+    document = cluster.client.run(body | {"max_delivery_ratio": 2, "previous": first.job_id})
+    statuses = [item["status"] for item in document["changes"]["limits"]]
+    assert statuses == ["not_set", "not_set", "broken"]
 
 
 def test_invalid_requests_are_explained(cluster):
@@ -179,28 +212,47 @@ def test_nightly_script_refits_and_withholds_a_large_rate_change(cluster, tmp_pa
     environment = create_environment(cluster.configuration_path)
     environment["PATH"] = f"{Path(sys.executable).parent}:{environment['PATH']}"
 
-    def run_night(night, row_count, exit_code=0, **variables):
+    def run_night(night, row_count, *options, exit_code=0, **variables):
+        """Return the published result, or the output."""
         words = [NIGHTLY_SCRIPT, "nightly", model, directory, night, f"--expect-rows={row_count}"]
-        assert subprocess.run(words, env=environment | variables).returncode == exit_code
+        outcome = subprocess.run(
+            [*words, *options], env=environment | variables, capture_output=True, text=True
+        )
+        assert outcome.returncode == exit_code, outcome.stderr
         path = directory / f"{night}.json"
         assert path.exists() == (exit_code == 0)
-        return json.loads(path.read_bytes()) if path.exists() else None
+        return json.loads(path.read_bytes()) if path.exists() else outcome.stdout + outcome.stderr
+
+    def accept_night(night, row_count, **variables):
+        """Follow the remedy for a broken limit."""
+        message = run_night(night, row_count, exit_code=3, ACCEPT_JOB="other", **variables)
+        job_id = re.search(r"ACCEPT_JOB=(\w+)", message)[1]
+        document = run_night(night, row_count, ACCEPT_JOB=job_id, **variables)
+        assert document["job_id"] == job_id
+        return document
 
     create_dataset(cluster, "nightly")
     first = run_night("9", 12_000)
     assert "refit" not in first["manifest"]
     write_block(cluster, "nightly", "c", NEW.assign(claims=0))
     run_night("10", 14_000, exit_code=3)
+    assert "c.parquet" in run_night("10", 14_000, exit_code=3, NEW_FIT="1")
     write_block(cluster, "nightly", "c", NEW)
+    assert "with a new key" in run_night("10", 14_000, exit_code=3)
+    run_night("10", 14_000, "--idempotency-key", "corrected")
+    (directory / "10.json").unlink()
     second = run_night("11", 14_000)
     assert second["manifest"]["refit"]["job_id"] == first["job_id"]
     assert_is_pooled_fit(Fit(second))
     write_block(cluster, "nightly", "d", create_policies(2000, seed=2).assign(claims=0))
     run_night("12", 16_000, exit_code=3)
-    accepted = run_night("12", 16_000, MAX_RATE_CHANGE="0.2")
+    run_night("12", 16_000, exit_code=3, MAX_RATE_CHANGE="0.2")
+    run_night("12", 16_000, MAX_RATE_CHANGE="0.2", MAX_DELIVERY_RATIO="1000")
+    (directory / "12.json").unlink()
+    accepted = accept_night("12", 16_000)
     assert accepted["manifest"]["refit"]["job_id"] == second["job_id"]
     (directory / "11.json").unlink()  # a retry that follows a later night
     assert run_night("11", 14_000) == second
     assert "refit" not in run_night("13", 16_000, NEW_FIT="1")["manifest"]
     model.write_text('formula = "claims ~ age"\nexposure = "exposure"\n')
-    assert len(run_night("14", 16_000)["coefficients"]) == 2
+    assert len(accept_night("14", 16_000)["coefficients"]) == 2

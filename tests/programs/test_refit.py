@@ -7,6 +7,7 @@ import pytest
 
 from fewround import Fit, RefusalError
 from fewround.programs.refit import refit_model
+from fewround.programs.refit_changes import Bounds
 from fewround.protocol.datasets import Block
 from fewround.protocol.results import FitResult
 from fewround.protocol.saved_fits import extract_saved_fit
@@ -31,7 +32,7 @@ def refit_locally(document, frame, new_frame=None, max_rate_change=None, exchang
         sources.append(create_source(new_frame, "new"))
         new_blocks.append(Block("new", "new.parquet", len(new_frame)))
     previous = extract_saved_fit(msgspec.convert(document, FitResult))
-    program = refit_model(previous, new_blocks, max_rate_change)
+    program = refit_model(previous, new_blocks, Bounds(max_rate_change))
     return complete_document(run_program(program, sources, exchanges))
 
 

@@ -1,6 +1,6 @@
 """`fewround fit`."""
 
-from argparse import ArgumentParser, Namespace
+from argparse import ArgumentParser, ArgumentTypeError, Namespace
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
@@ -12,11 +12,12 @@ from fewround.cli.arguments import (
     parse_finite_number,
 )
 from fewround.cli.input_files import read_model_file
-from fewround.cli.output import check_output_path, print_document
+from fewround.cli.output import EXIT_REFUSED, check_output_path, print_document, print_notice
 from fewround.cli.progress import wait_with_progress
 from fewround.client.submissions import create_fit_submission, is_file_name
 
 if TYPE_CHECKING:
+    from fewround.client.client import Client
     from fewround.client.fit import Fit
 
 Options = dict[str, tuple[Callable[[str], object], str, str]]
@@ -47,6 +48,20 @@ def parse_alpha(text: str) -> float | list[float] | str:
     return [parse_finite_number(part) for part in text.strip("[] ").split(",")]
 
 
+def parse_share(text: str) -> float:
+    """An argument type for a share such as 0.05 or 5%."""
+    share = parse_finite_number(text.removesuffix("%")) / (100 if text.endswith("%") else 1)
+    if not 0 <= share < 1:
+        raise ArgumentTypeError(f"expected a share below 1, such as 0.05 or 5%, got {text!r}")
+    return share
+
+
+def parse_ratio(text: str) -> float:
+    if (ratio := parse_finite_number(text)) < 1:
+        raise ArgumentTypeError(f"expected a factor of at least 1, such as 1.5, got {text!r}")
+    return ratio
+
+
 # Each key has its type, its placeholder and its help. These are the fields of `ModelSpecification`.
 MODEL_OPTIONS: Options = {
     "formula": (str, "FORMULA", "such as 'claims ~ C(region) + log(age)'"),
@@ -72,12 +87,23 @@ MODEL_OPTIONS: Options = {
     "fold_by": (str, "COLUMN", "rows with the same value are in one fold"),
 }
 MODEL_PARSERS = {key: option[0] for key, option in MODEL_OPTIONS.items()}
+LIMIT_OPTIONS: Options = {
+    "max_rate_change": (parse_share, "SHARE", "exit with 3 if the rates change by more"),
+    "max_delivery_ratio": (
+        parse_ratio,
+        "FACTOR",
+        "exit with 3 if actual/expected in the new files is further from its usual value"
+        " (default with --max-rate-change: 1.5)",
+    ),
+}
 JOB_OPTIONS: Options = {
     "snapshot": (str, "ID|latest", "fit this snapshot, and ignore uncommitted files"),
     "tolerance": (parse_finite_number, "NUMBER", "the drift in standard errors (default: 0.01)"),
     "order": (int, "0|1|2", "the pilot's extrapolation order (default: chosen from the data)"),
     "start": (parse_job_reference, "JOB|FILE", "start from this job's estimate"),
     "design_from": (parse_job_reference, "JOB|FILE", "keep this job's levels and references"),
+    "previous": (parse_job_reference, "JOB|FILE", "show and limit the changes against this fit"),
+    **LIMIT_OPTIONS,
     "priority": (int, "NUMBER", "a higher value runs first (default: 0)"),
     "idempotency_key": (str, "KEY", "a repeated key returns the same job"),
     "delay_timeout": (parse_finite_number, "SECONDS", "the wait for lost rows (default: 1800)"),
@@ -108,6 +134,8 @@ def add_fit_arguments(parser: ArgumentParser) -> None:
 
 
 def run_fit(arguments: Namespace) -> int:
+    if not arguments.previous and any(getattr(arguments, x) is not None for x in LIMIT_OPTIONS):
+        raise UsageError("--max-rate-change and --max-delivery-ratio need --previous JOB|FILE")
     submission = create_fit_submission(
         arguments.dataset,
         **collect_model(arguments),
@@ -119,9 +147,20 @@ def run_fit(arguments: Namespace) -> int:
     if arguments.no_wait:
         print_document(job, job["job_id"], arguments.json)
         return 0
-    from fewround.cli.results import print_result  # imports msgspec while the job runs
+    return print_limited_result(client, job["job_id"], arguments)
 
-    return print_result(wait_with_progress(client, job["job_id"]), arguments)
+
+def print_limited_result(client: "Client", job_id: str, arguments: Namespace) -> int:
+    """Wait for a fit or a refit, print it, and return the exit code."""
+    from fewround.cli.results import print_result  # imports msgspec while the job runs
+    from fewround.client.refit_text import decode_changes, describe_broken_limits
+
+    content = wait_with_progress(client, job_id)
+    exit_code = print_result(content, arguments)
+    if message := describe_broken_limits(job_id, decode_changes(content)):
+        print_notice(message)
+        return EXIT_REFUSED
+    return exit_code
 
 
 def collect_model(arguments: Namespace) -> dict[str, Any]:

@@ -51,24 +51,29 @@ class Client:
         self._transport = create_transport(config, timeout, self._on_notice)
 
     def fit(self, dataset: str, formula: str, **settings: Any) -> Fit:
-        """Fit a model and wait for it. `settings` are those of `create_fit_submission`."""
+        """Fit a model and wait for it. `settings` are those of `create_fit_submission`.
+
+        Raise `RateChangeError`, which has the saved fit, if it breaks a limit against `previous`.
+        """
         check_setting_names(settings)
         job = self.submit(create_fit_submission(dataset, formula, **settings))
-        return self.get_fit(job["job_id"])
+        return self._get_accepted_fit(job["job_id"])
 
     def refit(self, fit: Fit | str | os.PathLike[str], **settings: Any) -> Fit:
         """Fit a saved model to new rows and wait for it. The arguments are those of `submit_refit`.
 
-        Raise `RateChangeError`, which has the saved refit, if `max_rate_change` is exceeded.
+        Raise `RateChangeError`, which has the saved refit, if it breaks a limit.
         """
-        from fewround.client.documents import require_complete_result
-        from fewround.client.fit import Fit, RateChangeError
-        from fewround.client.refit_text import describe_excess_rate_change
+        return self._get_accepted_fit(self.submit_refit(fit, **settings)["job_id"])
 
-        content = require_complete_result(self.wait(self.submit_refit(fit, **settings)["job_id"]))
-        if message := describe_excess_rate_change(content):
-            raise RateChangeError(message, Fit(content))
-        return Fit(content)
+    def _get_accepted_fit(self, job_id: str) -> Fit:
+        from fewround.client.fit import RateChangeError
+        from fewround.client.refit_text import describe_broken_limits
+
+        fit = self.get_fit(job_id)
+        if message := describe_broken_limits(job_id, fit.result.changes):
+            raise RateChangeError(message, fit)
+        return fit
 
     def submit_refit(
         self,
@@ -76,6 +81,7 @@ class Client:
         *,
         snapshot: str | None = None,
         max_rate_change: float | None = None,
+        max_delivery_ratio: float | None = None,
         priority: int | None = None,
         idempotency_key: str | None = None,
         delay_timeout: float | None = None,
@@ -94,6 +100,7 @@ class Client:
             "fit": encode_fit_reference(fit),
             "snapshot": snapshot,
             "max_rate_change": max_rate_change,
+            "max_delivery_ratio": max_delivery_ratio,
             "priority": priority,
             "idempotency_key": idempotency_key,
             "delay_timeout": delay_timeout,

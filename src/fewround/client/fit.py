@@ -190,7 +190,7 @@ class Fit:
 
 
 class RateChangeError(ClientError):
-    """A refit changed the mean rate by more than `max_rate_change`. `fit` is the saved refit."""
+    """A result breaks `max_rate_change` or `max_delivery_ratio`. `fit` is the saved result."""
 
     def __init__(self, message: str, fit: Fit) -> None:
         super().__init__("rate_change", message)

@@ -3,32 +3,46 @@
 import msgspec
 
 from fewround.client.text import escape_text, format_count, format_table
-from fewround.protocol.results import NewBlocks, RefitChanges, RefitEntry
+from fewround.protocol.limits import (
+    LIMIT_TITLES,
+    describe_causes,
+    format_bound,
+    format_value,
+    list_broken_limits,
+    list_limits,
+)
+from fewround.protocol.results import Limit, NewBlocks, RefitChanges, RefitEntry
 
 _LEVEL_SENTENCES = {
     "added": "the level {!r} is new and has its own estimate",
     "removed": "the level {!r} has no rows and was removed",
     "reference": "the reference is now {!r}",
 }
+_UNDEFINED_CHANGE = (
+    "The previous fit cannot score these rows, or its expected total is not positive"
+)
 
 
 class _Outcome(msgspec.Struct):
-    job_id: str
     changes: RefitChanges | None = None
 
 
-def format_changes(entry: RefitEntry, changes: RefitChanges) -> str:
+def format_changes(entry: RefitEntry | None, changes: RefitChanges) -> str:
+    """`entry` is None for a fit with `previous`."""
+    title = f"Changes against job {changes.previous_job_id}"
+    if entry:
+        title = f"Refit of job {entry.job_id} (snapshot {entry.snapshot})"
     rows = [
         [item.name, f"{item.previous:#.6g}", f"{item.estimate:#.6g}", f"{item.shift:+.2f}"]
         for item in changes.shifts
     ]
     lines = [
-        escape_text(f"Refit of job {entry.job_id} (snapshot {entry.snapshot})"),
+        escape_text(title),
         format_table(["Largest shifts", "Previous", "Estimate", "Std. errors"], rows)
         if rows
         else "No coefficient has a shift in standard errors",
-        f"Change in the mean rate: {_format_rate_change(changes)}",
         _format_new_blocks(changes.new_blocks),
+        *map(_format_limit, list_limits(changes)),
         *(
             escape_text(f"{item.factor}: {_LEVEL_SENTENCES[item.change].format(item.level)}")
             for item in changes.levels
@@ -37,31 +51,48 @@ def format_changes(entry: RefitEntry, changes: RefitChanges) -> str:
     return "\n".join(lines)
 
 
-def describe_excess_rate_change(content: bytes) -> str | None:
-    """Return a message if the finished job's document `content` exceeds its `max_rate_change`."""
-    outcome = msgspec.json.decode(content, type=_Outcome)
-    changes = outcome.changes
-    if changes is None or not changes.exceeds_max_rate_change:
+def decode_changes(content: bytes) -> RefitChanges | None:
+    """`content` is the document of any finished job."""
+    return msgspec.json.decode(content, type=_Outcome).changes
+
+
+def describe_broken_limits(job_id: str, changes: RefitChanges | None) -> str | None:
+    if changes is None or not (broken := list_broken_limits(changes)):
         return None
-    return (
-        f"The change in the mean rate is {_format_rate_change(changes)}, and the limit is"
-        f" {changes.max_rate_change:.2%}. The refit is saved as job {outcome.job_id}."
-        " Check the delivery before using it."
+    lines = [f"Job {job_id} is saved, but breaks {format_count(len(broken), 'limit')}."]
+    for limit in broken:
+        lines.append(
+            f"{LIMIT_TITLES[limit.name]}: {format_value(limit)}, and the limit is"
+            f" {format_bound(limit)}."
+        )
+        if limit.name == "delivery_ratio":
+            lines.append(f"    {_format_new_blocks(changes.new_blocks)}")
+        elif limit.value is None:
+            lines.append(f"    {_UNDEFINED_CHANGE}")
+        if causes := describe_causes(limit):
+            lines.append(f"    {'Files' if limit.files else 'Terms'}: {escape_text(causes)}")
+    lines.append(
+        "Correct the delivery, commit it, and start from the same previous fit again."
+        " If the change is real, use the saved result."
     )
+    return "\n".join(lines)
 
 
-def _format_rate_change(changes: RefitChanges) -> str:
-    if changes.rate_change is None:
-        return "undefined (the expected total is not positive)"
-    return f"{changes.rate_change:+.2%}"
+def _format_limit(limit: Limit) -> str:
+    text = f"{LIMIT_TITLES[limit.name]}: {format_value(limit)}"
+    return text if limit.bound is None else f"{text} (limit {format_bound(limit)}: {limit.status})"
 
 
 def _format_new_blocks(blocks: NewBlocks | None) -> str:
     if blocks is None:
-        return "The new blocks are unknown: this store lacks the previous fit's snapshot"
+        return (
+            "The new blocks are unknown: this store lacks the previous fit's snapshot, or that fit"
+            " cannot score them"
+        )
     if not blocks.block_count:
         return "No block is new"
     ratio = "" if blocks.ratio is None else f", actual/expected {blocks.ratio:.4f}"
+    ratio += "" if blocks.usual_ratio is None else f" (usual: {blocks.usual_ratio:.4f})"
     return (
         f"{format_count(blocks.block_count, 'new block')} ({format_count(blocks.row_count, 'row')})"
         f" under the previous fit: actual {blocks.actual:,.1f}, expected {blocks.expected:,.1f}"

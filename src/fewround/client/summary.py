@@ -28,7 +28,7 @@ def format_fit(fit: FitResult) -> str:
         format_statistics(fit),
         format_validation(fit),
     ]
-    if fit.manifest.refit and fit.changes:
+    if fit.changes:
         sections.append(format_changes(fit.manifest.refit, fit.changes))
     return "\n\n".join(filter(None, sections))
 

@@ -221,8 +221,8 @@ class JobService:
             raise RefusalError("uncommitted_changes", message, [status.dataset])
         snapshot = await repository.load_snapshot(status.dataset, status.snapshot)
         fits, new_blocks = await catalog.load_fits(repository, submission), None
-        if isinstance(submission, RefitSubmission):
-            new_blocks = await catalog.list_new_blocks(repository, fits["fit"], snapshot)
+        if previous := fits.get("fit" if isinstance(submission, RefitSubmission) else "previous"):
+            new_blocks = await catalog.list_new_blocks(repository, previous, snapshot)
         await repository.load_blocks(repository.datasets[status.dataset])
         job = JobOpened(
             job_id=status.job_id,

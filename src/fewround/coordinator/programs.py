@@ -6,13 +6,15 @@ from fewround.programs.description import describe_dataset
 from fewround.programs.fit import fit_model
 from fewround.programs.metrics import evaluate_fit
 from fewround.programs.recomputation import recompute_fit
-from fewround.programs.refit import refit_model
+from fewround.programs.refit import compare_fit, refit_model
+from fewround.programs.refit_changes import Bounds
 from fewround.programs.term_tests import compute_term_changes
 from fewround.protocol.api import (
     AnySubmission,
     DescriptionSubmission,
     EvaluationSubmission,
     FitSubmission,
+    LimitedSubmission,
     RefitSubmission,
     TermsSubmission,
 )
@@ -24,12 +26,15 @@ from fewround.protocol.saved_fits import SavedFit
 def create_program(
     submission: AnySubmission, fits: Mapping[str, SavedFit], new_blocks: Sequence[Block] | None
 ) -> Program:
-    """`fits` has each fit of `list_fit_references`. Only a refit reads `new_blocks`."""
+    """`fits` has each fit of `list_fit_references`. `new_blocks` refer to the previous fit."""
     if isinstance(submission, FitSubmission):
         start, design_from = fits.get("start"), fits.get("design_from")
-        return fit_model(submission.model, submission.options, start, design_from)
+        program = fit_model(submission.model, submission.options, start, design_from)
+        if "previous" not in fits:
+            return program
+        return compare_fit(program, fits["previous"], new_blocks, _get_bounds(submission))
     if isinstance(submission, RefitSubmission):
-        return refit_model(fits["fit"], new_blocks, submission.max_rate_change)
+        return refit_model(fits["fit"], new_blocks, _get_bounds(submission))
     if isinstance(submission, EvaluationSubmission):
         where, by, holdout = submission.where, submission.by, submission.holdout
         return evaluate_fit(fits["fit"], where, by, holdout, fits.get("severity"))
@@ -38,3 +43,7 @@ def create_program(
     if isinstance(submission, TermsSubmission):
         return compute_term_changes(fits["fit"], submission.add)
     return recompute_fit(submission.fit)
+
+
+def _get_bounds(submission: LimitedSubmission) -> Bounds:
+    return Bounds(submission.max_rate_change, submission.max_delivery_ratio)

@@ -20,7 +20,10 @@ from fewround.protocol.api import DescriptionSubmission, FitSubmission
 from fewround.protocol.results import convert_to_document, encode_json
 from fewround.protocol.saved_fits import extract_saved_fit
 
-_CLUSTER_OPTIONS = frozenset({"snapshot", "priority", "idempotency_key", "delay_timeout"})
+_CLUSTER_OPTIONS = frozenset(
+    {"snapshot", "priority", "idempotency_key", "delay_timeout"}
+    | {"previous", "max_rate_change", "max_delivery_ratio"}
+)
 
 
 def fit(frame: Any, formula: str, **options: Any) -> Fit:

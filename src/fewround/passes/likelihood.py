@@ -14,7 +14,7 @@ from fewround.passes.encoded_rows import find_response_classes
 from fewround.protocol.aggregate import FloatArray
 
 # An outlier's mean can overflow at the estimate; actual over expected is then zero to rounding.
-_MAXIMUM_MEAN = 1e250
+MAXIMUM_MEAN = 1e250
 
 
 @dataclass(slots=True)
@@ -39,7 +39,7 @@ class LikelihoodRequest(DesignRequest[LikelihoodResult], frozen=True):
         weights = None if batch.weights is None else get_float_values(batch.weights)
         if self.estimate is not None:
             means = family.compute_mean(compute_predictor(self.design, self.estimate, batch))
-            means = np.minimum(means, _MAXIMUM_MEAN)
+            means = np.minimum(means, MAXIMUM_MEAN)
             if weights is None:
                 result.actual += float(response.sum())
                 result.expected += float(means.sum())

@@ -18,6 +18,7 @@ from fewround.passes.local_fits import PilotRequest
 from fewround.passes.metrics import ColumnRangeRequest, EvaluationRequest, ScoreRangeRequest
 from fewround.passes.partial_score import PartialScoreRequest
 from fewround.passes.quantiles import DistinctValuesRequest, WindowCountsRequest
+from fewround.passes.rate_changes import DeliveryFilesRequest, DeliveryRequest, RateChangeRequest
 from fewround.passes.round import RoundRequest
 from fewround.passes.row_hashes import HashRequest
 from fewround.passes.sample_sums import SampleSumsRequest
@@ -37,6 +38,8 @@ AnyRequest = (
     ColumnNamesRequest
     | ColumnRangeRequest
     | DenseSumsRequest
+    | DeliveryFilesRequest
+    | DeliveryRequest
     | DiagnosisRequest
     | DistinctValuesRequest
     | EvaluationRequest
@@ -48,6 +51,7 @@ AnyRequest = (
     | MomentsRequest
     | PartialScoreRequest
     | PilotRequest
+    | RateChangeRequest
     | RoundRequest
     | SampleSumsRequest
     | SchemaRequest

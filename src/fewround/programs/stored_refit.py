@@ -81,6 +81,7 @@ class StoredRefit:
         self, previous: SavedFit, start: SavedFit, new_blocks: Sequence[Block] | None
     ) -> None:
         self.basis: SumsBasis | None = None  # that of the fit, once there is one
+        self.inverse_root: FloatArray | None = None  # of the fit's information
         self.totals: PreviousTotals | None = None
         self._previous, self._start = previous, start
         self._design, coefficients = load_model(previous)
@@ -127,6 +128,7 @@ class StoredRefit:
             pilot["estimate"] = counted[0].details["estimate"]
             fit = yield from describe_fit(bound, convergence, pilot, self._previous.options)
             self.basis = counted[-1].request.basis
+            self.inverse_root = convergence.solution.decomposition.inverse_root
         for entry in self._rounds[: len(self._rounds) - len(counted)]:
             entry.details["name"] = "stored_sums"  # its design is not that of the result
             del entry.details["estimate"]

@@ -27,16 +27,28 @@ class Submission(Struct, frozen=True, kw_only=True, tag_field="kind", forbid_unk
     delay_timeout: Annotated[float, Meta(ge=0)] = 1800.0
 
 
-class FitSubmission(Submission, frozen=True, kw_only=True, tag="fit"):
+class LimitedSubmission(Submission, frozen=True, kw_only=True):
+    """A job whose result has `changes` against an earlier fit, with these limits."""
+
+    max_rate_change: Annotated[float, Meta(ge=0, lt=1)] | None = None
+    max_delivery_ratio: Annotated[float, Meta(ge=1, le=1e300)] | None = None
+
+
+class FitSubmission(LimitedSubmission, frozen=True, kw_only=True, tag="fit"):
     model: ModelSpecification
     options: FitOptions = FitOptions()
     start: FitReference | None = None  # the fit whose estimate is the starting point
     design_from: FitReference | None = None  # the fit whose levels and references are kept
+    previous: FitReference | None = None  # the fit to which `changes` and the limits refer
+
+    def __post_init__(self) -> None:
+        limits = self.max_rate_change, self.max_delivery_ratio
+        if self.previous is None and limits != (None, None):
+            raise ValueError("`max_rate_change` and `max_delivery_ratio` need a `previous` fit")
 
 
-class RefitSubmission(Submission, frozen=True, kw_only=True, tag="refit"):
+class RefitSubmission(LimitedSubmission, frozen=True, kw_only=True, tag="refit"):
     fit: FitReference
-    max_rate_change: Annotated[float, Meta(ge=0, lt=1)] | None = None
 
 
 class EvaluationSubmission(Submission, frozen=True, kw_only=True, tag="evaluate"):
@@ -84,7 +96,7 @@ def list_fit_references(submission: AnySubmission) -> dict[str, FitReference]:
     """Return the earlier fits that the job reads, by the field that can hold a `SavedFit`."""
     references: dict[str, FitReference | None] = {}
     if isinstance(submission, FitSubmission):
-        references = {"start": submission.start, "design_from": submission.design_from}
+        references = {x: getattr(submission, x) for x in ("start", "design_from", "previous")}
     elif isinstance(submission, RefitSubmission | TermsSubmission):
         references = {"fit": submission.fit}
     elif isinstance(submission, EvaluationSubmission):

@@ -4,6 +4,7 @@ from fewround.errors import abbreviate_names
 from fewround.protocol.results import Limit, LimitName, LimitStatus, NewBlocks, RefitChanges
 
 DEFAULT_MAX_DELIVERY_RATIO = 1.5  # if only `max_rate_change` is set
+RATIO_RANGE = (1e-12, 1e12)  # of `NewBlocks.lower` and `upper`
 
 LIMIT_TITLES: dict[LimitName, str] = {
     "mean_rate_change": "Change in the mean rate",
@@ -28,6 +29,10 @@ def list_limits(changes: RefitChanges) -> list[Limit]:
 
 def list_broken_limits(changes: RefitChanges) -> list[Limit]:
     return [limit for limit in list_limits(changes) if limit.status == "broken"]
+
+
+def clip_ratio(ratio: float) -> float:
+    return min(max(ratio, RATIO_RANGE[0]), RATIO_RANGE[1])
 
 
 def compute_delivery_ratio(blocks: NewBlocks | None) -> float | None:

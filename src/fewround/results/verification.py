@@ -6,7 +6,21 @@ from collections.abc import Iterator
 
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.model.saved import load_model
-from fewround.protocol.results import Coefficient, FitResult, RecomputationResult, RoundEntry
+from fewround.protocol.limits import (
+    LIMIT_TITLES,
+    clip_ratio,
+    compute_delivery_ratio,
+    create_limit,
+    list_limits,
+)
+from fewround.protocol.results import (
+    Coefficient,
+    FitResult,
+    NewBlocks,
+    RecomputationResult,
+    RefitChanges,
+    RoundEntry,
+)
 from fewround.protocol.tokens import compute_estimate_digest
 from fewround.results.effects import NORMAL_QUANTILE
 from fewround.results.rating_tables import exponentiate
@@ -25,6 +39,7 @@ DEVIANCE_ABSOLUTE_TOLERANCE = 0.02
 def verify_result(result: FitResult, recomputation: RecomputationResult | None = None) -> list[str]:
     """Return a sentence for each problem of a complete fit, and of its `recomputation`."""
     problems = [*_check_totals(result), *verify_figures(result)]
+    problems += _check_limits(result.changes) if result.changes else ()
     for number, entry in enumerate(result.manifest.rounds, 1):
         problems += [f"Round {number}: {problem}" for problem in _check_round(result, entry)]
     if recomputation is not None:
@@ -97,6 +112,37 @@ def _check_totals(result: FitResult) -> Iterator[str]:
             f"The drift bound {diagnostics.drift_bound:g} is not within the tolerance"
             f" {diagnostics.tolerance:g}."
         )
+
+
+def _check_limits(changes: RefitChanges) -> Iterator[str]:
+    blocks, limits = changes.new_blocks, list_limits(changes)
+    if changes.limits and [limit.name for limit in limits] != list(LIMIT_TITLES):
+        yield "`changes.limits` does not list each limit once."
+    for limit in limits:
+        value, bound = {
+            "mean_rate_change": (changes.rate_change, changes.max_rate_change),
+            "rms_rate_change": (limit.value, changes.max_rate_change),
+            "delivery_ratio": (compute_delivery_ratio(blocks), limit.bound),
+        }[limit.name]
+        expected = create_limit(limit.name, value, bound)
+        is_missing = bound is None and changes.max_rate_change is not None and blocks is not None
+        if is_missing or (limit.value, limit.bound, limit.status) != (
+            value,
+            bound,
+            expected.status,
+        ):
+            yield f"The value, bound and status of the limit `{limit.name}` contradict the figures."
+    if changes.exceeds_max_rate_change != any(limit.status == "broken" for limit in limits):
+        yield "`changes.exceeds_max_rate_change` contradicts the limits."
+    if blocks and not _has_consistent_ratio(blocks):
+        yield "The totals, the ratio and the range of `changes.new_blocks` disagree."
+
+
+def _has_consistent_ratio(blocks: NewBlocks) -> bool:
+    ratio = blocks.actual / blocks.expected if blocks.expected > 0 else None
+    if ratio is None or blocks.lower is None or blocks.upper is None:
+        return blocks.ratio == ratio
+    return blocks.ratio == ratio and blocks.lower <= clip_ratio(ratio) <= blocks.upper
 
 
 def _check_coefficients(result: FitResult) -> Iterator[str]:

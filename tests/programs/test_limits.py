@@ -1,0 +1,261 @@
+"""The limits of a night, without a cluster: their figures, their causes and their verification."""
+
+import copy
+
+import msgspec
+import numpy as np
+import pandas as pd
+import pytest
+
+from fewround import Fit
+from fewround.programs.fit import fit_model
+from fewround.programs.refit import compare_fit, refit_model
+from fewround.programs.refit_changes import Bounds
+from fewround.protocol.datasets import Block
+from fewround.protocol.results import FitResult
+from fewround.protocol.saved_fits import extract_saved_fit
+from fewround.protocol.specification import FitOptions, ModelSpecification
+from fewround.results.verification import verify_result
+from tests.support.fits import MODELS, complete_document, create_policies, fit_family, fit_locally
+from tests.support.rows import create_source, run_program
+
+TERMS = "C(area) + fuel + log(density)"
+OLD = create_policies(80_000)
+NEW = {f"{seed}.parquet": create_policies(1500, seed) for seed in (1, 2)}
+DEFAULT_BOUNDS = Bounds(0.05)
+# The options that select a refit from stored sums, and the general path.
+PATHS = pytest.mark.parametrize("settings", [{}, {"covariance": "robust"}], ids=["stored", "rows"])
+
+
+def fit_claims(terms=TERMS, frame=OLD, **settings):
+    return fit_locally(frame, f"claims ~ {terms}", exposure="exposure", **settings)
+
+
+def run_night(previous, new, bounds=DEFAULT_BOUNDS, model=None, old=OLD, exchanges=None):
+    """Refit to `old` and the files `new`, or fit the `model` of these settings to them."""
+    sources = [create_source(frame, path) for path, frame in {"old": old, **new}.items()]
+    blocks = [Block(path, path, len(frame)) for path, frame in new.items()]
+    saved = extract_saved_fit(msgspec.convert(previous, FitResult))
+    program = refit_model(saved, blocks, bounds)
+    if model:
+        program = fit_model(ModelSpecification(**model), FitOptions())
+        program = compare_fit(program, saved, blocks, bounds)
+    document = complete_document(run_program(program, sources, exchanges))
+    assert list_limit_problems(document) == []
+    return document
+
+
+def list_limit_problems(document):
+    """A result without a coordinator has other problems, in its manifest."""
+    problems = verify_result(msgspec.convert(document, FitResult))
+    return [text for text in problems if "limit" in text or "changes" in text]
+
+
+def get_limits(document):
+    return {limit["name"]: limit for limit in document["changes"]["limits"]}
+
+
+def list_broken_names(document):
+    return [name for name, limit in get_limits(document).items() if limit["status"] == "broken"]
+
+
+def compute_rms_change(previous, document, rows, weights=1.0):
+    before, after = (np.asarray(Fit(item).predict(rows)) for item in (previous, document))
+    weights = np.broadcast_to(weights, len(rows))
+    if document["model"]["link"] == "identity":
+        scale = np.average(before, weights=weights)
+        return np.sqrt(np.average((after - before) ** 2, weights=weights)) / scale
+    return np.sqrt(np.average(np.log(after / before) ** 2, weights=weights * after))
+
+
+@pytest.mark.parametrize("family", MODELS)
+def test_rms_change_is_that_of_the_predictions(family):
+    old, new = create_policies(), create_policies(3000, seed=1).assign(density=50.0)
+    previous = fit_family(old, family, TERMS)
+    document = run_night(previous, {"new": new}, Bounds(0.001), old=old)
+    rows = pd.concat([old, new], ignore_index=True)
+    weights = rows.weight if "weights" in MODELS[family][1] else 1.0
+    limit = get_limits(document)["rms_rate_change"]
+    assert limit["value"] == pytest.approx(
+        compute_rms_change(previous, document, rows, weights), rel=0.01
+    )
+    assert limit["terms"][0]["term"] == "log(density)"
+
+
+@pytest.mark.parametrize("family", MODELS)
+def test_noise_range_has_the_width_of_the_standard_error(family):
+    response, old = MODELS[family][0], create_policies()
+    previous = fit_family(old, family, TERMS)
+    weights = old.weight if "weights" in MODELS[family][1] else 1.0
+    document = run_night(previous, {"new": old}, old=old)
+    residuals = weights * (old[response] - np.asarray(Fit(previous).predict(old)))
+    blocks = document["changes"]["new_blocks"]
+    width = (
+        (blocks["upper"] - blocks["lower"]) * blocks["expected"] / 7 / np.hypot.reduce(residuals)
+    )
+    assert 0.6 < width < 1.2  # the generator ignores the weights and the shape
+
+
+@PATHS
+def test_ordinary_delivery_passes_without_another_exchange(settings):
+    previous, limited, plain = fit_claims(**settings), [], []
+    document = run_night(previous, NEW, exchanges=limited)
+    assert {limit["status"] for limit in get_limits(document).values()} == {"passed"}
+    assert get_limits(document)["delivery_ratio"]["bound"] == 1.5
+    unlimited = run_night(previous, NEW, Bounds(), exchanges=plain)
+    assert {limit["status"] for limit in get_limits(unlimited).values()} == {"not_set"}
+    assert [item.name for item in limited] == [item.name for item in plain]
+    assert ("rate_change" in [item.name for item in limited]) == bool(settings)
+
+
+@PATHS
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "claims = 0",
+        "claims = claims * (policy % 3 == 0)",
+        "claims = 2 * claims",
+        "exposure = 12 * exposure",
+    ],
+)
+def test_bad_files_break_the_delivery_limit_and_are_named(settings, fault):
+    bad = {path: frame.eval(fault) for path, frame in NEW.items()}
+    document = run_night(fit_claims(**settings), bad | {"good": create_policies(200, seed=3)})
+    limit = get_limits(document)["delivery_ratio"]
+    assert limit["status"] == "broken"
+    assert document["changes"]["exceeds_max_rate_change"]
+    assert {item["path"]: item["actual"] for item in limit["files"]} == {
+        path: frame.claims.sum() for path, frame in bad.items()
+    }
+    # The reported value is the smallest bound that passes.
+    relaxed = run_night(
+        fit_claims(**settings),
+        bad | {"good": create_policies(200, seed=3)},
+        Bounds(None, limit["value"] * 1.001),
+    )
+    assert list_broken_names(relaxed) == []
+
+
+@PATHS
+def test_column_in_another_unit_breaks_the_rms_limit_and_its_term_is_named(settings):
+    bad = {path: frame.eval("density = density / 1000") for path, frame in NEW.items()}
+    previous, exchanges = fit_claims(**settings), []
+    document = run_night(previous, bad, exchanges=exchanges)
+    assert "mean_rate_change" not in list_broken_names(document)
+    [entry] = get_limits(document)["rms_rate_change"]["terms"]
+    rows = pd.concat([OLD, *bad.values()], ignore_index=True)
+    step = (Fit(document).params - Fit(previous).params)["log(density)"]
+    variance = np.cov(np.log(rows.density), aweights=Fit(document).predict(rows))
+    assert entry["term"] == "log(density)"
+    assert entry["change"] == pytest.approx(abs(step) * variance**0.5, rel=0.01)
+    assert ("term_changes" in [item.name for item in exchanges]) == bool(settings)
+
+
+@pytest.mark.parametrize("family", MODELS)
+def test_small_deliveries_raise_no_false_alarm(family):
+    old = create_policies(4000)
+    previous = fit_family(old, family, "C(area)")
+    for seed, row_count in enumerate([1, 2, 5, 10, 30, 100], 1):
+        new = {"new": create_policies(row_count, seed)}
+        assert list_broken_names(run_night(previous, new, Bounds(None, 1.5), old=old)) == []
+
+
+def test_usual_ratio_follows_accepted_nights_of_similar_size():
+    """A new day has 45% of its claims, and a restated quarter has all of them."""
+    document, old, bounds = fit_claims(), OLD, Bounds(None, 1.5)
+
+    def create_day(seed, share=0.45):
+        frame = create_policies(3000, seed)
+        return frame.assign(claims=np.random.default_rng(seed).binomial(frame.claims, share))
+
+    verdicts = []
+    for seed in (1, 2, 3):
+        document = run_night(document, {"day": create_day(seed)}, bounds, old=old)
+        old = pd.concat([old, create_day(seed)], ignore_index=True)
+        verdicts.append(list_broken_names(document))
+    assert verdicts == [["delivery_ratio"], [], []]
+    assert len(document["changes"]["recent_deliveries"]) == 3
+    for new, expected in [
+        (create_day(4, 1.0), ["delivery_ratio"]),
+        (create_day(4, 0.2), ["delivery_ratio"]),
+        (create_policies(15_000, 4), []),
+    ]:
+        assert list_broken_names(run_night(document, {"new": new}, bounds, old=old)) == expected
+
+
+def test_one_accepted_anomaly_does_not_become_usual():
+    odd = create_policies(3000, 1).eval("claims = 2 * claims")
+    accepted, old = run_night(fit_claims(), {"odd": odd}), pd.concat([OLD, odd])
+    assert list_broken_names(accepted) == ["delivery_ratio"]
+    assert list_broken_names(run_night(accepted, NEW, old=old)) == []
+
+
+def test_night_without_fitted_new_rows_passes():
+    previous = fit_claims(where="age > 30")
+    for new in ({}, {"young": create_policies(100, 1).assign(age=20)}):
+        assert get_limits(run_night(previous, new))["delivery_ratio"]["value"] == 1
+
+
+def test_unknown_delivery_breaks_only_a_stated_delivery_limit():
+    saved = extract_saved_fit(msgspec.convert(fit_claims(), FitResult))
+    for bounds, status in [(Bounds(0.05), "not_set"), (Bounds(0.05, 1.5), "broken")]:
+        program = refit_model(saved, None, bounds)
+        document = complete_document(run_program(program, [create_source(OLD)]))
+        assert get_limits(document)["delivery_ratio"]["status"] == status
+        assert list_limit_problems(document) == []
+
+
+@pytest.mark.parametrize("term", ["C(area, credibility=auto)", "fuel:C(area, credibility=50)"])
+def test_previous_fit_gives_a_new_credibility_level_no_effect(term):
+    old = OLD[:12_000].assign(claims=lambda x: x.claims * np.where(x.area == "A", 4, 1))
+    new = create_policies(3000, 1).assign(area="E")
+    previous = fit_claims(term, old)
+    changes = run_night(previous, {"new": new}, old=old)["changes"]
+    expected = new.exposure.sum() * np.exp(Fit(previous).params["Intercept"])
+    assert changes["new_blocks"]["expected"] == pytest.approx(expected)
+    totals = old.claims.sum() + np.array([new.claims.sum(), expected])
+    assert changes["rate_change"] == pytest.approx(totals[0] / totals[1] - 1, abs=1e-4)
+    assert [(item["level"], item["change"]) for item in changes["levels"]] == [("E", "added")]
+    intercept = next(item for item in changes["shifts"] if item["name"] == "Intercept")
+    assert intercept["previous"] == pytest.approx(Fit(previous).params["Intercept"])
+
+
+def test_another_model_is_limited_against_the_previous_fit():
+    previous, rows = fit_claims(), pd.concat([OLD, *NEW.values()], ignore_index=True)
+    model = {"formula": f"claims ~ {TERMS} + C(code)", "exposure": "exposure"}
+    assert list_broken_names(run_night(previous, NEW, model=model)) == []
+    bad = {path: frame.assign(claims=0) for path, frame in NEW.items()}
+    assert list_broken_names(run_night(previous, bad, model=model)) == ["delivery_ratio"]
+    document = run_night(previous, NEW, model=model | {"formula": "claims ~ C(area) + fuel + age"})
+    limit = get_limits(document)["rms_rate_change"]
+    assert limit["value"] == pytest.approx(compute_rms_change(previous, document, rows))
+    assert [item["term"] for item in limit["terms"]] == ["age", "log(density)"]
+    assert document["changes"]["previous_job_id"] == "local"
+
+
+def test_previous_fit_that_cannot_score_the_rows_breaks_every_limit():
+    model = {"formula": "claims ~ C(area)", "exposure": "exposure"}
+    new = {"new": create_policies(100, 1).drop(columns="density")}
+    limits = get_limits(run_night(fit_claims(), new, model=model)).values()
+    assert [(limit["value"], limit["status"]) for limit in limits] == [(None, "broken")] * 3
+
+
+def test_verification_finds_flags_that_contradict_the_figures():
+    document = run_night(fit_claims(), {"new": create_policies(3000, 1).assign(claims=0)})
+    assert list_broken_names(document) == ["delivery_ratio"]
+    edits = [
+        lambda x: x.update(exceeds_max_rate_change=False),
+        lambda x: x.update(rate_change=-0.2),
+        lambda x: x.update(max_rate_change=0.01),
+        lambda x: x.update(limits=[]),
+        lambda x: x.update(limits=x["limits"][:2], exceeds_max_rate_change=False),
+        lambda x: x["limits"][1].update(value=0.2),
+        lambda x: x["limits"][2].update(value=1.0),
+        lambda x: x["limits"][2].update(bound=1e6),
+        lambda x: x["new_blocks"].update(actual=900.0),
+        lambda x: x["new_blocks"].update(upper=1.0),
+    ]
+    for index, edit in enumerate(edits):
+        edited = copy.deepcopy(document)
+        edit(edited["changes"])
+        assert list_limit_problems(edited), index
