@@ -1,6 +1,7 @@
 """Runs a node of a local cluster with faults that are selected by the JSON file `faults.json`.
 
 Arguments: the cluster's state directory, the node's role and the node's name.
+Without a fault, the node behaves as in production. A worker's forked children inherit the faults.
 """
 
 import errno
@@ -13,13 +14,16 @@ from pathlib import Path
 
 from fewround.cluster import launcher
 from fewround.cluster.state import LocalNode, load_cluster
-from fewround.coordinator.levels_cache import LevelsCache
+from fewround.coordinator.execution import Execution
+from fewround.passes.registry import is_hash_request
 from fewround.store.sqlite import SqliteStore
 from fewround.worker import service
 from fewround.worker.runner import TaskRunner
+from fewround.worker.session import Session
 
 ROOT = Path(sys.argv[1])
-run_task, compute = TaskRunner.run_task, TaskRunner._compute_aggregate
+run_exchange, run_task = Execution._run_exchange, Session._run_task
+compute = TaskRunner._compute_aggregate
 create_reserve, open_socket = SqliteStore._create_reserve, service._open_socket
 
 
@@ -27,10 +31,27 @@ def read_fault(name):
     return json.loads((ROOT / "faults.json").read_text()).get(name)
 
 
-async def pause_and_run_task(runner, task):
-    if read_fault("pause_at_exchange") == task.token.exchange_index:
+def get_names_path(job_id):
+    return ROOT / f"exchanges-{job_id}.txt"
+
+
+async def record_and_run_exchange(execution, exchange):
+    """A task does not have its exchange's name, so the coordinator lists the names in a file."""
+    with get_names_path(execution._job.job_id).open("a") as file:
+        print(exchange.name, file=file)
+    return await run_exchange(execution, exchange)
+
+
+def read_exchange_name(task):
+    if is_hash_request(task.request):
+        return "hashes"
+    return get_names_path(task.token.job_id).read_text().splitlines()[task.token.exchange_index]
+
+
+async def pause_and_run_task(session, task):
+    if (name := read_fault("pause_at_exchange")) and name == read_exchange_name(task):
         os.kill(os.getpid(), signal.SIGSTOP)
-    return await run_task(runner, task)
+    await run_task(session, task)
 
 
 def spin_and_compute(runner, request, rows, cache):
@@ -55,10 +76,8 @@ async def open_socket_unless_blocked(client, url, query):
 
 
 service._open_socket = open_socket_unless_blocked
-TaskRunner.run_task, TaskRunner._compute_aggregate = pause_and_run_task, spin_and_compute
+Execution._run_exchange, Session._run_task = record_and_run_exchange, pause_and_run_task
+TaskRunner._compute_aggregate = spin_and_compute
 SqliteStore._create_reserve = create_reserve_unless_full
-# Faults are set by an exchange's index, so every fit must have all exchanges.
-LevelsCache.find_reply = lambda *_: None
-os.sched_getaffinity = lambda _: {0}  # a worker with one core
 launcher.launch_nodes(load_cluster(ROOT), [LocalNode(ROOT, *sys.argv[2:])])
 os._exit(0)

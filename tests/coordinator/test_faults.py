@@ -7,11 +7,13 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from fewround.cluster.processes import is_paused
+from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from tests.coordinator.processes import (
     TABLE,
     check_result,
     create_submission,
     get_worker_states,
+    launch_faulty_node,
     read_error_code,
     read_log,
     restart_with_faults,
@@ -42,20 +44,32 @@ def cluster(faulty_cluster):
     faulty_cluster.recover()
 
 
-def count_exchanges(cluster):
-    """Return the number of exchanges before the first round, without the inventory scan."""
-    return len(check_result(cluster, submit_fit(cluster))["manifest"]["exchanges"]) - 1
+def list_exchange_names(manifest):
+    """Return the names up to the first round, without the inventory scan."""
+    names = [entry["name"] for entry in manifest["exchanges"][1:]] + ["round"]
+    assert len(set(names)) == len(names)
+    return names
 
 
-def test_paused_worker_is_routed_around_in_every_phase(cluster):
-    cluster.pause("w0")
-    manifest = check_result(cluster, submit_fit(cluster, "replicated"))["manifest"]
+@pytest.mark.parametrize("are_levels_cached", [False, True])
+def test_paused_worker_is_routed_around_in_every_phase(cluster, are_levels_cached):
+    def run_fit(exchange_name):
+        if not are_levels_cached:
+            restart_with_faults(cluster, "coordinator-1")
+        set_faults(cluster, pause_at_exchange=exchange_name)
+        if exchange_name == "holders":  # the scan
+            cluster.pause("w0")
+        return check_result(cluster, submit_fit(cluster, "replicated"))["manifest"]
+
+    check_result(cluster, submit_fit(cluster, "replicated"))
+    manifest = run_fit("holders")
     assert manifest["silent_workers"] == ["w0"]
-    for index in range(len(manifest["exchanges"])):  # the last index is that of the first round
-        set_faults(cluster, pause_at_exchange=index)
+    names = list_exchange_names(manifest)
+    assert ("levels" in names) != are_levels_cached
+    for name in names:
         for _ in range(20):  # on a busy machine, w0 may be late before it reaches the exchange
             cluster.recover()
-            manifest = check_result(cluster, submit_fit(cluster, "replicated"))["manifest"]
+            manifest = run_fit(name)
             if is_paused(cluster.get_node("w0")):
                 break
         assert is_paused(cluster.get_node("w0"))
@@ -64,10 +78,42 @@ def test_paused_worker_is_routed_around_in_every_phase(cluster):
         cluster.recover()
 
 
+def create_uncommitted_dataset(cluster, name, replica_count):
+    write_blocks(TABLE, cluster.data_root, name, replicas=replica_count)
+    cluster.client.create_dataset(name, 3, replica_count)
+
+
+def test_commit_is_routed_around_a_worker_that_pauses_while_hashing(cluster):
+    create_uncommitted_dataset(cluster, "routed", 2)
+    set_faults(cluster, pause_at_exchange="hashes")
+    assert cluster.client.commit_dataset("routed")["row_count"] == len(TABLE)
+    assert is_paused(cluster.get_node("w0"))
+
+
+@pytest.mark.parametrize("step", ["scan", "hashes"])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_commit_waits_for_a_sole_holder_that_is_briefly_silent(cluster, step, is_restarted):
+    name = f"{step}-{is_restarted}"
+    create_uncommitted_dataset(cluster, name, 1)
+    set_faults(cluster, pause_at_exchange=step)
+    if step == "scan":
+        cluster.pause("w0")
+    with ThreadPoolExecutor(1) as executor:
+        commit = executor.submit(cluster.client.commit_dataset, name)
+        wait_until(lambda: is_paused(cluster.get_node("w0")))
+        time.sleep(SILENT_SECONDS + 0.5)
+        assert not commit.done()
+        set_faults(cluster)
+        if is_restarted:
+            launch_faulty_node(cluster, "w0")
+        cluster.resume("w0")
+        assert commit.result()["row_count"] == len(TABLE)
+
+
 def test_file_rewritten_before_a_round_never_gives_a_mixed_answer(cluster):
     path = cluster.data_root / "w0/claims/0.parquet"
     content = path.read_bytes()
-    set_faults(cluster, pause_at_exchange=count_exchanges(cluster))
+    set_faults(cluster, pause_at_exchange="round")
     job_id = submit_fit(cluster)
     wait_until(lambda: is_paused(cluster.get_node("w0")))
     write_table(create_table(2000, seed=1), path)
@@ -79,7 +125,7 @@ def test_file_rewritten_before_a_round_never_gives_a_mixed_answer(cluster):
     check_result(cluster, job_id)
 
     restart_with_faults(cluster, "w0")
-    set_faults(cluster, pause_at_exchange=count_exchanges(cluster))
+    set_faults(cluster, pause_at_exchange="round")
     job_id = submit_fit(cluster)
     wait_until(lambda: is_paused(cluster.get_node("w0")))
     write_table(create_table(2000, seed=1), path)
