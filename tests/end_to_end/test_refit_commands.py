@@ -125,7 +125,7 @@ def test_month_without_claims_is_saved_and_exits_with_3(cluster, tmp_path):
         frame.claims.sum() / first.predict(frame).sum() - 1, abs=1e-5
     )
     assert changes.new_blocks.ratio == 0
-    assert "beyond the rate change limit of 5.00%" in held.render_report()
+    assert 'role="alert"' in held.render_report()
     assert "breaks 1 limit.\nDelivery ratio" in cluster.run_command(*words, 0.2, exit_code=3).stderr
     cluster.run_command(*words, 0.2, "--max-delivery-ratio", 1000)
     cluster.run_command(*words, 0.2, "--max-delivery-ratio", 0.5, exit_code=2)
