@@ -245,7 +245,7 @@ def test_report_of_a_holdout_has_the_exposure_of_the_fitted_rows(deployment, tmp
         relativities, _, evaluation = page.partition('<section id="evaluation">')
         assert [text in relativities for text in exposures] == expected
         assert exposures[1] in evaluation
-        assert "Not the fitted rows" in evaluation
+        assert "all 999 of these rows were fitted" in evaluation
 
 
 def test_report_of_an_altered_file_exits_with_1(deployment, tmp_path):

@@ -4,10 +4,11 @@ import pandas as pd
 import pytest
 
 from fewround import Fit, RefusalError
-from fewround.client.review_text import format_comparison
+from fewround.client.review_text import format_comparison, format_shifts
 from fewround.protocol.results import ManifestBlock
 from fewround.results.comparison import compare_blocks, compare_directories
-from tests.support.fits import create_policies, fit_family, fit_statsmodels
+from tests.support.fits import create_policies, fit_family, fit_locally, fit_statsmodels
+from tests.support.relativities import read_cards
 
 
 @pytest.fixture(scope="module")
@@ -128,3 +129,17 @@ def test_directories_and_merged_levels_are_listed(policies):
     text = format_comparison(compare_fits(*fits))
     assert f"In the second fit, {terms}: the claim-free level 'D' counts as 'B'" in text
     assert ["m=1", "5", "0"] in [line.split() for line in text.splitlines()]
+
+
+def test_fits_without_standard_errors_are_ranked_by_difference():
+    frame, formula = create_policies(3000), "claims ~ area + fuel + code + log(density)"
+    first, second = (Fit(fit_locally(frame, formula, alpha=x, l1_ratio=0.5)) for x in (0.02, 1e-4))
+    differences = (second.params - first.params).sort_values(key=abs, ascending=False)
+    page = first.render_comparison(second)
+    ((title, _, header, rows),) = read_cards(page, "coefficients")
+    assert (title, header[-1]) == ("8 coefficients, by difference", "Difference")
+    assert [row[0] for row in rows] == differences.index.tolist()
+    assert [float(row[-1]) for row in rows] == pytest.approx(differences.tolist(), rel=1e-3)
+    assert page.partition('id="coefficients"')[2].count("<circle") == len(rows)
+    lines = format_shifts(first.compare(second)["coefficients"]).splitlines()
+    assert [line.split()[0] for line in lines[-len(rows) :]] == differences.index.tolist()

@@ -70,7 +70,7 @@ def test_term_without_a_known_range_is_listed_per_unit(policies, term):
 def test_main_effects_and_interactions_are_ratios_of_predictions(policies, deployment):
     _, fit = deployment
     cards, axes = list_cards(fit), FittedModel(fit.result).axes
-    typical = {name: axis.typical for name, axis in axes.items()} | {"exposure": 1.0}
+    typical = {name: axis.base for name, axis in axes.items()} | {"exposure": 1.0}
 
     def predict_ratios(name, **point):
         rows = pd.DataFrame(typical | point | {name: axes[name].values})

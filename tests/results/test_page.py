@@ -111,12 +111,8 @@ def test_chart_shows_the_figures_of_the_fit(results, open_report):
     frame, (fit, evaluation), _ = results
     card = find_card(open_report(fit, evaluation), "relativities", "C(power)")
     estimates = {entry["name"]: entry["estimate"] for entry in fit["coefficients"]}
-    fuel = frame.groupby("fuel").exposure.sum().idxmax()
-    assert f"at fuel = {fuel}" in card.locator("h3").inner_text()
-    effects = [
-        estimates.get(name, 0) + estimates.get(f"{name}:fuel[T.{fuel}]", 0)
-        for name in (f"C(power)[T.{level}]" for level in (4, 5, 6, 7))
-    ]
+    assert "at fuel = diesel" in card.locator("h3").inner_text()
+    effects = [estimates.get(f"C(power)[T.{level}]", 0) for level in (4, 5, 6, 7)]
     exposures = frame.groupby("power").exposure.sum().to_numpy()
     heights = [point.bounding_box()["y"] for point in card.locator("circle").all()]
     assert np.corrcoef(heights, effects)[0, 1] < -0.9999
@@ -196,6 +192,32 @@ def test_print_shows_every_table_in_full(results, open_report):
     assert not any(page.locator(".scroll").evaluate_all(is_clipped))
     page_count = len(re.findall(rb"/Type /Page\b", page.pdf(format="A4")))
     assert page_count >= page.locator("tr").count() / 130
+
+
+@pytest.mark.parametrize("width", [500, 718])
+def test_printed_tables_repeat_their_headings(results, open_report, width):
+    """Chromium repeats a header group on each page, unless the table is in CSS columns."""
+    page = open_report(*results[1])
+    page.set_viewport_size({"width": width, "height": 844})
+    page.emulate_media(media="print")
+    list_styles = "(nodes, key) => [...new Set(nodes.map(node => getComputedStyle(node)[key]))]"
+    assert page.locator("thead").evaluate_all(list_styles, "display") == ["table-header-group"]
+    assert page.locator(":has(table)").evaluate_all(list_styles, "columnCount") == ["auto"]
+    left, right = find_card(page, "relativities", "age").locator("thead").all()
+    assert left.bounding_box()["y"] == right.bounding_box()["y"]
+
+
+def test_names_are_legible_on_a_phone(results, open_report):
+    page = open_report(*results[1])
+    page.set_viewport_size({"width": 390, "height": 844})
+    list_wrapped_names = """nodes => nodes.filter(node => {
+        const range = document.createRange();
+        range.selectNodeContents(node);
+        return range.getClientRects().length > 1 && node.clientWidth < 150;
+    }).map(node => node.textContent)"""
+    assert page.locator("td.text:first-child").evaluate_all(list_wrapped_names) == []
+    is_clipped = "nodes => nodes.map(node => node.scrollWidth > node.clientWidth + 1)"
+    assert not any(page.locator(".scroll").evaluate_all(is_clipped))
 
 
 def test_curve_has_a_true_axis_with_titles(results, open_report):

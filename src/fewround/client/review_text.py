@@ -91,10 +91,12 @@ def format_deviance_test(test: Document | None) -> str:
 
 
 def format_shifts(coefficients: list[Document]) -> str:
-    """List the coefficients of only one fit, then the others by the size of their shift."""
+    """List the coefficients of only one fit, then the others by shift or else by difference."""
+    from fewround.results.comparison import get_change_rank
+
     rows = []
     for entry in sorted(
-        coefficients, key=lambda x: (x["shift"] is not None, -abs(x["shift"] or 0))
+        coefficients, key=lambda x: (bool(x["first"] and x["second"]), get_change_rank(x))
     ):
         first, second = entry["first"] or {}, entry["second"] or {}
         shift = format_value(entry["shift"], "+.2f") if first and second else "removed"
@@ -143,8 +145,11 @@ def format_evaluation(evaluation: EvaluationResult) -> str:
     if excluded_row_count := evaluation.manifest.excluded_row_count:
         row_filter += f" (excludes {format_count(excluded_row_count, 'row')})"
     deviance, severity = evaluation.deviance, evaluation.severity_job_id
+    score = f"Pure premium with job {severity}" if deviance is None else f"Deviance {deviance:,.2f}"
+    if evaluation.log_likelihood is not None:
+        score = f"Log-likelihood {evaluation.log_likelihood:,.2f}"
     figures = [
-        f"Pure premium with job {severity}" if deviance is None else f"Deviance {deviance:,.2f}",
+        score,
         f"actual {evaluation.actual:,.1f}",
         f"expected {evaluation.expected:,.1f}",
     ]

@@ -160,6 +160,8 @@ def format_value(value: object) -> str:
     """Return a level, or a number without rounding. A year has no thousands separator."""
     if not isinstance(value, float):
         return "other" if value is None else str(value)
+    if math.isnan(value):
+        return "(null)"
     return f"{value:,.13g}" if abs(value) >= 10_000 else f"{value:.12g}"
 
 

@@ -49,7 +49,7 @@ class _IndexedFit:
 
     def __init__(self, fit: FitResult, basis: Design | None = None) -> None:
         self.design, self.coefficients = load_model(fit)
-        self.covariance = None if fit.covariance is None else np.array(fit.covariance)
+        self.covariance = None if fit.covariance is None else np.array(fit.covariance, float)
         self.substitutions = _relate_polynomials(self.design, basis) if basis else {}
         self.level_indices = {
             factor.expression: {level: index for index, level in enumerate(factor.levels)}
@@ -119,13 +119,12 @@ class _IndexedFit:
                     position += self.level_indices[key][level]
                 sign = math.prod(sign for _, sign in cell)
                 weights[term.parameter_indices[position]] += weight * sign
-        weights.pop(-1, None)
-        if not any(weights.values()):
+        if not (indices := [index for index, weight in weights.items() if weight and index >= 0]):
             return None
-        indices, vector = list(weights), np.array(list(weights.values()))
-        error = None
+        vector, error = np.array([weights[index] for index in indices]), None
         if self.covariance is not None:
-            error = math.sqrt(max(vector @ self.covariance[np.ix_(indices, indices)] @ vector, 0.0))
+            variance = vector @ self.covariance[np.ix_(indices, indices)] @ vector
+            error = None if math.isnan(variance) else math.sqrt(max(variance, 0.0))
         return {
             "estimate": float(vector @ self.coefficients[indices]),
             "standard_error": error,
@@ -145,11 +144,13 @@ def compare_fits(first: FitResult, second: FitResult) -> Document:
     coefficients = []
     for contrast, name in names.items():
         old, new = (side.evaluate_contrast(contrast, factors) for side in (before, after))
-        shift = None
-        if old and new and is_same_link and old["standard_error"]:
-            shift = (new["estimate"] - old["estimate"]) / old["standard_error"]
+        difference = shift = None
+        if old and new and is_same_link:
+            difference = new["estimate"] - old["estimate"]
+            shift = difference / old["standard_error"] if old["standard_error"] else None
         if old or new:
-            coefficients.append({"name": name, "first": old, "second": new, "shift": shift})
+            changes = {"difference": difference, "shift": shift}
+            coefficients.append({"name": name, "first": old, "second": new, **changes})
     return {
         "first": _summarize_fit(first),
         "second": _summarize_fit(second),
@@ -164,6 +165,11 @@ def compare_fits(first: FitResult, second: FitResult) -> Document:
         "blocks": compare_blocks(first.manifest.blocks, second.manifest.blocks),
         "directories": compare_directories(first.manifest.blocks, second.manifest.blocks),
     }
+
+
+def get_change_rank(entry: Document) -> tuple[float, ...]:
+    """Return a coefficient's sort key: the largest shift first, then the largest difference."""
+    return tuple(math.inf if entry[x] is None else -abs(entry[x]) for x in ("shift", "difference"))
 
 
 def compare_blocks(first: list[ManifestBlock], second: list[ManifestBlock]) -> Document:

@@ -4,13 +4,16 @@ from collections.abc import Iterator
 from dataclasses import replace
 from typing import Any
 
+from fewround.protocol.limits import list_broken_limits
 from fewround.protocol.results import FitResult
 from fewround.results.charts import Series, create_level_chart, create_value_scale, format_number
-from fewround.results.comparison import compare_fits
+from fewround.results.comparison import compare_fits, get_change_rank
 from fewround.results.effect_sections import create_effect_card, create_series, describe_conditions
 from fewround.results.effects import Axis, FittedModel
+from fewround.results.inference_text import get_drift_unit
 from fewround.results.layout import Card, Page, Section, Table, Verdict
 from fewround.results.model_sections import format_p_value
+from fewround.results.refit_section import add_limits, describe_changes
 from fewround.results.run_sections import LISTED_BLOCK_COUNT, format_bound, format_time
 from fewround.results.verification import verify_result
 
@@ -28,6 +31,9 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
     if largest := max(shifted, key=lambda entry: abs(entry["shift"]), default=None):
         shift = f"{largest['shift']:+.2f} standard errors"
         statements.append(f"The largest shift is {shift}, of {largest['name']}.")
+    elif (entry := min(entries, key=get_change_rank))["difference"] is not None:
+        difference = f"{entry['difference']:+.4g}"
+        statements.append(f"The largest difference is {difference}, of {entry['name']}.")
     if test := comparison["deviance_test"]:
         statements.append(
             f"Deviance test: the {test['larger']} fit lowers the deviance by"
@@ -38,6 +44,9 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
     counts = ", ".join(f"{len(blocks[kind]):,} {kind}" for kind in BLOCK_CHANGES)
     statements.append(f"Blocks: {blocks['unchanged_count']:,} unchanged, {counts}.")
     verdict = Verdict("Both fits are complete and verified", statements)
+    verdict = add_limits(verdict, second, "The second fit")
+    if first.changes and list_broken_limits(first.changes):
+        verdict = add_limits(verdict, first, "The first fit")
     if problems := [
         f"The {side} fit: {problem}"
         for side, fit in zip(SIDES, (first, second), strict=True)
@@ -50,6 +59,7 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
         "Coefficients removed": f"{sum(not entry['second'] for entry in entries):,}",
     }
     sections = [
+        *describe_changes(second),
         _describe_fits(first, second, comparison),
         _describe_effects(FittedModel(first), FittedModel(second)),
         _describe_shifts(comparison),
@@ -74,7 +84,7 @@ def _describe_fits(first: FitResult, second: FitResult, comparison: Document) ->
             "Parameters": format_number(len(fit.coefficients)),
             "Deviance": format_number(fit.deviance, 7),
             "AIC": format_number(fit.aic, 7),
-            "Drift bound": f"{drift_bound} standard errors",
+            "Drift bound": f"{drift_bound} {get_drift_unit(fit)}",
             "Merged levels": format_number(len(fit.merged_levels)),
         }
 
@@ -95,7 +105,7 @@ def _describe_fits(first: FitResult, second: FitResult, comparison: Document) ->
 
 
 def _describe_effects(first: FittedModel, second: FittedModel) -> Section:
-    note = "The inputs of both fits, from a common base, with 95% confidence intervals."
+    note = "The inputs of both fits, from a common base. Lines and bands are any 95% intervals."
     is_same_link = first.design.specification.link == second.design.specification.link
     cards = list(_compare_axes(first, second)) if is_same_link else []
     cards.sort(key=lambda card: card.line_chart is None)
@@ -112,7 +122,8 @@ def _compare_axes(first: FittedModel, second: FittedModel) -> Iterator[Card]:
             continue
         values = list(dict.fromkeys([*old.values, *new.values]))
         are_numbers = all(type(value) in (int, float) for value in values)
-        axis, base = replace(old, values=sorted(values) if are_numbers else values), shared[0]
+        values, base = sorted(values) if are_numbers else values, shared[0]
+        axis = replace(old, values=values, accepts_null=False)
         held = second.list_held_values([name]) | first.list_held_values([name])
         axes = {key: [x.axes[key] for x in (first, second) if key in x.axes] for key in held}
         if not all(_has_value(value, *axes[key]) for key, value in held.items()):
@@ -129,6 +140,8 @@ def _compare_axes(first: FittedModel, second: FittedModel) -> Iterator[Card]:
 
 def _has_value(value: Any, *axes: Axis) -> bool:
     """Return whether `value` is a level of each of `axes`, or within its fitted range."""
+    if value is None:
+        return all(axis.base is None for axis in axes)
     return all(
         not isinstance(value, str) and axis.values[0] <= value <= axis.values[-1]
         if axis.is_numeric
@@ -138,27 +151,32 @@ def _has_value(value: Any, *axes: Axis) -> bool:
 
 
 def _describe_shifts(comparison: Document) -> Section:
-    entries = sorted(comparison["coefficients"], key=lambda entry: -abs(entry["shift"] or 0))
+    """Chart the shifts or, if no coefficient has one, the differences of the estimates."""
+    entries = sorted(comparison["coefficients"], key=get_change_rank)
+    has_shifts = any(entry["shift"] is not None for entry in entries)
+    key, style = ("shift", "+.2f") if has_shifts else ("difference", "+.4g")
     rows = []
     for entry in entries:
         first, second = (entry[side] or {} for side in SIDES)
-        shift = "–" if entry["shift"] is None else f"{entry['shift']:+.2f}"
+        change = "–" if entry[key] is None else format(entry[key], style)
         rows.append(
             [
                 entry["name"],
                 *(format_number(side.get("estimate")) for side in (first, second)),
-                format_number((first or second)["standard_error"]),
-                "added" if not first else "removed" if not second else shift,
+                *[format_number((first or second)["standard_error"])] * has_shifts,
+                "added" if not first else "removed" if not second else change,
             ]
         )
-    series = [Series("Shift", [entry["shift"] for entry in entries])]
-    chart = create_level_chart(create_value_scale("Shift in standard errors", series, 0), series, 0)
-    table = Table(["Coefficient", "First", "Second", "Standard error", "Shift"], rows)
-    note = (
-        "A shift is the second estimate minus the first, in standard errors of the first, on common"
-        " references. It is a scale for the change, not a test."
-    )
-    card = Card(f"{len(rows):,} coefficients, by shift", table, level_chart=chart, is_wide=True)
+    header = ["Coefficient", "First", "Second", *["Standard error"] * has_shifts, key.capitalize()]
+    card = Card(f"{len(rows):,} coefficients", Table(header, rows), is_wide=True)
+    note = "A difference is the second estimate minus the first, on common references."
+    if has_shifts:
+        note += " A shift is that in standard errors of the first: a scale, and not a test."
+    if any(entry[key] is not None for entry in entries):
+        series = [Series(key, [entry[key] for entry in entries])]
+        title = "Shift in standard errors" if has_shifts else "Difference"
+        chart = create_level_chart(create_value_scale(title, series, 0), series, 0)
+        card = replace(card, title=f"{card.title}, by {key}", level_chart=chart)
     return Section("coefficients", "Coefficients", note, [card])
 
 

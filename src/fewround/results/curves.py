@@ -98,8 +98,16 @@ def _evaluate_on_columns(expression: Expression, columns: Mapping[str, ArrayLike
     arrays = {name: np.array(values, np.float64, ndmin=1) for name, values in columns.items()}
     row_count = len(next(iter(arrays.values())))
     with np.errstate(all="ignore"):
-        inputs = {name: Column("float", array) for name, array in arrays.items()}
-        return get_float_values(evaluate_expression(expression, inputs, row_count))
+        inputs = {name: _create_column(array) for name, array in arrays.items()}
+        result = evaluate_expression(expression, inputs, row_count)
+        values = get_float_values(result)
+        return values if result.nulls is None else np.where(result.nulls, np.nan, values)
+
+
+def _create_column(values: FloatArray) -> Column:
+    """NaN stands for null."""
+    nulls = np.isnan(values)
+    return Column("float", np.where(nulls, 1.0, values), nulls=nulls if nulls.any() else None)
 
 
 def _invert_variable(variable: Variable, name: str) -> ColumnRange | None:

@@ -1,17 +1,17 @@
 """The report's charts of relativities: one per factor, numeric column and interaction."""
 
-import itertools
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import replace
+from itertools import product, zip_longest
 from typing import Any
 
 import numpy as np
 
 from fewround.expressions.nodes import list_columns
+from fewround.model.design import Term
 from fewround.protocol.results import FitResult
 from fewround.results.charts import (
-    Scale,
     Series,
     create_level_chart,
     create_line_chart,
@@ -19,27 +19,35 @@ from fewround.results.charts import (
     format_number,
     format_value,
 )
-from fewround.results.effects import Axis, Effect, FittedModel
+from fewround.results.effects import Axis, Effect, FittedModel, Point
 from fewround.results.layout import Card, Section, Table
 from fewround.results.rating_tables import RatingTable, exponentiate, list_rating_tables
 
 MAXIMUM_SERIES_COUNT = 4  # per chart; the stylesheet has as many colours
+MAXIMUM_CHART_COUNT = 4  # per interaction
 MAXIMUM_UNSORTED_LEVEL_COUNT = 40  # more levels than this are readable only in order of size
 MAXIMUM_POINT_COUNT = 30  # a numeric column with more values is a curve
+# By link: how a row's entries combine, before its exposure and offset.
+_RULES = {
+    "log": "The base times a row's relativity in each chart is its predicted rate.",
+    "logit": "The base times a row's odds ratio in each chart is its predicted odds.",
+    "cloglog": "The base times a row's hazard ratio in each chart is its predicted hazard.",
+}
+_ADDITIVE_RULE = "The base plus a row's effect in each chart is its linear predictor."
 
 
 def describe_relativities(fit: FitResult, model: FittedModel) -> Section:
     exposure_name = get_exposure_name(fit)
-    cards = [_describe_main_effect(model, axis, exposure_name) for axis in model.axes.values()]
+    tables = model.list_tables(model.design.terms)
+    axes = [axis for axis in model.axes.values() if (axis.name,) in tables]
+    cards = [_describe_main_effect(model, axis, exposure_name) for axis in axes]
     cards.sort(key=lambda card: card.line_chart is None)
-    names_by_term = [model.list_axis_names(term) for term in model.design.terms]
-    for names in {frozenset(names): names for names in names_by_term if len(names) > 1}.values():
-        cards += _describe_interaction(model, [model.axes[name] for name in names])
-    cards += _describe_unit_tables(fit, model)
-    note = (
-        "Each level against its factor's reference, and each value of a numeric column against a"
-        " typical one, over the fitted range."
-    )
+    for names in tables:
+        cards += _describe_interaction(model, [model.axes[x] for x in names]) if names[1:] else []
+    cards = [_describe_base(fit, model), *cards, *_describe_unit_tables(fit, model)]
+    note = _RULES.get(str(fit.model.link), _ADDITIVE_RULE)
+    if any(len(names) > 1 for names in tables):
+        note += " An interaction's chart includes the charts of its inputs: count those only once."
     if fit.covariance is not None:
         note += " Lines and bands are 95% confidence intervals."
     if any(axis.exposures for axis in model.axes.values()):
@@ -89,10 +97,10 @@ def create_effect_card(
     series: Sequence[Series],
     note: str,
     exposure_name: str = "",
-    scale: Scale | None = None,
 ) -> Card:
-    """Chart and tabulate `series`, which have a value for each of `axis.values`."""
-    scale, baseline = scale or _create_effect_scale(model, series), float(bool(model.ratio_name))
+    """Chart and tabulate `series`, which have a value for each of `axis.list_table_values()`."""
+    baseline = float(bool(model.ratio_name))
+    scale = create_value_scale(get_effect_name(model), series, baseline, bool(model.ratio_name))
     header = [axis.name, *(item.name for item in series)]
     columns = [item.values for item in series]
     if len(series) == 1 and any(series[0].intervals):
@@ -101,10 +109,10 @@ def create_effect_card(
     exposures = axis.exposures if exposure_name else None
     if exposures:
         header.append(exposure_name + ("" if axis.is_discrete else " up to the next value"))
-        columns.append(exposures)
+        columns.append([*exposures, *[None] * axis.accepts_null])
     rows = [
         [format_value(value), *map(format_number, numbers)]
-        for value, *numbers in zip(axis.values, *columns, strict=True)
+        for value, *numbers in zip(axis.list_table_values(), *columns, strict=True)
     ]
     card = Card(axis.name, Table(header, rows), note=note)
     if not axis.is_numeric and not is_numeric(axis.values):
@@ -124,15 +132,14 @@ def create_effect_card(
 
 
 def describe_conditions(base: Mapping[str, Any], held: Mapping[str, Any]) -> str:
-    def format_point(point: Mapping[str, Any]) -> str:
-        return ", ".join(f"{name} = {format_value(value)}" for name, value in point.items())
-
-    return f"relative to {format_point(base)}" + (f", at {format_point(held)}" if held else "")
+    return f"relative to {_format_point(base)}" + (f", at {_format_point(held)}" if held else "")
 
 
-def _create_effect_scale(model: FittedModel, series: Sequence[Series]) -> Scale:
-    has_ratios = bool(model.ratio_name)
-    return create_value_scale(get_effect_name(model), series, float(has_ratios), has_ratios)
+def _format_point(point: Mapping[str, Any]) -> str:
+    return ", ".join(
+        f"the average level of {name}" if value is None else f"{name} = {format_value(value)}"
+        for name, value in point.items()
+    )
 
 
 def _describe_main_effect(model: FittedModel, axis: Axis, exposure_name: str) -> Card:
@@ -141,7 +148,8 @@ def _describe_main_effect(model: FittedModel, axis: Axis, exposure_name: str) ->
     factors = [x.name for x in model.design.factors if axis.name in list_columns(x.expression)]
     if axis.is_numeric and factors:
         note += f"; without {', '.join(factors)}, charted separately"
-    effects = model.compute_effects([{axis.name: value} for value in axis.values], base)
+    keys = [(value,) for value in axis.list_table_values()]
+    effects = model.compute_relativities([axis.name], keys, model.design.terms)
     if len(effects) > MAXIMUM_UNSORTED_LEVEL_COUNT and not is_ordered(axis.values):
         order = np.argsort([-effect.estimate for effect in effects], kind="stable")
         effects = [effects[index] for index in order]
@@ -156,57 +164,88 @@ def _describe_interaction(model: FittedModel, axes: Sequence[Axis]) -> Iterator[
     """Yield the joint effect along the longest axis, with a series per cell of the others."""
     main, *others = sorted(axes, key=lambda axis: (not axis.is_numeric, -len(axis.values)))
     base = {axis.name: axis.base for axis in (main, *others)}
-    series = []
-    for cell in itertools.product(*map(_list_series_values, others)):
-        point = {axis.name: value for axis, value in zip(others, cell, strict=True)}
-        effects = model.compute_effects([point | {main.name: x} for x in main.values], base)
-        series.append(create_series(model, ", ".join(map(format_value, cell)), effects))
-    scale = _create_effect_scale(model, series)
+    names = [axis.name for axis in others]
+    cells = [dict(zip(names, x, strict=True)) for x in product(*map(_list_series_values, others))]
     conditions = describe_conditions(base, model.list_held_values(list(base)))
-    note = f"a series per {' and '.join(axis.name for axis in others)}; {conditions}"
-    starts = range(0, len(series), MAXIMUM_SERIES_COUNT)
+    note = f"a series per {' and '.join(names)}; {conditions}"
+    if len(cells) > (limit := MAXIMUM_CHART_COUNT * MAXIMUM_SERIES_COUNT):
+        cells, criterion = _rank_cells(model, main, cells, base)
+        note += f"; {limit} of {len(cells):,} series, {criterion}; fewround tables has all"
+    starts = range(0, min(len(cells), limit), MAXIMUM_SERIES_COUNT)
     for number, start in enumerate(starts, 1):
-        part = series[start : start + MAXIMUM_SERIES_COUNT]
+        series = []
+        for cell in cells[start : start + MAXIMUM_SERIES_COUNT]:
+            points = [cell | {main.name: value} for value in main.list_table_values()]
+            name = ", ".join(map(format_value, cell.values()))
+            series.append(create_series(model, name, model.compute_effects(points, base)))
         title = " × ".join(base) + (f" ({number} of {len(starts)})" if len(starts) > 1 else "")
-        yield replace(create_effect_card(model, main, part, note, scale=scale), title=title)
+        yield replace(create_effect_card(model, main, series, note), title=title)
+
+
+def _rank_cells(
+    model: FittedModel, main: Axis, cells: list[dict[str, Any]], base: Point
+) -> tuple[list[dict[str, Any]], str]:
+    """Return `cells` with the best supported first, and the criterion of that order."""
+    factors = [model.axes[name] for name in cells[0] if not model.axes[name].is_numeric]
+    if factors and all(axis.exposures for axis in factors):
+        sizes = {x.name: dict(zip(x.values, x.exposures or (), strict=True)) for x in factors}
+        keys = [-math.prod(sizes[name][cell[name]] for name in sizes) for cell in cells]
+        criterion = "by exposure"
+    else:
+        effects = model.compute_effects([x | {main.name: main.values[-1]} for x in cells], base)
+        keys = [effect.standard_error or 0.0 for effect in effects]
+        criterion = "by precision" if any(keys) else "in order"
+    return [cells[index] for index in np.argsort(keys, kind="stable")], criterion
 
 
 def _list_series_values(axis: Axis) -> Sequence[Any]:
-    """Return a factor's levels, or a low, the typical and a high value of a numeric column."""
+    """Return a factor's levels, or a low, the base and a high value of a numeric column."""
     if not axis.is_numeric:
         return axis.values
     if axis.exposures:
         cumulative = np.cumsum(axis.exposures)
         indices = np.searchsorted(cumulative, [0.1 * cumulative[-1], 0.9 * cumulative[-1]])
     else:  # halfway to the nearer end, since the farther one may be an outlier
-        middle, last = axis.values.index(axis.typical), len(axis.values) - 1
+        middle, last = axis.values.index(axis.base), len(axis.values) - 1
         step = max(min(middle, last - middle) // 2, 1)
         indices = np.clip([middle - step, middle + step], 0, last)
-    return sorted({axis.typical, *(axis.values[index] for index in indices)})
+    return sorted({axis.base, *(axis.values[index] for index in indices)})
+
+
+def _describe_base(fit: FitResult, model: FittedModel) -> Card:
+    """Return the base, and per unit the terms that have neither a curve nor a factor."""
+    effects = {"Base": model.compute_relativities((), [()], model.design.terms)[0]}
+    for table, term in zip_longest(list_rating_tables(fit), model.design.terms):
+        if not table.factor_names and (term is None or model.get_fixed_variable(term)):
+            effects[_describe_unit(model, table, term)] = table.cells[0].effect
+    series = create_series(model, "", list(effects.values()))
+    rows = [
+        [name, *(format_number(x, 5) for x in (value, *(ends or (None, None))))]
+        for name, value, ends in zip(effects, series.values, series.intervals, strict=True)
+    ]
+    point = {name: axis.base for name, axis in model.axes.items()} | model.base_values
+    fields = {x: "the average level" if y is None else format_value(y) for x, y in point.items()}
+    table = Table(["Term", get_effect_name(model), "Lower", "Upper"], rows)
+    return Card("Base and numeric terms" if rows[1:] else "Base", table, fields=fields)
+
+
+def _describe_unit(model: FittedModel, table: RatingTable, term: Term | None) -> str:
+    text = f"per unit of {table.variable_name}"
+    if variable := term and model.get_fixed_variable(term):
+        text += f", from {variable.name} = {format_value(model.base_values[variable.name])}"
+    return text
 
 
 def _describe_unit_tables(fit: FitResult, model: FittedModel) -> Iterator[Card]:
-    """Yield the intercept and the numeric terms per unit, and the tables of the offset."""
-    tables, terms = list_rating_tables(fit), model.design.terms
-    rows = []
-    for table, term in itertools.zip_longest(tables, terms):
-        if term is None and table.factor_names:
+    """Yield the tables of the offset, and those of a factor times a variable without a curve."""
+    for table, term in zip_longest(list_rating_tables(fit), model.design.terms):
+        if table.factor_names and term is None:
             yield _describe_unit_table(model, table, "fixed")
         elif table.factor_names and model.get_fixed_variable(term):
-            yield _describe_unit_table(model, table, f"per unit of {table.variable_name}")
-        elif not table.factor_names and (not table.is_polynomial or model.get_fixed_variable(term)):
-            item = create_series(model, "", [table.cells[0].effect])
-            numbers = [item.values[0], *(item.intervals[0] or (None, None))]
-            rows.append(
-                [table.variable_name or table.name, *(format_number(x, 5) for x in numbers)]
-            )
-    if rows:
-        header = ["Term", get_effect_name(model), "Lower", "Upper"]
-        note = "per unit of the term, with references and zero for all other inputs"
-        yield Card("Base and numeric terms", Table(header, rows), note=note)
+            yield _describe_unit_table(model, table, _describe_unit(model, table, term))
 
 
 def _describe_unit_table(model: FittedModel, table: RatingTable, note: str) -> Card:
     labels = [" × ".join(map(format_value, cell.levels)) for cell in table.cells]
     series = create_series(model, get_effect_name(model), [cell.effect for cell in table.cells])
-    return create_effect_card(model, Axis(table.name, labels, 0, 0, None, False), [series], note)
+    return create_effect_card(model, Axis(table.name, labels, 0, None, False), [series], note)

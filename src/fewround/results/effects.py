@@ -1,32 +1,38 @@
-"""The effect of each input on the linear predictor, from rows of the design matrix."""
+"""A fit as a base and relativities: differences of rows of its design matrix."""
 
+import itertools
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from statistics import NormalDist
 from typing import Any
 
 import numpy as np
+from scipy.sparse import csr_array
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import list_columns
 from fewround.expressions.operands import EvaluationError
-from fewround.model.design import Factor, Term, Variable, find_parameter_indices
+from fewround.model.design import Design, Term, Variable
 from fewround.model.saved import load_model
-from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import EvaluationResult, FitResult, GroupTable
 from fewround.results.curves import (
+    choose_step,
     evaluate_variable,
     find_column_range,
     is_linear,
     list_round_values,
 )
+from fewround.results.design_matrix import NO_LEVEL, create_design_matrix
+from fewround.results.row_overlap import has_same_files
 
-Point = Mapping[str, Any]  # a value for each axis, by name
+Point = Mapping[str, Any]  # a value for some axes, by name; the others are at their base
 
+NULL = math.nan  # as a value of a numeric axis
 NORMAL_QUANTILE = NormalDist().inv_cdf(0.975)  # of the results' 95% intervals
 # The meaning of exp(effect), for the links that give it one.
 RATIO_NAMES = {"log": "Relativity", "logit": "Odds ratio", "cloglog": "Hazard ratio"}
+_VARIANCE_BATCH_ROW_COUNT = 1024
 
 
 @dataclass(frozen=True)
@@ -35,11 +41,14 @@ class Axis:
 
     name: str
     values: Sequence[Any]
-    base: Any  # effects are relative to this value
-    typical: Any  # the value while another axis varies
+    base: Any  # its value at the model's base; None for a factor with credibility
     exposures: Sequence[float] | None  # of the fit's rows, from each value up to the next
     is_numeric: bool
     is_discrete: bool = True  # no row is between two of `values`
+    accepts_null: bool = False  # a numeric column whose terms all use fillna() or isnull()
+
+    def list_table_values(self) -> list[Any]:
+        return [*self.values, *[NULL] * self.accepts_null]
 
 
 @dataclass(frozen=True)
@@ -61,13 +70,15 @@ class FittedModel:
         check_evaluations(fit, evaluations)
         self.design, self.coefficients = load_model(fit)
         self.ratio_name = RATIO_NAMES.get(str(fit.model.link))
-        self._covariance = np.array(fit.covariance, float) if fit.covariance else None
+        self._covariance = (
+            np.nan_to_num(np.array(fit.covariance, float)) if fit.covariance else None
+        )
         self._lacks_error = np.array([x.standard_error is None for x in fit.coefficients])
         own = [evaluation for evaluation in evaluations if has_fitted_rows(fit, evaluation)]
         tables = {table.name: table for table in (own[0].tables if own else ())}
         self.axes = {
-            factor.name: _create_factor_axis(factor, tables.get(factor.name))
-            for factor in self.design.factors
+            factor.name: _create_factor_axis(self.design, index, tables.get(factor.name))
+            for index, factor in enumerate(self.design.factors)
         }
         for name in list_columns(*(variable.expression for variable in self.design.variables)):
             if name not in self.axes and (
@@ -77,8 +88,14 @@ class FittedModel:
         self._curve_indices = {
             index for index, item in enumerate(self.design.variables) if self._is_curve(item)
         }
+        fixed = filter(None, map(self.get_fixed_variable, reversed(self.design.terms)))
+        self.base_values = {x.name: _choose_base_value(x) for x in fixed}  # of fixed variables
         used = {name for term in self.design.terms for name in self.list_axis_names(term)}
-        self.axes = {name: axis for name, axis in self.axes.items() if name in used}
+        self.axes = {
+            name: replace(axis, accepts_null=axis.is_numeric and self._accepts_null(name))
+            for name, axis in self.axes.items()
+            if name in used
+        }
 
     def list_axis_names(self, term: Term) -> list[str]:
         names = [self.design.factors[index].name for index in term.factor_indices]
@@ -93,57 +110,102 @@ class FittedModel:
         return self.design.variables[term.variable_index]
 
     def list_held_values(self, names: Sequence[str]) -> dict[str, Any]:
-        """Return the typical value of every other input that shares a term with `names`."""
+        """Return the base value of every other input that shares a term with `names`."""
         held: dict[str, Any] = {}
         for term in self.design.terms:
             if set(names) & set(axis_names := self.list_axis_names(term)):
-                held |= {name: self.axes[name].typical for name in axis_names if name not in names}
+                held |= {name: self.axes[name].base for name in axis_names if name not in names}
                 if variable := self.get_fixed_variable(term):
-                    held[variable.name] = _get_typical_value(variable)
+                    held[variable.name] = self.base_values[variable.name]
         return held
 
-    def compute_effects(self, points: Sequence[Point], base: Point) -> list[Effect]:
-        """Return the predictor at `points` minus that at `base`. Other axes are typical."""
-        terms = [term for term in self.design.terms if base.keys() & self.list_axis_names(term)]
-        rows = self.create_rows([*points, base], terms)
-        return self.evaluate_rows(rows[:-1] - rows[-1])
+    def list_tables(self, terms: Sequence[Term]) -> list[tuple[str, ...]]:
+        """Return the axes of each table that `terms` need, without the base, which has none.
 
-    def create_rows(self, points: Sequence[Point], terms: Sequence[Term]) -> FloatArray:
-        """Return a row of the design matrix per point, with the columns of `terms` filled in."""
-
-        def list_values(name: str) -> list[Any]:
-            return [point.get(name, self.axes[name].typical) for point in points]
-
-        rows = np.zeros((len(points), len(self.coefficients) + 1))  # the last is for index -1
+        A term is zero at the base of a factor with credibility, so each of its tables has that.
+        """
+        tables: dict[frozenset[str], tuple[str, ...]] = {}
         for term in terms:
-            levels = []
-            for factor in (self.design.factors[index] for index in term.factor_indices):
-                indices = {level: index for index, level in enumerate(factor.levels)}
-                levels.append([indices[level] for level in list_values(factor.name)])
-            values: Any = 1.0
-            if variable := self.get_fixed_variable(term):
-                values = _get_typical_value(variable)
-            elif term.variable_index is not None:
-                variable = self.design.variables[term.variable_index]
-                names = list_columns(variable.expression)
-                values = evaluate_variable(variable, {name: list_values(name) for name in names})
-            rows[np.arange(len(points)), find_parameter_indices(self.design, term, levels)] = values
-        return rows[:, :-1]
+            names = self.list_axis_names(term)
+            required = {name for name in names if self.axes[name].base is None}
+            for subset in _list_subsets(names):
+                if subset and required.issubset(subset):
+                    tables.setdefault(frozenset(subset), subset)
+        return list(tables.values())
 
-    def evaluate_rows(self, rows: FloatArray) -> list[Effect]:
+    def compute_relativities(
+        self, names: Sequence[str], keys: Sequence[Sequence[Any]], terms: Sequence[Term]
+    ) -> list[Effect]:
+        """Return the entries at `keys` of the table of the axes `names`, on the link's scale.
+
+        No axis gives the predictor at the base, one axis the difference from it, and several the
+        part of their joint effect that no smaller table has. So by inclusion and exclusion, a
+        row's entries in the base and in every table of `list_tables` add up to its `terms`.
+        """
+        terms = [term for term in terms if set(names).issubset(self.list_axis_names(term))]
+        columns = dict(zip(names, zip(*keys, strict=True), strict=True))
+        rows = csr_array((len(keys), len(self.coefficients)))
+        for subset in _list_subsets(names):
+            part = self._create_rows({name: columns[name] for name in subset}, len(keys), terms)
+            rows = rows - part if (len(names) - len(subset)) % 2 else rows + part
+        return self._evaluate_rows(rows)
+
+    def compute_effects(self, points: Sequence[Point], origin: Point) -> list[Effect]:
+        """Return the predictor at `points` minus that at `origin`, which has the same keys."""
+        terms = [term for term in self.design.terms if origin.keys() & self.list_axis_names(term)]
+        first, second = (
+            self._create_rows({name: [x[name] for x in side] for name in origin}, len(side), terms)
+            for side in (points, [origin] * len(points))
+        )
+        return self._evaluate_rows(first - second)
+
+    def _create_rows(
+        self, columns: Mapping[str, Sequence[Any]], row_count: int, terms: Sequence[Term]
+    ) -> csr_array:
+        """An input that `columns` lacks is at its base."""
+
+        def get_column(name: str) -> Sequence[Any]:
+            return columns[name] if name in columns else [self.axes[name].base] * row_count
+
+        levels, values = {}, {}
+        for index in {index for term in terms for index in term.factor_indices}:
+            factor = self.design.factors[index]
+            indices = {level: i for i, level in enumerate(factor.levels)} | {None: NO_LEVEL}
+            levels[index] = np.array([indices[level] for level in get_column(factor.name)], int)
+        for index in {x.variable_index for x in terms if x.variable_index is not None}:
+            variable = self.design.variables[index]
+            if index in self._curve_indices:
+                inputs = {name: get_column(name) for name in list_columns(variable.expression)}
+                values[index] = evaluate_variable(variable, inputs)
+            else:
+                values[index] = np.array(
+                    columns.get(variable.name, self.base_values[variable.name])
+                )
+        return create_design_matrix(self.design, terms, row_count, levels, values)
+
+    def _evaluate_rows(self, rows: csr_array) -> list[Effect]:
         """Return each row's linear combination of the coefficients; NaN where it is undefined."""
-        errors = np.zeros(len(rows))
+        errors = np.zeros(rows.shape[0])
         with np.errstate(all="ignore"):
             if self._covariance is not None:
-                used = np.flatnonzero(rows.any(axis=0) & ~self._lacks_error)
-                part = rows[:, used]
-                errors = np.sqrt(np.sum(part @ self._covariance[np.ix_(used, used)] * part, axis=1))
-                errors[rows[:, self._lacks_error].any(axis=1)] = 0.0
+                for start in range(0, len(errors), _VARIANCE_BATCH_ROW_COUNT):
+                    part = rows[start : start + _VARIANCE_BATCH_ROW_COUNT]
+                    variances = part.multiply(part @ self._covariance).sum(axis=1)
+                    errors[start : start + len(variances)] = np.sqrt(variances)
+                errors[abs(rows) @ self._lacks_error > 0] = 0.0
             estimates = rows @ self.coefficients
         return [
             Effect(estimate, error if 0 < error < math.inf else None)
             for estimate, error in zip(estimates.tolist(), errors.tolist(), strict=True)
         ]
+
+    def _accepts_null(self, name: str) -> bool:
+        point = {axis.name: axis.base for axis in self.axes.values()} | {name: NULL}
+        for variable in (self.design.variables[index] for index in self._curve_indices):
+            columns = {key: point[key] for key in list_columns(variable.expression)}
+            if name in columns and not np.isfinite(evaluate_variable(variable, columns)).all():
+                return False
+        return True
 
     def _is_curve(self, variable: Variable) -> bool:
         names = list_columns(variable.expression)
@@ -171,12 +233,12 @@ class FittedModel:
         if len(pairs) > 1:
             values, exposures = zip(*pairs, strict=True)
             median = values[int(np.argmax(np.cumsum(exposures) >= sum(exposures) / 2))]
-            return Axis(name, values, median, median, exposures, True, is_discrete)
+            return Axis(name, values, median, exposures, True, is_discrete)
         if (fitted := find_column_range(self.design, name)) is None:
             return None
         grid = list_round_values(fitted.minimum, fitted.maximum, is_linear(self.design, name))
         typical = min(grid, key=lambda value: abs(value - fitted.typical))
-        return Axis(name, grid, typical, typical, None, True, False)
+        return Axis(name, grid, typical, None, True, False)
 
 
 def check_evaluations(fit: FitResult, evaluations: Sequence[EvaluationResult]) -> None:
@@ -192,26 +254,31 @@ def check_evaluations(fit: FitResult, evaluations: Sequence[EvaluationResult]) -
 def has_fitted_rows(fit: FitResult, evaluation: EvaluationResult) -> bool:
     """Return whether `evaluation` read exactly the rows of `fit`, and not a holdout."""
     return (
-        evaluation.manifest.dataset == fit.manifest.dataset
-        and evaluation.manifest.snapshot == fit.manifest.snapshot
+        has_same_files(fit, evaluation)
         and evaluation.where == fit.model.fitted_condition
         and evaluation.severity_job_id is None
         and evaluation.row_count == fit.row_count
     )
 
 
-def _create_factor_axis(factor: Factor, table: GroupTable | None) -> Axis:
-    reference = factor.levels[factor.reference_index]
-    if table is None:
-        return Axis(factor.name, factor.levels, reference, reference, None, False)
-    by_label = {group.label: group.exposure for group in table.groups}
-    exposures = [by_label.get(level, 0.0) for level in factor.levels]
-    typical = factor.levels[int(np.argmax(exposures))]
-    return Axis(factor.name, factor.levels, reference, typical, exposures, False)
+def _choose_base_value(variable: Variable) -> float:
+    """Return a round value near the mean of a variable that has no curve."""
+    if any(power.shift for power in variable.powers):  # a shift is the mean of its expression
+        mean = variable.multiplier * math.prod(x.shift**x.exponent for x in variable.powers)
+    else:
+        mean = variable.center or (variable.minimum + variable.maximum) / 2
+    step = choose_step((variable.maximum - variable.minimum) / 10 or 1.0)
+    return float(f"{round(mean / step) * step:.12g}")
 
 
-def _get_typical_value(variable: Variable) -> float:
-    """A shift is the mean of its base, and a center that of the variable."""
-    if any(power.shift for power in variable.powers):
-        return variable.multiplier * math.prod(x.shift**x.exponent for x in variable.powers)
-    return variable.center or (variable.minimum + variable.maximum) / 2
+def _create_factor_axis(design: Design, index: int, table: GroupTable | None) -> Axis:
+    factor, terms = design.factors[index], [x for x in design.terms if index in x.factor_indices]
+    has_reference = any(term.credibility is None for term in terms)
+    base = factor.levels[factor.reference_index] if has_reference else None
+    by_label = {group.label: group.exposure for group in table.groups} if table else {}
+    exposures = [by_label.get(level, 0.0) for level in factor.levels] if table else None
+    return Axis(factor.name, factor.levels, base, exposures, False)
+
+
+def _list_subsets(names: Sequence[str]) -> list[tuple[str, ...]]:
+    return [x for size in range(len(names) + 1) for x in itertools.combinations(names, size)]

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from fewround.results.charts import LevelChart, LineChart
 
 MAXIMUM_SHORT_LABEL_LENGTH = 16
+MAXIMUM_LABEL_WIDTH = 160  # in pixels; a longer label wraps
 
 
 @dataclass(frozen=True)
@@ -19,8 +20,18 @@ class Table:
 
     def list_number_widths(self) -> list[int]:
         """Return about the pixels that each numeric column needs, with its padding."""
-        columns = list(zip(*self.rows, strict=True))[self.text_column_count :]
-        return [max(58, round(7.3 * max(map(len, cells))) + 12) for cells in columns]
+        return [max(58, width) for width in self._list_widths()[self.text_column_count :]]
+
+    def compute_width(self) -> int:
+        """Return about the pixels below which the columns are illegible side by side."""
+        widths = self._list_widths()[: self.text_column_count]
+        text_width = sum(min(max(70, width), MAXIMUM_LABEL_WIDTH) for width in widths)
+        return text_width + sum(self.list_number_widths())
+
+    def _list_widths(self) -> list[int]:
+        words = [max(title.split(), key=len, default="")[:9] for title in self.header]
+        columns = zip(words, *self.rows, strict=True)
+        return [round(7.3 * max(map(len, cells))) + 12 for cells in columns]
 
 
 @dataclass(frozen=True)

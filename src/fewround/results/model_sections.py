@@ -21,6 +21,8 @@ from fewround.results.effect_sections import (
 )
 from fewround.results.effects import has_fitted_rows
 from fewround.results.layout import Card, Section, Table
+from fewround.results.row_overlap import count_fitted_rows, has_same_files
+from fewround.results.validation_section import format_score
 
 
 def describe_evaluations(fit: FitResult, evaluations: Sequence[EvaluationResult]) -> list[Section]:
@@ -85,11 +87,10 @@ def describe_coefficients(fit: FitResult) -> Section:
 
 
 def _describe_evaluation(fit: FitResult, evaluation: EvaluationResult, anchor: str) -> Section:
-    manifest, is_fitted = evaluation.manifest, has_fitted_rows(fit, evaluation)
+    manifest, (suffix, overlap) = evaluation.manifest, _describe_overlap(fit, evaluation)
     where = f" where {evaluation.where}" if evaluation.where else ""
     note = (
-        f"{'The fitted rows' if is_fitted else 'Not the fitted rows'}: dataset"
-        f" {manifest.dataset}, snapshot {manifest.snapshot}{where}"
+        f"{overlap}: dataset {manifest.dataset}, snapshot {manifest.snapshot}{where}"
         f" (job {evaluation.job_id})."
     )
     if evaluation.severity_job_id:
@@ -99,7 +100,7 @@ def _describe_evaluation(fit: FitResult, evaluation: EvaluationResult, anchor: s
         "Actual": format_number(evaluation.actual),
         "Expected": format_number(evaluation.expected),
         "Actual / expected": format_ratio(evaluation.ratio),
-        "Deviance": format_number(evaluation.deviance, 6),
+        **format_score("", evaluation),
         "Gini": format_ratio(evaluation.gini),
     }
     lift = _describe_groups(fit, "Group, from the lowest predicted rate", evaluation.lift)
@@ -111,8 +112,21 @@ def _describe_evaluation(fit: FitResult, evaluation: EvaluationResult, anchor: s
             groups = sorted(groups, key=lambda group: -(_get_rate(group, "expected") or 0.0))
             notes.append(f"{len(groups):,} levels, sorted by expected rate")
         cards.append(replace(_describe_groups(fit, table.name, groups), note="; ".join(notes)))
-    title = "Actual against expected" + ("" if is_fitted else " on other rows")
-    return Section(anchor, title, note, cards, figures)
+    return Section(anchor, f"Actual against expected{suffix}", note, cards, figures)
+
+
+def _describe_overlap(fit: FitResult, evaluation: EvaluationResult) -> tuple[str, str]:
+    """Return the end of the section's title, and a statement of its rows that were fitted."""
+    if has_fitted_rows(fit, evaluation):
+        return "", "The fitted rows"
+    (lower, upper), total = count_fitted_rows(fit, evaluation), evaluation.row_count
+    if lower == total:
+        return " on fitted rows", f"In sample, since all {total:,} of these rows were fitted"
+    count = f"{lower:,}" if lower == upper else f"Between {lower:,} and {upper:,}"
+    statement = f"{count} of these {total:,} rows were fitted" if upper else "Not the fitted rows"
+    if not has_same_files(fit, evaluation):
+        statement += ", unless other files repeat rows of the fit's files"
+    return " on selected rows" if upper else " on other rows", statement
 
 
 def _describe_groups(fit: FitResult, name: str, groups: Sequence[Group]) -> Card:

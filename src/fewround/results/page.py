@@ -16,6 +16,7 @@ from fewround.results.model_sections import (
     describe_terms,
 )
 from fewround.results.penalty_section import describe_penalty
+from fewround.results.refit_section import add_limits, describe_changes
 from fewround.results.run_sections import (
     describe_convergence,
     describe_manifest,
@@ -55,10 +56,11 @@ def render_report(fit: FitResult, *evaluations: EvaluationResult) -> str:
     page = Page(
         f"{response} in {manifest.dataset}",
         " · ".join(subtitle),
-        describe_verdict(fit, problems),
+        add_limits(describe_verdict(fit, problems), fit),
         fit.model.list_definitions(),
         figures,
         [
+            *describe_changes(fit),
             describe_relativities(fit, model),
             *describe_validation(fit),
             *describe_evaluations(fit, evaluations),

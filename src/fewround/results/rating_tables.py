@@ -13,7 +13,7 @@ from fewround.model.design import Design, Factor, Term, Variable, has_basis_colu
 from fewround.model.saved import load_model
 from fewround.protocol.aggregate import Label
 from fewround.protocol.results import EvaluationResult, FitResult
-from fewround.results.effects import Effect, FittedModel, has_fitted_rows
+from fewround.results.effects import NULL, Effect, FittedModel, has_fitted_rows
 
 Document = dict[str, Any]
 
@@ -88,7 +88,7 @@ def list_rating_rows(
     model = FittedModel(fit, [evaluation] if evaluation else [])
     tables = list_rating_tables(fit)
     if per_value:
-        tables = _tabulate_curves(model, tables)
+        tables = _tabulate_values(model, tables)
     factor_count = max(1, *(len(table.factor_names) for table in tables))
     exposures: dict[object, float] = {
         ((axis.name,), (value,)): exposure
@@ -125,52 +125,38 @@ def exponentiate(value: float) -> float:
     return math.exp(value) if value < 709 else math.inf
 
 
-def _tabulate_curves(model: FittedModel, tables: Sequence[RatingTable]) -> list[RatingTable]:
-    """Replace the terms in one numeric column, and the same factors, by a table of its values.
-
-    A curve without factors is relative to its base value, whose effect moves to the intercept.
-    """
-    curves: dict[tuple[str, ...], list[Term]] = {}
-    kept, intercept = [], None
+def _tabulate_values(model: FittedModel, tables: Sequence[RatingTable]) -> list[RatingTable]:
+    """Replace each term with at most one numeric column by the report's base and relativities."""
+    terms, kept = [], []
     for table, term in itertools.zip_longest(tables, model.design.terms):
-        names = model.list_axis_names(term) if term else []
-        if term and len(names) == len(term.factor_indices) + 1:
-            curves.setdefault(tuple(names), []).append(term)
-        elif term and not table.factor_names and not table.variable_name:
-            intercept = term
+        column_count = len(model.list_axis_names(term)) - len(term.factor_indices) if term else 0
+        if term and column_count <= 1 and not model.get_fixed_variable(term):
+            terms.append(term)
         else:
             kept.append(table)
-    rebased = [term for names, terms in curves.items() if len(names) == 1 for term in terms]
-    if intercept:
-        (effect,) = model.evaluate_rows(model.create_rows([{}], [intercept, *rebased]))
-        kept.insert(0, RatingTable("Intercept", (), None, [Cell((), effect)]))
-    return kept + [
-        _tabulate_curve(model, names, terms, intercept is not None and len(names) == 1)
-        for names, terms in curves.items()
-    ]
+    tabulated = [_tabulate_axes(model, names, terms) for names in [(), *model.list_tables(terms)]]
+    return tabulated + kept
 
 
-def _tabulate_curve(
-    model: FittedModel, names: tuple[str, ...], terms: Sequence[Term], is_rebased: bool
-) -> RatingTable:
-    factors = [model.design.factors[index] for index in terms[0].factor_indices]
-    axis, cells = model.axes[names[-1]], []
-    values = [int(value) if value % 1 == 0 else value for value in axis.values]
-    for indices in itertools.product(*(range(len(factor.levels)) for factor in factors)):
-        pairs = list(zip(factors, indices, strict=True))
-        notes = [note for pair in pairs for note in _describe_level(*pair, True)]
-        notes += [] if axis.is_discrete else ["interpolate the estimate between values"]
-        keys = [(*(factor.levels[index] for factor, index in pairs), value) for value in values]
-        rows = model.create_rows([dict(zip(names, key, strict=True)) for key in keys], terms)
-        effects = model.evaluate_rows(rows - model.create_rows([{}], terms) if is_rebased else rows)
-        cells += [
-            Cell(
-                key, effect, "; ".join(["reference"] * (is_rebased and key == (axis.base,)) + notes)
-            )
-            for key, effect in zip(keys, effects, strict=True)
-            if math.isfinite(effect.estimate)
-        ]
-    return RatingTable(":".join(names), names, None, cells)
+def _tabulate_axes(model: FittedModel, names: tuple[str, ...], terms: list[Term]) -> RatingTable:
+    axes, factors = [model.axes[x] for x in names], {x.name: x for x in model.design.factors}
+    notes: list[dict[Any, list[str]]] = []  # of each axis, by value
+    for axis in axes:
+        if axis.is_numeric:
+            note = [] if axis.is_discrete else ["interpolate the estimate between values"]
+            notes.append({int(x) if x % 1 == 0 else x: note for x in axis.values})
+            notes[-1] |= {NULL: [f"for null values of {axis.name}"]} if axis.accepts_null else {}
+        else:
+            factor, indices = factors[axis.name], enumerate(axis.values)
+            notes.append({x: list(_describe_level(factor, i, len(axes) > 1)) for i, x in indices})
+    keys, cells = list(itertools.product(*notes)), []
+    for key, effect in zip(keys, model.compute_relativities(names, keys, terms), strict=True):
+        is_reference = any(value == axis.base for axis, value in zip(axes, key, strict=True))
+        texts = [text for by_value, x in zip(notes, key, strict=True) for text in by_value[x]]
+        levels = tuple(None if value is NULL else value for value in key)
+        if math.isfinite(effect.estimate):
+            cells.append(Cell(levels, effect, "; ".join(["reference"] * is_reference + texts)))
+    return RatingTable(":".join(names) or "Intercept", names, None, cells)
 
 
 def _choose_unit(fit: FitResult, term: Term) -> float:

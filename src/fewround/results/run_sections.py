@@ -32,16 +32,7 @@ def describe_verdict(fit: FitResult, problems: list[str]) -> Verdict:
         f"Every coefficient is within {format_bound(diagnostics.drift_bound)} {get_drift_unit(fit)}"
         f" of the fit to the pooled rows. The tolerance is {diagnostics.tolerance:g}."
     )
-    statements, changes = [coverage, drift, *describe_inference(fit)], fit.changes
-    if manifest.refit and changes:
-        change = "is undefined" if changes.rate_change is None else f"is {changes.rate_change:+.2%}"
-        statements.append(
-            f"Refit of job {manifest.refit.job_id}. The change in the mean rate {change}."
-        )
-        if changes.exceeds_max_rate_change:
-            title = f"Verified, but beyond the rate change limit of {changes.max_rate_change:.2%}"
-            return Verdict(title, statements, True)
-    return Verdict("Complete and verified", statements)
+    return Verdict("Complete and verified", [coverage, drift, *describe_inference(fit)])
 
 
 def format_bound(bound: float) -> str:

@@ -1,0 +1,97 @@
+"""What a fit changed from its previous one, and the limits on that change."""
+
+from dataclasses import replace
+
+from fewround.protocol.limits import (
+    LIMIT_TITLES,
+    describe_causes,
+    format_bound,
+    format_value,
+    list_broken_limits,
+    list_limits,
+)
+from fewround.protocol.results import FitResult, RefitChanges
+from fewround.results.charts import Series, create_level_chart, create_value_scale, format_number
+from fewround.results.layout import Card, Section, Table, Verdict
+from fewround.results.model_sections import format_ratio
+
+_LEVEL_CHANGES = {"added": "new", "removed": "removed", "reference": "the new reference"}
+
+
+def add_limits(verdict: Verdict, fit: FitResult, subject: str = "This fit") -> Verdict:
+    """Return `verdict` with the changes of `fit`, as a failure if they break a limit."""
+    if fit.changes is None:
+        return verdict
+    broken = list_broken_limits(fit.changes)
+    statements = [
+        f"{subject} follows job {_get_previous_job_id(fit, fit.changes)}. The change in the mean"
+        f" rate is {format_value(list_limits(fit.changes)[0])}.",
+        *(
+            f"Broken limit. {LIMIT_TITLES[limit.name]}: {format_value(limit)}, against"
+            f" {format_bound(limit)}."
+            + (f" Largest in {causes}." if (causes := describe_causes(limit)) else "")
+            for limit in broken
+        ),
+    ]
+    if not broken:
+        return replace(verdict, statements=[*verdict.statements, *statements])
+    title = f"Verified, but {subject.lower()} broke {'its limits' if broken[1:] else 'a limit'}"
+    title = verdict.title if verdict.is_failure else title
+    return Verdict(title, [*statements, *verdict.statements], is_failure=True)
+
+
+def describe_changes(fit: FitResult) -> list[Section]:
+    """Return the section, if the fit has a previous one."""
+    if (changes := fit.changes) is None:
+        return []
+    note, figures = f"Job {fit.job_id} against job {_get_previous_job_id(fit, changes)}.", {}
+    if (blocks := changes.new_blocks) is None:
+        note += " The new rows are unknown, because the store lacks the previous snapshot."
+    elif not blocks.block_count:
+        note += " No file is new."
+    else:
+        note += " The figures are of the new and restated files, under the previous fit."
+        figures = {
+            "New files": format_number(blocks.block_count),
+            "New rows": format_number(blocks.row_count),
+            "Actual": format_number(blocks.actual),
+            "Expected": format_number(blocks.expected),
+            "Actual / expected": format_ratio(blocks.ratio),
+        }
+        if blocks.usual_ratio is not None:
+            figures["Usual actual / expected"] = format_ratio(blocks.usual_ratio)
+    rows = [
+        [LIMIT_TITLES[x.name], x.status.replace("_", " "), format_value(x), format_bound(x)]
+        for x in list_limits(changes)
+    ]
+    cards = [Card("Limits", Table(["Limit", "Status", "Value", "Bound"], rows, 2))]
+    rows = [[x.factor, str(x.level), _LEVEL_CHANGES[x.change]] for x in changes.levels]
+    rows += [
+        [x.factor, str(x.level), f"new; counts as {x.fallback}"]
+        for x in fit.merged_levels
+        if x.reason == "new"
+    ]
+    if rows:
+        cards.append(Card("Changed levels", Table(["Factor", "Level", "Change"], rows, 3)))
+    else:
+        note += " No level was added or removed."
+    if changes.shifts:
+        cards.append(_describe_shifts(changes))
+    else:
+        note += " No coefficient has a shift in standard errors: report both fits together."
+    return [Section("changes", "Changes", note, cards, figures)]
+
+
+def _describe_shifts(changes: RefitChanges) -> Card:
+    rows = [
+        [x.name, format_number(x.previous), format_number(x.estimate), f"{x.shift:+.2f}"]
+        for x in changes.shifts
+    ]
+    series = [Series("Shift", [entry.shift for entry in changes.shifts])]
+    chart = create_level_chart(create_value_scale("Shift in standard errors", series, 0), series, 0)
+    table = Table(["Coefficient", "Previous", "Estimate", "Shift"], rows)
+    return Card("Largest shifts", table, level_chart=chart, is_wide=True)
+
+
+def _get_previous_job_id(fit: FitResult, changes: RefitChanges) -> str | None:
+    return fit.manifest.refit.job_id if fit.manifest.refit else changes.previous_job_id

@@ -1,0 +1,57 @@
+"""How many rows of an evaluation were fitted, from the two results' manifests and conditions."""
+
+from fewround.expressions.nodes import Expression
+from fewround.expressions.syntax import parse_expression
+from fewround.protocol.results import EvaluationResult, FitResult
+
+# Each comparison and its negation. A condition that a null leaves undecided is refused.
+_NEGATIONS = {"less": "greater_equal", "greater": "less_equal", "equal": "not_equal"}
+_NEGATIONS |= {value: key for key, value in _NEGATIONS.items()}
+
+
+def has_same_files(fit: FitResult, evaluation: EvaluationResult) -> bool:
+    first, second = fit.manifest, evaluation.manifest
+    return (first.dataset, first.snapshot) == (second.dataset, second.snapshot)
+
+
+def count_fitted_rows(fit: FitResult, evaluation: EvaluationResult) -> tuple[int, int]:
+    """Return bounds on the evaluated rows that were fitted, in the files that both results have."""
+    shared = fit.manifest.snapshot_row_count
+    if not has_same_files(fit, evaluation):
+        block_ids = {block.id for block in fit.manifest.blocks}
+        shared = sum(x.row_count for x in evaluation.manifest.blocks if x.id in block_ids)
+    fitted, evaluated = map(_list_conjuncts, (fit.model.fitted_condition, evaluation.where))
+    for own, other in ((fitted, evaluated), (evaluated, fitted)):
+        if any(other.issuperset(_split_conjunction(_negate(condition))) for condition in own):
+            return 0, 0
+    # The fewest rows that each result can have selected from the shared files.
+    counts = [shared - (x.manifest.snapshot_row_count - x.row_count) for x in (fit, evaluation)]
+    lower = max(
+        0,
+        sum(counts) - shared,
+        counts[0] * (evaluated <= fitted),
+        counts[1] * (fitted <= evaluated),
+    )
+    return lower, min(shared, fit.row_count, evaluation.row_count)
+
+
+def _list_conjuncts(condition: str | None) -> set[Expression]:
+    return set() if condition is None else set(_split_conjunction(parse_expression(condition)))
+
+
+def _split_conjunction(condition: Expression) -> list[Expression]:
+    if condition.operator == "and":
+        return [part for argument in condition.arguments for part in _split_conjunction(argument)]
+    if condition.operator == "not" and (negated := _negate(*condition.arguments)) != condition:
+        return _split_conjunction(negated)
+    return [condition]
+
+
+def _negate(condition: Expression) -> Expression:
+    if condition.operator == "not":
+        return condition.arguments[0]
+    if condition.operator == "or":
+        return Expression("and", tuple(map(_negate, condition.arguments)))
+    if operator := _NEGATIONS.get(condition.operator):
+        return Expression(operator, condition.arguments, condition.constants)
+    return Expression("not", (condition,))

@@ -1,0 +1,74 @@
+"""A refit's changes and limits, in its report and in a comparison."""
+
+import html
+
+import pytest
+
+from fewround import Fit, RateChangeError
+from tests.support.cluster import run_cluster
+from tests.support.fits import create_policies
+from tests.support.relativities import read_cards
+
+# A new month with a new area, and with twice the expected claims.
+DELIVERY = create_policies(4000, seed=1).assign(claims=lambda frame: 2 * frame.claims)
+DELIVERY.loc[:400, "area"] = "<b>"
+
+
+@pytest.fixture(scope="module")
+def fits(tmp_path_factory):
+    """Return the first fit, and by status the refits whose limit on the mean rate has it."""
+    root = tmp_path_factory.mktemp("data")
+    (directory := root / "worker" / "policies").mkdir(parents=True)
+    create_policies().to_parquet(directory / "a.parquet")
+    with run_cluster(root, tmp_path_factory.mktemp("state")) as cluster:
+        client, formula = cluster.client, "claims ~ C(area, credibility=5) + fuel + age"
+        first = client.fit("policies", formula, exposure="exposure")
+        DELIVERY.to_parquet(directory / "b.parquet")
+        client.commit_dataset("policies")
+        with pytest.raises(RateChangeError) as raised:
+            client.refit(first, max_rate_change=0.05)
+        refits = {"broken": raised.value.fit, "not set": client.refit(first)}
+        return first, refits | {"passed": client.refit(refits["not set"], max_rate_change=0.05)}
+
+
+def read_verdict(page):
+    return html.unescape(page.partition('class="card verdict')[2].partition("</div>")[0])
+
+
+@pytest.mark.parametrize("status", ["passed", "broken", "not set"])
+def test_report_and_comparison_state_each_limit(fits, status):
+    first, refit = fits[0], fits[1][status]
+    change = f"{refit.result.changes.rate_change:+.2%}"
+    for page in (refit.render_report(), first.render_comparison(refit)):
+        rows = read_cards(page, "changes")[0][3]
+        bound = "not set" if status == "not set" else "5.00%"
+        assert rows[0] == ["Change in the mean rate", status, change, bound]
+        expected = [limit.status.replace("_", " ") for limit in refit.result.changes.limits]
+        assert [row[1] for row in rows] == (expected or [status])
+        verdict = read_verdict(page)
+        assert change in verdict
+        assert ('role="alert"' in verdict) == ("against 5.00%" in verdict) == (status == "broken")
+
+
+def test_comparison_with_a_held_first_fit_is_not_green(fits):
+    verdict = read_verdict(fits[1]["broken"].render_comparison(fits[1]["passed"]))
+    assert "the first fit broke" in verdict
+
+
+def test_report_has_the_shifts_the_levels_and_the_new_rows(fits):
+    refit = fits[1]["not set"]
+    page, changes = refit.render_report(), refit.result.changes
+    _, levels, shifts = read_cards(page, "changes")
+    assert levels[3] == [["C(area, credibility=5)", "<b>", "new"]]
+    assert [(x[0], x[-1]) for x in shifts[3]] == [
+        (x.name, f"{x.shift:+.2f}") for x in changes.shifts
+    ]
+    assert f"<dt>Actual</dt><dd>{DELIVERY.claims.sum():,}</dd>" in page
+    assert f"<dt>Actual / expected</dt><dd>{changes.new_blocks.ratio:.3f}</dd>" in page
+    assert "<b>" not in page
+
+
+def test_failed_verification_takes_precedence_over_a_limit(fits):
+    refit = fits[1]["broken"]
+    altered = Fit(refit.document | {"row_count": refit.nobs + 1})
+    assert "failed verification" in read_verdict(altered.render_report())
