@@ -52,7 +52,7 @@ def test_report_and_comparison_state_each_limit(fits, status):
 
 def test_comparison_with_a_held_first_fit_is_not_green(fits):
     verdict = read_verdict(fits[1]["broken"].render_comparison(fits[1]["passed"]))
-    assert "the first fit broke" in verdict
+    assert "the first fit is beyond the rate change limit of 5.00%" in verdict
 
 
 def test_report_has_the_shifts_the_levels_and_the_new_rows(fits):

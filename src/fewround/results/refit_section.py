@@ -15,6 +15,11 @@ from fewround.results.charts import Series, create_level_chart, create_value_sca
 from fewround.results.layout import Card, Section, Table, Verdict
 from fewround.results.model_sections import format_ratio
 
+_OPTION_NAMES = {
+    "mean_rate_change": "rate change",
+    "rms_rate_change": "rate change",
+    "delivery_ratio": "delivery ratio",
+}
 _LEVEL_CHANGES = {"added": "new", "removed": "removed", "reference": "the new reference"}
 
 
@@ -35,7 +40,8 @@ def add_limits(verdict: Verdict, fit: FitResult, subject: str = "This fit") -> V
     ]
     if not broken:
         return replace(verdict, statements=[*verdict.statements, *statements])
-    title = f"Verified, but {subject.lower()} broke {'its limits' if broken[1:] else 'a limit'}"
+    bounds = dict.fromkeys(f"{_OPTION_NAMES[x.name]} limit of {format_bound(x)}" for x in broken)
+    title = f"Verified, but {subject.lower()} is beyond the {' and the '.join(bounds)}"
     title = verdict.title if verdict.is_failure else title
     return Verdict(title, [*statements, *verdict.statements], is_failure=True)
 
