@@ -13,6 +13,7 @@ from fewround.model.design import Factor
 from fewround.model.periods import map_later_periods, order_periods
 from fewround.programs.fit import fit_model
 from fewround.programs.metrics import evaluate_fit
+from fewround.programs.term_tests import compute_term_changes
 from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.protocol.saved_fits import extract_saved_fit
 from fewround.protocol.specification import FitOptions, ModelSpecification
@@ -117,6 +118,29 @@ def test_period_without_a_claim_counts_as_the_latest(column, labels):
     assert document["design"]["factors"][0]["periods"] == labels[:3]
     document = refit_locally(document, pd.concat(frames[:3]), frames[3][:5].assign(claims=0))
     assert list_merges(document) == [(labels[3], labels[2])]
+
+
+def test_merged_period_does_not_make_other_labels_acceptable():
+    *frames, new = create_periods("year", [2029, 2031, 2030])
+    old, pending = pd.concat(frames), new[:5].assign(claims=0)
+    fit = Fit(refit_locally(fit_claims(old, "C(year)"), old, pending))
+    expected = fit.predict(new.assign(year=2031))
+    for label in (2030, 2032):
+        rows = new.assign(year=label)
+        assert np.array_equal(fit.predict(rows), expected)
+        assert evaluate_locally(fit.document, rows).expected == pytest.approx(expected.sum())
+    for label in (2019, 9999):
+        with pytest.raises(RefusalError, match=f"no level {label}"):
+            fit.predict(new.assign(year=label))
+        with pytest.raises(RefusalError, match=f"no level {label}"):
+            evaluate_locally(fit.document, new.assign(year=label))
+
+
+def test_term_tests_refuse_a_later_period():
+    frames = create_periods("year", [2029, 2030, 2031])
+    fit = load_saved_fit(fit_claims(pd.concat(frames[:2]), "C(year) + age"))
+    with pytest.raises(RefusalError, match="no level 2031"):
+        run_program(compute_term_changes(fit, ()), split_frame(pd.concat(frames)))
 
 
 def test_arrival_orders_labels_that_show_no_time():

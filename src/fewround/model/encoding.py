@@ -19,7 +19,7 @@ from fewround.errors import abbreviate_names
 from fewround.model.deferred_columns import DeferredColumns
 from fewround.model.design import Design, EncodedBatch, Factor, Input
 from fewround.model.families import get_family
-from fewround.model.periods import map_later_periods
+from fewround.model.periods import has_declared_fallback, map_later_periods
 from fewround.model.selection import ColumnPlan, Selection
 from fewround.protocol.aggregate import DataError
 from fewround.protocol.rows import Batch, Column
@@ -99,6 +99,8 @@ class _FactorEncoder:
         self._input = Input(factor.name, factor.expression)
         self._indices = {label: index for index, label in enumerate(factor.levels)}
         self._unknown_index = -1 if factor.fallback_index is None else factor.fallback_index
+        if fallback_row_counts is not None and not has_declared_fallback(factor):
+            self._unknown_index = -1
         self._index_type = np.min_scalar_type(len(factor.levels))
 
     def encode_levels(self, selection: Selection) -> Column | None:

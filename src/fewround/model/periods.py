@@ -61,8 +61,11 @@ def find_latest_period(factor: Factor, excluded: Sequence[Label] = ()) -> int | 
 
 
 def map_later_periods(factor: Factor, labels: Sequence[Label]) -> dict[Label, int]:
-    """Return the index of the latest period for each of `labels` that is a period after it."""
-    if (index := find_latest_period(factor)) is None:
+    """Return the index of the latest period for each of `labels` that is a period after it.
+
+    This includes the periods that a refit merged into it because they had no claim.
+    """
+    if has_declared_fallback(factor) or (index := find_latest_period(factor)) is None:
         return {}
     periods, known = select_periods(factor, factor.levels), {*factor.levels, factor.missing_label}
     labels = [label for label in labels if label not in known and is_period(factor, label)]
@@ -78,14 +81,21 @@ def map_later_periods(factor: Factor, labels: Sequence[Label]) -> dict[Label, in
         default = max(keys) if cycle_length else None
         return max((other for other in keys if other < key), default=default) == latest
 
-    return {label: index for label in labels if is_later(_parse_label(factor, label))}
+    merged = set(factor.periods or ())
+    return {x: index for x in labels if x in merged or is_later(_parse_label(factor, x))}
+
+
+def has_declared_fallback(factor: Factor) -> bool:
+    """The fallback of a factor with `periods` serves only those that have no claim yet."""
+    return factor.fallback_index is not None and not factor.periods
 
 
 def add_later_periods(design: Design, factor_index: int, labels: Sequence[Label]) -> Design:
     """Append the later periods among `labels` as levels that share the latest one's parameters."""
     factor = design.factors[factor_index]
-    if not (later := map_later_periods(factor, labels)):
+    if has_declared_fallback(factor):
         return design
+    later = map_later_periods(factor, labels)
     sources = [*range(len(factor.levels)), *later.values()]
 
     def extend_term(term: Term) -> Term:
@@ -97,7 +107,7 @@ def add_later_periods(design: Design, factor_index: int, labels: Sequence[Label]
         return replace(term, parameter_indices=tuple(cells.ravel().tolist()))
 
     factors = list(design.factors)
-    factors[factor_index] = replace(factor, levels=(*factor.levels, *later))
+    factors[factor_index] = replace(factor, levels=(*factor.levels, *later), fallback_index=None)
     return replace(design, factors=tuple(factors), terms=tuple(map(extend_term, design.terms)))
 
 

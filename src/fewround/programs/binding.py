@@ -151,13 +151,18 @@ def code_operands(
 
 
 def rebind_design(
-    design: Design, where: str | None, extra_factors: Sequence[str] = ()
+    design: Design,
+    where: str | None,
+    extra_factors: Sequence[str] = (),
+    *,
+    scores_rows: bool = True,
 ) -> Steps[BoundDesign]:
     """Validate the rows that `where` selects for a fitted design, whose parameters stay the same.
 
     `where` replaces the design's own. Each of `extra_factors`, a column's name or an expression,
     is appended to `design.factors` without a term; its null rows have the label "(null)".
-    A period after the latest one of a time factor becomes a level with that period's parameters.
+    With `scores_rows`, a later period becomes a level with the parameters of the latest one. Such a
+    design can be scored, but not fitted.
     """
     extras = [parse_factor(text) for text in extra_factors]
     inputs = [Input(factor.name, factor.expression) for factor in design.factors]
@@ -177,8 +182,9 @@ def rebind_design(
         )
         observed = create_observed_factor(component, statistics.factors[factor.name])
         check_label_types(observed, factor.levels)
-        if factor.fallback_index is None:
+        if scores_rows:
             design = add_later_periods(design, index, observed.levels)
+        if design.factors[index].fallback_index is None:
             rows = replace(design, specification=specification, roles=statistics.roles)
             yield from check_known_labels(rows, observed, design.factors[index].levels)
     variables = tuple(

@@ -51,7 +51,9 @@ def compute_term_changes(fit: SavedFit, additions: Sequence[str]) -> Program:
     check_combination(features | Feature.TERMS_COMMAND)
     estimate = convert_to_working(fitted, coefficients)
     candidates = yield from bind_candidates(fitted, additions)
-    bound = yield from rebind_design(fitted, fitted.specification.fitted_condition)
+    bound = yield from rebind_design(
+        fitted, fitted.specification.fitted_condition, scores_rows=False
+    )
     design = replace(bound.design, specification=fitted.specification)
     sampling = choose_sampling(Settings(), bound.selected_row_count)
     context = yield from create_fit_context(design, sampling)
