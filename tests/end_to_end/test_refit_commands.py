@@ -125,7 +125,7 @@ def test_month_without_claims_is_saved_and_exits_with_3(cluster, tmp_path):
         frame.claims.sum() / first.predict(frame).sum() - 1, abs=1e-5
     )
     assert changes.new_blocks.ratio == 0
-    assert 'role="alert"' in held.render_report()
+    assert "beyond the rate change limit of 5.00%" in held.render_report()
     assert "breaks 1 limit.\nDelivery ratio" in cluster.run_command(*words, 0.2, exit_code=3).stderr
     cluster.run_command(*words, 0.2, "--max-delivery-ratio", 1000)
     cluster.run_command(*words, 0.2, "--max-delivery-ratio", 0.5, exit_code=2)
@@ -142,6 +142,23 @@ def test_month_without_claims_is_saved_and_exits_with_3(cluster, tmp_path):
     cluster.run_command(*words, "5%")
 
 
+def test_broken_limit_names_the_bad_files_among_small_ones(cluster):
+    first = fit_and_deliver(cluster, "small-files", NEW[:100])
+    for index in range(8):
+        frame = create_policies(400, seed=10 + index)
+        frame["claims"] *= 6 if index in (2, 5) else 1
+        write_block(cluster, "small-files", f"part-{index}", frame, ("first", "second")[index // 4])
+    cluster.client.commit_dataset("small-files")
+    with pytest.raises(RateChangeError) as raised:
+        cluster.client.refit(first, max_rate_change=0.05)
+    mean, _, delivery = raised.value.fit.result.changes.limits
+    assert mean.files == delivery.files
+    assert {item.path: item.actual for item in delivery.files} == {
+        f"part-{index}.parquet": 6 * create_policies(400, seed=10 + index).claims.sum()
+        for index in (2, 5)
+    }
+
+
 def test_fit_of_another_model_has_the_limits_of_a_refit(cluster):
     first = fit_and_deliver(cluster, "remodelled", NEW.eval("exposure = 12 * exposure"))
     formula, settings = "claims ~ C(area) + fuel", {"family": "negative_binomial", "shape": 9}
@@ -155,6 +172,7 @@ def test_fit_of_another_model_has_the_limits_of_a_refit(cluster):
     with pytest.raises(RateChangeError) as raised:
         cluster.client.fit("remodelled", formula, previous=first, max_rate_change=0, **settings)
     assert raised.value.fit.verify() == []
+    assert first.job_id in raised.value.fit.render_report()
     body = {"kind": "fit", "dataset": "remodelled", "model": {"formula": formula}}
     with pytest.raises(ClientError, match="need a `previous` fit"):
         cluster.client.run(body | {"max_delivery_ratio": 2})

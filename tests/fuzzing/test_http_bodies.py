@@ -41,9 +41,16 @@ def list_job_failures(cluster, body, count):
 def test_damaged_submission_never_fails(cluster, formula, options):
     fit = cluster.client.fit("claims", formula, **options)
     saved = json.loads(msgspec.json.encode(extract_saved_fit(fit.result)))
+    saved["recent_deliveries"] = [{"row_count": 100, "ratio": 0.8}]
     bodies = [
         {"kind": "fit", "model": {"formula": formula, **options}},
-        {"kind": "refit", "fit": saved, "max_rate_change": 0.1},
+        {"kind": "refit", "fit": saved, "max_rate_change": 0.1, "max_delivery_ratio": 2},
+        {
+            "kind": "fit",
+            "model": {"formula": "claims ~ age"},
+            "previous": saved,
+            "max_rate_change": 0,
+        },
         {"kind": "evaluate", "fit": saved, "holdout": "age > 50", "by": ["area"]},
         {"kind": "terms", "fit": saved, "add": ["C(area)"]},
         {"kind": "recompute", "fit": saved | {"penalty": fit.document.get("penalty")}},

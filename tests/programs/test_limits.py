@@ -190,9 +190,10 @@ def test_one_accepted_anomaly_does_not_become_usual():
     assert list_broken_names(run_night(accepted, NEW, old=old)) == []
 
 
-def test_night_without_fitted_new_rows_passes():
-    previous = fit_claims(where="age > 30")
-    for new in ({}, {"young": create_policies(100, 1).assign(age=20)}):
+@PATHS
+def test_night_without_fitted_new_rows_passes(settings):
+    previous, rows = fit_claims(where="age > 30", **settings), create_policies(100, 1)
+    for new in ({}, {"young": rows.assign(age=20)}, {"void": rows.assign(exposure=0.0, claims=0)}):
         assert get_limits(run_night(previous, new))["delivery_ratio"]["value"] == 1
 
 

@@ -1,5 +1,6 @@
 """Rows under an earlier fit: how their rates have changed, and their totals in each block."""
 
+import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
@@ -18,16 +19,23 @@ from fewround.passes.likelihood import MAXIMUM_MEAN
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Batch
 
+_MAXIMUM_PREDICTOR = math.log(MAXIMUM_MEAN)
+
 
 class FittedModel(Struct, frozen=True):
     design: Design
     estimate: FloatArray  # working parameters
     term_estimates: tuple[FloatArray, ...] = ()  # each has the coefficients of one term
 
-    def compute_means(self, rows: EncodedBatch) -> FloatArray:
+    def compute_means(self, rows: EncodedBatch) -> tuple[FloatArray, FloatArray]:
+        """Return the means and their finite logarithms, or with the identity link, the means."""
+        family = get_family(self.design.specification)
         predictors = compute_predictor(self.design, self.estimate, rows)
-        means = get_family(self.design.specification).compute_mean(predictors)
-        return np.asarray(np.minimum(means, MAXIMUM_MEAN))
+        if family.link == "identity":
+            return predictors, predictors
+        means = family.compute_mean(np.minimum(predictors, _MAXIMUM_PREDICTOR, out=predictors))
+        logarithms = predictors if family.link == "log" else np.log(means)
+        return means, np.maximum(logarithms, -_MAXIMUM_PREDICTOR, out=logarithms)
 
     def iterate_effects(self, rows: EncodedBatch) -> Iterator[FloatArray]:
         rows = replace(rows, exposure=None, offset=None)
@@ -77,18 +85,18 @@ class RateChangeRequest(ColumnRequest[ChangeSums], frozen=True):
         yield add_batch
 
     def _add_rows(self, result: ChangeSums, earlier_rows: EncodedBatch, rows: EncodedBatch) -> None:
-        before, after = self.earlier.compute_means(earlier_rows), self.current.compute_means(rows)
-        weights = _get_weights(rows)
-        result.actual += float(weights @ get_float_values(rows.response))
-        result.expected += float(weights @ before)
-        if self.current.design.specification.link == "identity":
-            changes = after - before
-        else:
-            weights = weights * after
-            changes = np.log(np.maximum(after, 1 / MAXIMUM_MEAN))
-            changes -= np.log(np.maximum(before, 1 / MAXIMUM_MEAN))
+        before, origins = self.earlier.compute_means(earlier_rows)
+        after, targets = self.current.compute_means(rows)
+        result.actual += _sum_rows(rows, get_float_values(rows.response))
+        result.expected += _sum_rows(rows, before)
+        changes = targets - origins
+        weights = (
+            np.ones(len(after)) if self.current.design.specification.link == "identity" else after
+        )
+        if rows.weights is not None:
+            weights = weights * get_float_values(rows.weights)
         result.weight += float(weights.sum())
-        result.squares += float(weights @ changes**2)
+        result.squares += float(weights @ np.square(changes, out=changes))
         effects = self.earlier.iterate_effects(earlier_rows), self.current.iterate_effects(rows)
         for index, (old, new) in enumerate(zip(*effects, strict=True)):
             result.term_sums[index] += weights @ (new - old)
@@ -125,14 +133,14 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
         def add_batch(batch: Batch) -> None:
             if not (rows := encoder.encode_batch(batch)[0]).row_count:
                 return
-            means, weights = self.model.compute_means(rows), _get_weights(rows)
+            means = self.model.compute_means(rows)[0]
             residuals = 1 + np.abs(means)  # any residual's Pearson term gives the variance
             pearson = family.evaluate_rows(means + residuals, family.apply_link(means))[-1]
             variances = np.nan_to_num(residuals**2 / pearson, posinf=MAXIMUM_MEAN)
             index = indices.get(batch.block_id, 0)
-            result.actual[index] += weights @ get_float_values(rows.response)
-            result.expected[index] += weights @ means
-            result.variance[index] += weights @ variances
+            result.actual[index] += _sum_rows(rows, get_float_values(rows.response))
+            result.expected[index] += _sum_rows(rows, means)
+            result.variance[index] += _sum_rows(rows, variances)
 
         yield add_batch
 
@@ -150,5 +158,5 @@ class DeliveryFilesRequest(DeliveryRequest, frozen=True):
         return {block_id: index for index, block_id in enumerate(self.block_ids)}
 
 
-def _get_weights(rows: EncodedBatch) -> FloatArray:
-    return np.ones(rows.row_count) if rows.weights is None else get_float_values(rows.weights)
+def _sum_rows(rows: EncodedBatch, values: FloatArray) -> float:
+    return float(values.sum() if rows.weights is None else get_float_values(rows.weights) @ values)

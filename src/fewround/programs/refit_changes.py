@@ -141,7 +141,7 @@ def _derive_change_sums(
     intercept = find_intercept(design)
     assert intercept is not None
     constant = np.eye(len(step))[intercept.parameter_indices[0]]
-    vectors = np.array([constant, step, *_split_estimate(design, step, names)])
+    vectors = np.array([constant, step, *(_split_estimate(design, step, names) if names else ())])
     roots = np.linalg.solve(inverse_root, vectors.T)
     sums, squares = roots[:, 0] @ roots, np.square(roots).sum(axis=0)
     return ChangeSums(sums[2:], squares[2:], float(squares[1]), float(sums[0]))
@@ -155,7 +155,7 @@ def _split_estimate(design: Design, estimate: FloatArray, names: Sequence[str]) 
     """Return, for each of `names`, the working parameters of that term's coefficients alone."""
     coefficients = get_coefficient_transform(design) @ estimate
     parts = np.zeros((len(names), len(estimate)))
-    for term in design.terms if names else ():
+    for term in design.terms:
         indices = [index for index in term.parameter_indices if index >= 0]
         parts[names.index(term.name), indices] = coefficients[indices]
     return np.ascontiguousarray(convert_to_working(design, parts.T).T)
