@@ -4,6 +4,7 @@ A term's coefficients are normal with variance dispersion / strength, and the ot
 prior. The likelihood is a round's quadratic model, so the integral is exact and needs no rows.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -21,7 +22,8 @@ _LOG_STEP_LIMIT = 3.0
 _GRADIENT_TOLERANCE = 1e-4  # in degrees of freedom
 _ITERATION_LIMIT = 60
 # The active coordinates and the dispersion depend on the strengths, and the reverse.
-_ALTERNATION_LIMIT = 10
+_ALTERNATION_LIMIT = 20
+_LOG_DISPERSION_TOLERANCE = 1e-3
 
 
 def solve_with_credibility(
@@ -31,13 +33,21 @@ def solve_with_credibility(
     step = solve_penalized_step(penalty, model)
     if not penalty.has_estimated_strength:
         return step
+    dispersion, previous_residual, damping = 0.0, 0.0, 1.0
     for _ in range(_ALTERNATION_LIMIT):
-        if step is None or not (dispersion := get_dispersion(step)) > 0:
+        if step is None or not (target := get_dispersion(step)) > 0:
             break
+        dispersion = dispersion or target
+        residual = math.log(target / dispersion)
+        # Lower strengths can raise the dispersion so steeply that plain alternation cycles.
+        if residual * previous_residual < 0:
+            damping *= previous_residual / (previous_residual - residual)
+        dispersion, previous_residual = dispersion * math.exp(damping * residual), residual
         strengths = _MarginalLikelihood(step, dispersion).find_strengths()
-        if strengths is None:
+        if strengths is not None:
+            step = solve_penalized_step(penalty.replace_strengths(strengths), model, step.point)
+        elif abs(residual) < _LOG_DISPERSION_TOLERANCE:
             break
-        step = solve_penalized_step(penalty.replace_strengths(strengths), model, step.point)
     return step
 
 
