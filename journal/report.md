@@ -34,6 +34,35 @@ Without exposures, the series of a numeric interaction were first at 10% and 90%
 drew VehAge 90 against BonusMalus 230, a relativity of 15,700 that no policy is near. They are now
 halfway to the nearer end.
 
+## One base
+
+In 0.3.0 each chart chose its own origin, and the intercept was the raw coefficient. On freMTPL2, base
+× relativities gave 0.0686 for a prediction of 0.0877 with credibility, and 0.0859 for 0.0751 with a
+spline. The tests compared each chart with ratios of `predict`, in which the base cancels.
+
+The predictor is now decomposed around one point, by inclusion and exclusion over the inputs of each
+term. The page and `--per-value` both read that decomposition.
+
+| Choice | Outcome |
+|---|---|
+| Draw an interacting input at the others' largest levels, as before | Dropped. With `a * b + a * c`, no product of such charts is the prediction. The cost: a rare reference gives a noisy main curve, which `reference=most_exposure` avoids |
+| Rebase a factor with credibility on its first level, and move the intercept | Rejected. The product is right, but the relativities are not those of `tables`, and each interval gains the first level's error |
+| Chart only the pure interaction | Rejected: a curve per level is what a reader compares. The per-value tables have the pure part |
+| List a curve's terms per unit as well | Dropped: a reader who multiplies every entry counts them twice |
+
+Working out the decomposition showed one more fault: `isnull(x)` was part of the curve of `x`, on which
+it is zero, so its coefficient was in no chart and no per-value table. Null is now a value of the axis.
+
+A curve by 298 zones had 75 charts on one scale, which a sparse zone stretched from 1e-96 to 1e54. It
+now has four, each on its own scale, and the page went from 2.1 MB to 0.6 MB.
+
+## Overlap with the fitted rows
+
+An exact count needs one more exchange for every evaluation, and stored evaluations lack it. The page
+instead bounds it from the row counts, the shared files and the conjuncts of both conditions. That
+is exact for a holdout, a complement and a subset. Its upper bound is of shared files only, since a
+compaction gives the same rows new identities.
+
 ## Charts
 
 | Option | Figures | Outcome |
@@ -48,6 +77,8 @@ each printed page, and a narrow card puts the marks under the numbers. What fail
 - One breakpoint for all tables. Totals in the billions overflowed an A4 page, so each table now
   states the width that it needs.
 - A gradient to `transparent` for exposure bars, which has a black edge in PDF.
+- CSS columns for long tables in print. Chromium repeats no heading within them, so such a table is two.
+- The narrow layout for charts only. Plain tables squeezed their names into 70 pixels, and now share it.
 
 Tables stand after their `details` element and not within it, since closed content is not printed.
 

@@ -207,8 +207,13 @@ def test_printed_tables_repeat_their_headings(results, open_report, width):
     assert left.bounding_box()["y"] == right.bounding_box()["y"]
 
 
-def test_names_are_legible_on_a_phone(results, open_report):
-    page = open_report(*results[1])
+@pytest.mark.parametrize("is_comparison", [False, True])
+def test_names_are_legible_on_a_phone(results, open_report, is_comparison):
+    page = (
+        open_report(results[2][0], second=results[2][0])
+        if is_comparison
+        else open_report(*results[1])
+    )
     page.set_viewport_size({"width": 390, "height": 844})
     list_wrapped_names = """nodes => nodes.filter(node => {
         const range = document.createRange();

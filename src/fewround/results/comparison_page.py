@@ -59,7 +59,7 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
         "Coefficients removed": f"{sum(not entry['second'] for entry in entries):,}",
     }
     sections = [
-        *describe_changes(second),
+        *describe_changes(second, has_shifts=False),
         _describe_fits(first, second, comparison),
         _describe_effects(FittedModel(first), FittedModel(second)),
         _describe_shifts(comparison),
@@ -105,7 +105,7 @@ def _describe_fits(first: FitResult, second: FitResult, comparison: Document) ->
 
 
 def _describe_effects(first: FittedModel, second: FittedModel) -> Section:
-    note = "The inputs of both fits, from a common base. Lines and bands are any 95% intervals."
+    note = "The inputs of both fits, from a common base. Any interval is of 95% confidence."
     is_same_link = first.design.specification.link == second.design.specification.link
     cards = list(_compare_axes(first, second)) if is_same_link else []
     cards.sort(key=lambda card: card.line_chart is None)

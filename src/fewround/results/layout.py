@@ -5,7 +5,6 @@ from dataclasses import dataclass, field
 
 from fewround.results.charts import LevelChart, LineChart
 
-MAXIMUM_SHORT_LABEL_LENGTH = 16
 MAXIMUM_LABEL_WIDTH = 160  # in pixels; a longer label wraps
 
 
@@ -15,8 +14,8 @@ class Table:
     rows: Sequence[Sequence[str]]
     text_column_count: int = 1  # the other columns are numbers
 
-    def has_long_labels(self) -> bool:
-        return any(len(row[0]) > MAXIMUM_SHORT_LABEL_LENGTH for row in self.rows)
+    def get_label_length(self) -> int:
+        return max((len(row[0]) for row in self.rows), default=0)
 
     def list_number_widths(self) -> list[int]:
         """Return about the pixels that each numeric column needs, with its padding."""

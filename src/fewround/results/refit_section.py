@@ -46,8 +46,8 @@ def add_limits(verdict: Verdict, fit: FitResult, subject: str = "This fit") -> V
     return Verdict(title, [*statements, *verdict.statements], is_failure=True)
 
 
-def describe_changes(fit: FitResult) -> list[Section]:
-    """Return the section, if the fit has a previous one."""
+def describe_changes(fit: FitResult, has_shifts: bool = True) -> list[Section]:
+    """Return the section, if the fit has a previous one. A comparison has its own shifts."""
     if (changes := fit.changes) is None:
         return []
     note, figures = f"Job {fit.job_id} against job {_get_previous_job_id(fit, changes)}.", {}
@@ -81,9 +81,9 @@ def describe_changes(fit: FitResult) -> list[Section]:
         cards.append(Card("Changed levels", Table(["Factor", "Level", "Change"], rows, 3)))
     else:
         note += " No level was added or removed."
-    if changes.shifts:
+    if has_shifts and changes.shifts:
         cards.append(_describe_shifts(changes))
-    else:
+    elif has_shifts:
         note += " No coefficient has a shift in standard errors: report both fits together."
     return [Section("changes", "Changes", note, cards, figures)]
 
@@ -96,7 +96,8 @@ def _describe_shifts(changes: RefitChanges) -> Card:
     series = [Series("Shift", [entry.shift for entry in changes.shifts])]
     chart = create_level_chart(create_value_scale("Shift in standard errors", series, 0), series, 0)
     table = Table(["Coefficient", "Previous", "Estimate", "Shift"], rows)
-    return Card("Largest shifts", table, level_chart=chart, is_wide=True)
+    note = "in standard errors of this fit"
+    return Card("Largest shifts", table, level_chart=chart, note=note, is_wide=True)
 
 
 def _get_previous_job_id(fit: FitResult, changes: RefitChanges) -> str | None:
