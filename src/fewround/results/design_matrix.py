@@ -7,9 +7,12 @@ import numpy as np
 from numpy.typing import ArrayLike
 from scipy.sparse import csr_array
 
-from fewround.model.design import Design, Term, find_parameter_indices
+from fewround.columns.operations import get_float_values, get_values
+from fewround.model.design import Design, EncodedBatch, Term, find_parameter_indices
+from fewround.protocol.aggregate import FloatArray
 
 NO_LEVEL = -1  # a level index at which every term of its factor is zero
+_MATRIX_ROW_COUNT = 2**13  # keeps the matrix in the processor's cache
 
 
 def create_design_matrix(
@@ -39,3 +42,26 @@ def create_design_matrix(
         (values.T.ravel(), np.maximum(indices, 0).T.ravel(), row_starts),
         shape=(row_count, len(design.parameter_names)),
     )
+
+
+def compute_predictor(design: Design, estimate: FloatArray, batch: EncodedBatch) -> FloatArray:
+    """Return x'estimate + offset + log(exposure), where `estimate` has working parameters."""
+    levels = [get_values(column) for column in batch.factors]
+    values = [get_float_values(column) for column in batch.variables]
+    predictor = np.empty(batch.row_count)
+    for start in range(0, batch.row_count, _MATRIX_ROW_COUNT):
+        rows = slice(start, start + _MATRIX_ROW_COUNT)
+        matrix = create_design_matrix(
+            design,
+            design.terms,
+            len(predictor[rows]),
+            {index: column[rows] for index, column in enumerate(levels)},
+            {i: (values[i][rows] - x.center) / x.scale for i, x in enumerate(design.variables)},
+        )
+        predictor[rows] = matrix @ estimate
+    if batch.offset is not None:
+        predictor += get_values(batch.offset)
+    if batch.exposure is not None:
+        with np.errstate(divide="ignore"):
+            predictor += np.log(get_float_values(batch.exposure))
+    return predictor
