@@ -5,9 +5,8 @@ import pyarrow as pa
 import pytest
 
 from fewround.coordinator.levels_cache import LevelsCache
-from fewround.programs.binding import bind_design
 from fewround.protocol.datasets import Snapshot
-from fewround.protocol.specification import ModelSpecification
+from tests.support.designs import create_levels_request
 from tests.support.rows import compute_reply, create_partition_source
 
 SNAPSHOT = Snapshot("claims", "1", ())
@@ -19,17 +18,13 @@ COLUMNS = {
 }
 
 
-def create_request(formula, **fields):
-    return next(bind_design(ModelSpecification(formula=formula, **fields))).request
-
-
 def compute_levels(request):
     return compute_reply(request, create_partition_source(COLUMNS, "month", "12"))
 
 
 def create_cache(*formulas):
     cache = LevelsCache()
-    for request in map(create_request, formulas):
+    for request in map(create_levels_request, formulas):
         cache.add_reply(SNAPSHOT, request, compute_levels(request))
     return cache
 
@@ -40,7 +35,7 @@ def create_cache(*formulas):
 )
 def test_reply_combines_the_inputs_of_earlier_formulas(formula):
     cache = create_cache("y ~ C(a) + C(b, missing='none')", "y ~ x + C(month)")
-    request = create_request(formula)
+    request = create_levels_request(formula)
     reply, expected = cache.find_reply(SNAPSHOT, request), compute_levels(request)
     assert np.array_equal(reply.sums, expected.sums)
     assert (reply.maxima, reply.labels) == (expected.maxima, expected.labels)
@@ -61,9 +56,9 @@ def test_reply_combines_the_inputs_of_earlier_formulas(formula):
 )
 def test_other_inputs_rows_and_families_are_validated(formula, fields):
     cache = create_cache("y ~ C(a) + C(b, missing='none') + x", "y ~ C(b)")
-    assert cache.find_reply(SNAPSHOT, create_request(formula, **fields)) is None
+    assert cache.find_reply(SNAPSHOT, create_levels_request(formula, **fields)) is None
 
 
 @pytest.mark.parametrize("snapshot", [Snapshot("claims", "2", ()), Snapshot("other", "1", ())])
 def test_other_snapshots_are_validated(snapshot):
-    assert create_cache("y ~ x").find_reply(snapshot, create_request("y ~ x")) is None
+    assert create_cache("y ~ x").find_reply(snapshot, create_levels_request("y ~ x")) is None

@@ -19,6 +19,7 @@ from fewround.coordinator.samples import SampleCollector
 from fewround.datasets.difference import compute_difference
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.sample_index import compute_maximum_hash
+from fewround.datasets.schema_rule import SchemaChange
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.passes.registry import decode_request
 from fewround.protocol.aggregate import Aggregate
@@ -114,7 +115,8 @@ class FakeWorkers:
         difference = compute_difference(dataset, previous, set(previous), CommitRequest(), replicas)
 
         async def run_comparison():
-            call = asyncio.create_task(SampleCollector(self.driver).compare_rows(difference, 1))
+            collector, change = SampleCollector(self.driver), SchemaChange(difference)
+            call = asyncio.create_task(collector.compare_rows(difference, change, 1))
             while not call.done():
                 await asyncio.sleep(0)
                 if self.driver.core.jobs:

@@ -148,8 +148,8 @@ def test_merge_drops_removed_blocks_and_takes_the_lower_rate():
 
 def test_text_has_the_digest_of_its_integer_and_of_no_other():
     numbers = [0, 7, -7, 10**18, 2**63 - 1, -(2**63)]
-    for template in ("{}", "{:025}", "{}.0"):
-        column = create_digest_column(pa.array(map(template.format, numbers)))
-        assert column.values.view(np.int64).tolist() == numbers
+    column = create_digest_column(pa.array(map(str, numbers)))
+    assert column.values.view(np.int64).tolist() == numbers
     texts = ["", "-", ".0", "-.0", "7.1", "7.", "7a", " 7", "7-", str(2**64 + 7), "7", "0"]
+    texts += ["07", "7.0", "-0", "00", "-07", "-7"]
     assert len(set(create_digest_column(pa.array(texts)).values.tolist())) == len(texts)

@@ -11,10 +11,15 @@ import pytest
 from fewround.columns.operations import get_values
 from fewround.errors import RefusalError
 from fewround.model.encoding import Encoder, create_scoring_design
-from fewround.passes.levels import LevelsRequest
 from fewround.programs.binding import bind_design, rebind_design
 from fewround.protocol.specification import ModelSpecification
-from tests.support.designs import bind_tables, create_table, encode_tables, get_refusal
+from tests.support.designs import (
+    bind_tables,
+    create_levels_request,
+    create_table,
+    encode_tables,
+    get_refusal,
+)
 from tests.support.rows import compute_reply, create_partition_source, create_source, run_program
 
 
@@ -77,8 +82,10 @@ def test_level_in_the_last_selected_row_is_found():
 
 @pytest.mark.parametrize("formula", ["y ~ C(x)", "y ~ x"])
 def test_text_and_numbers_conflict(formula):
-    reason = get_refusal(formula, create_table(x=["1", "2"]), create_table(x=[1, 2])).reason
-    assert (reason.code, reason.terms) == ("invalid_value", ("x",))
+    reason = get_refusal(formula, create_table(x=["1", "b"]), create_table(x=[1, 2])).reason
+    assert (reason.code, reason.terms) == ("invalid_value", ("x", "block-0"))
+    converted = bind_tables(formula, create_table(x=["1", "2"]), create_table(x=[1, 2])).design
+    assert converted == bind_tables(formula, *[create_table(x=[1, 2])] * 2).design
 
 
 def create_code_source(value):
@@ -119,8 +126,7 @@ def test_long_decimal_codes_are_distinct_levels_as_integers_are():
 
 def test_level_limit_is_checked_before_labels_leave_a_worker():
     table = create_table(id=[f"secret{index}" for index in range(2001)])
-    request = next(bind_design(ModelSpecification(formula="y ~ id"))).request
-    assert isinstance(request, LevelsRequest)
+    request = create_levels_request("y ~ id")
     aggregate = compute_reply(request, create_source(table, batch_row_count=500))
     assert [error.code for error in aggregate.errors] == ["limit_exceeded"]
     assert "secret" not in repr(aggregate)
@@ -184,8 +190,8 @@ def test_fallback_must_be_a_level():
 def test_fallback_does_not_absorb_another_type():
     design = bind_tables("y ~ C(x, fallback='1')", create_table(x=["1", "2"])).design
     numbers = create_table(x=[1, 2])
-    assert "are text" in score_table(design, numbers)[1][0].problem
-    assert "are text" in str(get_refusal("y ~ C(x, fallback='1')", numbers, frozen=design))
+    assert "has the type text" in score_table(design, numbers)[1][0].problem
+    assert "has the type text" in str(get_refusal("y ~ C(x, fallback='1')", numbers, frozen=design))
 
 
 def test_scoring_names_an_unknown_level_and_needs_no_response():

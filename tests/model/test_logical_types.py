@@ -36,7 +36,7 @@ def bind_partitions(formula, texts, **options):
 def remove_logical_types(document):
     """Return the fit as release 0.2.0 saved it."""
     document = copy.deepcopy(document)
-    for key in ("time_zones", "ignores_logical_types"):
+    for key in ("column_types", "ignores_logical_types"):
         del document["design"]["roles"][key]
     return document
 
@@ -85,14 +85,14 @@ def test_timestamp_is_read_in_its_time_zone(where, expected):
 def test_levels_of_a_timestamp_are_local_times():
     design = bind_tables("y ~ C(start)", create_table(start=STARTS[:2]), where="y > 0").design
     assert design.factors[0].levels == ("2024-01-01", "2024-02-01")
-    assert design.roles.time_zones == (("start", "Europe/Paris"),)
+    assert dict(design.roles.column_types)["start"].time_zone == "Europe/Paris"
 
 
 def test_blocks_with_different_time_zones_are_refused():
     paris, utc, naive = (create_table(x=STARTS.tz_convert(z)) for z in (STARTS.tz, "UTC", None))
     for other in (utc, naive):
         refusal = get_refusal("y ~ month(x)", paris, other)
-        assert "'x' has the time zones Europe/Paris and UTC" in str(refusal)
+        assert "'x' has different types or time zones" in str(refusal)
     assert bind_tables("y ~ month(x)", utc, naive).selected_row_count == 24
 
 

@@ -10,7 +10,13 @@ import pytest
 from fewround.columns.operations import get_values
 from fewround.programs.binding import bind_design
 from fewround.protocol.specification import ModelSpecification
-from tests.support.designs import bind_tables, create_table, encode_tables, get_refusal
+from tests.support.designs import (
+    bind_tables,
+    create_levels_request,
+    create_table,
+    encode_tables,
+    get_refusal,
+)
 from tests.support.rows import compute_reply, create_source, iterate_encoded_batches, run_program
 
 TABLE = create_table(
@@ -179,7 +185,7 @@ def test_all_errors_of_a_pass_are_reported_without_values():
 
 def test_error_counts_add_up_over_batches():
     source = create_source(create_table(x=[None, 1.0, 2.0] * 10), "block", batch_row_count=4)
-    request = next(bind_design(ModelSpecification(formula="y ~ x + I(x ** 2)"))).request
+    request = create_levels_request("y ~ x + I(x ** 2)")
     assert [(item.block_id, item.row_count) for item in compute_reply(request, source).errors] == [
         ("block", 10)
     ]

@@ -84,3 +84,26 @@ def test_evaluation_and_comparison_give_frames():
 def test_dir_and_help_show_the_interface():
     assert {"fit", "evaluate", "Client", "Fit"} <= set(dir(fewround))
     assert "without a cluster" in pydoc.render_doc(fewround)
+
+
+@pytest.mark.parametrize(
+    ("values", "labels"),
+    [
+        (pd.Categorical(POLICIES.policy % 3, [2, 0, 1]), ["0", "1"]),
+        (pd.cut(POLICIES.policy % 12, [-1, 1, 9, 11]), ["(1, 9]", "(9, 11]"]),
+    ],
+    ids=["integers", "intervals"],
+)
+def test_categorical_is_a_factor_whatever_its_name_and_labels(values, labels):
+    frame = POLICIES.copy()
+    frame[2020] = values
+    fit = fewround.fit(frame, "claims ~ `2020`")
+    assert [name.partition("[T.")[2][:-1] for name in fit.params.index[1:]] == labels
+    expected = frame.groupby(2020, observed=True).claims.transform("mean")
+    np.testing.assert_allclose(fit.predict(frame), expected, rtol=1e-3)
+
+
+def test_names_that_are_equal_as_text_are_refused():
+    frame = POLICIES.assign(**{"1": POLICIES.age}).rename(columns={"power": 1})
+    with pytest.raises(fewround.RefusalError, match="more than once"):
+        fewround.fit(frame, "claims ~ `1`")

@@ -270,6 +270,7 @@ def test_earlier_design_keeps_the_kind_of_each_term(terms, was_text):
     formula = f"claims ~ {terms}"
     settings = {"terms": {"rating": "power"}} if terms == "rating" else {}
     previous = fit_locally(old, formula, **settings)
+    del previous["design"]["roles"]["column_types"]  # as release 0.3.0 saved it
     message = "had text in the earlier fit" if was_text else "had numbers in the earlier fit"
     with pytest.raises(RefusalError, match=message):
         refit_locally(previous, new)

@@ -104,7 +104,7 @@ def test_predict_accepts_other_containers(policies, frequency):
     ("change", "text"),
     [
         (lambda rows: rows.assign(area="Z"), "no level 'Z'"),
-        (lambda rows: rows.assign(code=10), "are text"),
+        (lambda rows: rows.assign(code=10), "has the type text"),
         (lambda rows: rows.assign(code=["10", 11, "10"]), "code"),
         (lambda rows: rows.assign(age=[1, np.nan, 2]), r"age \(1 of 3 rows\)"),
         (lambda rows: rows.rename(columns={"age": "Age"}), "Did you mean 'Age'"),

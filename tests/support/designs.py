@@ -8,7 +8,9 @@ import pytest
 from fewround.columns.operations import get_float_values, get_values
 from fewround.errors import RefusalError
 from fewround.model.design import Design
+from fewround.passes.levels import LevelsRequest
 from fewround.programs.binding import bind_design
+from fewround.protocol.aggregate import pack_result
 from fewround.protocol.specification import ModelSpecification
 from tests.support.rows import create_source, iterate_encoded_batches, run_program
 
@@ -19,6 +21,14 @@ def bind_tables(formula, *tables, frozen=None, exchanges=None, **options):
     bound = run_program(program, sources, exchanges)
     assert restore_design(bound.design) == bound.design
     return bound
+
+
+def create_levels_request(formula, **fields):
+    """Return the request that validates the rows, for columns without a known type."""
+    binding = bind_design(ModelSpecification(formula=formula, **fields))
+    request = binding.send(pack_result(next(binding).request.create_result())).request
+    assert isinstance(request, LevelsRequest)
+    return request
 
 
 def restore_design(design):

@@ -10,6 +10,7 @@ import pyarrow as pa
 import xxhash
 
 from fewround.columns.construction import convert_column
+from fewround.passes.column_types import ColumnTypesRequest
 from fewround.passes.execution import run_request
 from fewround.passes.row_cache import RowCache
 from fewround.passes.sampling import Sampler
@@ -111,7 +112,8 @@ def run_program(program, sources, exchanges=None):
             exchange = program.send(aggregate)
         except StopIteration as stop:
             return convert_to_document(stop.value) if isinstance(stop.value, Result) else stop.value
-        if exchanges is not None:
+        # A snapshot with a schema needs no exchange for the types.
+        if exchanges is not None and not isinstance(exchange.request, ColumnTypesRequest):
             exchanges.append(exchange)
         request = create_decoder(type(exchange.request)).decode(encode_value(exchange.request))
         replies = [

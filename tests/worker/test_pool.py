@@ -15,19 +15,18 @@ from msgspec.structs import replace
 
 from fewround.cluster.processes import wait_until
 from fewround.passes.row_hashes import HashRequest
-from fewround.programs.binding import bind_design
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import Task, Token
 from fewround.protocol.samples import HASH_LIMIT, HashSettings, merge_samples
-from fewround.protocol.specification import ModelSpecification
 from fewround.worker import assignment, pool, service
 from fewround.worker.child import spawn_child
 from fewround.worker.engine import EngineSettings
 from fewround.worker.runner import TaskRunner
 from tests.support.blocks import DATASET, DataDirectory
+from tests.support.designs import create_levels_request
 from tests.support.stores import run_in_event_loop
 
-REQUEST = next(bind_design(ModelSpecification(formula="y ~ x + C(label)"), None)).request
+REQUEST = create_levels_request("y ~ x + C(label)")
 
 
 @pytest.fixture

@@ -6,16 +6,15 @@ import numpy as np
 import pytest
 
 from fewround.passes.contract import ColumnRequest
-from fewround.programs.binding import bind_design
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import Task, Token
 from fewround.protocol.rows import Batch
-from fewround.protocol.specification import ModelSpecification
 from fewround.storage.cache import ColumnCache
 from fewround.worker import read_timeout, runner
 from fewround.worker.priority import CoreQueue, TaskCancelledError
 from fewround.worker.runner import TaskRunner
 from tests.support.blocks import DATASET, DataDirectory
+from tests.support.designs import create_levels_request
 from tests.support.stores import run_in_event_loop
 
 
@@ -103,7 +102,7 @@ async def test_error_in_merged_small_files_names_its_block(tmp_path):
         data.write_file(name, {"y": values})
     entries = data.scan_files()
     ranges = tuple((entry.block_id, 0, entry.row_count) for entry in entries.values())
-    request = encode_value(next(bind_design(ModelSpecification(formula="y ~ 1"), None)).request)
+    request = encode_value(create_levels_request("y ~ 1"))
     task = Task(Token(1, "job", 0, ""), 0, (0, 0.0), DATASET, ranges, request)
     contribution = await TaskRunner(data.reader).run_task(task)
     errors = [(e.code, e.block_id, e.row_count) for e in contribution.aggregate.errors]
@@ -139,7 +138,7 @@ def write_blocks_beyond_cache(directory, block_count):
 @run_in_event_loop
 async def test_full_cache_at_once_replaces_only_blocks_that_no_active_job_reads(tmp_path):
     data, block_ids = write_blocks_beyond_cache(tmp_path, 5)
-    request = encode_value(next(bind_design(ModelSpecification(formula="y ~ 1"), None)).request)
+    request = encode_value(create_levels_request("y ~ 1"))
     task_runner = TaskRunner(data.reader)
 
     async def read_blocks(job_id, *indices):
@@ -159,7 +158,7 @@ async def test_full_cache_at_once_replaces_only_blocks_that_no_active_job_reads(
 @run_in_event_loop
 async def test_borrowed_blocks_replace_only_each_other(tmp_path):
     data, block_ids = write_blocks_beyond_cache(tmp_path, 6)
-    request = encode_value(next(bind_design(ModelSpecification(formula="y ~ 1"), None)).request)
+    request = encode_value(create_levels_request("y ~ 1"))
     task_runner = TaskRunner(data.reader)
 
     async def read_block(index, is_borrowed):

@@ -6,19 +6,18 @@ import numpy as np
 import pytest
 from msgspec import Raw
 
-from fewround.programs.binding import bind_design
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import ReleaseRequest, Task, Token
-from fewround.protocol.specification import ModelSpecification
 from fewround.storage.reader import BlockReader
 from fewround.worker import tasks, warm_up
 from fewround.worker.runner import TaskRunner
 from tests.support.blocks import DATASET, DataDirectory
+from tests.support.designs import create_levels_request
 from tests.support.stores import run_in_event_loop
 
 FILE_COUNT, ROW_COUNT = 12, 70_000
-REQUEST = next(bind_design(ModelSpecification(formula="y ~ x"))).request
+REQUEST = create_levels_request("y ~ x")
 
 
 class Site:

@@ -1,6 +1,6 @@
 """`fewround dataset create`, `commit`, `show`, `list` and `retire`."""
 
-from argparse import ArgumentParser, Namespace
+from argparse import ArgumentParser, ArgumentTypeError, Namespace
 from collections import Counter
 from typing import Any
 
@@ -84,6 +84,14 @@ def add_dataset_commit_arguments(parser: ArgumentParser) -> None:
     ):
         parser.add_argument(option, action="append", default=[], metavar="GLOB", help=description)
     parser.add_argument(
+        "--column-type",
+        action="append",
+        default=[],
+        type=parse_column_type,
+        metavar="NAME=TYPE",
+        help="change a column to number, boolean, text, date, timestamp[:ZONE] or 'low<high'",
+    )
+    parser.add_argument(
         "--parent",
         metavar="SNAPSHOT",
         help="refuse if another snapshot is the latest; 'none' before the first commit",
@@ -91,6 +99,13 @@ def add_dataset_commit_arguments(parser: ArgumentParser) -> None:
     parser.add_argument(
         "--idempotency-key", metavar="KEY", help="a repeated commit returns this one's snapshot"
     )
+
+
+def parse_column_type(text: str) -> tuple[str, str]:
+    name, separator, type_text = text.partition("=")
+    if not (name and separator):
+        raise ArgumentTypeError(f"{text!r} does not have the form NAME=TYPE, such as zip=text")
+    return name, type_text
 
 
 def run_dataset_commit(arguments: Namespace) -> int:
@@ -108,6 +123,7 @@ def run_dataset_commit(arguments: Namespace) -> int:
             remove=arguments.remove,
             reinstate=arguments.reinstate,
             allow_repeats=arguments.allow_repeats,
+            column_types=dict(arguments.column_type),
             parent=arguments.parent,
             idempotency_key=arguments.idempotency_key,
         )
@@ -172,6 +188,7 @@ def format_commit(outcome: dict[str, Any]) -> str:
         f"{change['kind']:<10} {change['path']} ({format_count(change['row_count'], 'row')})"
         for change in sorted(changes, key=lambda change: change["kind"] == "added")
     ]
+    changed_types = format_column_types(outcome) if outcome["previous_snapshot"] else []
     snapshot, size = f"snapshot {outcome['snapshot']} of {dataset}", format_size(outcome)
     difference = f"{outcome['row_count'] - outcome['previous_row_count']:+,} rows"
     conclusion = {
@@ -182,6 +199,7 @@ def format_commit(outcome: dict[str, Any]) -> str:
     return "\n".join(
         [
             *format_section(", ".join(f"{counts[kind]:,} {kind}" for kind in counts), change_lines),
+            *format_section("New or changed columns", changed_types),
             *format_section("Kept despite --remove, because they exist", outcome["retained"]),
             *format_section("Left uncommitted", outcome["uncommitted"]),
             *format_section(
@@ -192,6 +210,10 @@ def format_commit(outcome: dict[str, Any]) -> str:
             conclusion[outcome["status"]],
         ]
     )
+
+
+def format_column_types(document: dict[str, Any]) -> list[str]:
+    return [f"{name}: {text}" for name, text in document["column_types"].items()]
 
 
 def format_location(location: dict[str, Any]) -> str:
@@ -214,6 +236,7 @@ def format_description(description: dict[str, Any]) -> str:
         f"Latest snapshot {description['snapshot']}: {format_size(description)}"
         if description["snapshot"]
         else f"No snapshot yet: `fewround dataset commit {description['name']}` makes the first",
+        *format_section("Columns", format_column_types(description)),
         *format_section("Snapshots", list(map(format_snapshot, description["snapshots"]))),
         *format_section("Silent workers", description["silent_workers"], None),
     ]

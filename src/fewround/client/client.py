@@ -250,6 +250,7 @@ class Client:
         remove: str | Iterable[str] = (),
         reinstate: str | Iterable[str] = (),
         allow_repeats: str | Iterable[str] = (),
+        column_types: Mapping[str, str] | None = None,
         parent: str | None = None,
         idempotency_key: str | None = None,
     ) -> Document:
@@ -257,6 +258,7 @@ class Client:
 
         `files` lists paths, or maps each to its hash. `remove`, `reinstate` and `allow_repeats`
         are globs. `parent` defaults to the snapshot that is the latest when the call begins.
+        `column_types` changes the types of columns, as in `{"zip": "text"}`.
         """
         if isinstance(files, str | os.PathLike):
             raise TypeError("files must be a list of paths, or a mapping from paths to hashes")
@@ -278,6 +280,7 @@ class Client:
             "remove": list_strings(remove),
             "reinstate": list_strings(reinstate),
             "allow_repeats": list_strings(allow_repeats),
+            "column_types": dict(column_types or {}),
             "parent": parent,
             "idempotency_key": os.urandom(16).hex() if idempotency_key is None else idempotency_key,
         }

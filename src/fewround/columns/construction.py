@@ -10,7 +10,12 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fewround.columns.logical_types import convert_extension, get_time_zone, get_unknown_extension
+from fewround.columns.logical_types import (
+    convert_extension,
+    get_column_kind,
+    get_time_zone,
+    get_unknown_extension,
+)
 from fewround.columns.memory import allocate_array, copy_array
 from fewround.columns.operations import expand_entries, get_entries, is_entirely_null
 from fewround.columns.row_loops import find_used_entries, gather_entries
@@ -63,24 +68,12 @@ def _convert_array(array: pa.Array | pa.ChunkedArray) -> Column:
         # Databases export codes and identifiers in this type, and float64 would merge long ones.
         with suppress(pa.ArrowInvalid):
             array = array.cast(pa.decimal128(38)).cast(pa.int64())  # decimal32 has no direct cast
-    kind = _get_numeric_kind(array.type)
-    if kind is None:
+    kind = get_column_kind(array.type)
+    if kind == "unsupported":
         return create_unsupported_column(len(array))
     nulls = _get_nulls(array)
     column = create_numeric_column(kind, _convert_numbers(_fill_nulls(array, nulls)), nulls)
     return replace(column, time_zone=get_time_zone(array.type))
-
-
-def _get_numeric_kind(arrow_type: pa.DataType) -> ColumnKind | None:
-    if pa.types.is_integer(arrow_type):
-        return "integer"
-    if pa.types.is_floating(arrow_type) or pa.types.is_decimal(arrow_type):
-        return "float"
-    if pa.types.is_boolean(arrow_type):
-        return "boolean"
-    if pa.types.is_date(arrow_type):
-        return "date"
-    return "timestamp" if pa.types.is_timestamp(arrow_type) else None
 
 
 def create_null_column(row_count: int) -> Column:
@@ -178,9 +171,8 @@ def count_column_bytes(column: Column) -> int:
 
 
 def _is_text(arrow_type: pa.DataType) -> bool:
-    """Binary counts as text, because Hive and Impala write strings without an annotation."""
-    strings = (pa.string(), pa.large_string(), pa.string_view())
-    return arrow_type in (*strings, pa.binary(), pa.large_binary(), pa.binary_view())
+    is_extension = isinstance(arrow_type, pa.BaseExtensionType)
+    return get_column_kind(arrow_type) == "string" and not is_extension
 
 
 def _view_numbers(array: pa.Array) -> NDArray[Any]:

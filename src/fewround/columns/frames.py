@@ -1,6 +1,6 @@
 """Users' data frames as Arrow tables."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
 import pandas as pd
@@ -12,29 +12,49 @@ from fewround.errors import RefusalError
 def convert_frame(frame: Any, column_names: Collection[str]) -> pa.Table:
     """Convert a Polars frame, an Arrow stream, or whatever `pandas.DataFrame` accepts.
 
-    Columns outside `column_names` may have any content. They need not be kept.
+    Columns outside `column_names` may have any content, and may become null. Names become text.
     """
     if hasattr(frame, "collect_schema") and hasattr(frame, "lazy"):
-        frame = _collect_polars_frame(frame, column_names)
-    if hasattr(frame, "__arrow_c_stream__") and not isinstance(frame, pd.DataFrame | pd.Series):
+        return _convert_polars_frame(frame, column_names)
+    if is_arrow_stream(frame):
         table = frame if isinstance(frame, pa.Table) else pa.table(frame)
         _check_unique_names(table.column_names, column_names)
         return table
     frame = pd.DataFrame([dict(frame)] if _is_single_row(frame) else frame)
-    _check_unique_names(frame.columns, column_names)
-    unused = pa.nulls(len(frame))
+    names = list(map(str, frame.columns))
+    _check_unique_names(names, column_names)
     columns = {
-        str(name): _convert_series(frame[name]) if name in column_names else unused
-        for name in frame.columns
+        name: _convert_series(frame.iloc[:, index])
+        for index, name in enumerate(names)
+        if name in column_names
     }
-    return pa.table({"": unused} | columns)
+    return _create_table(names, columns, len(frame))
 
 
-def _collect_polars_frame(frame: Any, column_names: Collection[str]) -> Any:
-    """Leave out the unused columns, whose types Arrow may lack, unless a used one is missing."""
-    if column_names and set(column_names) <= set(frame.collect_schema()):
-        frame = frame.select(list(column_names))
-    return frame.lazy().collect()
+def is_arrow_stream(frame: Any) -> bool:
+    """Return whether `convert_frame` converts all columns of `frame`, which it may consume."""
+    has_own_conversion = isinstance(frame, pd.DataFrame | pd.Series) or hasattr(frame, "lazy")
+    return hasattr(frame, "__arrow_c_stream__") and not has_own_conversion
+
+
+def _create_table(names: Iterable[str], columns: Mapping[str, Any], row_count: int) -> pa.Table:
+    unused = pa.nulls(row_count)
+    return pa.table({"": unused} | {name: columns.get(name, unused) for name in names})
+
+
+def _convert_polars_frame(frame: Any, column_names: Collection[str]) -> pa.Table:
+    """Arrow lacks some types of Polars, so only the used columns are converted."""
+    names = list(frame.collect_schema())
+    used_names = [name for name in names if name in column_names]
+    selected = frame.lazy().select(used_names or names[:1]).collect()
+    columns = {}
+    for name in used_names:
+        try:
+            columns[name] = pa.chunked_array(selected[name])
+        except pa.ArrowException:
+            message = f"Arrow lacks the type {selected[name].dtype} of column {name!r}. Cast it."
+            raise RefusalError("invalid_value", message, [name]) from None
+    return _create_table(names, columns, len(selected))
 
 
 def _check_unique_names(names: Iterable[str], used_names: Collection[str]) -> None:
@@ -50,8 +70,12 @@ def _is_single_row(frame: Any) -> bool:
 
 
 def _convert_series(series: Any) -> pa.Array:
+    if isinstance(series.dtype, pd.CategoricalDtype) and isinstance(
+        series.cat.categories, pd.IntervalIndex
+    ):
+        series = series.cat.rename_categories(str)  # the bands of `pandas.cut`
     try:
         return pa.array(series, from_pandas=True)
     except pa.ArrowException as error:
         message = f"The column {series.name!r} must have values of one type ({error})."
-        raise RefusalError("invalid_value", message, [series.name]) from None
+        raise RefusalError("invalid_value", message, [str(series.name)]) from None

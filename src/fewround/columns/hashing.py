@@ -8,11 +8,13 @@ import pyarrow as pa
 import xxhash
 from numpy.typing import NDArray
 
+from fewround.columns.operations import get_values
 from fewround.columns.row_loops import add_entries, add_float_hashes, digest_texts, mix_words
 from fewround.protocol.rows import Column
 from fewround.protocol.samples import Hashes
 
 _TILE_ROW_COUNT = 2**15  # keeps the temporary arrays in the CPU cache
+_MINIMUM_INEXACT_DECIMAL = 1e13  # below it, float64 keeps every digit down to hundredths
 
 
 def hash_rows(columns: Mapping[str, Column], row_count: int, salt: int) -> Hashes:
@@ -45,7 +47,21 @@ def create_digest_column(texts: pa.Array) -> Column:
         np.frombuffer(content or b"", np.uint8),
     )
     nulls = texts.is_null().to_numpy(zero_copy_only=False) if texts.null_count else None
-    return Column("integer", digests, nulls=nulls)
+    return Column("integer", digests, nulls=nulls, is_digest=True)
+
+
+def digest_decimals(decimals: pa.Array, column: Column) -> Column:
+    """Return `column`, which has their nearest floats, or digests if those lack some digits."""
+    values = get_values(column)
+    if column.kind != "float" or not (is_long := np.abs(values) >= _MINIMUM_INEXACT_DECIMAL).any():
+        return column
+    import pyarrow.compute as pc
+
+    texts = pc.replace_substring_regex(decimals.cast(pa.string()), r"\.0*$|(\.\d*?)0+$", r"\1")
+    shortest = np.where(is_long, 0.0, values)
+    words = np.where(shortest % 1 == 0, shortest.astype(np.int64), shortest.view(np.int64))
+    words = np.where(is_long, create_digest_column(texts).values.view(np.int64), words)
+    return Column("integer", words, nulls=column.nulls, is_digest=True)
 
 
 def _add_hashes(values: NDArray[Any], seed: int, totals: Hashes) -> None:

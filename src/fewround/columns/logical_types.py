@@ -1,14 +1,43 @@
 """The Arrow types whose meaning differs from that of their storage."""
 
+import re
+
 import numpy as np
 import pyarrow as pa
 
-from fewround.protocol.rows import UTC_ZONE
+from fewround.protocol.rows import UTC_ZONE, ColumnKind
+
+TIME_OFFSET = r"(Z|[+-]\d\d(:?\d\d)?)"
+ISO_TIME = re.compile(rf"\d{{4}}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d+)?)?{TIME_OFFSET}?)?")
 
 _UTC_ALIASES = ("utc", "etc/utc", "gmt", "z", "+00:00", "-00:00")
-_CONVERTED_EXTENSIONS = ("arrow.uuid", "arrow.bool8", "arrow.json")
+_CONVERTED_EXTENSIONS: dict[str, ColumnKind] = {
+    "arrow.uuid": "string",
+    "arrow.bool8": "boolean",
+    "arrow.json": "string",
+}
 _UUID_DASH_INDICES = (8, 12, 16, 20)
 _UUID_TEXT_LENGTH = 36
+
+
+def get_column_kind(arrow_type: pa.DataType) -> ColumnKind:
+    """Binary counts as text, because Hive and Impala write strings without an annotation."""
+    if pa.types.is_dictionary(arrow_type):
+        return get_column_kind(arrow_type.value_type)
+    if isinstance(arrow_type, pa.BaseExtensionType):
+        return _CONVERTED_EXTENSIONS.get(arrow_type.extension_name, "unsupported")
+    strings = (pa.string(), pa.large_string(), pa.string_view())
+    if arrow_type in (*strings, pa.binary(), pa.large_binary(), pa.binary_view()):
+        return "string"
+    if pa.types.is_integer(arrow_type):
+        return "integer"
+    if pa.types.is_floating(arrow_type) or pa.types.is_decimal(arrow_type):
+        return "float"
+    if pa.types.is_boolean(arrow_type):
+        return "boolean"
+    if pa.types.is_date(arrow_type):
+        return "date"
+    return "timestamp" if pa.types.is_timestamp(arrow_type) else "unsupported"
 
 
 def get_time_zone(arrow_type: pa.DataType) -> str | None:

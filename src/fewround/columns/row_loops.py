@@ -216,14 +216,13 @@ def _digest_texts(offsets: NDArray[Any], content: NDArray[Any], digests: NDArray
         for byte in text:
             state = (state ^ np.uint64(byte)) * np.uint64(0xBF58476D1CE4E5B9)
             state ^= state >> np.uint64(29)
-        # Text such as "42", "-42", "0042" or "42.0" gets the digest of its integer.
+        # Only the text that `str` writes for an integer gets that integer's digest: not "042".
         start = int(len(text) > 1 and text[0] == ord("-"))
-        has_fraction = len(text) > start + 2 and text[-2] == ord(".") and text[-1] == ord("0")
-        digits = text[start : len(text) - 2 * has_fraction]
-        is_number = len(digits) > 0
+        digits = text[start:]
+        is_number = len(digits) > 0 and (digits[0] != ord("0") or len(text) == 1)
         for byte in digits:
             digit = np.uint64(byte) - np.uint64(ord("0"))
-            is_number = bool(digit < np.uint64(10) and number < np.uint64(10**18))
+            is_number &= bool(digit < np.uint64(10) and number < np.uint64(10**18))
             if not is_number:
                 break
             number = np.uint64(10) * number + digit

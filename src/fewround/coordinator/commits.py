@@ -4,6 +4,7 @@ from fewround.coordinator.datasets import RowComparison, commit_dataset, record_
 from fewround.coordinator.leader import Leader
 from fewround.coordinator.samples import compute_salt
 from fewround.datasets.difference import Difference
+from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Inventory
@@ -38,9 +39,9 @@ async def _commit_inventories(
 ) -> CommitOutcome:
     leader.check_serving()  # a worker that connected during the scan may know a later store
 
-    async def compare_rows(difference: Difference) -> RowComparison:
+    async def compare_rows(difference: Difference, change: SchemaChange) -> RowComparison:
         salt = compute_salt(leader.repository.store_revision.store_id, name)
-        comparison = await leader.samples.compare_rows(difference, salt)
+        comparison = await leader.samples.compare_rows(difference, change, salt)
         leader.check_serving()
         return comparison
 

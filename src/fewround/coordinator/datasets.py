@@ -6,16 +6,18 @@ from dataclasses import dataclass
 
 import msgspec
 import xxhash
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from fewround.datasets.difference import Difference, compute_difference
 from fewround.datasets.obstacles import create_obstacle
 from fewround.datasets.plan import compute_change_times, create_outcome, list_next_members
 from fewround.datasets.replicas import ReplicaIndex, get_file_identity, locate_blocks
 from fewround.datasets.rules import check_rollback, find_obstacles, list_unconfirmed_removals
+from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import BlockLocation, CommitOutcome, DatasetDescription, Obstacle
 from fewround.protocol.datasets import Inventory
+from fewround.protocol.schema import format_definition
 from fewround.store.changelog import count_rows
 from fewround.store.interface import ConflictError, StoreFullError
 from fewround.store.records import SnapshotRecord
@@ -28,12 +30,15 @@ class RowComparison:
     record_commit: Callable[[], None] = lambda: None  # to be called if the snapshot is saved
 
 
+CompareRows = Callable[[Difference, SchemaChange], Awaitable[RowComparison]]
+
+
 async def commit_dataset(
     repository: Repository,
     name: str,
     request: CommitRequest,
     inventories: Mapping[str, Inventory],
-    compare_rows: Callable[[Difference], Awaitable[RowComparison]] | None = None,
+    compare_rows: CompareRows | None = None,
 ) -> CommitOutcome:
     """Commit what the workers in `inventories` hold. Members that it lacks are silent.
 
@@ -52,12 +57,17 @@ async def commit_dataset(
     )
     if earlier:
         return _check_reused_key(difference, earlier)
+    change = SchemaChange(difference)
     comparison = RowComparison(
-        find_obstacles(difference) or await _find_rollback(repository, difference)
+        find_obstacles(difference)
+        or await _find_rollback(repository, difference)
+        or list(change.find_obstacles())
     )
     if compare_rows and not comparison.obstacles:
-        comparison = await compare_rows(difference)
-    outcome = create_outcome(difference, comparison.obstacles)
+        comparison = await compare_rows(difference, change)
+        if change.fall_back_to_text(comparison.obstacles):
+            comparison = await compare_rows(difference, change)
+    outcome = create_outcome(difference, comparison.obstacles, change)
     if outcome.status in ("refused", "dry_run"):
         await record_members(repository, name, inventories)
         return outcome
@@ -68,6 +78,7 @@ async def commit_dataset(
         change_times=compute_change_times(difference),
         idempotency_key=request.idempotency_key,
         request_digest=_compute_request_digest(request),
+        schema=change.schema if change.is_changed and outcome.status == "committed" else None,
     )
     comparison.record_commit()
     await record_members(repository, name, inventories)
@@ -103,9 +114,11 @@ async def _find_rollback(repository: Repository, difference: Difference) -> list
 
 
 def _compute_request_digest(request: CommitRequest) -> str:
-    """A retry may find another parent."""
-    content = msgspec.json.encode(replace(request, parent=None, dry_run=False), order="sorted")
-    return xxhash.xxh3_64_hexdigest(content)
+    """A retry may find another parent, or a commit of a release without `column_types`."""
+    fields = asdict(replace(request, parent=None, dry_run=False))
+    if not request.column_types:
+        del fields["column_types"]
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(fields, order="sorted"))
 
 
 def _find_earlier_commit(
@@ -156,6 +169,7 @@ async def describe_dataset(
     committed_ids = await repository.load_committed_ids(name) if unknown else frozenset()
     tombstones = {key for key in unknown if key in committed_ids}
 
+    schema = dataset.get_schema(dataset.latest_snapshot) or {}
     missing: list[BlockLocation] = []
     under_replicated: list[BlockLocation] = []
     for key, block in blocks.items():
@@ -171,6 +185,7 @@ async def describe_dataset(
         replica_count=dataset.replica_count,
         worker_local_paths=dataset.worker_local_paths,
         key_columns=list(dataset.key_columns),
+        column_types={name: format_definition(item) for name, item in schema.items()},
         members=list(dataset.members),
         silent_workers=replicas.silent_workers,
         snapshot=dataset.latest_snapshot,

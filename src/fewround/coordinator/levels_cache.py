@@ -4,16 +4,16 @@ A snapshot is immutable, so a formula whose inputs have all been validated needs
 """
 
 from collections import OrderedDict
-from collections.abc import Iterable
+from collections.abc import Sequence
 from dataclasses import replace
 
 from msgspec import structs
 
 from fewround.expressions.nodes import list_columns
-from fewround.model.column_types import ColumnKinds
+from fewround.model.column_types import list_column_types
 from fewround.model.families import get_family
-from fewround.model.selection import ColumnPlan
-from fewround.passes.levels import LevelsRequest, LevelsResult
+from fewround.model.selection import ColumnPlan, restrict_column_types
+from fewround.passes.levels import LevelsRequest, LevelsResult, ProbeSummary
 from fewround.passes.shared_cache import compute_key
 from fewround.protocol.aggregate import Aggregate, pack_result, unpack_result
 from fewround.protocol.datasets import Snapshot
@@ -34,21 +34,22 @@ class LevelsCache:
         for key in keys:
             self._entries.move_to_end(key)
         entries = [self._entries[key] for key in keys]
-        kinds = {name: found for entry in entries for name, found in entry.column_kinds.items()}
-        probes = tuple(probe for entry in entries for probe in entry.probes)
-        return pack_result(replace(entries[0], probes=probes, column_kinds=kinds))
+        result = replace(
+            entries[0],
+            probes=tuple(probe for entry in entries for probe in entry.probes),
+            present_columns=set().union(*(entry.present_columns for entry in entries)),
+            absent_columns=set().union(*(entry.absent_columns for entry in entries)),
+        )
+        return pack_result(result)
 
     def add_reply(self, snapshot: Snapshot, request: LevelsRequest, reply: Aggregate) -> None:
         """A reply with an error is ignored, since the error may hide the results of any probe."""
-        result = None if reply.errors else unpack_result(reply, request.create_result())
-        if result is None or result.deferred_columns:
+        if reply.errors:
             return
-        kinds = result.column_kinds
-        role_kinds = _select_kinds(kinds, ColumnPlan(request.roles, []).names)
-        entries = [replace(result, probes=(), column_kinds=role_kinds)]
+        result = unpack_result(reply, request.create_result())
+        entries = [_create_entry(result, (), ColumnPlan(request.roles, []).names)]
         for probe, summary in zip(request.probes, result.probes, strict=True):
-            probe_kinds = _select_kinds(kinds, list_columns(probe.input.expression))
-            entries.append(replace(result, probes=(summary,), column_kinds=probe_kinds))
+            entries.append(_create_entry(result, (summary,), list_columns(probe.input.expression)))
         for key, entry in zip(_list_keys(snapshot, request), entries, strict=True):
             self._entries[key] = entry
             self._entries.move_to_end(key)
@@ -59,10 +60,24 @@ class LevelsCache:
 def _list_keys(snapshot: Snapshot, request: LevelsRequest) -> list[bytes]:
     """Return the key of the roles, then that of each probe. Only errors have a probe's name."""
     family = get_family(request.specification)
-    key = compute_key(snapshot.dataset, snapshot.id, request.roles, family.name, family.parameter)
+    roles = restrict_column_types(request.roles)
+    key = compute_key(snapshot.dataset, snapshot.id, roles, family.name, family.parameter)
     probes = (structs.replace(x, input=structs.replace(x.input, name="")) for x in request.probes)
-    return [key, *(compute_key(key, probe) for probe in probes)]
+    return [
+        key,
+        *(
+            compute_key(key, x, list_column_types(request.roles, x.input.expression))
+            for x in probes
+        ),
+    ]
 
 
-def _select_kinds(kinds: ColumnKinds, names: Iterable[str]) -> ColumnKinds:
-    return {name: kinds[name] for name in names if name in kinds}
+def _create_entry(
+    result: LevelsResult, probes: tuple[ProbeSummary, ...], names: Sequence[str]
+) -> LevelsResult:
+    return replace(
+        result,
+        probes=probes,
+        present_columns=result.present_columns.intersection(names),
+        absent_columns=result.absent_columns.intersection(names),
+    )

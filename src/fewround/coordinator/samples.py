@@ -24,6 +24,7 @@ from fewround.datasets.probes import (
 )
 from fewround.datasets.repeats import check_repeated_rows
 from fewround.datasets.sample_index import EMPTY_INDEX, SampleIndex, compute_maximum_hash
+from fewround.datasets.schema_rule import SchemaChange
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.samples import HASH_LIMIT, HashSettings, RowSample, add_rate_margin
@@ -69,13 +70,16 @@ class SampleCollector:
         self._driver = driver
         self._indexes: dict[str, _PendingIndex] = {}
 
-    async def compare_rows(self, difference: Difference, salt: int) -> RowComparison:
+    async def compare_rows(
+        self, difference: Difference, change: SchemaChange, salt: int
+    ) -> RowComparison:
         """Check the new blocks for repeated rows. Only blocks without a saved sample are read."""
         dataset, blocks = difference.dataset, difference.blocks
-        settings = HashSettings(salt, dataset.key_columns)
+        column_types = {name: definition.type for name, definition in change.schema.items()}
+        settings = HashSettings(salt, dataset.key_columns, column_types)
         maximum_hash = compute_maximum_hash(difference.row_count)
         index = EMPTY_INDEX
-        if (known := self._indexes.get(dataset.name)) and known.settings == settings:
+        if (known := self._indexes.get(dataset.name)) and known.settings.is_compatible(settings):
             index = await known.get_index()
         if index.maximum_hash < maximum_hash:
             index = EMPTY_INDEX
@@ -88,6 +92,9 @@ class SampleCollector:
         except HashingError as error:
             obstacle = create_file_obstacle("comparison_failed", error.files)
             return RowComparison([obstacle] if difference.added else [])
+        mistyped = {key: x.mistyped_columns for key, x in samples.items() if x.mistyped_columns}
+        if obstacles := change.check_conversions(mistyped):
+            return RowComparison(obstacles)
         new_samples = {key: samples.pop(key) for key in sorted(difference.added & samples.keys())}
         if samples:
             restored = await asyncio.to_thread(SampleIndex.from_samples, samples, HASH_LIMIT - 1)

@@ -72,6 +72,13 @@ _MESSAGES: dict[ObstacleCode, str] = {
         "The rows of these files could not be hashed, so repeated rows cannot be ruled out: "
         "{examples}. Correct the cause, and commit again."
     ),
+    "column_type": (
+        "Column {column!r} has {expected}. These files have {found}, which does not convert to it "
+        "without loss or ambiguity: {examples}. Deliver them again with the dataset's type. To "
+        "change the type of the whole column, add --column-type {column}=TYPE, where TYPE is "
+        "number, boolean, text, date, timestamp, timestamp:ZONE or an order such as 'low<high'."
+    ),
+    "unknown_column": "--column-type names {column!r}, which no file has with a usable type.{hint}",
     "stale_parent": (
         "The commit's parent is snapshot {expected}, but the latest is {found}, and it would "
         "change these files: {examples}. If the commit is delayed or repeated, discard it. "
@@ -132,6 +139,7 @@ def create_obstacle(
     paths: Iterable[str] = (),
     workers: Iterable[str] = (),
     examples: Iterable[str] = (),
+    columns: Iterable[str] = (),
     **values: int | str,
 ) -> Obstacle:
     sorted_workers = tuple(sorted(set(workers)))
@@ -140,7 +148,7 @@ def create_obstacle(
         workers=abbreviate_names(sorted_workers),
         **values,
     )
-    return Obstacle(code, message, tuple(sorted(set(paths))), sorted_workers)
+    return Obstacle(code, message, tuple(sorted(set(paths))), sorted_workers, tuple(columns))
 
 
 def create_block_obstacle(
@@ -149,6 +157,7 @@ def create_block_obstacle(
     """Return an obstacle that names each block's locations and holders."""
     return create_obstacle(
         code,
+        columns=(),
         paths=(location for block in blocks for location in block.get_locations()),
         workers=(worker for block in blocks for worker in block.holders),
         examples=(

@@ -7,20 +7,26 @@ from msgspec.structs import replace
 
 from fewround.datasets.difference import Difference
 from fewround.datasets.replicas import locate_blocks
+from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.commit import Change, CommitOutcome, Obstacle
 from fewround.store.changelog import count_rows
 from fewround.store.records import HeldBlock
 
 
-def create_outcome(difference: Difference, obstacles: list[Obstacle]) -> CommitOutcome:
+def create_outcome(
+    difference: Difference, obstacles: list[Obstacle], schema_change: SchemaChange | None = None
+) -> CommitOutcome:
     """Return the response, whose `snapshot` is still the previous one."""
     dataset, held_blocks = difference.dataset, difference.replicas.blocks
     changes = sorted(_list_changes(difference), key=lambda change: (change.path, change.id))
     once_committed = {*difference.tombstones, *difference.reinstated, *difference.previous}
     tombstones = once_committed.intersection(difference.held).difference(difference.selected)
     retained = filter(difference.matches_remove, difference.selected - difference.added)
+    column_types = schema_change.list_changed_types() if schema_change else {}
+    is_declared = column_types.keys() & difference.request.column_types.keys()
+    has_snapshot = changes or is_declared or dataset.latest_snapshot is None
     outcome = CommitOutcome(
-        status="committed" if changes or dataset.latest_snapshot is None else "unchanged",
+        status="committed" if has_snapshot else "unchanged",
         dataset=dataset.name,
         snapshot=dataset.latest_snapshot,
         previous_snapshot=dataset.latest_snapshot,
@@ -35,6 +41,7 @@ def create_outcome(difference: Difference, obstacles: list[Obstacle]) -> CommitO
         ),
         retained=sorted(difference.blocks[key].path for key in retained),
         silent_workers=difference.replicas.silent_workers,
+        column_types=column_types if has_snapshot else {},
     )
     if obstacles or difference.request.dry_run:
         return replace(outcome, status="refused" if obstacles else "dry_run")

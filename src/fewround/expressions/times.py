@@ -13,14 +13,13 @@ from functools import partial
 import numpy as np
 import pyarrow as pa
 
+from fewround.columns.logical_types import TIME_OFFSET
 from fewround.columns.operations import MICROSECONDS_PER_DAY, TIME_KINDS, count_rows, get_entries
 from fewround.expressions.nodes import Expression
 from fewround.expressions.operands import KIND_NAMES, Array, EvaluationError, apply_function
 from fewround.protocol.rows import UTC_ZONE, Column
 
-_OFFSET = r"(Z|[+-]\d\d(:?\d\d)?)"
-ISO_TIME = re.compile(rf"\d{{4}}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d+)?)?{_OFFSET}?)?")
-_OFFSET_SUFFIX = re.compile(rf".*\d:\d\d(\.\d+)?{_OFFSET}$")
+_OFFSET_SUFFIX = re.compile(rf".*\d:\d\d(\.\d+)?{TIME_OFFSET}$")
 _DATE_PREFIX = re.compile(
     r"\d{4}-\d\d?-\d|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d"
     r"|\d\d?[- ]?(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[- ]?\d\d"

@@ -1,158 +1,211 @@
-"""What a stored column means in a model, where that depends on all blocks and not on one.
+"""The one conversion of a stored column to its logical type.
 
-Workers report each column's kinds with `record_column_kinds`. The coordinator pools them and fixes
-the types in `Roles`, which the fit saves, so that every later pass and `predict` read alike.
+A commit hashes rows through `convert_to_type`. A fit saves the types of its columns in `Roles`, so
+its passes, a refit and `predict` read them through `interpret_column`, which calls the same code.
 """
 
 import dataclasses
 import re
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import Callable, Container, Mapping
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
 
+from fewround.columns.definitions import LOGICAL_KINDS, describe_partition, infer_definition
 from fewround.columns.operations import (
     MICROSECONDS_PER_DAY,
     NUMERIC_KINDS,
     TIME_KINDS,
+    convert_to_labels,
+    count_rows,
     get_entries,
     index_column,
     is_entirely_null,
+    mark_nan_as_null,
 )
-from fewround.errors import RefusalError, abbreviate_names
-from fewround.expressions.nodes import create_column
-from fewround.expressions.operands import EvaluationError
-from fewround.expressions.times import ISO_TIME, convert_to_timestamps
+from fewround.expressions.nodes import Expression, create_column, list_columns
+from fewround.expressions.operands import KIND_NAMES, Array, EvaluationError, apply_function
+from fewround.expressions.times import convert_to_local_times, convert_to_timestamps
 from fewround.model.design import Roles
-from fewround.protocol.aggregate import Label
-from fewround.protocol.rows import UTC_ZONE, Batch, Column
+from fewround.protocol.rows import UTC_ZONE, Column
+from fewround.protocol.schema import ColumnType, format_type
 
-# By column: a `ColumnKind`, "absent", "null", and the tags below.
-ColumnKinds = dict[str, set[Label]]
+_COLUMN = create_column("")
+_INTEGER = re.compile(r"[-+]?0*[0-9]{1,19}(\.0*)?")
+# A float64 tells apart no more than 17 significant digits.
+_FLOAT = re.compile(
+    r"[-+]?(?=\.?[0-9])[0.]*(\.?[0-9]){0,17}\.?0*([eE][-+]?[0-9]{1,3})?|NaN|nan|-?inf"
+)
+_BOOLEANS = {"false": 0, "true": 1, "0": 0, "1": 1}
 
-_NUMBER_PARTITION, _TIME_PARTITION = "number partition", "time partition"
-_PADDED_FRACTION = "padded fraction"  # 1.10 is a decimal beside 1.25, but a version beside 1.1
-_SCALE_PREFIX, _ZONE_PREFIX = "scale:", "zone:"
-_FLOAT = re.compile(r"-?(0|[1-9][0-9]*)(\.[0-9]+([eE][-+]?[0-9]{1,2})?|[eE][-+][0-9]{1,2})")
+
+class ConversionError(Exception):
+    """A conversion would lose information, or is ambiguous."""
 
 
-def copy_column_types(roles: Roles, source: Roles) -> Roles:
-    """Return `roles` with the column types of a saved fit's `source`."""
-    return replace(
-        roles,
-        text_columns=source.text_columns,
-        time_zones=source.time_zones,
-        ignores_logical_types=source.ignores_logical_types,
-    )
+def convert_to_type(column: Column, column_type: ColumnType) -> Column:
+    """Return `column` with `column_type`, or raise `ConversionError`."""
+    kind = LOGICAL_KINDS.get(column.kind)
+    if kind is None or (kind, column.time_zone) == (column_type.kind, column_type.time_zone):
+        return column
+    column = mark_nan_as_null(column)
+    if is_entirely_null(column):
+        return column
+    try:
+        return _CONVERSIONS[column_type.kind](column, column_type)
+    except EvaluationError:
+        raise ConversionError from None
 
 
 def interpret_column(name: str, column: Column, roles: Roles) -> Column:
-    """Return the stored `column` with the type that it has in the model."""
-    if name in roles.text_columns and column.kind == "integer":
-        column = index_column(column)
-        labels = np.array([str(entry) for entry in get_entries(column).tolist()], object)
-        column = dataclasses.replace(column, kind="string", dictionary=labels)
+    """Return the stored `column` with the type that it has in the model.
+
+    Expressions treat all numbers alike and all times alike. So rows that no commit has checked
+    raise `ConversionError` only if they have neither the type nor a related one.
+    """
+    column_type = next((item for key, item in roles.column_types if key == name), None)
     if roles.ignores_logical_types:
+        if column_type and column_type.kind in ("number", "text"):
+            column = _convert_related(name, column, column_type)
         time_zone = UTC_ZONE if column.kind in ("string", "timestamp") else None
         return dataclasses.replace(column, time_zone=time_zone, extension_name=None)
-    if (time_zone := dict(roles.time_zones).get(name)) not in (None, column.time_zone):
-        with suppress(EvaluationError):  # the expression that needs a time reports it
-            return convert_to_timestamps(create_column(name), column, time_zone)
-    is_inferred = column.is_partition and name not in roles.text_columns
-    return _parse_partition(column) if is_inferred and column.kind == "string" else column
+    if column_type is None and column.is_partition and column.kind == "string":
+        # The fit is from release 0.3.0, which saved only time zones and text partitions.
+        column_type = infer_definition(list(map(describe_partition, get_entries(column)))).type
+    if column_type is None or column.extension_name:
+        return column
+    return _convert_related(name, column, column_type)
 
 
-def _parse_partition(column: Column) -> Column:
-    """Return floats, dates or timestamps if every value is written as one, otherwise the text."""
-    labels = get_entries(column).tolist()
-    if all(map(_FLOAT.fullmatch, labels)):
-        return dataclasses.replace(column, kind="float", dictionary=np.array(labels, np.float64))
-    if all(map(ISO_TIME.fullmatch, labels)):
-        with suppress(EvaluationError):
-            times = get_entries(convert_to_timestamps(create_column(""), column))
-            if all(":" not in label for label in labels):
-                days = times // MICROSECONDS_PER_DAY
-                return dataclasses.replace(column, kind="date", dictionary=days)
-            return dataclasses.replace(column, kind="timestamp", dictionary=times)
-    return column
-
-
-def record_column_kinds(
-    kinds: ColumnKinds, batch: Batch, names: Iterable[str], roles: Roles
-) -> None:
-    """Add the kinds of `names`, and of the partition columns, which count in excluded rows too."""
-    partition_names = (name for name, column in batch.columns.items() if column.is_partition)
-    for name in {*names, *partition_names}:
-        if found := _list_kinds(batch.columns.get(name), roles):
-            kinds.setdefault(name, set()).update(found)
-
-
-def _list_kinds(column: Column | None, roles: Roles) -> list[str]:
-    if column is None:
-        return ["absent"]
-    if is_entirely_null(column):
-        return [] if column.is_partition else ["null"]
-    if not column.is_partition:
-        has_zone = column.kind == "timestamp" and not roles.ignores_logical_types
-        return [column.kind, f"{_ZONE_PREFIX}{column.time_zone or ''}"][: 1 + has_zone]
-    if column.kind == "integer":
-        return [_NUMBER_PARTITION]
-    kind = "string" if roles.ignores_logical_types else _parse_partition(column).kind
-    if kind != "float":
-        return ["string" if kind == "string" else _TIME_PARTITION]
-    fractions = [label.partition(".")[2] for label in get_entries(column) if "." in label]
-    return [
-        _NUMBER_PARTITION,
-        *(f"{_SCALE_PREFIX}{len(digits)}" for digits in fractions),
-        *(_PADDED_FRACTION for digits in fractions if re.fullmatch("[0-9]+0", digits)),
-    ]
-
-
-def add_text_columns(roles: Roles, kinds: ColumnKinds) -> Roles:
-    """Mark the partition columns whose values have no common type but text.
-
-    If the result differs from `roles`, the pass that reported `kinds` must be repeated with it.
-    """
-    names = {
-        name
-        for name, found in kinds.items()
-        if len(found & {_NUMBER_PARTITION, _TIME_PARTITION, "string"}) > 1
-        or (_PADDED_FRACTION in found and len(_list_tagged(found, _SCALE_PREFIX)) > 1)
-    }
-    return replace(roles, text_columns=tuple(sorted(names.union(roles.text_columns))))
-
-
-def add_time_zones(roles: Roles, kinds: ColumnKinds) -> Roles:
-    """Fix the zone of each timestamp column. It is the zone in which the pass has read it."""
-    time_zones = {
-        name: zone
-        for name, found in kinds.items()
-        for zone in _list_tagged(found, _ZONE_PREFIX)
-        if zone
-    }
-    return replace(roles, time_zones=tuple(sorted((time_zones | dict(roles.time_zones)).items())))
-
-
-def check_column_kinds(roles: Roles, kinds: ColumnKinds) -> None:
-    """Refuse the columns whose blocks disagree about their type."""
-    problems = {}
-    for name, found in sorted(kinds.items()):
-        zones = {zone or UTC_ZONE for zone in _list_tagged(found, _ZONE_PREFIX)}
-        if "absent" in found and len(found) > 1:
-            problems[name] = f"{name!r} is in some blocks but not in others"
-        elif found & set(NUMERIC_KINDS) and found & {"string", _TIME_PARTITION, *TIME_KINDS}:
-            other = "text" if "string" in found else "dates"
-            problems[name] = f"{name!r} has numbers in some blocks and {other} in others"
-        elif len(zones) > 1 and name not in dict(roles.time_zones):
-            problems[name] = f"{name!r} has the time zones {' and '.join(sorted(zones))}"
-    if problems:
-        message = (
-            f"Column {abbreviate_names(problems.values())}."
-            " Rewrite the files with one type for each column, and commit them."
+def _convert_related(name: str, column: Column, column_type: ColumnType) -> Column:
+    try:
+        return convert_to_type(column, column_type)
+    except ConversionError:
+        pass
+    if column_type.kind == "mixed":
+        raise ConversionError(
+            f"Column {name!r} has different types or time zones in different files. Choose one"
+            f" with `fewround dataset commit --column-type {name}=TYPE`."
         )
-        raise RefusalError("invalid_value", message, problems)
+    if column.kind in NUMERIC_KINDS and column_type.kind == "boolean":
+        return column
+    if column_type.time_zone and column.kind in TIME_KINDS:
+        return convert_to_timestamps(create_column(name), column, column_type.time_zone)
+    if column.kind in TIME_KINDS and column_type.kind in ("text", *TIME_KINDS):
+        return column
+    if column.kind == "string" and column_type.kind == "date":
+        return _convert_related(name, column, ColumnType("timestamp"))
+    raise ConversionError(
+        f"Column {name!r} has the type {format_type(column_type)} in the model, but holds"
+        f" {KIND_NAMES[column.kind]} that does not convert to it without loss or ambiguity."
+        " Use one type for both, or fit a new model."
+    )
 
 
-def _list_tagged(found: set[Label], prefix: str) -> list[str]:
-    return [str(kind).removeprefix(prefix) for kind in found if str(kind).startswith(prefix)]
+def copy_column_types(roles: Roles, source: Roles, names: Container[str] | None = None) -> Roles:
+    """Return `roles` with the column types of `source`, or with those of `names` among them."""
+    types = tuple(item for item in source.column_types if names is None or item[0] in names)
+    return replace(roles, column_types=types, ignores_logical_types=source.ignores_logical_types)
+
+
+def list_column_types(roles: Roles, expression: Expression) -> list[ColumnType]:
+    """Return the types on which the value of `expression` depends, for a cache key."""
+    names = list_columns(expression)
+    return [column_type for name, column_type in roles.column_types if name in names]
+
+
+def add_column_types(roles: Roles, types: Mapping[str, ColumnType]) -> Roles:
+    """A column that has a type in `roles` keeps it."""
+    return replace(roles, column_types=tuple(sorted({**types, **dict(roles.column_types)}.items())))
+
+
+def _convert_to_number(column: Column, _: ColumnType) -> Column:
+    if column.kind == "boolean":
+        return dataclasses.replace(column, kind="integer")
+    if column.kind != "string":
+        raise ConversionError
+    labels = get_entries(column).tolist()
+    integers = [_parse_integer(label) for label in labels]
+    if None not in integers:
+        return _replace_entries(column, "integer", integers, np.int64)
+    return _replace_entries(column, "float", list(map(_parse_float, labels, integers)), np.float64)
+
+
+def _parse_integer(label: str) -> int | None:
+    if _INTEGER.fullmatch(label) is None:
+        return None
+    value = int(label.partition(".")[0])
+    return value if -(2**63) <= value < 2**63 else None
+
+
+def _parse_float(label: str, integer: int | None) -> float | None:
+    if integer is not None:
+        return float(integer) if float(integer) == integer else None
+    return float(label) if _FLOAT.fullmatch(label) and label.count(".") <= 1 else None
+
+
+def _convert_to_boolean(column: Column, _: ColumnType) -> Column:
+    if column.kind == "string":
+        entries = [_BOOLEANS.get(label.lower()) for label in get_entries(column).tolist()]
+        return _replace_entries(column, "boolean", entries, np.uint8)
+    if column.kind not in NUMERIC_KINDS:
+        raise ConversionError
+    _check_entries(column, np.isin(get_entries(column), (0, 1), invert=True))
+    return apply_function("boolean", lambda entries: entries == 1, [column])
+
+
+def _convert_to_text(column: Column, column_type: ColumnType) -> Column:
+    """The number 1 may stand for '1', '01' or '1.0'. Only a directory's name tells which."""
+    if not (column.is_partition or column_type.is_declared):
+        raise ConversionError
+    column = index_column(convert_to_local_times(_COLUMN, column))
+    labels: list[Any] = convert_to_labels(column.kind, get_entries(column))
+    if column.kind == "boolean":
+        labels = ["true" if label else "false" for label in labels]
+    return _replace_entries(column, "string", list(map(str, labels)), object)
+
+
+def _convert_to_date(column: Column, _: ColumnType) -> Column:
+    column = convert_to_local_times(_COLUMN, convert_to_timestamps(_COLUMN, column))
+    _check_entries(column, get_entries(column) % MICROSECONDS_PER_DAY != 0)
+    return apply_function("date", lambda times: times // MICROSECONDS_PER_DAY, [column])
+
+
+def _convert_to_timestamp(column: Column, column_type: ColumnType) -> Column:
+    """A timestamp without a zone may be a local time or UTC, unless those are the same."""
+    zones = {column.time_zone, column_type.time_zone}
+    is_ambiguous = column.kind == "timestamp" and None in zones and UTC_ZONE not in zones
+    if is_ambiguous and not column_type.is_declared:
+        raise ConversionError
+    if column_type.time_zone is None:
+        column = convert_to_local_times(_COLUMN, column)
+    return convert_to_timestamps(_COLUMN, column, column_type.time_zone)
+
+
+def _refuse_conversion(column: Column, _: ColumnType) -> Column:
+    raise ConversionError
+
+
+def _replace_entries(column: Column, kind: Any, entries: list[Any], dtype: Any) -> Column:
+    """An entry of None has no equivalent, which is an error only if a row uses it."""
+    if None in entries:
+        _check_entries(column, np.array([entry is None for entry in entries]))
+        valid_entry = next(entry for entry in entries if entry is not None)
+        entries = [valid_entry if entry is None else entry for entry in entries]
+    return dataclasses.replace(column, kind=kind, dictionary=np.array(entries, dtype))
+
+
+def _check_entries(column: Column, is_invalid: Array) -> None:
+    if count_rows(column, is_invalid):
+        raise ConversionError
+
+
+_CONVERSIONS: dict[str, Callable[[Column, ColumnType], Column]] = {
+    "number": _convert_to_number,
+    "boolean": _convert_to_boolean,
+    "text": _convert_to_text,
+    "date": _convert_to_date,
+    "timestamp": _convert_to_timestamp,
+    "mixed": _refuse_conversion,
+}

@@ -16,6 +16,7 @@ from msgspec import Struct
 from fewround.expressions.nodes import ONE, Expression, create_column
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.rows import Column
+from fewround.protocol.schema import ColumnType
 from fewround.protocol.specification import ModelSpecification
 
 
@@ -36,8 +37,7 @@ class Roles(Struct, frozen=True, kw_only=True):
     where: Input | None = None
     # A row in which one of these is zero is read as if `where` excluded it, but counts as selected.
     multipliers: tuple[Input, ...] = ()
-    text_columns: tuple[str, ...] = ()  # partition columns whose numbers and dates stand for text
-    time_zones: tuple[tuple[str, str], ...] = ()  # each timestamp column that has one, and its zone
+    column_types: tuple[tuple[str, ColumnType], ...] = ()  # by name, of the columns that it reads
     # A fit of release 0.2.0 reads times in UTC, an extension type as its storage, and a partition
     # value as an integer or text. It orders all text by code point.
     ignores_logical_types: bool = False

@@ -10,11 +10,13 @@ from msgspec.structs import replace
 from fewround.errors import RefusalError
 from fewround.expressions.interpreter import is_well_formed
 from fewround.expressions.nodes import Expression
-from fewround.model.design import Design, get_coefficient_transform
+from fewround.model.column_types import add_column_types
+from fewround.model.design import Design, Roles, get_coefficient_transform
 from fewround.model.selection import list_role_inputs
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FitResult
 from fewround.protocol.saved_fits import SavedCoefficient, SavedFit
+from fewround.protocol.schema import ColumnType
 
 _MAXIMUM_EXPONENT = 100  # far above that of any formula
 
@@ -22,6 +24,12 @@ _MAXIMUM_EXPONENT = 100  # far above that of any formula
 class _Model(msgspec.Struct):
     design: Design
     coefficients: list[SavedCoefficient]
+
+
+class _EarlierRoles(msgspec.Struct):
+    text_columns: tuple[str, ...] = ()
+    time_zones: tuple[tuple[str, str], ...] = ()
+    ignores_logical_types: bool = True
 
 
 def load_model(fit: FitResult | SavedFit | Mapping[str, Any]) -> tuple[Design, FloatArray]:
@@ -32,8 +40,7 @@ def load_model(fit: FitResult | SavedFit | Mapping[str, Any]) -> tuple[Design, F
         raise _refuse_document(str(error)) from None
     design = saved.design
     document = fit["design"] if isinstance(fit, Mapping) else fit.design
-    if "ignores_logical_types" not in document.get("roles", {}):  # saved by release 0.2.0
-        design = replace(design, roles=replace(design.roles, ignores_logical_types=True))
+    design = replace(design, roles=_upgrade_roles(design.roles, document.get("roles", {})))
     if tuple(entry.name for entry in saved.coefficients) != design.parameter_names:
         raise _refuse_document("its coefficients are not those of its design")
     if not _has_valid_indices(design):
@@ -41,6 +48,18 @@ def load_model(fit: FitResult | SavedFit | Mapping[str, Any]) -> tuple[Design, F
     if not _has_valid_expressions(design):
         raise _refuse_document("an expression of its design is incomplete")
     return design, np.array([entry.estimate for entry in saved.coefficients])
+
+
+def _upgrade_roles(roles: Roles, document: Any) -> Roles:
+    """Releases before 0.4.0 saved only some column types, and 0.2.0 no logical ones."""
+    try:
+        earlier = msgspec.convert(document, _EarlierRoles)
+    except msgspec.ValidationError as error:
+        raise _refuse_document(str(error)) from None
+    types = {name: ColumnType("timestamp", zone) for name, zone in earlier.time_zones}
+    types |= dict.fromkeys(earlier.text_columns, ColumnType("text", is_declared=True))
+    roles = replace(roles, ignores_logical_types=earlier.ignores_logical_types)
+    return add_column_types(roles, types)
 
 
 def convert_to_working(design: Design, coefficients: FloatArray) -> FloatArray:

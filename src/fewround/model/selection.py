@@ -25,7 +25,7 @@ from fewround.expressions.interpreter import evaluate_expression
 from fewround.expressions.nodes import Expression, get_column_note, list_columns
 from fewround.expressions.operands import KIND_NAMES, EvaluationError
 from fewround.expressions.times import convert_to_local_times
-from fewround.model.column_types import copy_column_types, interpret_column
+from fewround.model.column_types import ConversionError, copy_column_types, interpret_column
 from fewround.model.design import Input, Roles
 from fewround.model.families import Family
 from fewround.protocol.aggregate import DataError
@@ -46,7 +46,7 @@ _TEXT_HINT = (
 )
 _PARTITION_NOTE = (
     " A partition column is a number or a date if every directory's value is written as one"
-    " (1, not 01), and otherwise text."
+    " (1, not 01), and otherwise text. `dataset commit --column-type` changes its type."
 )
 _EXTENSION_HINT = "Convert it, such as a pandas period with .dt.to_timestamp()."
 _DATE_HINT = "Use year(), month() or a difference of dates, or make it a factor with C()."
@@ -74,6 +74,11 @@ class ColumnPlan:
         self.names = list(dict.fromkeys(self.value_names + self.condition_names))
 
 
+def restrict_column_types(roles: Roles) -> Roles:
+    """Return `roles` for a cache key: with only the types of its own inputs."""
+    return copy_column_types(roles, roles, ColumnPlan(roles, ()).names)
+
+
 class Selection:
     """Evaluates inputs on the selected rows. A method that returns None has recorded an error.
 
@@ -82,7 +87,6 @@ class Selection:
 
     def __init__(self, batch: Batch, plan: ColumnPlan, checks_values: bool = True) -> None:
         self.errors: list[DataError] = []
-        self.mistyped_columns: set[str] = set()
         self.row_count = batch.row_count
         self.checks_values = checks_values
         self._block_id = batch.block_id
@@ -131,7 +135,12 @@ class Selection:
         columns = {}
         for name in names:
             column = batch.columns.get(name)
-            column = column and interpret_column(name, column, plan.roles)
+            try:
+                column = column and interpret_column(name, column, plan.roles)
+            except ConversionError as error:
+                self._unusable_names.add(name)
+                self.add_error("invalid_value", name, str(error), self.row_count)
+                continue
             if column is None or column.kind == "unsupported" or column.extension_name:
                 self._report_unusable_column(batch, plan, name)
             else:
@@ -161,7 +170,7 @@ class Selection:
     def _select_rows(self, batch: Batch, plan: ColumnPlan) -> NDArray[np.bool_]:
         where = plan.roles.where
         assert where is not None
-        key = copy_column_types(Roles(where=where), plan.roles)
+        key = copy_column_types(Roles(where=where), plan.roles, plan.condition_names)
         if key in batch.masks:
             return np.unpackbits(batch.masks[key], count=batch.row_count).view(np.bool_)
         self._columns = self._read_columns(batch, plan, plan.condition_names)
@@ -208,10 +217,8 @@ class Selection:
         except EvaluationError as error:
             names = list_columns(error.expression)
             problem = f"In {item.name}, {error}."
-            if not error.row_count:
-                self.mistyped_columns.update(names)
-                if any(self._columns[name].is_partition for name in names):
-                    problem += _PARTITION_NOTE
+            if not error.row_count and any(self._columns[name].is_partition for name in names):
+                problem += _PARTITION_NOTE
             code: ReasonCode = "invalid_value" if error.row_count else "invalid_model"
             self.add_error(
                 code, ", ".join(names) or item.name, problem, error.row_count or self.row_count
@@ -258,7 +265,6 @@ class Selection:
         if column.kind not in NUMERIC_KINDS:
             hint = _TEXT_HINT if column.kind == "string" else _DATE_HINT
             problem = f"{item.name} must be a number, not {KIND_NAMES[column.kind]}. {hint}"
-            self.mistyped_columns.update(list_columns(item.expression))
             self.add_error("invalid_model", _name_columns(item), problem, self.row_count)
             return None
         bounds = get_range(column)

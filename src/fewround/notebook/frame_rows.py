@@ -1,7 +1,5 @@
 """A data frame as the row sources of passes. A column is converted when a pass first reads it."""
 
-import json
-import os
 import threading
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -11,10 +9,11 @@ import pandas as pd
 import pyarrow as pa
 
 from fewround.columns.construction import convert_column
-from fewround.columns.frames import convert_frame
+from fewround.columns.frames import convert_frame, is_arrow_stream
 from fewround.columns.operations import convert_to_labels, get_values
 from fewround.passes.row_cache import RowCache
 from fewround.protocol.rows import Batch, Column
+from fewround.resources import count_usable_cores
 
 BLOCK_ID = "frame"
 _BATCH_ROW_COUNT = 2**20
@@ -25,9 +24,11 @@ class Frame:
     """Any frame that `convert_frame` accepts. Thread-safe."""
 
     def __init__(self, frame: Any) -> None:
+        if hasattr(frame, "collect_schema") and hasattr(frame, "collect"):
+            frame = frame.collect()  # each run of a Polars query may order the rows differently
         table = convert_frame(frame, ())
-        # Arrow and Polars columns are converted without a copy; the others only when needed.
-        self._frame = table if "" not in table.column_names else frame
+        # Arrow columns are converted without a copy; the others only when needed.
+        self._frame = table if is_arrow_stream(frame) else frame
         self._tables: dict[str, pa.Table] = {}
         self._lock = threading.Lock()
         self.row_count: int = table.num_rows
@@ -37,21 +38,20 @@ class Frame:
         table = self._get_table(name)
         return convert_column(table[name].slice(start, row_count), table.field(name))
 
-    def list_category_orders(self, column_names: Collection[str]) -> dict[str, str]:
+    def list_categories(self, column_names: Collection[str]) -> dict[str, tuple[Any, ...]]:
         """Return the labels of each pandas categorical and each ordered Arrow dictionary."""
         orders, is_pandas = {}, isinstance(self._frame, pd.DataFrame)
         for name in column_names:
             array = self._get_table(name)[name]
-            if pa.types.is_dictionary(array.type) and (is_pandas or array.type.ordered):
+            is_dictionary = pa.types.is_dictionary(array.type)
+            if is_dictionary and (is_pandas or array.type.ordered) and array.chunk(0).dictionary:
                 categories = convert_column(array.chunk(0).dictionary)
-                orders[name] = json.dumps(
-                    convert_to_labels(categories.kind, get_values(categories))
-                )
+                orders[name] = tuple(convert_to_labels(categories.kind, get_values(categories)))
         return orders
 
     def divide_rows(self) -> list["FramePart"]:
         """Return one part for each thread that is worth starting."""
-        core_count = min(len(os.sched_getaffinity(0)), _MAXIMUM_THREAD_COUNT)
+        core_count = min(count_usable_cores(), _MAXIMUM_THREAD_COUNT)
         count = max(min(self.row_count // _BATCH_ROW_COUNT, core_count), 1)
         starts = [self.row_count * index // count for index in range(count + 1)]
         return [FramePart(self, starts[i], starts[i + 1] - starts[i]) for i in range(count)]
@@ -75,7 +75,7 @@ class FramePart:
 
     def iterate_batches(self, column_names: Sequence[str], merges_blocks: bool) -> Iterator[Batch]:
         names = [name for name in column_names if name in self.frame.column_names]
-        orders = self.frame.list_category_orders(names)
+        orders = self.frame.list_categories(names)
         stop = self.start + self.row_count
         for start in range(self.start, stop, _BATCH_ROW_COUNT):
             row_count = min(_BATCH_ROW_COUNT, stop - start)
@@ -84,7 +84,7 @@ class FramePart:
                     self._columns[name, start] = self.frame.read_column(name, start, row_count)
             columns = {name: self._columns[name, start] for name in names}
             yield Batch(
-                BLOCK_ID, start, row_count, columns, self.frame.column_names, category_orders=orders
+                BLOCK_ID, start, row_count, columns, self.frame.column_names, categories=orders
             )
 
     def check_interrupt(self) -> None:

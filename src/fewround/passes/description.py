@@ -1,12 +1,13 @@
 """The passes that describe a dataset without a model."""
 
 import math
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from fewround.columns.operations import get_used_entries, is_entirely_null, mark_nan_as_null
-from fewround.model.column_types import ColumnKinds, interpret_column, record_column_kinds
+from fewround.model.column_types import ConversionError, interpret_column
 from fewround.model.design import EncodedBatch, Roles
 from fewround.passes.contract import ColumnRequest, DesignRequest
 from fewround.passes.histograms import TOTAL_NAMES, add_rows
@@ -39,7 +40,6 @@ class ColumnProfile:
 @dataclass(slots=True)
 class Schema:
     columns: tuple[ColumnProfile, ...]
-    column_kinds: ColumnKinds = field(default_factory=dict)
     row_count: int = 0
 
 
@@ -57,13 +57,14 @@ class SchemaRequest(ColumnRequest[Schema], frozen=True):
 
     def add_batch(self, result: Schema, batch: Batch) -> None:
         result.row_count += batch.row_count
-        record_column_kinds(result.column_kinds, batch, (), self.roles)
         for name, profile in zip(self.names, result.columns, strict=True):
             column = batch.columns.get(name)
             if column is not None and (column.kind == "unsupported" or column.extension_name):
                 profile.kinds.add("unsupported")
                 continue
-            column = column and mark_nan_as_null(interpret_column(name, column, self.roles))
+            with suppress(ConversionError):  # the profile then has each stored kind
+                column = column and interpret_column(name, column, self.roles)
+            column = column and mark_nan_as_null(column)
             if column is None or is_entirely_null(column):
                 profile.null_count += batch.row_count
                 continue

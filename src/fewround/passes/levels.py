@@ -24,7 +24,6 @@ from fewround.columns.operations import (
 from fewround.errors import abbreviate_names
 from fewround.expressions.nodes import list_columns, resolve_alternatives
 from fewround.limits import MAXIMUM_LABEL_LENGTH, MAXIMUM_LEVEL_COUNT
-from fewround.model.column_types import ColumnKinds, record_column_kinds
 from fewround.model.design import EncodedBatch, Input, Roles
 from fewround.model.families import get_family
 from fewround.model.selection import ColumnPlan, Selection
@@ -60,7 +59,6 @@ def resolve_roles(roles: Roles, column_names: Container[str]) -> Roles:
 class ProbeSummary:
     levels: set[Label] = field(default_factory=set)  # of a factor, with None for null
     kinds: set[Label] = field(default_factory=set)
-    category_orders: set[Label] = field(default_factory=set)  # see `Batch.category_orders`
     extremes: Range = field(default_factory=Range)  # of a number
     total: float = 0.0  # this and `square_total` are estimates
     square_total: float = 0.0
@@ -72,22 +70,18 @@ class LevelsResult:
     selected_row_count: int = 0
     excluded_row_count: int = 0
     observation_count: int = 0  # the selected rows without a zero multiplier
-    column_kinds: ColumnKinds = field(default_factory=dict)
-    deferred_columns: set[Label] = field(default_factory=set)
+    # Of the columns that the selected rows need: those that some batch has, or lacks.
+    present_columns: set[Label] = field(default_factory=set)
+    absent_columns: set[Label] = field(default_factory=set)
     errors: list[DataError] = field(default_factory=list)
 
 
 class LevelsRequest(ColumnRequest[LevelsResult], frozen=True):
-    """Validates the selected rows and summarizes each probe.
-
-    Whether a partition value such as `12` is text depends on the other blocks. With
-    `defers_type_errors`, a type error in such a column adds it to `deferred_columns` instead.
-    """
+    """Validates the selected rows and summarizes each probe."""
 
     specification: ModelSpecification
     roles: Roles
     probes: tuple[Probe, ...]
-    defers_type_errors: bool
 
     def create_result(self) -> LevelsResult:
         return LevelsResult(tuple(ProbeSummary() for _ in self.probes))
@@ -135,17 +129,10 @@ class _Validator:
             selection.evaluate_roles(plan.roles, self._family)
             for index, item in enumerate(inputs):
                 self._add_probe(selection, index, item)
-                if batch.category_orders and item.expression.operator == "column":
-                    order = batch.category_orders.get(str(item.expression.constants[0]))
-                    self._result.probes[index].category_orders.add(order)
         names = self._column_names if selection.selected_row_count else plan.condition_names
-        record_column_kinds(self._result.column_kinds, batch, names, plan.roles)
-        deferred = selection.mistyped_columns.difference(plan.roles.text_columns)
-        deferred = {name for name in deferred if batch.columns[name].is_partition}
-        if deferred and self._request.defers_type_errors:
-            self._result.deferred_columns |= deferred
-        else:
-            self._result.errors += selection.errors
+        self._result.present_columns.update(name for name in names if name in batch.columns)
+        self._result.absent_columns.update(name for name in names if name not in batch.columns)
+        self._result.errors += selection.errors
 
     def _add_probe(self, selection: Selection, index: int, item: Input) -> None:
         probe = self._request.probes[index]

@@ -15,7 +15,6 @@ from fewround.expressions.nodes import resolve_alternatives
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.kernels.predictor import compute_predictor
 from fewround.kernels.sums import compute_sums
-from fewround.model.column_types import ColumnKinds, record_column_kinds
 from fewround.model.design import EncodedBatch, Input, Roles
 from fewround.model.families import get_family
 from fewround.model.selection import ColumnPlan, Selection
@@ -40,7 +39,7 @@ CHUNK_ROW_COUNT = 2**14  # the totals of so many rows stay in the L2 cache
 class ColumnRanges:
     kinds: tuple[set[Label], ...]  # by input
     extremes: tuple[Range, ...]  # by input, of its finite values
-    column_kinds: ColumnKinds = field(default_factory=dict)  # of the columns that a block has
+    column_names: set[Label] = field(default_factory=set)  # those that some block has
 
 
 class ColumnRangeRequest(ColumnRequest[ColumnRanges], frozen=True):
@@ -60,7 +59,7 @@ class ColumnRangeRequest(ColumnRequest[ColumnRanges], frozen=True):
 
     def add_batch(self, result: ColumnRanges, batch: Batch) -> None:
         selection = Selection(batch, self._create_plan())
-        record_column_kinds(result.column_kinds, batch, batch.columns, self.roles)
+        result.column_names.update(batch.columns)
         for index, item in enumerate(self.inputs if selection.row_count else ()):
             resolved = Input(item.name, resolve_alternatives(item.expression, batch.columns))
             column = selection.evaluate_input(resolved, allows_nulls=True)

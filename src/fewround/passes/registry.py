@@ -8,6 +8,7 @@ import xxhash
 
 import fewround
 from fewround.passes.cluster_sketch import SketchProductRequest, SketchRequest
+from fewround.passes.column_types import ColumnTypesRequest
 from fewround.passes.dense_sums import DenseSumsRequest
 from fewround.passes.description import ColumnNamesRequest, SchemaRequest, TablesRequest
 from fewround.passes.diagnosis import DiagnosisRequest
@@ -37,6 +38,7 @@ from fewround.protocol.messages import CoordinatorMessage, WorkerMessage
 AnyRequest = (
     ColumnNamesRequest
     | ColumnRangeRequest
+    | ColumnTypesRequest
     | DenseSumsRequest
     | DeliveryFilesRequest
     | DeliveryRequest

@@ -13,6 +13,7 @@ from fewround.errors import RefusalError
 from fewround.model.deferred_columns import list_stored_columns
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.encoding import Encoder
+from fewround.model.selection import restrict_column_types
 from fewround.passes.sampling import Sample, Sampler, Sampling
 from fewround.passes.shared_cache import CacheMissError, SharedCache, compute_key
 from fewround.protocol.rows import Batch, ConditionMasks, RowSource
@@ -106,7 +107,7 @@ class RowCache:
         shared, key = self._shared, None
         if shared is not None and add_batch is None:
             seeds = tuple(map(_compute_seed, source.iterate_batches([], True)))
-            key = compute_key(design.roles, repr(seeds))
+            key = compute_key(restrict_column_types(design.roles), repr(seeds))
             with suppress(CacheMissError):
                 if (selected_seeds := shared.get_value(key)) is not None:
                     sampler = Sampler(design, sampling, source.row_count, shared)

@@ -5,8 +5,10 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from fewround.columns.definitions import PANDAS_INDEX_PREFIX
 from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError, suggest_match
+from fewround.model.column_types import ConversionError, convert_to_type
 from fewround.passes.contract import ColumnRequest
 from fewround.protocol.aggregate import DataError, RangeSamples
 from fewround.protocol.rows import Batch
@@ -24,7 +26,6 @@ from fewround.protocol.samples import (
 _EXAMINED_ROW_COUNT = 4096  # of each batch, for the residue mask and for an identifier
 _MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
 _PROBE_MASK = 2**20 - 1
-_PANDAS_INDEX_PREFIX = "__index_level_"  # a rewrite adds such a column, or renumbers it
 
 
 @dataclass(slots=True)
@@ -74,8 +75,15 @@ def sample_batch(
                 "invalid_value",
                 f"The key column {name!r} {problem}.{hint} `dataset create --key` changes the key.",
             )
-    if not settings.key_columns:
-        columns = {n: c for n, c in columns.items() if not n.startswith(_PANDAS_INDEX_PREFIX)}
+    mistyped_names = []
+    for name, column in columns.items():
+        if name in settings.column_types and not (column.is_digest or column.extension_name):
+            try:
+                columns[name] = convert_to_type(column, settings.column_types[name])
+            except ConversionError:
+                mistyped_names.append(name)
+    names = settings.key_columns or [x for x in columns if not x.startswith(PANDAS_INDEX_PREFIX)]
+    columns = {name: columns[name] for name in names}
     hashes = hash_rows(columns, batch.row_count, settings.salt)
     sampled, counts = np.unique(hashes[hashes <= maximum_hash], return_counts=True)
     examined = slice(None, None, -(-batch.row_count // _EXAMINED_ROW_COUNT))
@@ -99,6 +107,7 @@ def sample_batch(
         tuple(lowest[:PROBE_COUNT].tolist()),
         _find_probes(hashes, np.array(probes, np.uint64)) if probes else (),
         sum(probes) % HASH_LIMIT,
+        tuple(mistyped_names),
     )
 
 

@@ -9,8 +9,11 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fewround.columns.operations import RowIndices, get_values, select_rows
+from fewround.expressions.nodes import ONE, Expression
+from fewround.model.column_types import list_column_types
 from fewround.model.deferred_columns import DeferredColumns
 from fewround.model.design import Design, EncodedBatch
+from fewround.model.selection import create_selection_roles, restrict_column_types
 from fewround.passes.shared_cache import compute_key
 from fewround.protocol.rows import Column
 
@@ -24,14 +27,20 @@ class SampledInputs:
 
     def __init__(self, design: Design) -> None:
         roles = design.roles
-        self.selection_key = compute_key(replace(roles, **dict.fromkeys(_ROLE_NAMES)))
+        self.selection_key = compute_key(restrict_column_types(create_selection_roles(roles)))
+
+        def compute_input_key(value: Any, expression: Expression) -> bytes:
+            return compute_key(self.selection_key, value, list_column_types(roles, expression))
+
         self.factor_keys = [
-            compute_key(self.selection_key, replace(factor, name="", reference_index=0))
+            compute_input_key(replace(factor, name="", reference_index=0), factor.expression)
             for factor in design.factors
         ]
         self._role_names = ["response", *(x for x in _ROLE_NAMES[1:] if getattr(roles, x))]
         items = [*design.variables, *(getattr(roles, name) for name in self._role_names)]
-        keys = [compute_key(self.selection_key, item and item.expression) for item in items]
+        keys = [
+            compute_input_key(x, x) for x in (item.expression if item else ONE for item in items)
+        ]
         self.variable_keys = keys[: len(design.variables)]
         self.response_key = keys[len(design.variables)]
         gathers: list[Gather] = [

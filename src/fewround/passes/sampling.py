@@ -17,6 +17,7 @@ from fewround.columns.operations import RowIndices, get_values
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.model.design import Design, EncodedBatch
 from fewround.model.families import Family, get_family
+from fewround.model.selection import restrict_column_types
 from fewround.passes import rare_levels
 from fewround.passes.contract import DesignRequest
 from fewround.passes.drawn_rows import DrawnRows, add_whole_rows, count_events, draw_rows
@@ -104,7 +105,11 @@ def compute_totals_key(design: Design) -> bytes:
     family = get_family(design.specification)
     has_alpha = design.specification.alpha is not None
     return compute_key(
-        design.roles, family.name, family.parameter, family.has_dispersion_parameter, has_alpha
+        restrict_column_types(design.roles),
+        family.name,
+        family.parameter,
+        family.has_dispersion_parameter,
+        has_alpha,
     )
 
 

@@ -110,7 +110,7 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
                 validate_batch(batch)
                 is_complete = (
                     is_complete
-                    and not (result.errors or result.deferred_columns)
+                    and not result.errors
                     and not any(summary.levels for summary in numbers)  # text for a number
                     and accumulator.add_batch(batch, labels)
                 )

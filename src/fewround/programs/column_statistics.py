@@ -1,16 +1,17 @@
 """The pooled summary of inputs: one exchange, and the checks that need every block's reply."""
 
-import json
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression, resolve_alternatives
-from fewround.model.column_types import add_text_columns, add_time_zones, check_column_kinds
+from msgspec.structs import replace
+
+from fewround.errors import RefusalError, abbreviate_names
+from fewround.expressions.nodes import Expression, create_column, resolve_alternatives
 from fewround.model.design import Input, Roles, Variable
-from fewround.model.selection import MAXIMUM_MAGNITUDE
+from fewround.model.selection import MAXIMUM_MAGNITUDE, ColumnPlan
 from fewround.passes.levels import LevelsRequest, Probe, ProbeSummary, resolve_roles
+from fewround.programs.column_types import bind_column_types
 from fewround.protocol.aggregate import Label
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.specification import ModelSpecification
@@ -60,19 +61,22 @@ def summarize_inputs(
     specification: ModelSpecification, roles: Roles, probes: Sequence[Probe], name: str = "levels"
 ) -> Steps[ColumnStatistics]:
     """Validate the selected rows and summarize `probes`."""
-    defers_type_errors = True
-    while True:
-        request = LevelsRequest(specification, roles, tuple(probes), defers_type_errors)
-        result = yield from run_exchange(name, request)
-        kinds = result.column_kinds
-        if (typed_roles := add_text_columns(roles, kinds)) != roles:
-            roles = typed_roles
-        elif result.deferred_columns:
-            defers_type_errors = False
-        else:
-            break
-    check_column_kinds(roles, kinds)
-    roles = add_time_zones(roles, kinds)
+    names = ColumnPlan(roles, [probe.input.expression for probe in probes]).names
+    roles, schema = yield from bind_column_types(roles, names)
+    factor_columns = {create_column(key) for key, item in roles.column_types if item.is_factor}
+    probes = [
+        replace(x, kind="factor")
+        if x.kind == "inferred" and x.input.expression in factor_columns
+        else x
+        for x in probes
+    ]
+    result = yield from run_exchange(name, LevelsRequest(specification, roles, tuple(probes)))
+    if partial_names := sorted(map(str, result.present_columns & result.absent_columns)):
+        message = (
+            f"Column {abbreviate_names(map(repr, partial_names))} is in some blocks but not in"
+            " others. Rewrite the files that lack it, or exclude their rows with `where`."
+        )
+        raise RefusalError("invalid_value", message, partial_names)
     selected_row_count, excluded_row_count = result.selected_row_count, result.excluded_row_count
     if not selected_row_count:
         raise _refuse_empty_selection(roles, excluded_row_count)
@@ -82,7 +86,8 @@ def summarize_inputs(
             " Check the exposure and weights columns and the row filter."
         )
         raise RefusalError("invalid_value", message)
-    column_names = {key for key in kinds if "absent" not in kinds[key]}
+    column_names = set(map(str, result.present_columns))
+    orders = {create_column(key): item.categories for key, item in schema.items()}
     statistics = ColumnStatistics(
         resolve_roles(roles, column_names), selected_row_count, excluded_row_count, count, {}, {}
     )
@@ -92,9 +97,8 @@ def summarize_inputs(
             statistics.numbers[expression] = _summarize_number(summary, count)
             _check_spread(probe.input, statistics.numbers[expression])
         else:
-            order = json.loads(str(next(iter(summary.category_orders), None) or "[]"))
             statistics.factors[probe.input.name] = LabelSummary(
-                expression, summary.levels, summary.kinds, order
+                expression, summary.levels, summary.kinds, orders.get(expression, ())
             )
     return statistics
 

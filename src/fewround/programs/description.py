@@ -14,19 +14,18 @@ from fewround.columns.operations import TIME_KINDS, convert_to_labels
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import list_columns, resolve_alternatives
 from fewround.expressions.syntax import STRING_OR_QUOTED_NAME
-from fewround.model.column_types import add_text_columns
 from fewround.model.design import Design, Input, Roles
 from fewround.model.formula import parse_factor, parse_model, parse_where
 from fewround.model.selection import list_role_inputs
 from fewround.passes.description import (
     ColumnNamesRequest,
     ColumnProfile,
-    Schema,
     SchemaRequest,
     TablesRequest,
 )
 from fewround.passes.histograms import EDGE_COUNT
 from fewround.programs.binding import rebind_design
+from fewround.programs.column_types import bind_column_types
 from fewround.programs.metric_groups import merge_bands
 from fewround.programs.metrics import check_by_count, choose_groupings
 from fewround.protocol.aggregate import FloatArray, Label
@@ -66,7 +65,8 @@ def describe_dataset(submission: DescriptionSubmission) -> Program:
         expressions += [parse_factor(name).expression for name in axis_names]
         used_names = set(list_columns(*expressions))
         names = [name for name in names if name in used_names]
-    roles, schema = yield from _read_schema(roles, names)
+    roles, _ = yield from bind_column_types(roles, names)
+    schema = yield from run_exchange("schema", SchemaRequest(roles, tuple(names)))
 
     design = Design(
         specification=_SPECIFICATION,
@@ -136,15 +136,6 @@ def _parse_roles(submission: DescriptionSubmission, column_names: Collection[str
         items[name] = item and Input(item.name, resolve_alternatives(item.expression, column_names))
     where = roles.where if submission.where is None else parse_where(submission.where)
     return replace(Roles(where=where), **items)
-
-
-def _read_schema(roles: Roles, names: Sequence[str]) -> Steps[tuple[Roles, Schema]]:
-    """Repeat the exchange if a directory such as `month=12` turns out to be text."""
-    while True:
-        schema = yield from run_exchange("schema", SchemaRequest(roles, tuple(names)))
-        if (typed_roles := add_text_columns(roles, schema.column_kinds)) == roles:
-            return roles, schema
-        roles = typed_roles
 
 
 def _choose_bands(design: Design, edges: FloatArray) -> Steps[tuple[FloatArray, list[list[Label]]]]:

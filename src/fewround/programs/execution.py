@@ -9,7 +9,8 @@ from msgspec.structs import replace
 
 from fewround import __version__
 from fewround.errors import ReasonCode, RefusalError, abbreviate_names
-from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates
+from fewround.passes.column_types import ColumnTypesRequest
+from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates, pack_result
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange, Program
 from fewround.protocol.results import Result
@@ -21,14 +22,18 @@ _CODE_ORDER: tuple[ReasonCode, ...] = ("invalid_model", "limit_exceeded", "null_
 def resume_program(
     program: Program, aggregates: Sequence[Aggregate] | None, snapshot: Snapshot
 ) -> Exchange | Result:
-    """Resume `program` with the sum of the packed `aggregates`, or start it if they are None."""
+    """Resume `program` with the sum of the packed `aggregates`, or start it if they are None.
+
+    The snapshot's schema answers a request for column types.
+    """
+    merged = None if aggregates is None else merge_aggregates(aggregates)
+    if merged and merged.errors:
+        raise describe_data_errors(merged.errors, snapshot)
     try:
-        if aggregates is None:
-            return next(program)
-        merged = merge_aggregates(aggregates)
-        if merged.errors:
-            raise describe_data_errors(merged.errors, snapshot)
-        return program.send(merged)
+        step = next(program) if merged is None else program.send(merged)
+        while isinstance(step.request, ColumnTypesRequest) and snapshot.schema is not None:
+            step = program.send(pack_result(step.request.create_stored_result(snapshot.schema)))
+        return step
     except StopIteration as stop:
         result: Result = stop.value
         return result

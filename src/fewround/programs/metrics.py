@@ -10,21 +10,20 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import create_column, list_columns, resolve_alternatives
-from fewround.model.column_types import add_text_columns
-from fewround.model.design import Design, Input, Roles, Variable
+from fewround.model.design import Design, Input, Variable
 from fewround.model.formula import parse_factor, parse_where
 from fewround.model.saved import convert_to_working, load_model
-from fewround.model.selection import create_selection_roles
+from fewround.model.selection import ColumnPlan, create_selection_roles
 from fewround.passes.histograms import EDGE_COUNT
 from fewround.passes.metrics import (
     ColumnRangeRequest,
-    ColumnRanges,
     EvaluationRequest,
     EvaluationTotals,
     ScoreRangeRequest,
     ScoreRanges,
 )
 from fewround.programs.binding import rebind_design
+from fewround.programs.column_types import bind_column_types
 from fewround.programs.metric_groups import (
     choose_edges,
     compute_gini,
@@ -168,8 +167,9 @@ def choose_groupings(
     roles = replace(create_selection_roles(design.roles), where=parse_where(where))
     if not inputs:
         return [], categorical
-    ranges = yield from _find_ranges(roles, tuple(inputs.values()))
-    bandings = []
+    roles, _ = yield from bind_column_types(roles, ColumnPlan(roles, inputs).names)
+    ranges = yield from run_exchange("columns", ColumnRangeRequest(roles, tuple(inputs.values())))
+    bandings, column_names = [], set(map(str, ranges.column_names))
     for item, kinds, extremes in zip(inputs.values(), ranges.kinds, ranges.extremes, strict=True):
         if not kinds or not kinds <= {"integer", "float"}:
             is_listed = item.name in by or kinds == {"boolean"}
@@ -185,20 +185,11 @@ def choose_groupings(
             maximum=maximum,
             center=0.0,
             scale=1.0,
-            expression=resolve_alternatives(item.expression, ranges.column_kinds),
+            expression=resolve_alternatives(item.expression, column_names),
         )
         is_integer = kinds == {"integer"}
         bandings.append(_Banding(variable, choose_edges(minimum, maximum, is_integer), is_integer))
     return bandings, categorical
-
-
-def _find_ranges(roles: Roles, inputs: tuple[Input, ...]) -> Steps[ColumnRanges]:
-    """Repeat the exchange if a directory such as `month=12` turns out to be text."""
-    ranges = yield from run_exchange("columns", ColumnRangeRequest(roles, inputs))
-    typed_roles = add_text_columns(roles, ranges.column_kinds)
-    if typed_roles == roles:
-        return ranges
-    return (yield from run_exchange("columns", ColumnRangeRequest(typed_roles, inputs)))
 
 
 def _locate_scores(ranges: ScoreRanges) -> tuple[float, float]:

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_constant, create_product
-from fewround.model.column_types import copy_column_types
+from fewround.model.column_types import add_column_types, copy_column_types
 from fewround.model.design import Design, Factor, Input, Roles
 from fewround.model.formula import parse_where
 from fewround.protocol.aggregate import FloatArray
@@ -80,11 +80,7 @@ def _combine_roles(frequency: Roles, severity: Design) -> Roles:
     exposure = _multiply_inputs(frequency.exposure, frequency.weights)
     multipliers = (exposure,) if exposure else ()
     combined = Roles(response=amount, exposure=exposure, offset=offset, multipliers=multipliers)
-    return replace(
-        copy_column_types(combined, frequency),
-        text_columns=tuple(sorted({*frequency.text_columns, *roles.text_columns})),
-        time_zones=tuple(sorted(dict(roles.time_zones + frequency.time_zones).items())),
-    )
+    return add_column_types(copy_column_types(combined, frequency), dict(roles.column_types))
 
 
 def _multiply_inputs(*items: Input | None) -> Input | None:

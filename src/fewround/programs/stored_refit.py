@@ -48,7 +48,7 @@ from fewround.programs.start import convert_start
 from fewround.programs.steps import adjust_step
 from fewround.programs.stored_basis import create_basis, keep_scalings, supports_stored_sums
 from fewround.programs.summary import Summary, summarize_rows
-from fewround.protocol.aggregate import FloatArray, pack_result
+from fewround.protocol.aggregate import Aggregate, FloatArray, pack_result
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import ROUND_NAME, Steps, run_exchange
 from fewround.protocol.results import FitResult
@@ -90,14 +90,16 @@ class StoredRefit:
         is_listed = new_blocks is not None and len(new_blocks) <= _MAXIMUM_LISTED_BLOCK_COUNT
         self._new_ids = [block.id for block in new_blocks or ()] if is_listed else None
         self._rounds: list[_Round] = []
+        self._column_types = Aggregate()  # the reply to the first exchange of a binding
 
     def bind_design(self, binding: Steps[BoundDesign]) -> Steps[BoundDesign]:
-        """Answer the exchanges of `binding` from stored results. The first joins a round."""
+        """Answer the exchanges of `binding` from stored results. The validation joins a round."""
+        self._column_types = yield next(binding)
         if self._loaded:
             basis, mapping = self._loaded
             estimate = mapping.project_estimate(basis, self._estimate)
             yield from self._run_round(self._design, basis, mapping, estimate)
-        exchange, is_first = next(binding), True
+        exchange, is_first = binding.send(self._column_types), True
         while True:
             request = exchange.request
             if self._rounds and request == self._rounds[0].request.validation:
@@ -197,7 +199,9 @@ class StoredRefit:
     def _run_round(
         self, design: Design, basis: SumsBasis, mapping: CoreMapping, estimate: FloatArray
     ) -> Steps[_Round]:
-        validation = next(bind_design(design.specification, basis.design)).request
+        binding = bind_design(design.specification, basis.design)
+        next(binding)
+        validation = binding.send(self._column_types).request
         assert isinstance(validation, LevelsRequest)
         previous = None if self._rounds else self._describe_previous_fit(basis)
         effects = mapping.compute_effects(basis, estimate)

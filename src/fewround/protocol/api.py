@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from fewround.errors import Reason
 from fewround.protocol.datasets import DatasetName, RowCount
 from fewround.protocol.saved_fits import Identifier, SavedFit
+from fewround.protocol.schema import parse_definition
 from fewround.protocol.specification import FitOptions, ModelSpecification
 
 IdempotencyKey = Annotated[str, Meta(min_length=1, max_length=200)]
@@ -157,12 +158,15 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     remove: tuple[str, ...] = ()  # globs
     reinstate: tuple[str, ...] = ()  # globs
     allow_repeats: tuple[str, ...] = ()  # globs
+    column_types: dict[ColumnName, str] = {}  # each as `parse_definition` takes it
     parent: Identifier | None = None  # the snapshot that must be the latest, or "none"
     idempotency_key: IdempotencyKey | None = None
 
     def __post_init__(self) -> None:
         if self.files is not None and not self.files:
             raise ValueError("`files` lists no path; it must have every path of the snapshot")
+        for text in self.column_types.values():
+            parse_definition(text)
 
 
 class WorkerStatus(Struct, frozen=True):

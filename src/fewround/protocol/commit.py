@@ -14,6 +14,9 @@ ObstacleCode = Literal[
     "duplicate_files",
     "superseded_copies",
     "comparison_failed",
+    # One type for each column
+    "column_type",
+    "unknown_column",
     # No unstated loss
     "missing_blocks",
     "fewer_rows",
@@ -44,6 +47,7 @@ class Obstacle(Struct, frozen=True):
     message: str
     paths: tuple[str, ...] = ()
     workers: tuple[str, ...] = ()
+    columns: tuple[str, ...] = ()
 
 
 class BlockLocation(Struct, frozen=True, gc=False):
@@ -84,6 +88,7 @@ class CommitOutcome(Struct, frozen=True, kw_only=True):
     uncommitted: list[str] = []  # paths of other files that were left out
     retained: list[str] = []  # paths that `remove` matches, kept because their files exist
     silent_workers: list[str] = []
+    column_types: dict[str, str] = {}  # of the columns that are new or have another type or order
 
 
 class SnapshotSummary(Struct, frozen=True, gc=False):
@@ -107,6 +112,7 @@ class DatasetDescription(Struct, frozen=True, kw_only=True):
     replica_count: int
     worker_local_paths: bool
     key_columns: list[str] = []  # empty stands for all columns
+    column_types: dict[str, str] = {}  # of the latest snapshot, as `--column-type` takes them
     members: list[str]
     silent_workers: list[str]
     snapshot: str | None  # the latest

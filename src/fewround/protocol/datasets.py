@@ -5,6 +5,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from fewround.protocol.schema import Schema
+
 # One path component that is neither hidden nor a reference to a parent directory.
 DatasetName = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z")]
 BlockId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
@@ -33,6 +35,7 @@ class FileEntry(Struct, frozen=True, array_like=True, gc=False):
     changed_at: float = 0.0  # status change time in Unix seconds, by the worker's clock
     piece: Piece | None = None
     modified_at: float = 0.0  # modification time in Unix seconds, which a copy may preserve
+    schema_index: Annotated[int, Meta(ge=0)] = 0  # in `Inventory.schemas`
 
 
 class FileProblem(Struct, frozen=True, array_like=True):
@@ -51,6 +54,7 @@ class Inventory(Struct, frozen=True):
     problems: tuple[FileProblem, ...] = ()
     stall_reason: str = ""  # set if the scan makes no progress, so the files are unknown
     temporary_paths: tuple[str, ...] = ()  # of a writer that has not finished
+    schemas: tuple[bytes, ...] = ()  # each distinct `Schema` of the files, encoded
 
 
 class Block(Struct, frozen=True, array_like=True, gc=False):
@@ -65,6 +69,7 @@ class Snapshot(Struct, frozen=True, dict=True):
     dataset: str
     id: str
     blocks: tuple[Block, ...]
+    schema: Schema | None = None  # None if a release before 0.4.0 committed it
 
     @cached_property
     def row_count(self) -> int:

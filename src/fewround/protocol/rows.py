@@ -35,11 +35,12 @@ class Column:
     # The exact minimum and maximum of a column without dictionary, nulls or NaN, if known.
     bounds: tuple[float, float] | None = None
     # True for the value of a Hive directory. Its kind is "integer" if `str(value)` is the text in
-    # the path, otherwise "string". `interpret_column` gives it its type in a model.
+    # the path, otherwise "string". `convert_to_type` gives it its logical type.
     is_partition: bool = False
     # Of timestamps that are instants. Text has one only in a model of release 0.2.0.
     time_zone: str | None = None
     extension_name: str | None = None  # an unknown Arrow extension type, whose storage this is
+    is_digest: bool = False  # the integers stand for text or long decimals, in row hashes only
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,8 +56,8 @@ class Batch:
     columns: Mapping[str, Column]  # the requested columns that the block has
     column_names: Sequence[str]  # every column that the block has
     masks: ConditionMasks = field(default_factory=dict)  # a cache that later passes may share
-    # By column, the order of its categories as a JSON list, if the source defines one.
-    category_orders: Mapping[str, str] = field(default_factory=dict)
+    # The labels of each categorical column of a data frame, in their order.
+    categories: Mapping[str, tuple[Any, ...]] = field(default_factory=dict)
 
 
 class RowSource(Protocol):

@@ -7,6 +7,8 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fewround.protocol.schema import ColumnTypes
+
 HASH_LIMIT = 2**63  # row hashes are uniform below it
 MAXIMUM_COUNT = 255
 PROBE_COUNT = 4  # of each file that is too small to have sampled rows
@@ -17,10 +19,17 @@ Hashes = NDArray[np.uint64]
 
 
 class HashSettings(Struct, frozen=True, array_like=True):
-    """Samples are comparable only if their settings are equal."""
+    """Samples are comparable only if their settings are compatible."""
 
     salt: Hash
     key_columns: tuple[str, ...]  # empty stands for all columns
+    column_types: ColumnTypes = {}
+
+    def is_compatible(self, other: "HashSettings") -> bool:
+        """A column that only one of them has is in no row that was sampled with the other."""
+        return (self.salt, self.key_columns) == (other.salt, other.key_columns) and all(
+            other.column_types.get(name, item) == item for name, item in self.column_types.items()
+        )
 
 
 class RowSample(Struct, frozen=True, array_like=True, gc=False):
@@ -35,6 +44,7 @@ class RowSample(Struct, frozen=True, array_like=True, gc=False):
     lowest_hashes: tuple[Hash, ...] = ()  # up to `PROBE_COUNT`, whatever `maximum_hash` is
     found_probes: tuple[Hash, ...] = ()  # the request's probes that are hashes of these rows
     probe_digest: Hash = 0  # identifies those probes
+    mistyped_columns: tuple[str, ...] = ()  # they do not convert, and are hashed as stored
 
     def __post_init__(self) -> None:
         if len(self.packed_hashes) != 8 * len(self.packed_counts):
@@ -81,6 +91,7 @@ def merge_samples(samples: list[RowSample]) -> RowSample:
         tuple(sorted({x for sample in samples for x in sample.lowest_hashes})[:PROBE_COUNT]),
         tuple(sorted({x for sample in samples for x in sample.found_probes})),
         samples[0].probe_digest,
+        tuple(sorted({name for sample in samples for name in sample.mistyped_columns})),
     )
 
 

@@ -11,10 +11,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from fewround.columns.construction import convert_column
+from fewround.columns.logical_types import ISO_TIME
 from fewround.columns.operations import convert_to_labels
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
-from fewround.expressions.times import ISO_TIME
 from fewround.kernels.predictor import compute_predictor
 from fewround.model.design import Factor
 from fewround.model.encoding import Encoder, create_scoring_design
@@ -108,7 +108,9 @@ class Scorer:
     def list_text_columns(self) -> set[str]:
         """Return the input columns that must be text."""
         design = self._design
-        names = set(design.roles.text_columns).intersection(self.column_names)
+        names = {name for name, item in design.roles.column_types if item.kind == "text"}
+        names.intersection_update(self.column_names)
+        # A fit before release 0.4.0 saved no type for most columns.
         for factor in design.factors:
             is_text = any(_is_text_level(x) and x != factor.missing_label for x in factor.levels)
             names.update(_find_text_columns(factor.expression, is_text))

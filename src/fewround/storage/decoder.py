@@ -10,17 +10,21 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from fewround.columns.construction import convert_column, create_unsupported_column
-from fewround.columns.hashing import create_digest_column
+from fewround.columns.hashing import create_digest_column, digest_decimals
 from fewround.columns.logical_types import get_unknown_extension
 from fewround.parquet.footer import ChunkLocation, list_row_groups, locate_chunks
 from fewround.parquet.page_formats import UnsupportedChunkError, ValueFormat, find_value_format
 from fewround.protocol.rows import Column
 from fewround.storage.checksums import VerifiedFile
 from fewround.storage.chunks import ChunkDecoder, ChunkSeries
-from fewround.storage.records import get_parquet_schema, list_row_group_boundaries, read_footer
+from fewround.storage.records import (
+    get_parquet_schema,
+    list_row_group_boundaries,
+    open_arrow_reader,
+    read_footer,
+)
 
 _ARROW_BATCH_ROWS = 2**16
-_ARROW_BUFFER_BYTES = 2**20
 _MAXIMUM_PREFETCH_BYTES = 2**23
 _MAXIMUM_SERIES_ROWS = 2**18
 
@@ -53,7 +57,7 @@ class FileDecoder:
     """Decodes columns of one file for one thread. A column's ranges must be read in order."""
 
     def __init__(self, file: VerifiedFile, digested_names: Container[str] = ()) -> None:
-        """Text in `digested_names` that has no dictionary is returned as digests, for hashing."""
+        """Of `digested_names`, long decimals and text without a dictionary become digests."""
         self._file = file
         self._digested_names = digested_names
         self._schema = FileSchema(file)
@@ -123,7 +127,10 @@ class FileDecoder:
             self._dense_names.add(name)
             self._arrow_cursors.pop(name, None)
             table = self._get_cursor(name, group_index).read_rows(start, stop)
-        return convert_column(table.column(0), self._schema.get_field(name))
+        column = convert_column(table.column(0), self._schema.get_field(name))
+        if name in self._digested_names and pa.types.is_decimal(table.field(0).type):
+            return digest_decimals(table.column(0).combine_chunks(), column)
+        return column
 
     def _get_cursor(self, name: str, group_index: int) -> "ArrowCursor":
         """Return the column's cursor, or a new one if it has not reached the row group."""
@@ -182,24 +189,6 @@ def _prefetch_row_groups(file: VerifiedFile, locations: NDArray[np.int64]) -> No
     start, stop = int(locations[0, 0, 0]), int(locations[-1, -1, 1])
     if 0 < start < stop <= start + _MAXIMUM_PREFETCH_BYTES:
         file.read_range(start, stop)
-
-
-def open_arrow_reader(
-    file: VerifiedFile, metadata: pq.FileMetaData, dictionary_columns: list[int] | None = None
-) -> pq.ParquetReader:
-    """Open a reader that streams a row group of any size and starts no thread."""
-    reader = pq.ParquetReader()
-    reader.open(
-        file,
-        metadata=metadata,
-        read_dictionary=dictionary_columns,
-        buffer_size=_ARROW_BUFFER_BYTES,
-        pre_buffer=False,
-        coerce_int96_timestamp_unit="us",
-        page_checksum_verification=True,
-        arrow_extensions_enabled=True,  # Parquet's UUID type
-    )
-    return reader
 
 
 class ArrowCursor:

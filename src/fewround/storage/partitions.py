@@ -1,11 +1,11 @@
 """Hive directories (`region=A/`) as columns."""
 
-import re
 from pathlib import PurePosixPath
 from urllib.parse import unquote
 
 import numpy as np
 
+from fewround.columns.definitions import PARTITION_INTEGER
 from fewround.columns.operations import get_entries
 from fewround.protocol.rows import Column
 
@@ -13,7 +13,6 @@ from fewround.protocol.rows import Column
 Partitions = tuple[tuple[str, str | None], ...]
 
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
-_INTEGER = re.compile(r"0|-?[1-9][0-9]{0,17}")  # the text of an int64, as `str` writes it
 
 
 def parse_partitions(path: str) -> Partitions:
@@ -34,7 +33,7 @@ def create_partition_column(text: str | None, row_count: int) -> Column:
     indices = np.zeros(row_count, np.uint8)
     if text is None:
         return Column("integer", indices, nulls=np.ones(row_count, np.bool_), is_partition=True)
-    if _INTEGER.fullmatch(text):
+    if PARTITION_INTEGER.fullmatch(text):
         number = np.array([int(text)], np.int64)
         return Column("integer", indices, number, is_dictionary_exact=True, is_partition=True)
     label = np.array([text], object)

@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from fewround.columns.construction import slice_column
 from fewround.protocol.rows import Batch, Column
+from fewround.protocol.schema import ColumnTypes, decode_schema
 from fewround.storage.cache import ColumnCache, compute_default_capacity
 from fewround.storage.checksums import (
     FileChangedError,
@@ -40,10 +41,13 @@ class BlockReader:
     """Thread-safe. `cache_bytes` of None selects a share of the machine's memory."""
 
     def __init__(
-        self, scanner: FileIndex, cache_bytes: int | None, digests_text: bool = False
+        self, scanner: FileIndex, cache_bytes: int | None, hashed_types: ColumnTypes | None = None
     ) -> None:
-        """With `digests_text`, the columns are fit only for `hash_rows`."""
-        self._digests_text = digests_text
+        """With `hashed_types`, the columns are fit only for `hash_rows`.
+
+        A batch then also has each column that its file stores with another type.
+        """
+        self._hashed_types = hashed_types
         self.cache = ColumnCache(compute_default_capacity() if cache_bytes is None else cache_bytes)
         self._scanner = scanner
         self._scanner_generation = scanner.generation
@@ -84,7 +88,7 @@ class BlockReader:
             path = self._scanner.data_directory / dataset / file.path
             try:
                 with _FilePass(
-                    self.cache, path, file, column_names, self._digests_text
+                    self.cache, path, file, column_names, self._hashed_types
                 ) as file_pass:
                     while start < min(stop, file.stop):
                         batch = file_pass.read_batch(start, stop)
@@ -95,8 +99,8 @@ class BlockReader:
             except (FileChangedError, OSError, ValueError, pa.ArrowException) as error:
                 failures[file] = self._report_failure(dataset, file, error)
 
-    def create_uncached_reader(self, digests_text: bool = False) -> "BlockReader":
-        return BlockReader(self._scanner, 0, digests_text)
+    def create_uncached_reader(self, hashed_types: ColumnTypes | None = None) -> "BlockReader":
+        return BlockReader(self._scanner, 0, hashed_types)
 
     def has_unchanged_rows(self, dataset: str, block_id: str, start: int, stop: int) -> bool:
         """Return whether one file has these rows of a block, and is as it was scanned."""
@@ -173,6 +177,14 @@ class BlockReader:
             self.cache.retain_blocks({file.block_id for file in self._scanner.list_files()})
 
 
+def _list_converted_columns(file: BlockFile, types: ColumnTypes) -> set[str]:
+    return {
+        name
+        for name, definition in decode_schema(file.schema).items()
+        if name in types and not definition.type.has_same_values(types[name])
+    }
+
+
 class _FilePass(ExitStack):
     """One thread's forward pass over a file, which is opened only if a column is not cached."""
 
@@ -182,7 +194,7 @@ class _FilePass(ExitStack):
         path: Path,
         file: BlockFile,
         column_names: Sequence[str],
-        digests_text: bool,
+        hashed_types: ColumnTypes | None,
     ) -> None:
         super().__init__()
         self._cache = cache
@@ -192,8 +204,12 @@ class _FilePass(ExitStack):
         self._stored_names = set(file.column_names)
         self._all_names = tuple(dict.fromkeys(file.all_names))
         requested_names = set(column_names)
+        self._digested_names: set[str] = set()
+        if hashed_types is not None and requested_names:
+            converted_names = _list_converted_columns(file, hashed_types)
+            requested_names |= converted_names
+            self._digested_names = self._stored_names - self._partitions.keys() - converted_names
         self._names = [name for name in self._all_names if name in requested_names]
-        self._digested_names = self._stored_names - self._partitions.keys() if digests_text else ()
         self._decoder: FileDecoder | None = None
 
     def read_batch(self, start: int, stop: int) -> Batch:

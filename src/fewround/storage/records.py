@@ -4,14 +4,19 @@ import os
 import sys
 import time
 from collections.abc import Callable
+from functools import lru_cache
 from itertools import accumulate, pairwise
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec import Struct
+from msgspec.structs import replace
 
+from fewround.columns.definitions import describe_field, describe_partition
+from fewround.limits import MAXIMUM_LEVEL_COUNT
 from fewround.protocol.datasets import Piece
+from fewround.protocol.schema import ColumnDefinition, encode_schema
 from fewround.storage.checksums import (
     FileChangedError,
     Signature,
@@ -28,6 +33,7 @@ MAXIMUM_SEGMENT_BYTES = 2**28  # of all the columns of a file, decoded
 MINIMUM_SEGMENT_ROWS = 2**15  # smaller row groups share a segment
 
 _PARQUET_MAGIC = b"PAR1"
+_ARROW_BUFFER_BYTES = 2**20
 
 
 class BlockFile(Struct, frozen=True, array_like=True, gc=False):
@@ -42,6 +48,7 @@ class BlockFile(Struct, frozen=True, array_like=True, gc=False):
     # The rows of the block at which the file's segments begin, and the row at which it ends.
     segment_boundaries: tuple[int, ...]
     piece: Piece | None
+    schema: bytes  # an encoded `Schema`, with the partition columns
 
     @property
     def all_names(self) -> tuple[str, ...]:
@@ -88,14 +95,17 @@ def inspect_file(
             raise FileChangedError
         file = VerifiedFile(descriptor, status.st_size, checksums)
         metadata = read_footer(file)
-        label = read_piece_label(file, metadata)
-    piece = None
-    if label is not None:
-        block_id, partitions, piece = label.block_id, label.partitions, label.piece
+        piece = None
+        if (label := read_piece_label(file, metadata)) is not None:
+            block_id, partitions, piece = label.block_id, label.partitions, label.piece
+        arrow_schema = open_arrow_reader(file, metadata).schema_arrow
+        schema = _encode_file_schema(file, metadata, arrow_schema, partitions)
     start = piece.start if piece else 0
     boundaries = tuple(start + row for row in _compute_segment_boundaries(metadata))
-    names = tuple(sys.intern(name) for name in _read_column_names(metadata))
-    return BlockFile(path, signature, checksums, block_id, partitions, names, boundaries, piece)
+    names = tuple(sys.intern(name) for name in arrow_schema.names)
+    return BlockFile(
+        path, signature, checksums, block_id, partitions, names, boundaries, piece, schema
+    )
 
 
 def read_footer(file: VerifiedFile) -> pq.FileMetaData:
@@ -106,6 +116,24 @@ def read_footer(file: VerifiedFile) -> pq.FileMetaData:
     except (pa.ArrowException, OSError) as error:
         raise ValueError(f"its Parquet footer is invalid ({str(error).strip()})") from error
     return reader.metadata
+
+
+def open_arrow_reader(
+    file: VerifiedFile, metadata: pq.FileMetaData, dictionary_columns: list[int] | None = None
+) -> pq.ParquetReader:
+    """Open a reader that streams a row group of any size and starts no thread."""
+    reader = pq.ParquetReader()
+    reader.open(
+        file,
+        metadata=metadata,
+        read_dictionary=dictionary_columns,
+        buffer_size=_ARROW_BUFFER_BYTES,
+        pre_buffer=False,
+        coerce_int96_timestamp_unit="us",
+        page_checksum_verification=True,
+        arrow_extensions_enabled=True,  # Parquet's UUID type
+    )
+    return reader
 
 
 def get_parquet_schema(metadata: pq.FileMetaData) -> pq.ParquetSchema:
@@ -131,8 +159,52 @@ def _check_magic(descriptor: int, size: int) -> None:
         raise ValueError("it has no Parquet footer, so it is truncated or still being written")
 
 
-def _read_column_names(metadata: pq.FileMetaData) -> list[str]:
-    return list(get_parquet_schema(metadata).to_arrow_schema().names)
+def _encode_file_schema(
+    file: VerifiedFile, metadata: pq.FileMetaData, arrow_schema: pa.Schema, partitions: Partitions
+) -> bytes:
+    names = arrow_schema.names
+    stored, ordered_names = _describe_fields(
+        arrow_schema.remove_metadata().serialize().to_pybytes()
+    )
+    schema = {
+        name: describe_partition(text)
+        for name, text in partitions
+        if text is not None and name not in names
+    } | stored
+    for name in ordered_names if metadata.num_rows else ():
+        schema[name] = replace(schema[name], categories=_read_categories(file, metadata, name))
+    return _intern_bytes(encode_schema(schema))
+
+
+@lru_cache(64)
+def _describe_fields(content: bytes) -> tuple[dict[str, ColumnDefinition], list[str]]:
+    """Return the definitions of a serialized Arrow schema, and the names of its ordered columns."""
+    fields = pa.ipc.read_schema(pa.py_buffer(content))
+    schema = {
+        field.name: definition
+        for field in fields
+        if fields.get_field_index(field.name) >= 0 and (definition := describe_field(field))
+    }
+    return schema, [name for name in schema if getattr(fields.field(name).type, "ordered", False)]
+
+
+@lru_cache(1024)
+def _intern_bytes(content: bytes) -> bytes:
+    return content
+
+
+def _read_categories(file: VerifiedFile, metadata: pq.FileMetaData, name: str) -> tuple[str, ...]:
+    """One row shows the whole dictionary page, or a single label if the writer stored none."""
+    reader = open_arrow_reader(file, metadata)
+    indices = [reader.column_paths.index([name])]
+    try:
+        batch = next(reader.iter_batches(1, range(metadata.num_row_groups), indices, False))
+        labels = batch.column(0).dictionary.cast(pa.large_string())
+    except (pa.ArrowException, OSError) as error:
+        if getattr(error, "errno", None):
+            raise
+        return ()  # whatever reads the column reports invalid content
+    return tuple(labels.to_pylist()) if 1 < len(labels) <= MAXIMUM_LEVEL_COUNT else ()
 
 
 def _compute_segment_boundaries(metadata: pq.FileMetaData) -> list[int]:

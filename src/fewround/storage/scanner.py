@@ -18,7 +18,7 @@ from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recen
 from fewround.storage.state_files import load_state, save_state
 
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
-_RECORD_FORMAT = 2  # seeds the checksum of saved records, so that other formats are ignored
+_RECORD_FORMAT = 3  # seeds the checksum of saved records, so that other formats are ignored
 
 
 class _Record(Struct, frozen=True, array_like=True, gc=False):
@@ -67,7 +67,7 @@ class Scanner:
             _apply_decoding_problems(records, state.decoding_problems)
             if records != previous:
                 self._save_records(dataset, records)
-            inventory = _create_inventory(records, listing)
+            inventory = _create_inventory(records, listing, state.inventory.schemas)
             if records != state.records:
                 state.records, state.files_by_block = records, _group_by_block(records)
             if inventory != state.inventory:
@@ -182,8 +182,15 @@ def describe_content_error(error: Exception) -> str:
     )
 
 
-def _create_inventory(records: dict[str, _Record], listing: Listing) -> Inventory:
+def _create_inventory(
+    records: dict[str, _Record], listing: Listing, known_schemas: tuple[bytes, ...] = ()
+) -> Inventory:
+    """Each of `known_schemas` keeps its index, so that the entries of unchanged files are equal."""
     entries, problems = [], list(listing.problems)
+    used = dict.fromkeys(record.file.schema for record in records.values() if record.file)
+    new_schemas = sorted(used.keys() - known_schemas)
+    schemas = (*(schema if schema in used else b"" for schema in known_schemas), *new_schemas)
+    schema_indices = {schema: index for index, schema in enumerate(schemas)}
     for path in sorted(records):
         file, status = records[path].file, listing.files[path]
         if file is None:
@@ -193,12 +200,20 @@ def _create_inventory(records: dict[str, _Record], listing: Listing) -> Inventor
             row_count = file.stop - file.start
             entries.append(
                 FileEntry(
-                    path, file.block_id, row_count, status.st_ctime, file.piece, status.st_mtime
+                    path,
+                    file.block_id,
+                    row_count,
+                    status.st_ctime,
+                    file.piece,
+                    status.st_mtime,
+                    schema_indices[file.schema],
                 )
             )
     problems.sort(key=lambda problem: problem.path)
     temporary_paths = tuple(sorted(listing.temporary_paths))
-    return Inventory(tuple(entries), tuple(problems), temporary_paths=temporary_paths)
+    return Inventory(
+        tuple(entries), tuple(problems), temporary_paths=temporary_paths, schemas=schemas
+    )
 
 
 def _group_by_block(records: dict[str, _Record]) -> dict[str, list[BlockFile]]:

@@ -14,9 +14,9 @@ from fewround.columns.construction import check_dictionary_indices
 from fewround.files import sync_directory
 from fewround.protocol.datasets import Piece
 from fewround.storage.checksums import FileChangedError, VerifiedFile, open_regular_file
-from fewround.storage.decoder import ArrowCursor, open_arrow_reader
+from fewround.storage.decoder import ArrowCursor
 from fewround.storage.pieces import LABEL_KEY, PieceLabel, write_checksum
-from fewround.storage.records import BlockFile, inspect_file, read_footer
+from fewround.storage.records import BlockFile, inspect_file, open_arrow_reader, read_footer
 
 
 class WrittenPiece(Struct, frozen=True):

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fewround.protocol.commit import SnapshotSummary
 from fewround.protocol.datasets import Block, Snapshot
+from fewround.protocol.schema import Schema
 from fewround.store.records import (
     BlockChanges,
     DatasetRecord,
@@ -40,8 +41,9 @@ def create_entry(
     committed_at: float,
     idempotency_key: str | None = None,
     request_digest: str = "",
+    schema: Schema | None = None,
 ) -> LogEntry:
-    """Return the entry that turns `previous` into `blocks`."""
+    """Return the entry that turns `previous` into `blocks`. `schema` is given if it changes."""
     removed = sorted(key for key in previous if key not in blocks)
     updated = {
         key: block
@@ -64,15 +66,15 @@ def create_entry(
     else:
         changes = BlockChanges(removed, list(updated.values()))
         dataset = replace(dataset, sequence=sequence, replay_cost=replay_cost)
-    if not (added or removed or dataset.latest_snapshot is None):
+    if not (added or removed or schema or dataset.latest_snapshot is None):
         return LogEntry(dataset, changes, new_identities, None)
 
     # The id depends on the whole history, so a restored store cannot reuse it for other blocks.
-    history = (dataset.name, dataset.latest_snapshot, removed, added)
-    snapshot_id = xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(history))
+    history = (dataset.name, dataset.latest_snapshot, removed, added, schema)
+    snapshot_id = xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(history, order="deterministic"))
     summary = SnapshotSummary(snapshot_id, committed_at, len(blocks), count_rows(blocks))
     snapshot = SnapshotRecord(
-        summary, dataset.checkpoint_sequence, sequence, idempotency_key, request_digest
+        summary, dataset.checkpoint_sequence, sequence, idempotency_key, request_digest, schema
     )
     snapshots = dataset.snapshots | {snapshot_id: snapshot}
     dataset = replace(dataset, latest_snapshot=snapshot_id, snapshots=snapshots)

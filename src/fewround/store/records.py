@@ -1,9 +1,12 @@
 """The values that the store holds, encoded as MessagePack, and their keys."""
 
+from itertools import dropwhile
+
 import xxhash
 from msgspec import Struct
 
 from fewround.protocol.commit import SnapshotSummary
+from fewround.protocol.schema import Schema
 
 STORE_FORMAT_VERSION = 3  # earlier versions lack only fields that have a default
 
@@ -80,6 +83,7 @@ class SnapshotRecord(Struct, frozen=True, array_like=True):
     sequence: int
     idempotency_key: str | None = None  # of the commit that made it
     request_digest: str = ""  # detects a key that is reused for another request
+    schema: Schema | None = None  # only if it differs from that of the previous snapshot
 
 
 class KeyedCommit(Struct, frozen=True, array_like=True):
@@ -104,6 +108,13 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     sequence: int = 0  # of the last log entry; an entry that changes only holders has no snapshot
     checkpoint_sequence: int = 0
     replay_cost: int = 0  # of the log entries after the checkpoint, in blocks
+
+    def get_schema(self, snapshot_id: str | None) -> Schema | None:
+        """Return None for no snapshot, and for one that a release before 0.4.0 committed."""
+        records = dropwhile(
+            lambda x: x.summary.id != snapshot_id, reversed(self.snapshots.values())
+        )
+        return next((record.schema for record in records if record.schema is not None), None)
 
 
 def get_identity(block_id: str, path: str, row_count: int) -> str:

@@ -13,6 +13,7 @@ from msgspec.structs import asdict, replace
 from fewround.errors import suggest_match
 from fewround.protocol.api import FINAL_STATES, AnySubmission, DatasetCreation, JobStatus
 from fewround.protocol.datasets import Snapshot, StoreRevision
+from fewround.protocol.schema import Schema
 from fewround.store.changelog import BlockTable, create_entry, create_snapshot, replay_entries
 from fewround.store.identities import IdentitySet, pack_identities
 from fewround.store.interface import ConflictError, Store, StoreFormatError
@@ -197,6 +198,7 @@ class Repository:
                     else self._replay_log(name, record.checkpoint_sequence, record.sequence)
                 )
                 snapshot = create_snapshot(name, snapshot_id, blocks)
+                snapshot = replace(snapshot, schema=dataset.get_schema(snapshot_id))
             self._snapshots[key] = snapshot
             if len(self._snapshots) > _CACHED_SNAPSHOT_COUNT:
                 del self._snapshots[next(iter(self._snapshots))]
@@ -216,10 +218,12 @@ class Repository:
         change_times: Mapping[str, float] | None = None,
         idempotency_key: str | None = None,
         request_digest: str = "",
+        schema: Schema | None = None,
     ) -> DatasetRecord:
         """Advance the dataset from `expected`, or raise `ConflictError` if it has changed.
 
-        There is a new snapshot only if `blocks` differs in more than its holders.
+        There is a new snapshot only if `blocks` differs in more than its holders, or with a
+        `schema`, which is given only if it changes.
         """
         name = expected.name
         if self._datasets[name] is not expected:
@@ -232,14 +236,21 @@ class Repository:
         if idempotency_key and expected.latest_snapshot:
             commit = KeyedCommit(idempotency_key, request_digest, expected.latest_snapshot)
             commits[format_commit_key(name, idempotency_key)] = commit
-        if dataset == expected and blocks == previous and expected.latest_snapshot is not None:
+        if dataset == expected and blocks == previous and expected.latest_snapshot and not schema:
             if commits:
                 await self._term.write(commits, {})
                 self._commits |= commits
             return expected
         committed_ids = await self._load_identity_set(name)
         entry = create_entry(
-            dataset, previous, blocks, committed_ids, time.time(), idempotency_key, request_digest
+            dataset,
+            previous,
+            blocks,
+            committed_ids,
+            time.time(),
+            idempotency_key,
+            request_digest,
+            schema,
         )
         sequence = entry.dataset.sequence
         records = _create_dataset_records(entry.dataset)

@@ -18,6 +18,7 @@ import structlog
 from fewround.passes.execution import run_request
 from fewround.passes.registry import decode_request, is_hash_request
 from fewround.passes.row_cache import RowCache
+from fewround.passes.row_hashes import HashRequest
 from fewround.passes.shared_cache import SharedCache
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.exchange import Request
@@ -167,7 +168,10 @@ class TaskRunner:
         request, ranges = decode_request(task.request), task.ranges
         reader = self._reader
         if not _uses_column_cache(task):
-            reader = reader.create_uncached_reader(digests_text=is_hash_request(task.request))
+            hashed_types = (
+                request.settings.column_types if isinstance(request, HashRequest) else None
+            )
+            reader = reader.create_uncached_reader(hashed_types)
         rows = _TaskRows(
             reader,
             task.dataset,

@@ -24,7 +24,7 @@ from fewround.storage.scanner import Scanner
 from fewround.storage.state_files import load_state, save_state
 from fewround.worker.tasks import TaskService
 
-_SAMPLE_FORMAT = 4  # must change with the hash of a row
+_SAMPLE_FORMAT = 5  # must change with the hash of a row
 
 
 class _SavedSamples(Struct, array_like=True):
@@ -89,8 +89,10 @@ class SampleService:
         saved = self._saved.get(dataset) or load_state(
             self._directory / dataset, _SavedSamples, _SAMPLE_FORMAT
         )
-        if saved is None or saved.settings != settings:
+        if saved is None or not saved.settings.is_compatible(settings):
             saved = _SavedSamples(settings, {})
+        column_types = saved.settings.column_types | settings.column_types
+        saved.settings = replace(settings, column_types=column_types)
         self._saved[dataset] = saved
         return saved.samples
 

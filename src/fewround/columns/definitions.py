@@ -1,0 +1,120 @@
+"""The definition of a column: from its Arrow type or partition value, and across files."""
+
+import re
+from collections.abc import Collection, Iterable, Sequence
+from contextlib import suppress
+from datetime import datetime
+from itertools import pairwise
+from typing import Any
+
+import pyarrow as pa
+from msgspec.structs import replace
+
+from fewround.columns.logical_types import (
+    ISO_TIME,
+    get_column_kind,
+    get_time_zone,
+    get_unknown_extension,
+)
+from fewround.protocol.rows import UTC_ZONE, ColumnKind
+from fewround.protocol.schema import ColumnDefinition, ColumnType, LogicalKind
+
+LOGICAL_KINDS: dict[ColumnKind, LogicalKind] = {
+    "integer": "number",
+    "float": "number",
+    "boolean": "boolean",
+    "string": "text",
+    "date": "date",
+    "timestamp": "timestamp",
+}
+PANDAS_INDEX_PREFIX = "__index_level_"  # a rewrite adds such a column, or renumbers it
+PARTITION_INTEGER = re.compile(r"0|-?[1-9][0-9]{0,17}")  # the text of an int64, as `str` writes it
+_PARTITION_FLOAT = re.compile(
+    r"-?(0|[1-9][0-9]*)(\.[0-9]+([eE][-+]?[0-9]{1,2})?|[eE][-+][0-9]{1,2})"
+)
+_KIND_PRECEDENCE: tuple[LogicalKind, ...] = ("timestamp", "date", "number", "boolean", "text")
+
+
+def describe_field(field: pa.Field) -> ColumnDefinition | None:
+    """Return None for a pandas index and for a type that no model can use."""
+    kind = LOGICAL_KINDS.get(get_column_kind(field.type))
+    if kind is None or get_unknown_extension(field) or field.name.startswith(PANDAS_INDEX_PREFIX):
+        return None
+    return ColumnDefinition(ColumnType(kind, get_time_zone(field.type)))
+
+
+def describe_partition(text: str) -> ColumnDefinition:
+    """Return a number, a date or a timestamp if `text` is written as one, otherwise text."""
+    if PARTITION_INTEGER.fullmatch(text) or _PARTITION_FLOAT.fullmatch(text):
+        fraction = text.partition(".")[2]
+        return ColumnDefinition(
+            ColumnType("number"),
+            fraction_lengths=(len(fraction),) if fraction else (),
+            has_padded_fraction=bool(re.fullmatch("[0-9]+0", fraction)),
+            is_partition=True,
+        )
+    kind: LogicalKind = "text"
+    if ISO_TIME.fullmatch(text):
+        with suppress(ValueError):
+            datetime.fromisoformat(text)
+            kind = "timestamp" if ":" in text else "date"
+    return ColumnDefinition(ColumnType(kind), is_partition=True)
+
+
+def infer_definition(definitions: Collection[ColumnDefinition]) -> ColumnDefinition:
+    """Return the definition to which the files' `definitions` most likely convert.
+
+    A stored type takes precedence over a partition value, and any type over stored text.
+    """
+    stored = [item for item in definitions if not item.is_partition]
+    types = [item.type for item in stored or definitions]
+    kinds = {item.kind for item in types}
+    kind = next(kind for kind in _KIND_PRECEDENCE if kind in kinds)
+    zones = {item.time_zone for item in types if item.kind == kind}
+    column_type = ColumnType(kind, max(zones, key=bool), is_factor=types[0].is_factor)
+    inferred = extend_definition(ColumnDefinition(column_type, is_partition=True), definitions)
+    has_common_kind = len(kinds) == 1 or kinds == {"date", "timestamp"}
+    if not stored and (has_ambiguous_fractions(inferred) or not has_common_kind):
+        return replace(inferred, type=ColumnType("text"))
+    if len({zone or UTC_ZONE for zone in zones}) > 1:
+        return replace(inferred, type=ColumnType("mixed"))
+    return inferred
+
+
+def extend_definition(
+    definition: ColumnDefinition, others: Collection[ColumnDefinition]
+) -> ColumnDefinition:
+    """Return `definition` with the categories and partition values of `others`. Its type stays."""
+    items = [definition, *others]
+    orders = {item.categories for item in others if item.categories}
+    return ColumnDefinition(
+        definition.type,
+        _merge_orders(definition.categories, sorted(orders, key=lambda x: (-len(x), x))),
+        tuple(sorted({length for item in items for length in item.fraction_lengths})),
+        any(item.has_padded_fraction for item in items),
+        all(item.is_partition for item in items),
+    )
+
+
+def has_ambiguous_fractions(definition: ColumnDefinition) -> bool:
+    """`1.10` is a decimal beside `1.25`, but a version beside `1.1`."""
+    return definition.has_padded_fraction and len(definition.fraction_lengths) > 1
+
+
+def contradicts_order(order: Sequence[Any], other: Iterable[Any]) -> bool:
+    ranks = {label: rank for rank, label in enumerate(order)}
+    return any(a > b for a, b in pairwise(ranks[label] for label in other if label in ranks))
+
+
+def _merge_orders(order: tuple[Any, ...], others: Sequence[tuple[Any, ...]]) -> tuple[Any, ...]:
+    """Insert each run of new labels whose position the known labels around it determine."""
+    for other in others:
+        if contradicts_order(order, other):
+            continue
+        ranks = {label: rank for rank, label in enumerate(order)}
+        known = [(index, ranks[label]) for index, label in enumerate(other) if label in ranks]
+        gaps = list(pairwise([(-1, -1), *known, (len(other), len(order))]))
+        for (start, lower_rank), (stop, upper_rank) in reversed(gaps):
+            if upper_rank == lower_rank + 1 and stop > start + 1:
+                order = (*order[:upper_rank], *other[start + 1 : stop], *order[upper_rank:])
+    return order

@@ -1,0 +1,180 @@
+"""The rule of a commit that a column has one type, and an ordered column one order."""
+
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from operator import attrgetter
+
+from msgspec.structs import replace
+
+from fewround.columns.definitions import (
+    contradicts_order,
+    extend_definition,
+    has_ambiguous_fractions,
+    infer_definition,
+)
+from fewround.datasets.difference import Difference
+from fewround.datasets.obstacles import create_obstacle
+from fewround.errors import abbreviate_names, suggest_match
+from fewround.protocol.commit import Obstacle
+from fewround.protocol.schema import (
+    ColumnDefinition,
+    ColumnType,
+    Schema,
+    decode_schema,
+    format_definition,
+    format_type,
+    parse_definition,
+)
+
+# By column, each of its definitions in a set of files, with the identities of those files.
+_FileDefinitions = dict[str, dict[ColumnDefinition, list[str]]]
+
+
+class SchemaChange:
+    """The schema of the next snapshot. It takes time only for the new files.
+
+    A column keeps its type while the snapshot keeps any earlier file. A declared type stays until
+    another is declared.
+    """
+
+    def __init__(self, difference: Difference) -> None:
+        self._difference = difference
+        self._delivered = self._list_definitions(difference.added)
+        self._declared = {
+            name: parse_definition(text) for name, text in difference.request.column_types.items()
+        }
+        self._stored = difference.dataset.get_schema(difference.dataset.latest_snapshot)
+        # Files that a release without schemas has committed.
+        earlier_keys = difference.blocks.keys() - difference.added if self._stored is None else ()
+        self._earlier = self._list_definitions(earlier_keys)
+        self._kept = self._find_kept_definitions()
+        self.schema: Schema = dict(self._kept)
+        for name, declared in self._declared.items():
+            kept = self._kept.get(name, declared)
+            is_text = declared.type.kind == "text"
+            categories = declared.categories or (kept.categories if is_text else ())
+            self.schema[name] = replace(kept, type=declared.type, categories=categories)
+        for name, definitions in self._delivered.items():
+            self.schema[name] = (
+                extend_definition(self.schema[name], definitions)
+                if name in self.schema
+                else infer_definition(definitions)
+            )
+
+    @property
+    def is_changed(self) -> bool:
+        return self.schema != (self._stored or {})
+
+    def list_changed_types(self) -> dict[str, str]:
+        stored = {name: (x.type, x.categories) for name, x in (self._stored or {}).items()}
+        return {
+            name: format_definition(definition)
+            for name, definition in self.schema.items()
+            if (definition.type, definition.categories) != stored.get(name)
+        }
+
+    def find_obstacles(self) -> Iterator[Obstacle]:
+        """Yield what the files' types show. Only the row hashes show whether values convert."""
+        known_names = self._kept.keys() | self._delivered.keys()
+        for name in sorted(self._declared.keys() - known_names):
+            hint = suggest_match(name, known_names)
+            yield create_obstacle("unknown_column", columns=[name], column=name, hint=hint)
+        for name, definitions in sorted(self._delivered.items()):
+            if name not in self._declared and (conflicts := self._find_conflicts(name)):
+                keys = [key for definition in conflicts for key in definitions[definition]]
+                yield self._create_obstacle(name, keys)
+
+    def check_conversions(self, mistyped: Mapping[str, Sequence[str]]) -> list[Obstacle]:
+        """`mistyped` has, by block, the columns whose values do not convert to `schema`."""
+        keys_by_column = defaultdict(list)
+        for key, names in mistyped.items():
+            for name in names:
+                is_new = key in self._difference.added and self.schema[name].type.kind != "mixed"
+                if is_new or name in self._declared or self._can_fall_back(name):
+                    keys_by_column[name].append(key)
+        return [self._create_obstacle(name, keys) for name, keys in sorted(keys_by_column.items())]
+
+    def fall_back_to_text(self, obstacles: Sequence[Obstacle]) -> bool:
+        """Return whether `schema` has changed. Writers give a column of nulls any type."""
+        names = [name for item in obstacles for name in item.columns if self._can_fall_back(name)]
+        for name in names:
+            self.schema[name] = replace(self.schema[name], type=ColumnType("text"))
+        return bool(names)
+
+    def _can_fall_back(self, name: str) -> bool:
+        """Return whether this commit has inferred the type, from files of which some have text."""
+        files = self._earlier if name in self._kept else self._delivered
+        return (
+            name not in self._declared
+            and self.schema[name].type.kind != "text"
+            and any(item.type.kind == "text" for item in files.get(name, ()))
+        )
+
+    def _find_kept_definitions(self) -> Schema:
+        difference, stored = self._difference, self._stored
+        if stored is None:
+            return {name: infer_definition(items) for name, items in self._earlier.items()}
+        added_row_count = sum(difference.blocks[key].row_count for key in difference.added)
+        if difference.row_count > added_row_count:
+            return stored
+        return {name: ColumnDefinition(x.type) for name, x in stored.items() if x.type.is_declared}
+
+    def _find_conflicts(self, name: str) -> list[ColumnDefinition]:
+        definition, delivered = self.schema[name], self._delivered[name]
+        if definition.type.kind == "mixed":
+            return [] if name in self._kept else list(delivered)
+        is_inferred_number = definition.type == ColumnType("number")
+        if is_inferred_number and has_ambiguous_fractions(definition):
+            return [item for item in delivered if item.fraction_lengths]
+        return [x for x in delivered if contradicts_order(definition.categories, x.categories)]
+
+    def _create_obstacle(self, name: str, keys: Sequence[str]) -> Obstacle:
+        paths = [self._difference.blocks[key].path for key in keys]
+        found = sorted({_describe_definition(item) for item in self._list_definitions(keys)[name]})
+        definition = self.schema[name]
+        if definition.type.kind == "mixed":
+            expected = "no type that all of its files have"
+        elif has_ambiguous_fractions(definition):
+            expected = "the type number, in which directories such as 1.1 and 1.10 are equal"
+        else:
+            expected = f"the type {_describe_definition(definition)}"
+        return create_obstacle(
+            "column_type",
+            paths=paths,
+            examples=paths,
+            columns=[name],
+            column=name,
+            expected=expected,
+            found=abbreviate_names(found),
+        )
+
+    def _list_definitions(self, keys: Iterable[str]) -> _FileDefinitions:
+        keys_by_schema = defaultdict(list)
+        for key in keys:
+            keys_by_schema[self._find_file_schema(key)].append(key)
+        columns: _FileDefinitions = defaultdict(lambda: defaultdict(list))
+        for content, schema_keys in sorted(keys_by_schema.items()):
+            for name, definition in decode_schema(content).items() if content else ():
+                columns[name][definition] += schema_keys
+        return columns
+
+    def _find_file_schema(self, key: str) -> bytes:
+        """Return the encoded schema of a block with rows. Inventories are in path order."""
+        replicas = self._difference.replicas
+        block = replicas.blocks.get(key)
+        if block is None or not block.row_count:
+            return b""
+        paths = [*replicas.list_paths(block), *(x[1] for x in replicas.pieces.get(key, ()))]
+        for inventory in map(replicas.inventories.__getitem__, block.holders):
+            for path in paths if inventory.schemas else ():
+                index = bisect_left(inventory.files, path, key=attrgetter("path"))
+                for file in inventory.files[index : index + 1]:
+                    if file.block_id == block.id:
+                        return inventory.schemas[file.schema_index]
+        return b""
+
+
+def _describe_definition(definition: ColumnDefinition) -> str:
+    is_short = len(definition.categories) <= 20
+    return format_definition(definition) if is_short else f"ordered {format_type(definition.type)}"

@@ -1,0 +1,56 @@
+"""The pass that finds the types of columns in rows that have no stored schema."""
+
+from collections.abc import Iterator
+
+import msgspec
+from msgspec.structs import replace
+
+from fewround.columns.definitions import LOGICAL_KINDS, describe_partition
+from fewround.columns.operations import get_used_entries, is_entirely_null, mark_nan_as_null
+from fewround.passes.contract import ColumnRequest
+from fewround.protocol.aggregate import Label
+from fewround.protocol.rows import Batch, Column
+from fewround.protocol.schema import ColumnDefinition, ColumnType, Schema
+
+EncodedDefinitions = dict[str, set[Label]]  # by column, each `ColumnDefinition` as JSON
+
+
+class ColumnTypesRequest(ColumnRequest[EncodedDefinitions], frozen=True):
+    """Workers receive it only for a snapshot that release 0.3.0 or an earlier one committed."""
+
+    names: tuple[str, ...]
+
+    def create_result(self) -> EncodedDefinitions:
+        return {}
+
+    def list_columns(self) -> tuple[str, ...]:
+        return self.names
+
+    def add_batch(self, result: EncodedDefinitions, batch: Batch) -> None:
+        for name, column in batch.columns.items():
+            for definition in _describe_column(column):
+                if categories := batch.categories.get(name):
+                    column_type = replace(definition.type, is_factor=column.kind != "string")
+                    definition = ColumnDefinition(column_type, categories)
+                result.setdefault(name, set()).add(_encode_definition(definition))
+
+    def create_stored_result(self, schema: Schema) -> EncodedDefinitions:
+        return {name: {_encode_definition(schema[name])} for name in self.names if name in schema}
+
+
+def decode_definitions(definitions: set[Label]) -> list[ColumnDefinition]:
+    texts = sorted(map(str, definitions))
+    return [msgspec.json.decode(text, type=ColumnDefinition) for text in texts]
+
+
+def _encode_definition(definition: ColumnDefinition) -> str:
+    return msgspec.json.encode(definition).decode()
+
+
+def _describe_column(column: Column) -> Iterator[ColumnDefinition]:
+    if column.kind == "unsupported" or is_entirely_null(mark_nan_as_null(column)):
+        return
+    if column.is_partition:
+        yield from (describe_partition(str(entry)) for entry in get_used_entries(column))
+    elif not column.extension_name:
+        yield ColumnDefinition(ColumnType(LOGICAL_KINDS[column.kind], column.time_zone))

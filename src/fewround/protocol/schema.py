@@ -1,0 +1,79 @@
+"""The logical type of each column of a file or of a dataset."""
+
+import re
+from functools import lru_cache
+from typing import Literal, cast
+
+import msgspec
+from msgspec import Struct
+
+# A column is "mixed" if its files disagree, which only commits before release 0.4.0 allowed.
+LogicalKind = Literal["number", "boolean", "text", "date", "timestamp", "mixed"]
+_DECLARABLE_KINDS = ("number", "boolean", "text", "date", "timestamp")
+
+
+class ColumnType(Struct, frozen=True, omit_defaults=True):
+    """All that determines how stored values are read."""
+
+    kind: LogicalKind
+    time_zone: str | None = None  # of timestamps that are instants
+    # True allows the ambiguous conversions: any value to text, and a local time to `time_zone`.
+    is_declared: bool = False
+    is_factor: bool = False  # a data frame's categorical, even if its labels are numbers
+
+    def has_same_values(self, other: "ColumnType") -> bool:
+        return (self.kind, self.time_zone) == (other.kind, other.time_zone)
+
+
+class ColumnDefinition(Struct, frozen=True, omit_defaults=True):
+    type: ColumnType
+    categories: tuple[bool | int | float | str, ...] = ()  # the labels whose order is known
+    # Of the numbers in partition directories: each count of digits after the decimal point, and
+    # whether a fraction ends in a zero.
+    fraction_lengths: tuple[int, ...] = ()
+    has_padded_fraction: bool = False
+    is_partition: bool = False  # no file stores the column
+
+
+ColumnTypes = dict[str, ColumnType]
+Schema = dict[str, ColumnDefinition]  # without the columns whose type no model can use
+
+
+def encode_schema(schema: Schema) -> bytes:
+    return msgspec.msgpack.encode(schema)
+
+
+@lru_cache(1024)
+def decode_schema(content: bytes) -> Schema:
+    """Return a shared object, which must not be modified."""
+    return msgspec.msgpack.decode(content, type=Schema)
+
+
+def format_type(column_type: ColumnType) -> str:
+    """Return the type as `--column-type` takes it."""
+    return ":".join(filter(None, (column_type.kind, column_type.time_zone)))
+
+
+def format_definition(definition: ColumnDefinition) -> str:
+    return "<".join(map(str, definition.categories)) or format_type(definition.type)
+
+
+def parse_definition(text: str) -> ColumnDefinition:
+    """Return the declaration that `format_definition` writes, or raise `ValueError`."""
+    kind, _, time_zone = text.partition(":")
+    labels = tuple(text.split("<"))
+    if len(labels) == len(set(labels)) > 1:
+        return ColumnDefinition(ColumnType("text", is_declared=True), labels)
+    if text in _DECLARABLE_KINDS or (kind == "timestamp" and _is_time_zone(time_zone)):
+        column_type = ColumnType(cast(LogicalKind, kind), time_zone or None, is_declared=True)
+        return ColumnDefinition(column_type)
+    raise ValueError(
+        f"{text!r} is not a column type. Write {', '.join(_DECLARABLE_KINDS)}, a timestamp's zone"
+        " as in timestamp:Europe/Paris, or an order of distinct labels as in low<medium<high"
+    )
+
+
+def _is_time_zone(name: str) -> bool:
+    from zoneinfo import available_timezones
+
+    return name in available_timezones() or bool(re.fullmatch(r"UTC|[+-][01]\d:[0-5]\d", name))
