@@ -127,7 +127,11 @@ def _create_row_count_obstacle(difference: Difference) -> Obstacle:
     """Name the partly deleted files if there are too many rows, since they are the likely cause."""
     found, expected = difference.row_count, difference.request.expect_rows or 0
     kept = difference.selected - difference.added if found > expected else ()
-    keys = list(filter(difference.list_lost_holders, kept))
+    keys = [
+        key
+        for key in kept
+        if difference.list_lost_holders(key) and not difference.matches_remove(key)
+    ]
     obstacle = create_obstacle("unexpected_row_count", found=found, expected=expected)
     if not keys:
         return obstacle

@@ -1,4 +1,4 @@
-"""The messages of a refused commit."""
+"""The messages of a refused commit. `remedies.py` adds the options that depend on the request."""
 
 from collections.abc import Iterable, Iterator, Sequence
 
@@ -7,60 +7,55 @@ from fewround.errors import abbreviate_names
 from fewround.protocol.commit import Obstacle, ObstacleCode
 from fewround.store.records import HeldBlock
 
-_STATEMENT = "state the result with the producer's --expect-rows N or --files LIST"
-_HASH_LIST = "--files with the output of `fewround block list`"
 _MESSAGES: dict[ObstacleCode, str] = {
     "silent_members": (
-        "These members did not answer, so their new files are unknown: {workers}. Start them, "
-        f"remove them with `fewround dataset retire`, or {_STATEMENT}."
+        "These members did not answer, so their new files are unknown: {workers}. Start them, or "
+        "remove them with `fewround dataset retire`."
     ),
     "stalled_scans": (
-        "The scans of these workers make no progress, so their files are unknown: {workers}. "
-        "Check their volumes for a hung mount, remove them with `fewround dataset retire`, or "
-        f"{_STATEMENT}."
+        "The scans of these workers make no progress, so their files are unknown: {workers}. Check "
+        "their volumes for a hung mount, or stop them and run `fewround dataset retire`."
     ),
     "too_few_workers": (
         "The dataset was created with --workers {expected}, but the number of workers with files "
-        f"is {{found}}. Start the others and finish the delivery, or {_STATEMENT}."
+        "is {found}. Start the others and finish the delivery."
     ),
     "unreadable_files": (
-        f"Some files cannot be read: {{examples}}. Deliver them again, or {_STATEMENT}."
+        "Some files cannot be read: {examples}. Deliver them again, or delete them."
     ),
     "missing_blocks": (
         "These committed files are on no worker that answered: {examples}. Restore them on any "
-        "worker, or confirm their removal with --remove GLOB, --expect-rows N or --files LIST."
+        "worker."
     ),
     "under_replicated": (
         "These new files are on fewer than {expected} workers, so a delivery is in progress: "
-        "{examples}. Finish the delivery, or list the dataset's files with --files LIST."
+        "{examples}. Finish the delivery."
     ),
     "conflicting_versions": (
         "These paths have different bytes on different workers: {examples}. Finish the delivery. "
-        "If each worker names its files independently, create the dataset with "
-        "--worker-local-paths."
+        "If each worker names its files independently, the dataset must be created with "
+        "--worker-local-paths before its first snapshot."
     ),
     "duplicate_files": (
         "These new files have the same bytes under different paths: {examples}. Delete all copies "
-        "but one, or list only one of them with --files LIST."
+        "but one, or have --files list only one of them."
     ),
     "tombstoned_versions": (
         "These paths have only a version that an earlier commit replaced or removed, as on an old "
-        "disk: {examples}. Restore the current version, or roll back with --reinstate GLOB."
+        "disk: {examples}. Restore the current version."
     ),
     "superseded_copies": (
         "These committed files have new bytes at a path that they had before, and the old bytes "
-        "still exist: {examples}. Taking both could count rows twice. Delete the old copies, drop "
-        f"them with --remove GLOB, or {_STATEMENT}."
+        "still exist: {examples}. Taking both could count rows twice. Delete the old copies."
     ),
     "incomplete_removal": (
         "These files match --remove and are gone from some of their workers, but not from all: "
-        f"{{examples}}. Delete or restore the copies, or {_STATEMENT}."
+        "{examples}. Delete or restore the copies."
     ),
     "incomplete_rewrite": (
-        "These committed files have lost some of their copies, as after a rewrite whose "
-        "deletion missed a copy: {examples}. If new files replace them, delete the remaining "
-        "copies or add --remove GLOB, and commit with the producer's --expect-rows N. Otherwise "
-        f"restore them, or {_STATEMENT}."
+        "These committed files have lost some of their copies, as after a rewrite whose deletion "
+        "missed a copy: {examples}. If new files replace them, delete the remaining copies or name "
+        "them in --remove. Otherwise restore them."
     ),
     "repeated_rows": (
         "These new files repeat rows, compared by {compared}: {examples}. Finish the "
@@ -82,41 +77,37 @@ _MESSAGES: dict[ObstacleCode, str] = {
     "stale_parent": (
         "The commit's parent is snapshot {expected}, but the latest is {found}, and it would "
         "change these files: {examples}. If the commit is delayed or repeated, discard it. "
-        "Otherwise check the changes with --dry-run, and commit again."
+        "Otherwise check the changes with --dry-run, and commit with --parent {found}."
     ),
     "reused_key": (
-        "The idempotency key has made snapshot {found}, and these files have changed since: "
-        "{examples}. If they are a finished delivery, commit it with a new key."
+        "The idempotency key belongs to snapshot {found}, and these files have changed since: "
+        "{examples}. If they are a finished delivery, commit it with a new --idempotency-key."
     ),
     "unlisted_files": (
-        "These committed files are not in --files, and are not known to be deleted: {examples}. "
-        "If the list is from an earlier delivery, discard it. Otherwise confirm their removal "
-        "with --remove GLOB."
+        "These committed files are not in --files, and are not known to be deleted: {examples}. If "
+        "the list is from an earlier delivery, discard it."
     ),
     "fewer_rows": (
         "These files have fewer rows than their committed versions, as after a writer's failure: "
-        "{examples}. Deliver them again, or confirm the loss with the producer's --expect-rows N, "
-        f"or {_HASH_LIST}."
+        "{examples}. Deliver them again."
     ),
     "no_rows": (
         "The snapshot would have no rows, as after an export that failed and counted its own empty "
-        "output. It would lose these files: {examples}. Deliver them again, or confirm their "
-        "removal with --remove GLOB."
+        "output. It would lose these files: {examples}. Deliver them again."
     ),
     "older_versions": (
         "These files were modified before their committed versions, as on a restored disk: "
-        "{examples}. Restore the current versions. If the producer means these ones, add "
-        f"--reinstate GLOB, or {_HASH_LIST}."
+        "{examples}. Restore the current versions."
     ),
     "omitted_files": (
         "These files have arrived and would add no rows, because their bytes are committed under "
-        "another path or were removed by an earlier commit: {examples}. Take a removed file back "
-        f"with --reinstate GLOB. To leave them out, delete the extra copies, or {_STATEMENT}."
+        "another path or were removed by an earlier commit: {examples}. Delete the extra copies, "
+        "or name a removed file in --reinstate to take it back."
     ),
     "temporary_files": (
         "A writer's temporary files exist, so a delivery is running or has failed: {examples}. "
         "Wait for the writer. If it has failed, repeat the delivery to its end, and then delete "
-        f"what remains of these. If they are finished, rename them, or add {_HASH_LIST}."
+        "what remains of these. If they are finished, rename them."
     ),
     "incomplete_pieces": (
         "These pieces from `fewround block split` cover only part of a file that is not "

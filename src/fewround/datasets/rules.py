@@ -10,6 +10,7 @@ from fewround.datasets.delivery_rule import check_finished_delivery
 from fewround.datasets.difference import Difference, find_conflicts, list_committed_names
 from fewround.datasets.loss_rule import check_stated_loss
 from fewround.datasets.obstacles import create_obstacle, report_blocks
+from fewround.datasets.remedies import add_options
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.datasets import Snapshot
 from fewround.store.records import HeldBlock
@@ -17,7 +18,7 @@ from fewround.store.records import HeldBlock
 
 def find_obstacles(difference: Difference) -> list[Obstacle]:
     rules = (check_order, check_finished_delivery, check_repeated_files, check_stated_loss)
-    return [obstacle for rule in rules for obstacle in rule(difference)]
+    return [add_options(obstacle, difference) for rule in rules for obstacle in rule(difference)]
 
 
 def check_order(difference: Difference) -> Iterator[Obstacle]:
@@ -52,7 +53,8 @@ def check_rollback(difference: Difference, earlier: Snapshot) -> Iterator[Obstac
     if {(block.path, block.id) for block in earlier.blocks} == {
         (block.path, block.id) for block in difference.blocks.values()
     }:
-        yield from report_blocks("unlisted_files", list_unconfirmed_removals(difference))
+        for obstacle in report_blocks("unlisted_files", list_unconfirmed_removals(difference)):
+            yield add_options(obstacle, difference)
 
 
 def list_unconfirmed_removals(difference: Difference) -> list[HeldBlock]:

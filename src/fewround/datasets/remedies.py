@@ -1,0 +1,78 @@
+"""The options that overcome an obstacle, without those that the request has already tried."""
+
+from enum import Enum
+
+from msgspec.structs import replace
+
+from fewround.datasets.difference import Difference, list_committed_names
+from fewround.errors import abbreviate_names
+from fewround.protocol.commit import Obstacle, ObstacleCode
+
+
+class Option(Enum):
+    ROW_COUNT = "the producer's --expect-rows N"
+    FILES = "--files LIST"
+    HASHES = "--files with the output of `fewround block list`"
+    REMOVE = "--remove GLOB"
+    REINSTATE = "--reinstate GLOB"
+
+
+_STATEMENTS = (Option.ROW_COUNT, Option.FILES)
+_WITHOUT_WORKERS = "To commit without them", _STATEMENTS
+# By code, the intent that the options confirm, and the options. Each is enough by itself.
+_REMEDIES: dict[ObstacleCode, tuple[str, tuple[Option, ...]]] = {
+    "silent_members": _WITHOUT_WORKERS,
+    "stalled_scans": _WITHOUT_WORKERS,
+    "too_few_workers": _WITHOUT_WORKERS,
+    "unreadable_files": _WITHOUT_WORKERS,
+    "incomplete_pieces": _WITHOUT_WORKERS,
+    "temporary_files": ("If the delivery is complete", (Option.HASHES,)),
+    "under_replicated": ("To accept fewer copies", (Option.FILES,)),
+    "incomplete_removal": ("To decide whether they stay", _STATEMENTS),
+    "incomplete_rewrite": ("To decide whether they stay", _STATEMENTS),
+    "superseded_copies": ("To decide whether they stay", (Option.REMOVE, *_STATEMENTS)),
+    "missing_blocks": ("To confirm their removal", (Option.REMOVE, *_STATEMENTS)),
+    "unlisted_files": ("To confirm their removal", (Option.REMOVE,)),
+    "no_rows": ("To confirm their removal", (Option.REMOVE,)),
+    "fewer_rows": ("To confirm the loss", (Option.ROW_COUNT, Option.HASHES)),
+    "older_versions": ("To roll back", (Option.REINSTATE, Option.HASHES)),
+    "tombstoned_versions": ("To roll back", (Option.REINSTATE,)),
+    "omitted_files": ("To leave them out", _STATEMENTS),
+}
+
+
+def add_options(obstacle: Obstacle, difference: Difference) -> Obstacle:
+    """Append to the message the options with which the same files can be committed."""
+    intent, options = _REMEDIES.get(obstacle.code, ("", ()))
+    request = difference.request
+    if request.expect_rows not in (None, difference.row_count) or difference.unmatched_entries:
+        # The workers lack the stated result. Advice to state another would hide that.
+        options = tuple(each for each in options if each in (Option.REMOVE, Option.REINSTATE))
+    if not options:
+        return obstacle
+    texts = (_describe_option(option, difference) for option in options)
+    message = f"{obstacle.message} {intent}, pass {' or '.join(texts)}."
+    if Option.REMOVE in options and (paths := _list_former_paths(obstacle, difference)):
+        message += f" --remove matches the committed paths: {abbreviate_names(paths)}."
+    return replace(obstacle, message=message)
+
+
+def _list_former_paths(obstacle: Obstacle, difference: Difference) -> list[str]:
+    """Return the committed paths of the obstacle's files that have moved."""
+    paths = set(obstacle.paths)
+    return sorted(
+        block.path
+        for key, block in difference.previous.items()
+        if key in difference.held
+        and not paths.isdisjoint(locations := difference.replicas.blocks[key].get_locations())
+        and set(locations).isdisjoint(list_committed_names(block))
+    )
+
+
+def _describe_option(option: Option, difference: Difference) -> str:
+    request = difference.request
+    if {Option.REMOVE: request.remove, Option.REINSTATE: request.reinstate}.get(option):
+        return f"a further {option.value} that matches their whole paths"
+    if option in (Option.FILES, Option.HASHES) and difference.dataset.worker_local_paths:
+        return f"{option.value}, with each path as WORKER:PATH"
+    return option.value
