@@ -269,6 +269,19 @@ def test_later_directory_has_the_type_of_the_first(dataset, committed, delivered
     assert dataset.list_levels() == levels
 
 
+def test_number_stands_for_a_text_directory_only_if_none_is_padded(dataset):
+    for text in ("1", "other"):
+        dataset.write_column(f"x={text}/a", None)
+    dataset.commit()
+    fit = dataset.client.fit(dataset.name, "claims ~ C(x, fallback='other')")
+    assert fit.predict({"x": [1]}).equals(fit.predict({"x": ["1"]}))
+    dataset.write_column("x=02/a", None)
+    dataset.commit()
+    fit = dataset.client.fit(dataset.name, "claims ~ C(x, fallback='other')")
+    with pytest.raises(fewround.RefusalError, match="has the type text"):
+        fit.predict({"x": [2]})
+
+
 def test_versions_in_directories_are_never_merged(dataset):
     dataset.write_column("x=1.1/a", None)
     dataset.commit()

@@ -58,7 +58,8 @@ def describe_partition(text: str) -> ColumnDefinition:
         with suppress(ValueError):
             datetime.fromisoformat(text)
             kind = "timestamp" if ":" in text else "date"
-    return ColumnDefinition(ColumnType(kind), is_partition=True)
+    is_padded = bool(re.fullmatch("0[0-9]+", text))
+    return ColumnDefinition(ColumnType(kind), has_padded_integer=is_padded, is_partition=True)
 
 
 def infer_definition(definitions: Collection[ColumnDefinition]) -> ColumnDefinition:
@@ -92,6 +93,7 @@ def extend_definition(
         _merge_orders(definition.categories, sorted(orders, key=lambda x: (-len(x), x))),
         tuple(sorted({length for item in items for length in item.fraction_lengths})),
         any(item.has_padded_fraction for item in items),
+        any(item.has_padded_integer for item in items),
         all(item.is_partition for item in items),
     )
 

@@ -30,6 +30,7 @@ def _choose_model_type(definition: ColumnDefinition, roles: Roles) -> ColumnType
     column_type = definition.type
     if roles.ignores_logical_types and definition.fraction_lengths:
         column_type = ColumnType("text")
-    if definition.is_partition and column_type.kind == "text":
-        return replace(column_type, is_declared=True)  # rows to score may store `month` as 12
+    is_padded = definition.has_padded_integer or definition.has_padded_fraction
+    if definition.is_partition and column_type.kind == "text" and not is_padded:
+        return replace(column_type, is_declared=True)  # the number 1 can only stand for `zone=1`
     return column_type

@@ -29,9 +29,10 @@ class ColumnDefinition(Struct, frozen=True, omit_defaults=True):
     type: ColumnType
     categories: tuple[bool | int | float | str, ...] = ()  # the labels whose order is known
     # Of the numbers in partition directories: each count of digits after the decimal point, and
-    # whether a fraction ends in a zero.
+    # whether a fraction ends in a zero or an integer begins with one.
     fraction_lengths: tuple[int, ...] = ()
     has_padded_fraction: bool = False
+    has_padded_integer: bool = False
     is_partition: bool = False  # no file stores the column
 
 

@@ -1,0 +1,94 @@
+"""A commit derives its schema from the new files, or once from all files of an earlier release."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from fewround.datasets.difference import compute_difference
+from fewround.datasets.replicas import ReplicaIndex
+from fewround.datasets.schema_rule import SchemaChange
+from fewround.protocol.api import CommitRequest
+from fewround.protocol.samples import HashSettings
+from fewround.protocol.schema import ColumnType
+from fewround.storage.split import split_block
+from fewround.store.changelog import create_entry
+from fewround.store.records import DatasetRecord
+from tests.support.blocks import DATASET, DataDirectory
+
+
+class History:
+    """Commits of one worker's files, without a comparison of their rows."""
+
+    def __init__(self, root):
+        self.data, self.blocks = DataDirectory(root), {}
+        self.dataset = DatasetRecord(
+            name=DATASET, worker_count=1, replica_count=1, worker_local_paths=False
+        )
+
+    def commit(self, stores_schema=True):
+        replicas = ReplicaIndex(self.dataset, {"w": self.data.scanner.scan_dataset(DATASET)})
+        difference = compute_difference(
+            self.dataset, self.blocks, set(self.blocks), CommitRequest(), replicas
+        )
+        change = SchemaChange(difference)
+        assert not list(change.find_obstacles())
+        schema = change.schema if stores_schema and change.is_changed else None
+        entry = create_entry(self.dataset, self.blocks, difference.blocks, set(), 0, schema=schema)
+        self.dataset, self.blocks = entry.dataset, difference.blocks
+        return change
+
+
+@pytest.fixture
+def history(tmp_path):
+    return History(tmp_path)
+
+
+def test_files_of_an_earlier_release_decide_the_types(history):
+    for month, zone in ((11, "Europe/Paris"), (12, "UTC")):
+        columns = {"start": pa.array([month], pa.timestamp("s", zone))}
+        history.data.write_file(f"month={month}/a", columns)
+    history.blocks = ReplicaIndex(
+        history.dataset, {"w": history.data.scanner.scan_dataset(DATASET)}
+    ).blocks
+    history.commit(stores_schema=False)
+    earlier = history.dataset.latest_snapshot
+    history.data.write_file("month=01/a", {"start": pa.array([1], pa.timestamp("s"))})
+    change = history.commit()
+    assert change.list_changed_types() == {"month": "number", "start": "mixed"}
+    assert change.check_conversions(dict.fromkeys(history.blocks, ("start",))) == []
+    assert history.dataset.get_schema(earlier) is None
+
+
+def test_equal_schemas_are_reported_and_stored_once(history):
+    for night in range(3):
+        for index in range(5):
+            history.data.write_file(f"day=2030-01-0{night + 1}/{index}", {"x": [night, index]})
+        schema = history.commit().schema
+    assert len(history.data.scanner.scan_dataset(DATASET).schemas) == 1
+    assert [x.schema for x in history.dataset.snapshots.values()] == [schema, None, None]
+    assert history.dataset.get_schema(history.dataset.latest_snapshot) == schema
+
+
+def test_entry_of_an_unchanged_file_stays_equal_as_schemas_come_and_go(history):
+    first = history.data.write_file("a", {"a": [1]})
+    history.data.write_file("m", {"m": [1]})
+    entry = history.data.scan_files()["m"]
+    first.unlink()
+    history.data.write_file("b", {"b": [1]})
+    assert history.data.scan_files()["m"] == entry
+    assert history.commit().schema.keys() == {"b", "m"}
+
+
+def test_pieces_have_the_partition_columns_and_order_of_their_block(history):
+    bands = pa.DictionaryArray.from_arrays(np.int8([1, 0, 1, 1]), ["low", "high"], ordered=True)
+    file = history.data.write_file("day=2030-01-01/a", {"band": bands})
+    split_block(file, 2, history.data.directory)
+    file.unlink()
+    assert history.commit().list_changed_types() == {"day": "date", "band": "low<high"}
+
+
+def test_samples_outlast_a_new_column_but_not_a_new_type():
+    number, text = ColumnType("number"), ColumnType("text")
+    settings = HashSettings(1, (), {"a": number})
+    assert settings.is_compatible(HashSettings(1, (), {"a": number, "b": text}))
+    assert not settings.is_compatible(HashSettings(1, (), {"a": text}))
