@@ -15,7 +15,6 @@ from fewround.columns.logical_types import ISO_TIME
 from fewround.columns.operations import convert_to_labels
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
-from fewround.kernels.predictor import compute_predictor
 from fewround.model.design import Factor
 from fewround.model.encoding import Encoder, create_scoring_design
 from fewround.model.families import get_family
@@ -24,6 +23,7 @@ from fewround.model.saved import convert_to_working, load_model
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import FitResult
 from fewround.protocol.rows import Batch, Column
+from fewround.results.design_matrix import compute_predictor
 from fewround.results.extrapolation import ExtrapolationCounter
 from fewround.storage.partitions import Partitions, create_partition_column
 
