@@ -4,7 +4,7 @@ import pandas as pd
 import pytest
 
 from fewround import Fit, RefusalError
-from fewround.client.review_text import format_comparison, format_shifts
+from fewround.client.review_text import format_comparison
 from fewround.protocol.results import ManifestBlock
 from fewround.results.comparison import compare_blocks, compare_directories
 from tests.support.fits import create_policies, fit_family, fit_locally, fit_statsmodels
@@ -141,5 +141,5 @@ def test_fits_without_standard_errors_are_ranked_by_difference():
     assert [row[0] for row in rows] == differences.index.tolist()
     assert [float(row[-1]) for row in rows] == pytest.approx(differences.tolist(), rel=1e-3)
     assert page.partition('id="coefficients"')[2].count("<circle") == len(rows)
-    lines = format_shifts(first.compare(second)["coefficients"]).splitlines()
-    assert [line.split()[0] for line in lines[-len(rows) :]] == differences.index.tolist()
+    text = format_comparison(first.compare(second)).partition("Difference\n")[2]
+    assert [line.split()[0] for line in text.splitlines()[:8]] == differences.index.tolist()

@@ -1,7 +1,8 @@
 """The part of a fit's text that describes its penalties."""
 
-from fewround.client.text import format_table
+from fewround.client.text import format_columns
 from fewround.protocol.results import FitResult, PenaltySummary
+from fewround.results.summary_tables import tabulate_credibility
 
 
 def format_penalty(fit: FitResult, penalty: PenaltySummary) -> str:
@@ -14,16 +15,6 @@ def format_penalty(fit: FitResult, penalty: PenaltySummary) -> str:
         lines.append("With alpha or a monotonic term, no standard error or test is valid")
     else:
         lines.append("Standard errors are posterior standard deviations, given the credibility")
-    rows = [
-        [
-            entry.term,
-            f"{entry.strength:.5g}",
-            f"{entry.standard_deviation:.4g}",
-            f"{entry.effective_degrees_of_freedom:.2f} of {entry.coefficient_count:,}",
-        ]
-        for entry in penalty.credibility
-    ]
-    if rows:
-        header = ["Term", "Credibility", "Std. deviation", "Degrees of freedom"]
-        lines += ["", format_table(header, rows)]
+    if penalty.credibility:
+        lines += ["", format_columns(tabulate_credibility(penalty.credibility))]
     return "\n".join(lines)

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from fewround.client.text import escape_text, format_count, format_table
+from fewround.client.text import escape_text, format_columns, format_count
 from fewround.protocol.limits import (
     LIMIT_TITLES,
     describe_causes,
@@ -12,6 +12,7 @@ from fewround.protocol.limits import (
     list_limits,
 )
 from fewround.protocol.results import Limit, NewBlocks, RefitChanges, RefitEntry
+from fewround.results.summary_tables import tabulate_shifts
 
 _LEVEL_SENTENCES = {
     "added": "the level {!r} is new and has its own estimate",
@@ -32,15 +33,10 @@ def format_changes(entry: RefitEntry | None, changes: RefitChanges) -> str:
     title = f"Changes against job {changes.previous_job_id}"
     if entry:
         title = f"Refit of job {entry.job_id} (snapshot {entry.snapshot})"
-    rows = [
-        [item.name, f"{item.previous:#.6g}", f"{item.estimate:#.6g}", f"{item.shift:+.2f}"]
-        for item in changes.shifts
-    ]
     lines = [
         escape_text(title),
-        format_table(["Largest shifts", "Previous", "Estimate", "Std. errors"], rows)
-        if rows
-        else "No coefficient has a shift in standard errors",
+        format_columns(tabulate_shifts(changes.shifts))
+        or "No coefficient has a shift in standard errors",
         _format_new_blocks(changes.new_blocks),
         *map(_format_limit, list_limits(changes)),
         *(

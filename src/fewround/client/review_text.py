@@ -5,20 +5,13 @@ from typing import Any
 import msgspec
 
 from fewround.client.summary import format_merged_level
-from fewround.client.text import escape_text, format_count, format_table, format_value
-from fewround.protocol.results import EvaluationResult, FitResult, Group, MergedLevel
+from fewround.client.text import escape_text, format_columns, format_count, format_table
+from fewround.protocol.results import EvaluationResult, FitResult, MergedLevel
+from fewround.results.summary_tables import tabulate_changes, tabulate_directories, tabulate_groups
 
 Document = dict[str, Any]
 
 LISTED_BLOCK_COUNT = 10
-LISTED_DIRECTORY_COUNT = 40
-GROUP_COLUMNS = {
-    "row_count": ("Rows", ",d"),
-    "exposure": ("Exposure", ",.1f"),
-    "actual": ("Actual", ",.1f"),
-    "expected": ("Expected", ",.1f"),
-    "ratio": ("Actual/expected", ".3f"),
-}
 
 
 def format_verification(fit: FitResult, problems: list[str], differences: Document | None) -> str:
@@ -71,8 +64,8 @@ def format_comparison(comparison: Document) -> str:
         format_table(["Fit", "Job", "Dataset", "Snapshot", "Rows", "Deviance"], fits, 4),
         format_deviance_test(comparison["deviance_test"]),
         "\n".join(map(escape_text, changes)),
-        format_shifts(comparison["coefficients"]),
-        format_directory_changes(comparison["directories"]),
+        format_columns(tabulate_changes(comparison["coefficients"])),
+        format_columns(tabulate_directories(comparison["directories"])),
         format_block_changes(comparison["blocks"]),
     ]
     return "\n\n".join(filter(None, sections))
@@ -88,37 +81,6 @@ def format_deviance_test(test: Document | None) -> str:
         f" {test['dispersion']:.6g}, chi-squared is {test['statistic']:,.2f} and the p-value"
         f" {test['p_value']:.3g}."
     )
-
-
-def format_shifts(coefficients: list[Document]) -> str:
-    """List the coefficients of only one fit, then the others by shift or else by difference."""
-    from fewround.results.comparison import get_change_rank
-
-    rows = []
-    for entry in sorted(
-        coefficients, key=lambda x: (bool(x["first"] and x["second"]), get_change_rank(x))
-    ):
-        first, second = entry["first"] or {}, entry["second"] or {}
-        shift = format_value(entry["shift"], "+.2f") if first and second else "removed"
-        rows.append(
-            [
-                entry["name"],
-                *(format_value(side.get("estimate"), "#.6g") for side in (first, second)),
-                format_value((first or second)["standard_error"], "#.4g"),
-                shift if first else "added",
-            ]
-        )
-    return format_table(["Coefficient", "First", "Second", "Std. error", "Shift in s.e."], rows)
-
-
-def format_directory_changes(directories: list[Document]) -> str:
-    rows = [
-        [entry["path"], f"{entry['first_row_count']:,}", f"{entry['second_row_count']:,}"]
-        for entry in directories[:LISTED_DIRECTORY_COUNT]
-    ]
-    if (hidden_count := len(directories) - len(rows)) > 0:
-        rows.append([f"{hidden_count:,} more, which --json lists", "", ""])
-    return format_table(["Changed directory", "First rows", "Second rows"], rows) if rows else ""
 
 
 def format_block_changes(blocks: Document) -> str:
@@ -137,10 +99,10 @@ def format_block_changes(blocks: Document) -> str:
 
 def format_evaluation(evaluation: EvaluationResult) -> str:
     sections = [
-        format_groups(table.name, table.groups)
+        format_columns(tabulate_groups(table.name, table.groups))
         for table in sorted(evaluation.tables, key=lambda table: not table.is_in_model)
     ]
-    sections.append(format_groups("Lift, by predicted rate", evaluation.lift))
+    sections.append(format_columns(tabulate_groups("Lift, by predicted rate", evaluation.lift)))
     row_filter = escape_text(f"Filter: {evaluation.where or 'none'}")
     if excluded_row_count := evaluation.manifest.excluded_row_count:
         row_filter += f" (excludes {format_count(excluded_row_count, 'row')})"
@@ -164,20 +126,6 @@ def format_evaluation(evaluation: EvaluationResult) -> str:
     )
     footer = "\n".join([escape_text(summary), row_filter, ", ".join(figures)])
     return "\n\n".join([*sections, footer])
-
-
-def format_groups(title: str, groups: list[Group]) -> str:
-    rows = [
-        [
-            str(group.label),
-            *(
-                format_value(getattr(group, key), style)
-                for key, (_, style) in GROUP_COLUMNS.items()
-            ),
-        ]
-        for group in groups
-    ]
-    return format_table([escape_text(title), *(name for name, _ in GROUP_COLUMNS.values())], rows)
 
 
 def _format_setting(value: object) -> str:

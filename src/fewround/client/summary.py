@@ -2,26 +2,19 @@
 
 from fewround.client.penalty_text import format_penalty
 from fewround.client.refit_text import format_changes
-from fewround.client.text import escape_text, format_count, format_table, format_value
+from fewround.client.text import escape_text, format_columns, format_count
 from fewround.client.validation_text import format_validation
-from fewround.protocol.results import Coefficient, FitResult, MergedLevel
+from fewround.protocol.results import FitResult, MergedLevel
 from fewround.protocol.specification import ModelSpecification
 from fewround.protocol.spline_notes import describe_splines
 from fewround.results.inference_text import describe_inference, get_drift_unit
-
-COEFFICIENT_COLUMNS = {
-    "estimate": ("Estimate", "#.6g"),
-    "standard_error": ("Std. error", "#.4g"),
-    "statistic": ("Statistic", ".2f"),
-    "p_value": ("p-value", ".4f"),
-    "relativity": ("Relativity", "#.5g"),
-}
+from fewround.results.summary_tables import tabulate_coefficients
 
 
 def format_fit(fit: FitResult) -> str:
     sections = [
         format_model(fit.model),
-        format_coefficients(fit.coefficients),
+        format_columns(tabulate_coefficients(fit.coefficients)),
         "\n".join(map(format_merged_level, fit.merged_levels)),
         "\n".join(map(escape_text, describe_splines(fit.design))),
         format_penalty(fit, fit.penalty) if fit.penalty else "",
@@ -43,20 +36,6 @@ def format_model(model: ModelSpecification) -> str:
     ]
     lines = [" ".join(text.split()) for text in model.list_definitions()]
     return "\n".join(map(escape_text, [*lines, ", ".join(settings)]))
-
-
-def format_coefficients(coefficients: list[Coefficient]) -> str:
-    keys = [
-        key for key in COEFFICIENT_COLUMNS if any(getattr(c, key) is not None for c in coefficients)
-    ]
-    rows = [
-        [
-            coefficient.name,
-            *(format_value(getattr(coefficient, key), COEFFICIENT_COLUMNS[key][1]) for key in keys),
-        ]
-        for coefficient in coefficients
-    ]
-    return format_table(["Coefficient", *(COEFFICIENT_COLUMNS[key][0] for key in keys)], rows)
 
 
 def format_merged_level(merge: MergedLevel) -> str:

@@ -3,6 +3,8 @@
 import time
 from collections.abc import Iterable, Sequence
 
+from fewround.results.summary_tables import Columns
+
 
 def escape_text(text: str) -> str:
     """Replace each control character by its escape sequence, so that a terminal ignores it."""
@@ -26,6 +28,17 @@ def format_table(
         ).rstrip()
         for line in lines
     )
+
+
+def format_columns(columns: Columns) -> str:
+    """Return a table of the printed `columns`, or an empty string if they have no rows."""
+    printed = [column for column in columns.values() if column.is_printed]
+    cells = [
+        [x if isinstance(x, str) else format_value(x, column.style) for x in column.values]
+        for column in printed
+    ]
+    header, text_count = [escape_text(x.title) for x in printed], sum(not x.style for x in printed)
+    return format_table(header, zip(*cells, strict=True), text_count) if any(cells) else ""
 
 
 def format_count(count: int, noun: str) -> str:

@@ -1,7 +1,8 @@
 """The text forms of a fit's holdout and cross-validation."""
 
-from fewround.client.text import format_count, format_table
+from fewround.client.text import format_columns, format_count
 from fewround.protocol.results import CrossValidation, FitResult, HoldoutFigures
+from fewround.results.summary_tables import tabulate_path
 
 
 def format_validation(fit: FitResult) -> str:
@@ -14,21 +15,12 @@ def format_validation(fit: FitResult) -> str:
 
 
 def _format_path(fit: FitResult, validation: CrossValidation) -> str:
-    rows = [
-        [
-            "chosen" if point.alpha == fit.model.alpha else "",
-            f"{point.alpha:.4g}",
-            f"{sum(map(bool, point.coefficients)):,}",
-            f"{point.deviance:,.2f}",
-            f"{point.held_out_deviance:,.2f}",
-        ]
-        for point in validation.path
-    ]
-    header = ["", "Alpha", "Non-zero coefficients", "Deviance", "Cross-validated deviance"]
-    if not rows:
+    if not validation.path:
         return ""
-    hint = "The smallest alpha was chosen, so a smaller one may be better.\n" if rows[-1][0] else ""
-    return f"{format_table(header, rows)}\n{hint}"
+    text = f"{format_columns(tabulate_path(fit, validation.path))}\n"
+    if validation.path[-1].alpha == fit.model.alpha:
+        text += "The smallest alpha was chosen, so a smaller one may be better.\n"
+    return text
 
 
 def _describe_folds(validation: CrossValidation) -> str:

@@ -6,15 +6,23 @@ from typing import Any
 
 from fewround.protocol.limits import list_broken_limits
 from fewround.protocol.results import FitResult
-from fewround.results.charts import Series, create_level_chart, create_value_scale, format_number
-from fewround.results.comparison import compare_fits, get_change_rank
+from fewround.results.charts import format_number
+from fewround.results.comparison import compare_fits
 from fewround.results.effect_sections import create_effect_card, create_series, describe_conditions
 from fewround.results.effects import Axis, FittedModel
 from fewround.results.inference_text import get_drift_unit
-from fewround.results.layout import Card, Page, Section, Table, Verdict
-from fewround.results.model_sections import format_p_value
-from fewround.results.refit_section import add_limits, describe_changes
+from fewround.results.layout import (
+    Card,
+    Page,
+    Section,
+    Table,
+    Verdict,
+    create_table,
+    format_p_value,
+)
+from fewround.results.refit_section import add_limits, describe_changes, describe_shifts
 from fewround.results.run_sections import LISTED_BLOCK_COUNT, format_bound, format_time
+from fewround.results.summary_tables import Columns, tabulate_changes, tabulate_directories
 from fewround.results.verification import verify_result
 
 Document = dict[str, Any]
@@ -26,14 +34,12 @@ BLOCK_CHANGES = ("added", "removed", "rewritten", "renamed")
 def describe_comparison(first: FitResult, second: FitResult) -> Page:
     comparison = compare_fits(first, second)
     entries, blocks = comparison["coefficients"], comparison["blocks"]
-    shifted = [entry for entry in entries if entry["shift"] is not None]
-    statements = []
-    if largest := max(shifted, key=lambda entry: abs(entry["shift"]), default=None):
-        shift = f"{largest['shift']:+.2f} standard errors"
-        statements.append(f"The largest shift is {shift}, of {largest['name']}.")
-    elif (entry := min(entries, key=get_change_rank))["difference"] is not None:
-        difference = f"{entry['difference']:+.4g}"
-        statements.append(f"The largest difference is {difference}, of {entry['name']}.")
+    columns, statements = tabulate_changes(entries), []
+    key = "shift" if "shift" in columns else "difference"
+    pairs = zip(columns["name"].values, columns[key].values, strict=True)
+    if largest := next((pair for pair in pairs if isinstance(pair[1], float)), None):
+        size = format(largest[1], columns[key].style) + " standard errors" * (key == "shift")
+        statements.append(f"The largest {key} is {size}, of {largest[0]}.")
     if test := comparison["deviance_test"]:
         statements.append(
             f"Deviance test: the {test['larger']} fit lowers the deviance by"
@@ -62,7 +68,7 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
         *describe_changes(second, has_shifts=False),
         _describe_fits(first, second, comparison),
         _describe_effects(FittedModel(first), FittedModel(second)),
-        _describe_shifts(comparison),
+        _describe_coefficients(columns),
         _describe_data_changes(comparison),
     ]
     subtitle = f"First: job {first.job_id} · Second: job {second.job_id}"
@@ -150,41 +156,23 @@ def _has_value(value: Any, *axes: Axis) -> bool:
     )
 
 
-def _describe_shifts(comparison: Document) -> Section:
-    """Chart the shifts or, if no coefficient has one, the differences of the estimates."""
-    entries = sorted(comparison["coefficients"], key=get_change_rank)
-    has_shifts = any(entry["shift"] is not None for entry in entries)
-    key, style = ("shift", "+.2f") if has_shifts else ("difference", "+.4g")
-    rows = []
-    for entry in entries:
-        first, second = (entry[side] or {} for side in SIDES)
-        change = "–" if entry[key] is None else format(entry[key], style)
-        rows.append(
-            [
-                entry["name"],
-                *(format_number(side.get("estimate")) for side in (first, second)),
-                *[format_number((first or second)["standard_error"])] * has_shifts,
-                "added" if not first else "removed" if not second else change,
-            ]
-        )
-    header = ["Coefficient", "First", "Second", *["Standard error"] * has_shifts, key.capitalize()]
-    card = Card(f"{len(rows):,} coefficients", Table(header, rows), is_wide=True)
+def _describe_coefficients(columns: Columns) -> Section:
     note = "A difference is the second estimate minus the first, on common references."
-    if has_shifts:
+    key, axis_title = "difference", "Difference"
+    if "shift" in columns:
         note += " A shift is that in standard errors of the first: a scale, and not a test."
-    if any(entry[key] is not None for entry in entries):
-        series = [Series(key, [entry[key] for entry in entries])]
-        title = "Shift in standard errors" if has_shifts else "Difference"
-        chart = create_level_chart(create_value_scale(title, series, 0), series, 0)
-        card = replace(card, title=f"{card.title}, by {key}", level_chart=chart)
-    return Section("coefficients", "Coefficients", note, [card])
+        key, axis_title = "shift", "Shift in standard errors"
+    title = f"{len(columns[key].values):,} coefficients, by {key}"
+    return Section(
+        "coefficients", "Coefficients", note, [describe_shifts(title, columns, axis_title)]
+    )
 
 
 def _describe_data_changes(comparison: Document) -> Section:
-    changes = {"Changed directories": comparison["directories"]}
-    changes |= {f"{kind.capitalize()} blocks": comparison["blocks"][kind] for kind in BLOCK_CHANGES}
-    cards = []
-    for title, entries in changes.items():
+    table = create_table(tabulate_directories(comparison["directories"]))
+    cards = [Card("Changed directories", table)] if table.rows else []
+    for kind in BLOCK_CHANGES:
+        title, entries = f"{kind.capitalize()} blocks", comparison["blocks"][kind]
         rows = [
             [
                 (f"{entry['first_path']} → " if "first_path" in entry else "") + entry["path"],

@@ -3,7 +3,8 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from fewround.results.charts import LevelChart, LineChart
+from fewround.results.charts import LevelChart, LineChart, format_number
+from fewround.results.summary_tables import Column, Columns
 
 MAXIMUM_LABEL_WIDTH = 160  # in pixels; a longer label wraps
 
@@ -70,3 +71,21 @@ class Page:
     formulas: Sequence[str]
     figures: dict[str, str]
     sections: Sequence[Section]
+
+
+def create_table(columns: Columns) -> Table:
+    cells = [[_format_cell(key, x, value) for value in x.values] for key, x in columns.items()]
+    text_count = sum(not column.style for column in columns.values())
+    return Table([x.title for x in columns.values()], list(zip(*cells, strict=True)), text_count)
+
+
+def format_p_value(value: float | None) -> str:
+    return "–" if value is None else "< 0.0001" if value < 1e-4 else f"{value:.4f}"
+
+
+def _format_cell(key: str, column: Column, value: str | float | None) -> str:
+    if isinstance(value, str):
+        return value
+    if column.has_fixed_style and value is not None:
+        return format(value, column.style)
+    return format_p_value(value) if key == "p_value" else format_number(value)

@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
+import msgspec
+
 from fewround.protocol.results import EvaluationResult, FitResult, Group
 from fewround.protocol.spline_notes import describe_splines
 from fewround.results.charts import (
@@ -20,8 +22,9 @@ from fewround.results.effect_sections import (
     is_ordered,
 )
 from fewround.results.effects import has_fitted_rows
-from fewround.results.layout import Card, Section, Table
+from fewround.results.layout import Card, Section, Table, create_table, format_p_value
 from fewround.results.row_overlap import count_fitted_rows, has_same_files
+from fewround.results.summary_tables import Column, tabulate_coefficients, tabulate_groups
 from fewround.results.validation_section import format_score
 
 
@@ -68,21 +71,11 @@ def describe_terms(fit: FitResult) -> Section:
 
 
 def describe_coefficients(fit: FitResult) -> Section:
-    keys = ("estimate", "standard_error", "lower", "upper", "statistic")
-    rows = [
-        [
-            entry.name,
-            *(format_number(getattr(entry, key)) for key in keys),
-            format_p_value(entry.p_value),
-        ]
-        for entry in fit.coefficients
-    ]
-    header = ["Coefficient", "Estimate", "Standard error", "Lower", "Upper", "Statistic", "p-value"]
-    note = f"On the scale of the {fit.model.link} link, with 95% confidence intervals."
-    if fit.covariance is None:
-        header, rows = header[:2], [row[:2] for row in rows]
-        note = f"On the scale of the {fit.model.link} link."
-    card = Card(f"{len(rows):,} coefficients", Table(header, rows), is_wide=True)
+    columns = tabulate_coefficients(fit.coefficients)
+    columns.pop("relativity", None)  # not relative to the page's base
+    intervals = ", with 95% confidence intervals" if "lower" in columns else ""
+    note = f"On the scale of the {fit.model.link} link{intervals}."
+    card = Card(f"{len(fit.coefficients):,} coefficients", create_table(columns), is_wide=True)
     return Section("coefficients", "Coefficients", note, [card])
 
 
@@ -137,18 +130,12 @@ def _describe_groups(fit: FitResult, name: str, groups: Sequence[Group]) -> Card
         Series(f"{key.capitalize()} rate", [_get_rate(group, key) for group in groups])
         for key in ("expected", "actual")
     ]
-    rows = [
-        [
-            str(group.label),
-            *(format_number(item.values[index]) for item in series),
-            *(format_number(getattr(group, key)) for key in ("expected", "actual")),
-            format_ratio(group.ratio),
-            format_number(group.exposure),
-        ]
-        for index, group in enumerate(groups)
-    ]
-    header = [name, *(item.name for item in series), "Expected", "Actual", "Actual / expected"]
-    card = Card(name, Table([*header, exposure_name], rows), is_wide=True)
+    shared = tabulate_groups(name, groups)
+    columns = {"label": shared["label"]} | {x.name: Column(x.name, x.values, "g") for x in series}
+    columns |= {key: shared[key] for key in ("expected", "actual")}
+    columns["ratio"] = msgspec.structs.replace(shared["ratio"], title="Actual / expected")
+    columns["exposure"] = Column(exposure_name, exposures, "g")
+    card = Card(name, create_table(columns), is_wide=True)
     response = fit.design["roles"]["response"]["name"]
     has_exposure = exposure_name == "Exposure"
     title = f"{response} per unit of exposure" if has_exposure else f"Mean of {response}"
@@ -165,7 +152,3 @@ def _get_rate(group: Group, key: str) -> float | None:
 
 def format_ratio(value: float | None) -> str:
     return "–" if value is None else f"{value:.3f}"
-
-
-def format_p_value(value: float | None) -> str:
-    return "–" if value is None else "< 0.0001" if value < 1e-4 else f"{value:.4f}"

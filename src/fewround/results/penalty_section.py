@@ -2,7 +2,8 @@
 
 from fewround.protocol.results import FitResult, PenaltySummary
 from fewround.results.charts import format_number
-from fewround.results.layout import Card, Section, Table
+from fewround.results.layout import Card, Section, create_table
+from fewround.results.summary_tables import tabulate_credibility
 
 
 def describe_penalty(fit: FitResult, penalty: PenaltySummary) -> Section:
@@ -16,17 +17,6 @@ def describe_penalty(fit: FitResult, penalty: PenaltySummary) -> Section:
             "With alpha or a monotonic term, no standard error or test is valid. The bound on the"
             " distance from the pooled fit is in units of the inverse penalized information."
         )
-    rows = [
-        [
-            entry.term,
-            "estimated" if entry.is_estimated else "given",
-            format_number(entry.strength),
-            format_number(entry.standard_deviation),
-            format_number(entry.coefficient_count),
-            format_number(entry.effective_degrees_of_freedom),
-        ]
-        for entry in penalty.credibility
-    ]
-    header = ["Term", "Source", "Credibility", "Standard deviation", "Levels", "Degrees of freedom"]
-    cards = [Card("Terms with credibility", Table(header, rows, 2), is_wide=True)] if rows else []
+    table = create_table(tabulate_credibility(penalty.credibility))
+    cards = [Card("Terms with credibility", table, is_wide=True)] if table.rows else []
     return Section("penalty", "Penalty", note, cards, figures)

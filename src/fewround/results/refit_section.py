@@ -12,8 +12,9 @@ from fewround.protocol.limits import (
 )
 from fewround.protocol.results import FitResult, RefitChanges
 from fewround.results.charts import Series, create_level_chart, create_value_scale, format_number
-from fewround.results.layout import Card, Section, Table, Verdict
+from fewround.results.layout import Card, Section, Table, Verdict, create_table
 from fewround.results.model_sections import format_ratio
+from fewround.results.summary_tables import Columns, tabulate_shifts
 
 _OPTION_NAMES = {
     "mean_rate_change": "rate change",
@@ -82,22 +83,24 @@ def describe_changes(fit: FitResult, has_shifts: bool = True) -> list[Section]:
     else:
         note += " No level was added or removed."
     if has_shifts and changes.shifts:
-        cards.append(_describe_shifts(changes))
+        columns = tabulate_shifts(changes.shifts)
+        cards.append(
+            describe_shifts("Coefficients", columns, "Shift in this fit's standard errors")
+        )
     elif has_shifts:
         note += " No coefficient has a shift in standard errors: report both fits together."
     return [Section("changes", "Changes", note, cards, figures)]
 
 
-def _describe_shifts(changes: RefitChanges) -> Card:
-    rows = [
-        [x.name, format_number(x.previous), format_number(x.estimate), f"{x.shift:+.2f}"]
-        for x in changes.shifts
-    ]
-    series = [Series("Shift", [entry.shift for entry in changes.shifts])]
-    chart = create_level_chart(create_value_scale("Shift in standard errors", series, 0), series, 0)
-    table = Table(["Coefficient", "Previous", "Estimate", "Shift"], rows)
-    note = "in standard errors of this fit"
-    return Card("Largest shifts", table, level_chart=chart, note=note, is_wide=True)
+def describe_shifts(title: str, columns: Columns, axis_title: str) -> Card:
+    """Return `columns`, with a chart of the numbers in the last one if it has any."""
+    *_, column = columns.values()
+    series = [Series(axis_title, [None if isinstance(x, str) else x for x in column.values])]
+    chart = create_level_chart(create_value_scale(axis_title, series, 0), series, 0)
+    has_chart = bool(series[0].list_numbers())
+    return Card(
+        title, create_table(columns), level_chart=chart if has_chart else None, is_wide=True
+    )
 
 
 def _get_previous_job_id(fit: FitResult, changes: RefitChanges) -> str | None:

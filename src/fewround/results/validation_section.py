@@ -2,7 +2,8 @@
 
 from fewround.protocol.results import CrossValidation, EvaluationResult, FitResult, HoldoutFigures
 from fewround.results.charts import format_number
-from fewround.results.layout import Card, Section, Table
+from fewround.results.layout import Card, Section, Table, create_table
+from fewround.results.summary_tables import tabulate_path
 
 
 def format_score(
@@ -29,15 +30,7 @@ def describe_validation(fit: FitResult) -> list[Section]:
             for index, fold in enumerate(validation.folds)
         ]
         cards.append(Card("Folds", Table(["Fold", "Rows", "Deviance"], rows)))
-        rows = [
-            [
-                format_number(point.alpha) + " (chosen)" * (point.alpha == fit.model.alpha),
-                format_number(sum(map(bool, point.coefficients))),
-                f"{point.held_out_deviance - validation.deviance:,.2f}",
-            ]
-            for point in validation.path
-        ]
-        header = ["Alpha", "Non-zero coefficients", "Deviance above the chosen"]
-        cards += [Card("Penalty path", Table(header, rows))] if rows else []
+        table = create_table(tabulate_path(fit, validation.path))
+        cards += [Card("Penalty path", table)] if table.rows else []
     note = "Each figure is of rows that were left out of the fit that predicts them."
     return [Section("validation", "Validation", note, cards, figures)] if figures else []

@@ -1,0 +1,145 @@
+"""The tables that both the terminal and the report show. Every command imports this: no NumPy.
+
+`client.text.format_columns` renders one as text, and `layout.create_table` for the page.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from fewround.protocol.results import (
+    Coefficient,
+    CredibilityEntry,
+    FitResult,
+    Group,
+    PathPoint,
+    Shift,
+)
+
+Document = dict[str, Any]
+
+LISTED_DIRECTORY_COUNT = 40
+
+
+class Column(Struct, frozen=True):
+    title: str
+    values: Sequence[Any]  # a string is shown as it is, and None is missing
+    style: str = ""  # the format of its numbers; empty for a column of text
+    has_fixed_style: bool = False  # otherwise the page rounds to significant digits
+    is_printed: bool = True  # False omits it in the terminal
+
+
+Columns = dict[str, Column]
+
+
+def tabulate_coefficients(coefficients: Sequence[Coefficient]) -> Columns:
+    """A column without any value is omitted."""
+    columns = _fill_columns(
+        coefficients,
+        name=Column("Coefficient", ()),
+        estimate=Column("Estimate", (), "#.6g"),
+        standard_error=Column("Std. error", (), "#.4g"),
+        lower=Column("Lower", (), "#.6g", is_printed=False),
+        upper=Column("Upper", (), "#.6g", is_printed=False),
+        statistic=Column("Statistic", (), ".2f"),
+        p_value=Column("p-value", (), ".4f"),
+        relativity=Column("Relativity", (), "#.5g"),
+    )
+    return {key: x for key, x in columns.items() if any(y is not None for y in x.values)}
+
+
+def tabulate_credibility(entries: Sequence[CredibilityEntry]) -> Columns:
+    sources = ["estimated" if entry.is_estimated else "given" for entry in entries]
+    counts = [f"{x.effective_degrees_of_freedom:.2f} of {x.coefficient_count:,}" for x in entries]
+    return {
+        "term": Column("Term", [entry.term for entry in entries]),
+        "source": Column("Source", sources, is_printed=False),
+        "strength": Column("Credibility", [entry.strength for entry in entries], ".5g"),
+        "deviation": Column("Std. deviation", [x.standard_deviation for x in entries], ".4g"),
+        "counts": Column("Degrees of freedom", counts, "s"),
+    }
+
+
+def tabulate_path(fit: FitResult, path: Sequence[PathPoint]) -> Columns:
+    counts = [sum(map(bool, point.coefficients)) for point in path]
+    return {
+        "choice": Column("", ["chosen" * (point.alpha == fit.model.alpha) for point in path]),
+        "alpha": Column("Alpha", [point.alpha for point in path], ".4g"),
+        "count": Column("Non-zero coefficients", counts, ",d"),
+        "deviance": Column(
+            "Deviance", [point.deviance for point in path], ",.2f", has_fixed_style=True
+        ),
+        "held_out": Column(
+            "Cross-validated deviance",
+            [point.held_out_deviance for point in path],
+            ",.2f",
+            has_fixed_style=True,
+        ),
+    }
+
+
+def tabulate_groups(title: str, groups: Sequence[Group]) -> Columns:
+    return {"label": Column(title, [str(group.label) for group in groups])} | _fill_columns(
+        groups,
+        row_count=Column("Rows", (), ",d"),
+        exposure=Column("Exposure", (), ",.1f"),
+        actual=Column("Actual", (), ",.1f"),
+        expected=Column("Expected", (), ",.1f"),
+        ratio=Column("Actual/expected", (), ".3f", has_fixed_style=True),
+    )
+
+
+def tabulate_shifts(shifts: Sequence[Shift]) -> Columns:
+    return _fill_columns(
+        shifts,
+        name=Column("Largest shifts", ()),
+        previous=Column("Previous", (), "#.6g"),
+        estimate=Column("Estimate", (), "#.6g"),
+        shift=Column("Std. errors", (), "+.2f", has_fixed_style=True),
+    )
+
+
+def tabulate_changes(coefficients: Sequence[Document]) -> Columns:
+    """List the coefficients of only one fit, then the others by shift, or else by difference.
+
+    The last column has the key "shift" or, if no coefficient has one, "difference".
+    """
+
+    def get_rank(entry: Document) -> tuple[float, ...]:
+        sizes = (math.inf if entry[x] is None else -abs(entry[x]) for x in ("shift", "difference"))
+        return bool(entry["first"] and entry["second"]), *sizes
+
+    entries = sorted(coefficients, key=get_rank)
+    columns = {"name": Column("Coefficient", [entry["name"] for entry in entries])}
+    for side in ("first", "second"):
+        estimates = [entry[side] and entry[side]["estimate"] for entry in entries]
+        columns[side] = Column(side.capitalize(), estimates, "#.6g")
+    key, title, style = "difference", "Difference", "+.4g"
+    if any(entry["shift"] is not None for entry in entries):
+        key, title, style = "shift", "Shift in s.e.", "+.2f"
+        errors = [(entry["first"] or entry["second"])["standard_error"] for entry in entries]
+        columns["standard_error"] = Column("Std. error", errors, "#.4g")
+    changes = [(x[key] if x["second"] else "removed") if x["first"] else "added" for x in entries]
+    return columns | {key: Column(title, changes, style, has_fixed_style=True)}
+
+
+def tabulate_directories(directories: Sequence[Document]) -> Columns:
+    entries = list(directories[:LISTED_DIRECTORY_COUNT])
+    if (hidden_count := len(directories) - len(entries)) > 0:
+        entries.append({"path": f"{hidden_count:,} more, which --json lists"})
+    columns = {"path": Column("Changed directory", [entry["path"] for entry in entries])}
+    for side in ("first", "second"):
+        row_counts = [entry.get(f"{side}_row_count") for entry in entries]
+        columns[side] = Column(f"{side.capitalize()} rows", row_counts, ",d")
+    return columns
+
+
+def _fill_columns(records: Sequence[object], **columns: Column) -> Columns:
+    """Give each of `columns` the values of the attribute that its key names."""
+    return {
+        key: replace(column, values=[getattr(record, key) for record in records])
+        for key, column in columns.items()
+    }
