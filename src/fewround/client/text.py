@@ -2,8 +2,10 @@
 
 import time
 from collections.abc import Iterable, Sequence
+from typing import TYPE_CHECKING
 
-from fewround.results.summary_tables import Columns
+if TYPE_CHECKING:  # it imports msgspec, which would delay every submission
+    from fewround.results.summary_tables import Columns
 
 
 def escape_text(text: str) -> str:
@@ -30,7 +32,7 @@ def format_table(
     )
 
 
-def format_columns(columns: Columns) -> str:
+def format_columns(columns: "Columns") -> str:
     """Return a table of the printed `columns`, or an empty string if they have no rows."""
     printed = [column for column in columns.values() if column.is_printed]
     cells = [

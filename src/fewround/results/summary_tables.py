@@ -1,4 +1,4 @@
-"""The tables that both the terminal and the report show. Every command imports this: no NumPy.
+"""The tables that both the terminal and the report show. It must not import NumPy.
 
 `client.text.format_columns` renders one as text, and `layout.create_table` for the page.
 """
