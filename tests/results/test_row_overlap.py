@@ -46,7 +46,7 @@ def test_overlap_with_another_snapshot_is_that_of_the_shared_files(is_shared, ex
     evaluation = dict(fewround.evaluate(fit, create_policies(1500)))
     (block,) = fit.document["manifest"]["blocks"]
     blocks = [block if is_shared else block | {"id": "a"}, block | {"id": "b", "row_count": 500}]
-    evaluation["manifest"] |= {"snapshot": "later", "blocks": blocks}
+    evaluation["manifest"] |= {"snapshot": "later", "blocks": blocks, "column_digests": {}}
     statement = read_statement(fit, evaluation)
     assert statement.startswith(expected)
     assert "unless other files repeat rows" in statement

@@ -2,18 +2,31 @@
 
 import secrets
 import time
+from collections import Counter
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any
 
+import numpy as np
 from threadpoolctl import threadpool_limits
 
+from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError
-from fewround.notebook.frame_rows import BLOCK_ID, Frame
+from fewround.notebook.frame_rows import Frame, FramePart
 from fewround.passes.execution import run_request
+from fewround.passes.levels import LevelsRequest
 from fewround.programs.execution import complete_result, resume_program
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.exchange import ROUND_NAME, Exchange, Program
-from fewround.protocol.results import Coverage, ExchangeEntry, ManifestBlock, Result, RoundEntry
+from fewround.protocol.results import (
+    FRAME_BLOCK_ID,
+    Coverage,
+    ExchangeEntry,
+    ManifestBlock,
+    Result,
+    RoundEntry,
+)
 from fewround.protocol.tokens import compute_estimate_digest
 
 _DATASET, _SNAPSHOT_ID, _WORKER = "frame", "1", "local"
@@ -23,9 +36,12 @@ def run_on_frame(program: Program, frame: Frame) -> Result:
     if not frame.row_count:
         raise RefusalError("invalid_value", "The frame has no rows.")
     job_id, started_at = secrets.token_hex(8), time.time()
-    snapshot = Snapshot(_DATASET, _SNAPSHOT_ID, (Block(BLOCK_ID, BLOCK_ID, frame.row_count),))
+    snapshot = Snapshot(
+        _DATASET, _SNAPSHOT_ID, (Block(FRAME_BLOCK_ID, FRAME_BLOCK_ID, frame.row_count),)
+    )
     parts = frame.divide_rows()
     entries: list[ExchangeEntry] = []
+    column_names: set[str] = set()
     with threadpool_limits(1), ThreadPoolExecutor(len(parts)) as executor:
         step = resume_program(program, None, snapshot)
         while isinstance(step, Exchange):
@@ -34,7 +50,12 @@ def run_on_frame(program: Program, frame: Frame) -> Result:
             aggregates = [reply.result() for reply in replies]
             seconds = time.perf_counter() - start_time
             entries.append(_describe_exchange(step, f"0/{job_id}/{len(entries)}", seconds, frame))
+            if isinstance(step.request, LevelsRequest):  # it validates every column of a model
+                column_names.update(step.request.list_columns())
             step = resume_program(program, aggregates, snapshot)
+        digests: Counter[str] = Counter()
+        for sums in executor.map(partial(_sum_row_hashes, sorted(column_names)), parts):
+            digests.update(sums)
     return complete_result(
         step,
         job_id,
@@ -43,8 +64,19 @@ def run_on_frame(program: Program, frame: Frame) -> Result:
         started_at=started_at,
         exchanges=[entry for entry in entries if not isinstance(entry, RoundEntry)],
         rounds=[entry for entry in entries if isinstance(entry, RoundEntry)],
-        blocks=[ManifestBlock(BLOCK_ID, BLOCK_ID, frame.row_count, (_WORKER,))],
+        blocks=[ManifestBlock(FRAME_BLOCK_ID, FRAME_BLOCK_ID, frame.row_count, (_WORKER,))],
+        column_digests={name: f"{total % 2**64:016x}" for name, total in digests.items()},
     )
+
+
+def _sum_row_hashes(column_names: Sequence[str], part: FramePart) -> Counter[str]:
+    """The sum over all parts depends on each column's values and their order, and nothing else."""
+    sums: Counter[str] = Counter()
+    for batch in part.iterate_batches(column_names, False):
+        multipliers = np.arange(batch.start, batch.start + batch.row_count, dtype=np.uint64) * 2 + 1
+        for name, column in batch.columns.items():
+            sums[name] += int(hash_rows({"": column}, batch.row_count, 0) @ multipliers)
+    return sums
 
 
 def _describe_exchange(

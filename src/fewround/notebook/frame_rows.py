@@ -12,10 +12,10 @@ from fewround.columns.construction import convert_column
 from fewround.columns.frames import convert_frame, is_arrow_stream
 from fewround.columns.operations import convert_to_labels, get_values
 from fewround.passes.row_cache import RowCache
+from fewround.protocol.results import FRAME_BLOCK_ID
 from fewround.protocol.rows import Batch, Column
 from fewround.resources import count_usable_cores
 
-BLOCK_ID = "frame"
 _BATCH_ROW_COUNT = 2**20
 _MAXIMUM_THREAD_COUNT = 8  # more would contend for the interpreter lock
 
@@ -84,7 +84,12 @@ class FramePart:
                     self._columns[name, start] = self.frame.read_column(name, start, row_count)
             columns = {name: self._columns[name, start] for name in names}
             yield Batch(
-                BLOCK_ID, start, row_count, columns, self.frame.column_names, categories=orders
+                FRAME_BLOCK_ID,
+                start,
+                row_count,
+                columns,
+                self.frame.column_names,
+                categories=orders,
             )
 
     def check_interrupt(self) -> None:

@@ -14,6 +14,8 @@ from fewround.protocol.specification import ModelSpecification
 from fewround.protocol.spline_notes import describe_splines
 
 FORMAT_VERSION = 3  # earlier versions lack only fields that have a default
+FRAME_BLOCK_ID = "frame"
+EXACT_CLUSTER_COUNT = 1000  # a larger `cluster_count` may be an estimate
 
 Count = Annotated[int, Meta(ge=0, le=2**53)]
 UnixSeconds = Annotated[float, Meta(ge=0, le=1e11)]
@@ -97,6 +99,11 @@ class Manifest(Record, kw_only=True):
     diagnostics: Diagnostics
     blocks: list[ManifestBlock] = []  # not stored: the coordinator adds them from the snapshot
     excluded_row_count: Count | None = None
+    column_digests: dict[str, str] = {}  # of a data frame: the content of each column that was read
+
+    def may_share_rows(self, other: "Manifest") -> bool:
+        """Return False if a column differs between two frames, which their block id cannot show."""
+        return all(other.column_digests.get(x, y) == y for x, y in self.column_digests.items())
 
 
 class SavedBasis(Record, kw_only=True):
@@ -138,7 +145,7 @@ class Result(Record, kw_only=True, tag_field="kind"):
 class Coefficient(Record, kw_only=True):
     name: str
     estimate: float
-    standard_error: float | None  # with `lower` and `upper`, None if a penalty invalidates it
+    standard_error: float | None  # with `lower` and `upper`, None if it would not be valid
     statistic: float | None
     p_value: float | None
     lower: float | None
@@ -312,7 +319,7 @@ class FitResult(Result, kw_only=True, tag="fit"):
     residual_degrees_of_freedom: int | float
     coefficients: list[Coefficient]
     term_tests: list[TermTest]
-    covariance: list[list[float]] | None
+    covariance: list[list[float | None]] | None  # None for a coefficient without an error
     merged_levels: list[MergedLevel]
     design: dict[str, Any]  # a `Design`, which `model.saved.load_model` validates
     manifest: FitManifest
@@ -325,6 +332,7 @@ class FitResult(Result, kw_only=True, tag="fit"):
     penalty: PenaltySummary | None = None
     # With clusters: the largest relative standard deviation of a standard error.
     sketch_error: float | None = None
+    cluster_count: Count | None = None
     shape_estimate: ShapeEstimate | None = None
     holdout: HoldoutFigures | None = None
     cross_validation: CrossValidation | None = None
@@ -333,6 +341,23 @@ class FitResult(Result, kw_only=True, tag="fit"):
     def pearson_dispersion(self) -> float | None:
         degrees_of_freedom = self.residual_degrees_of_freedom
         return self.pearson_chi2 / degrees_of_freedom if degrees_of_freedom > 0 else None
+
+    def _has_valid_errors(self) -> bool:
+        """A penalty can remove every error, and a sandwich some, each with its covariances."""
+        entries = self.coefficients
+        missing = [entry.standard_error is None for entry in entries]
+        if any(
+            (x.lower is None, x.upper is None) != (x.standard_error is None,) * 2 for x in entries
+        ):
+            return False
+        if self.covariance is None:
+            return all(missing) and self.penalty is not None
+        if not any(missing):
+            return not any(None in row for row in self.covariance)
+        return self.model.covariance == "robust" and all(
+            [value is None for value in row] == [is_missing or other for other in missing]
+            for row, is_missing in zip(self.covariance, missing, strict=True)
+        )
 
     def __post_init__(self) -> None:
         names = [entry.name for entry in self.coefficients]
@@ -344,10 +369,7 @@ class FitResult(Result, kw_only=True, tag="fit"):
         if self.design.get("parameter_names") not in (names, tuple(names)) or sizes - {len(names)}:
             raise ValueError("the coefficients, covariance and rounds do not all match the design")
         describe_splines(self.design)  # a summary reads them without `load_model`
-        fields = (x for c in self.coefficients for x in (c.standard_error, c.lower, c.upper))
-        if {value is None for value in fields} != {self.covariance is None} or (
-            self.covariance is None and self.penalty is None
-        ):
+        if not self._has_valid_errors():
             raise ValueError("a standard error, an interval or the covariance is missing")
         if self.model.link is None:
             raise ValueError("the model has no link")

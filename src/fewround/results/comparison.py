@@ -151,6 +151,9 @@ def compare_fits(first: FitResult, second: FitResult) -> Document:
         if old or new:
             changes = {"difference": difference, "shift": shift}
             coefficients.append({"name": name, "first": old, "second": new, **changes})
+    second_blocks = second.manifest.blocks
+    if not first.manifest.may_share_rows(second.manifest):  # the frame counts as rewritten
+        second_blocks = [msgspec.structs.replace(block, id="") for block in second_blocks]
     return {
         "first": _summarize_fit(first),
         "second": _summarize_fit(second),
@@ -162,7 +165,7 @@ def compare_fits(first: FitResult, second: FitResult) -> Document:
         "deviance_test": compute_deviance_test((first, before.design), (second, after.design)),
         "references": references,
         "coefficients": coefficients,
-        "blocks": compare_blocks(first.manifest.blocks, second.manifest.blocks),
+        "blocks": compare_blocks(first.manifest.blocks, second_blocks),
         "directories": compare_directories(first.manifest.blocks, second.manifest.blocks),
     }
 

@@ -5,7 +5,7 @@ from typing import Any
 from fewround.model.combinations import Feature, find_conflict
 from fewround.model.design import Design
 from fewround.model.formula import parse_model
-from fewround.protocol.results import FitResult
+from fewround.protocol.results import FRAME_BLOCK_ID, FitResult, Manifest
 from fewround.results.nesting import ModelSpace
 
 _LIKELIHOOD_SETTINGS = ("family", "link", "power", "shape")
@@ -25,6 +25,7 @@ def compute_deviance_test(
         not degrees_of_freedom
         or larger.manifest.diagnostics.is_exact_fit
         or not all(map(_has_deviance_test, (smaller, larger)))
+        or not _have_same_rows(smaller.manifest, larger.manifest)
         or _describe_likelihood(*first) != _describe_likelihood(*second)
         or not ModelSpace(larger_design, larger.merged_levels).contains(
             ModelSpace(smaller_design, smaller.merged_levels)
@@ -49,13 +50,19 @@ def _has_deviance_test(fit: FitResult) -> bool:
     return not find_conflict(parse_model(fit.model).features | Feature.DEVIANCE_TEST)
 
 
+def _have_same_rows(first: Manifest, second: Manifest) -> bool:
+    """Paths do not matter. A frame's fit of an earlier release has no digests, so it is unknown."""
+    ids = [sorted(block.id for block in x.blocks if block.row_count) for x in (first, second)]
+    is_known = FRAME_BLOCK_ID not in ids[0] or all(x.column_digests for x in (first, second))
+    return ids[0] == ids[1] and is_known and first.may_share_rows(second)
+
+
 def _describe_likelihood(fit: FitResult, design: Design) -> list[object]:
-    """Return the distribution and the rows, whatever their paths and the spelling of roles."""
+    """Return the distribution and the selection of rows, whatever the spelling of roles."""
     roles = design.roles
     inputs = (roles.response, roles.exposure, roles.offset, roles.weights, roles.where)
     return [
         {name: getattr(fit.model, name) for name in _LIKELIHOOD_SETTINGS},
         [item and item.expression for item in inputs],
-        sorted(block.id for block in fit.manifest.blocks if block.row_count),
         fit.row_count,
     ]

@@ -11,11 +11,14 @@ _NEGATIONS |= {value: key for key, value in _NEGATIONS.items()}
 
 def has_same_files(fit: FitResult, evaluation: EvaluationResult) -> bool:
     first, second = fit.manifest, evaluation.manifest
-    return (first.dataset, first.snapshot) == (second.dataset, second.snapshot)
+    is_same_snapshot = (first.dataset, first.snapshot) == (second.dataset, second.snapshot)
+    return is_same_snapshot and first.may_share_rows(second)
 
 
 def count_fitted_rows(fit: FitResult, evaluation: EvaluationResult) -> tuple[int, int]:
     """Return bounds on the evaluated rows that were fitted, in the files that both results have."""
+    if not fit.manifest.may_share_rows(evaluation.manifest):
+        return 0, 0
     shared = fit.manifest.snapshot_row_count
     if not has_same_files(fit, evaluation):
         block_ids = {block.id for block in fit.manifest.blocks}
