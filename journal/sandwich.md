@@ -48,3 +48,59 @@ stated error.
 
 The drift bound stays in model-based errors. The robust error of a level with one row is 0, so a bound
 in robust errors need not exist.
+
+## Accuracy on small data
+
+120,000 rows on seven workers with 1% to 40% of the rows each gave errors up to 10% from R's. The product
+of two workers' leaves was taken at the coarser one's depth, so each small worker added about as much noise
+as a large one. The figures are of a Poisson model with 13 coefficients and six rows a policy, split by
+month. The reference is the formula of `vcovCL` in NumPy; three seeds were also within 0.8% of R itself.
+
+| Option | Seeds | Standard deviation | Worst error | Seeds beyond 3% | Seconds |
+|---|---|---|---|---|---|
+| One sketch, at the coarser depth | 100 | 2.16% | 9.0% | 93 | 0.16 |
+| The finer depth | 40 | 1.12% | 3.9% | 5 | 0.27 |
+| The same, with 4 hash functions | 40 | 0.61% | 2.0% | 0 | 0.61 |
+| **The same, with 8** | 100 | 0.43% | 1.4% | 0 | 1.06 |
+
+| Worst error of 100 seeds | Before | After |
+|---|---|---|
+| Six rows a policy, split at random | 6.6% | 2.2% |
+| Twelve adjacent rows a policy | 6.7% | 1.1% |
+| Two nearly independent rows a policy, split at random | 10.2% | 1.7% |
+
+The finer depth needs no knowledge of the split: if P is the product of all rows with the pooled leaves,
+and M that of the leaves with each other, P + P' − M has each pair of leaves once at the deeper one's depth.
+It gains little on even workers (2.13% to 1.80%). Four hash functions reached 2.97% there within 40 seeds,
+so the limit is eight, and the count falls to one at 2¹⁹ rows.
+
+The cost is disclosure. Each bucket still has 10 rows, but the workers sent 0.47 to 0.53 sums a row in all.
+That cannot give the rows, but it can give the clusters' sums on a worker with several rows a cluster,
+to someone who has their identifiers. No cheaper way was found: m sums estimate a product with an error of
+about 1/√m, however they are formed. Buckets of exactly 10 rows, and both directions of each pair, would
+gain the same accuracy from fewer sums by derivation, but depend on a split that may change between exchanges.
+
+A wrong guess: the second exchange seemed needless when the stated excess error is zero. With one small
+worker among large ones, it is that exchange that makes the excess zero.
+
+## Levels of one row or one cluster
+
+With 60 regions as both levels and clusters, and no effect, R gives the levels errors of about 0.002, where
+the model's are about 0.17. The fit makes each cluster's score zero in the direction of its own level.
+
+| Option | Outcome |
+|---|---|
+| Count each level's rows and clusters | Misses cells, slopes, references and spline columns |
+| Small eigenvalues of the sandwich | They also come from a level with little variance, from a loose tolerance and from the sketch's noise |
+| Bell and McCaffrey's correction | Needs each cluster's information matrix, and is undefined in exactly these cases |
+| The information with a random sign for each cluster | A level of k clusters looks like one with the probability 2^(1−k) |
+| **The information with weights 1, u and u², for a uniform u of each cluster** | Chosen |
+
+With those matrices H, A and B, the null space of B − A H⁻¹ A is almost surely the span of the directions
+that change one cluster alone. It does not depend on the responses, the split or the tolerance, and sends
+three p × p matrices. The pass runs only if the sandwich has under a tenth of the model's variance in some
+direction. In the example, the error of a slope beside the levels stays, and is R's 0.0163772 on one worker
+and 0.08% more on four. Levels of two clusters keep R's errors, which are still too small.
+
+The clusters are counted by HyperLogLog with 16,384 registers: the worst of 400 counts was 2.0% off.
+Hashes of identifiers can be enumerated, so they travel only if there are at most about 1,100.

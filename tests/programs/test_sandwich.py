@@ -4,16 +4,24 @@ The figures are the roots of the diagonals of `sandwich(m)` and of
 `vcovCL(m, cluster = policy, type = "HC0", cadjust = FALSE)`, for `glm` on `create_panel`.
 """
 
+import re
+
 import msgspec
 import numpy as np
+import pandas as pd
 import pytest
 
+import fewround
+from fewround import Fit
+from fewround.client.review_text import format_comparison
 from fewround.errors import RefusalError
 from fewround.model import sketch
 from fewround.passes.cluster_sketch import SketchRequest
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.results import FitResult, RecomputationResult
+from fewround.results.rating_tables import list_rating_rows
 from fewround.results.verification import measure_differences
+from tests.support.combinations import refit_on_sources
 from tests.support.panels import create_panel, fit_panel, get_column, recompute_panel, split_panel
 from tests.support.rows import compute_reply, create_source
 
@@ -82,6 +90,110 @@ def test_stated_deviation_is_that_of_repeated_sketches():
         deviations.append(fit["sketch_error"])
     assert 0.6 < np.std(errors) / np.mean(deviations) < 1.25
     assert abs(np.mean(errors)) < np.mean(deviations) / 3
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_errors_of_120000_rows_on_seven_uneven_workers_are_within_three_percent(seed):
+    frame = create_panel(20_000)
+    frame = frame.assign(policy=frame.policy + 10**6 * seed, order=frame.index * 7919 % 1009)
+    settings = CLUSTERED | {"terms": "C(area) * C(weight) + age"}
+    exact = fit_panel(split_panel(frame, fractions=()), **settings)
+    fit = fit_panel(split_panel(frame, "order", (0.01, 0.04, 0.1, 0.2, 0.35, 0.6)), **settings)
+    assert fit["sketch_error"] < 0.007
+    np.testing.assert_allclose(get_column(fit), get_column(exact), rtol=0.03)
+
+
+@pytest.mark.parametrize("count", [2, 60, 1000, 1500, 30_000, 60_000])
+def test_clusters_are_counted_across_workers(count):
+    frame = create_panel(20_000)
+    frame = frame.assign(policy=frame.index % count, weight=1)
+    absent = frame[:500].assign(policy=-frame.index[:500], weight=0)
+    fit = fit_panel(split_panel(pd.concat([frame, absent])), weights="weight", **CLUSTERED)
+    assert fit["cluster_count"] == pytest.approx(count, rel=0 if count <= 1000 else 0.03)
+    amount = f"has {'about ' * (count > 1000)}{fit['cluster_count']:,} clusters"
+    assert amount in str(Fit(fit).summary())
+
+
+def create_small_levels(cluster):
+    """Level "one" is one row or cluster, and "two" is two. The others have many."""
+    frame = PANEL[:6000]
+    units = frame[cluster] if cluster else frame.index.to_series()
+    first, second, third = units[frame.claims > 0].unique()[:3]
+    labels = units.map({first: "one", second: "two", third: "two"})
+    return frame.assign(area=labels.fillna(frame.area))
+
+
+def list_withheld(fit):
+    return [entry["name"] for entry in fit["coefficients"] if entry["standard_error"] is None]
+
+
+@pytest.mark.parametrize("fractions", [(), (0.1, 0.5)])
+@pytest.mark.parametrize("tolerance", [1e-5, 1])
+@pytest.mark.parametrize("cluster", [None, "policy"])
+@pytest.mark.parametrize("name", ["poisson", "gamma", "gaussian"])
+def test_error_of_a_level_with_one_row_or_cluster_is_withheld(name, cluster, tolerance, fractions):
+    settings = CASES[name][0] | {"covariance": "robust", "cluster": cluster, "tolerance": tolerance}
+    sources = split_panel(create_small_levels(cluster), "month", fractions)
+    fit = fit_panel(sources, **settings)
+    assert list_withheld(fit) == ["C(area)[T.one]"]
+    assert [test["p_value"] is None for test in fit["term_tests"]] == [False, True, False]
+    recomputation = msgspec.convert(recompute_panel(sources, fit), RecomputationResult)
+    differences = measure_differences(msgspec.convert(fit, FitResult), recomputation)
+    assert differences["standard_error"] < 0.01 + 7 * fit.get("sketch_error", 0)
+
+
+@pytest.mark.parametrize(
+    ("terms", "kept"),
+    [
+        ("C(region) + exposure", ["exposure"]),
+        ("C(region)", []),
+        ("I(region == 3) + age", ["Intercept", "age"]),
+        ("I(age * (region == 3)) + age", ["Intercept", "age"]),
+        ("I(region % 2) + age", ["Intercept", "I(region % 2)", "age"]),
+    ],
+)
+def test_any_direction_within_one_cluster_is_withheld(terms, kept):
+    frame = PANEL.assign(region=PANEL.policy % 20)
+    exact, fit = (
+        fit_panel(split_panel(frame, "month", fractions), terms=terms, cluster="region")
+        for fractions in [(), (0.01, 0.3, 0.6)]
+    )
+    is_kept = np.isin(get_column(fit, "name"), kept)
+    assert list_withheld(fit) == list_withheld(exact) == list(get_column(fit, "name")[~is_kept])
+    errors = [get_column(item)[is_kept].astype(float) for item in (fit, exact)]
+    np.testing.assert_allclose(*errors, rtol=0.03)
+
+
+def test_small_robust_errors_of_many_rows_are_kept():
+    frame = PANEL.assign(cost=PANEL.cost * np.where(PANEL.area == "B", 1e-4, 1))
+    settings = {"response": "cost", "family": "gaussian", "covariance": "robust"}
+    fit = fit_panel(split_panel(frame), terms="0 + C(area)", **settings)
+    costs = frame.cost[frame.area == "B"]
+    assert get_column(fit)[1] == pytest.approx(costs.std(ddof=0) / len(costs) ** 0.5)
+
+
+def test_every_reader_shows_a_withheld_error():
+    frame, name = create_small_levels("policy"), "C(area)[T.one]"
+    first, second = (
+        fewround.fit(rows, "claims ~ C(area) + age", cluster="policy")
+        for rows in (frame, frame[:-600])
+    )
+    assert first.verify() == []
+    for series in (first.bse, first.pvalues, first.conf_int()[0], first.cov_params()["age"]):
+        assert list(series.index[series.isna()]) == [name]
+    for text in (str(first.summary()), first.render_report()):
+        assert f"no standard error for {name}" in text
+    rows = list_rating_rows(first.result)
+    assert [row["level_1"] for row in rows if row["lower"] is None] == ["A", "one"]
+    shifts = first.compare(second)["coefficients"]
+    assert [entry["name"] for entry in shifts if entry["shift"] is None] == [name]
+    for text in (format_comparison(first.compare(second)), first.render_comparison(second)):
+        assert not re.search(r"\b(nan|None)\b", text)
+    refit = refit_on_sources(first, split_panel(frame))
+    assert name not in [entry.name for entry in refit.result.changes.shifts]
+    document = first.document | {"covariance": first.cov_params().fillna(0).to_numpy().tolist()}
+    with pytest.raises(Exception, match="is missing"):
+        Fit(document)
 
 
 def test_large_data_has_one_answer_for_any_split_with_at_most_one_small_worker():

@@ -18,6 +18,9 @@ _EXACT_VALUE_LIMIT = 2**24  # of the cluster scores that one thread holds
 # From these row counts on, a dataset has tens and hundreds of workers, so replies are shorter.
 _MEDIUM_ROW_COUNT, _LARGE_ROW_COUNT = 2**22, 2**30
 _VALUE_LIMIT, _LARGE_VALUE_LIMIT = 2**21, 2**18  # of the fine buckets in a reply
+# Few rows fill few buckets, so they are sketched repeatedly. Each repetition reveals more sums of
+# a worker's rows, and the limit keeps their number below that of the rows (journal/sandwich.md).
+_SKETCHED_ROW_COUNT, _MAXIMUM_REPETITION_COUNT = 2**20, 8
 
 IndexArray = NDArray[np.intp]
 
@@ -26,7 +29,8 @@ class SketchShape(Struct, frozen=True):
     depth: int  # of the fine buckets
     coarse_depth: int  # every other leaf has at most this depth
     is_locally_exact: bool  # products within a worker come from clusters, not fine buckets
-    is_refined: bool  # a second exchange replaces the products of coarse and fine buckets
+    is_refined: bool  # a second exchange gives each product of two leaves the deeper one's depth
+    repetition_count: int = 1  # of sketches with independent hash functions, which are averaged
 
     @property
     def base_probability(self) -> float:
@@ -44,7 +48,8 @@ def choose_shape(row_count: int, parameter_count: int) -> SketchShape:
     depth = max(min(depth, row_count.bit_length() - 2), 1)
     is_small = row_count * parameter_count <= _EXACT_VALUE_LIMIT and row_count <= 2**18
     coarse_depth = depth - (1 if row_count < _MEDIUM_ROW_COUNT else 3)
-    return SketchShape(depth, coarse_depth, is_locally_exact=is_small, is_refined=not is_small)
+    repetition_count = min(max(_SKETCHED_ROW_COUNT // row_count, 1), _MAXIMUM_REPETITION_COUNT)
+    return SketchShape(depth, coarse_depth, is_small, True, repetition_count)
 
 
 def find_leaves(shape: SketchShape, row_counts: FloatArray) -> IndexArray:
@@ -73,13 +78,19 @@ def multiply_buckets(shape: SketchShape, coarse: FloatArray, fine: FloatArray) -
     return np.asarray(product)
 
 
+def sum_overlapping_buckets(shape: SketchShape, coarse: FloatArray, fine: FloatArray) -> FloatArray:
+    """Return, for each fine bucket, its sum with every coarse bucket that contains it."""
+    buckets = np.arange(len(fine)) + len(fine)
+    depths = range(shape.coarse_depth + 1)
+    return np.asarray(fine + sum(coarse[buckets >> (shape.depth - depth)] for depth in depths))
+
+
 def sum_collisions(shape: SketchShape, squares: FloatArray) -> FloatArray:
     """Return half the variance that collisions beyond `base_probability` add to each variance.
 
     `squares` has the sum of the squared leaves of each depth, for each coefficient.
     """
-    if shape.is_refined:
-        squares = squares[:-1]
     probabilities = 0.5 ** np.arange(len(squares)) - shape.base_probability
-    from_depth = np.cumsum(squares[::-1], axis=0)[::-1]
-    return np.asarray(probabilities @ (squares * (2 * from_depth - squares)))
+    # The leaves whose product with a leaf of each depth is taken at that depth.
+    others = np.cumsum(squares, axis=0) if shape.is_refined else np.cumsum(squares[::-1], 0)[::-1]
+    return np.asarray(probabilities @ (squares * (2 * others - squares)))

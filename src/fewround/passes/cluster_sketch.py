@@ -1,28 +1,21 @@
 """The signed sketch of the scores of clusters, whose rows may span workers."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-from msgspec import structs
 
-from fewround.columns.hashing import hash_rows
 from fewround.columns.operations import can_be_zero, get_values
-from fewround.errors import RefusalError
-from fewround.expressions.nodes import create_column
-from fewround.model.design import Design, EncodedBatch, Input
+from fewround.model.design import EncodedBatch
 from fewround.model.encoding import Encoder
-from fewround.model.selection import ColumnPlan, Selection
 from fewround.model.sketch import SketchShape, find_leaves, sum_collisions
-from fewround.passes.contract import ColumnRequest
+from fewround.passes.clusters import HASH_BITS, ClusterRequest, encode_rows
 from fewround.passes.dense_sums import add_dense_group_scores, compute_dense_scores
-from fewround.protocol.aggregate import FloatArray, Range, Result
+from fewround.protocol.aggregate import FloatArray, Result
 from fewround.protocol.rows import Batch
 from fewround.protocol.samples import Hashes
-
-_HASH_BITS = 63
 
 
 @dataclass(slots=True)
@@ -32,18 +25,14 @@ class _Groups:
     sums: FloatArray  # a row for each group, times the inverse information
     buckets: Hashes  # the fine bucket of each group, ascending
     row_counts: FloatArray  # of the informative rows in each fine bucket
-    hashes: Range
 
 
-class _ClusterRequest(ColumnRequest[Result], frozen=True):
-    design: Design
+class _ScoresRequest(ClusterRequest[Result], frozen=True):
     estimate: FloatArray
     inverse_information: FloatArray  # maps a score in working parameters to coefficients
     shape: SketchShape
-    is_dense: bool  # a recomputation has no kernels, and an independent hash function
-
-    def list_columns(self) -> Sequence[str]:
-        return list(dict.fromkeys([*Encoder(self.design).column_names, self._get_input().name]))
+    is_dense: bool  # a recomputation has no kernels, and independent hash functions
+    repetition: int  # selects the hash function
 
     def add_groups(self, result: Result, groups: _Groups) -> None:
         raise NotImplementedError
@@ -55,45 +44,27 @@ class _ClusterRequest(ColumnRequest[Result], frozen=True):
 
         return compute_scores, add_group_scores
 
-    def _get_input(self) -> Input:
-        name = self.design.specification.cluster
-        assert name is not None
-        return Input(name, create_column(name))
-
     @contextmanager
     def accumulate(self, result: Result, row_count: int) -> Iterator[Callable[[Batch], None]]:
-        design, cluster, bucket_count = self.design, self._get_input(), 2**self.shape.depth
+        design, bucket_count, shift = self.design, 2**self.shape.depth, HASH_BITS - self.shape.depth
         encoder = Encoder(design, checks_values=False)
         compute_scores, add_group_scores = self._get_functions()
-        roles = structs.replace(
-            design.roles, response=None, exposure=None, offset=None, weights=None
-        )
-        plan, shift = ColumnPlan(roles, [cluster.expression]), _HASH_BITS - self.shape.depth
         sums = np.zeros((len(self.estimate) + 1, bucket_count))
-        row_counts, extremes = np.zeros(bucket_count), Range()
+        row_counts = np.zeros(bucket_count)
         retained: list[tuple[EncodedBatch, FloatArray, Hashes]] = []
 
         def add_batch(batch: Batch) -> None:
-            rows, errors = encoder.encode_batch(batch)
-            if errors:
-                raise RefusalError(errors[0].code, errors[0].problem, [errors[0].column])
-            if not rows.row_count:
+            if not (rows := encode_rows(encoder, batch)).row_count:
                 return
-            column = Selection(batch, plan, checks_values=False).evaluate_input(cluster)
-            if column is None:  # a recomputation has no `check_cluster_column`
-                message = f"The cluster column {cluster.name!r} cannot be read from these rows."
-                raise RefusalError("invalid_model", message, [cluster.name])
-            hashes = hash_rows({"": column}, rows.row_count, int(self.is_dense))
+            hashes = self.hash_clusters(batch, 2 * self.repetition + self.is_dense)
             scores = compute_scores(design, self.estimate, rows)
             scores.view(np.uint64)[:] ^= hashes << np.uint64(63)  # the sign bit
             buckets = (hashes >> np.uint64(shift)).astype(np.uint32)
             counted: Any = slice(None)
-            if can_be_zero(rows.exposure) or can_be_zero(rows.weights):
+            if can_be_zero(rows.exposure) or can_be_zero(rows.weights):  # in a design of 0.3.0
                 factors = filter(None, (rows.exposure, rows.weights))
                 counted = np.logical_and.reduce([get_values(role) > 0 for role in factors])
             row_counts[:] += np.bincount(buckets[counted], minlength=bucket_count)
-            if len(counted_hashes := hashes[counted]):
-                extremes.extend(counted_hashes.min(), counted_hashes.max())
             if self.shape.is_locally_exact:
                 retained.append((rows, scores, hashes))
             else:
@@ -107,9 +78,9 @@ class _ClusterRequest(ColumnRequest[Result], frozen=True):
             for rows, scores, hashes in retained:
                 indices = np.searchsorted(clusters, hashes).astype(np.uint32)
                 add_group_scores(design, rows, scores, indices, sums)
-        if extremes:
+        if row_counts.any():
             group_sums = sums[:-1].T @ self.inverse_information.T
-            self.add_groups(result, _Groups(group_sums, group_buckets, row_counts, extremes))
+            self.add_groups(result, _Groups(group_sums, group_buckets, row_counts))
 
 
 @dataclass(slots=True)
@@ -121,11 +92,9 @@ class Sketch:
     correction: FloatArray  # Σ over threads of the products of their groups, less their leaves'
     squares: FloatArray  # the argument of `sum_collisions`
     corrected_collisions: FloatArray  # those that `correction` removes
-    has_clusters: bool = False  # whether a thread has several
-    hashes: Range = field(default_factory=Range)  # of the threads that have one
 
 
-class SketchRequest(_ClusterRequest[Sketch], frozen=True):
+class SketchRequest(_ScoresRequest[Sketch], frozen=True):
     def create_result(self) -> Sketch:
         size, shape = len(self.estimate), self.shape
         row_counts = (2**shape.depth, 2 ** (shape.coarse_depth + 1), size, shape.depth + 1)
@@ -144,18 +113,15 @@ class SketchRequest(_ClusterRequest[Sketch], frozen=True):
         depths = np.frexp(leaves)[1] - 1
         result.squares = (depths == np.arange(len(result.squares))[:, None]) @ np.square(sums)
         result.corrected_collisions = sum_collisions(self.shape, result.squares)
-        result.has_clusters = groups.hashes.minimum < groups.hashes.maximum
-        if not result.has_clusters:
-            result.hashes = groups.hashes
 
 
-class SketchProductRequest(_ClusterRequest[FloatArray], frozen=True):
-    """The product of the fine buckets of all rows with `fine`. No bucket leaves a worker."""
+class SketchProductRequest(_ScoresRequest[FloatArray], frozen=True):
+    """The product of the fine buckets of all rows with `totals`. No bucket leaves a worker."""
 
-    fine: FloatArray
+    totals: FloatArray  # the result of `sum_overlapping_buckets`
 
     def create_result(self) -> FloatArray:
         return np.zeros((len(self.estimate),) * 2)
 
     def add_groups(self, result: FloatArray, groups: _Groups) -> None:
-        result += groups.sums.T @ self.fine[groups.buckets]
+        result += groups.sums.T @ self.totals[groups.buckets]

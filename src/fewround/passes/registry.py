@@ -8,6 +8,10 @@ import xxhash
 
 import fewround
 from fewround.passes.cluster_sketch import SketchProductRequest, SketchRequest
+from fewround.passes.clusters import (
+    ClusterHashesRequest,
+    ClusterRegistersRequest,
+)
 from fewround.passes.column_types import ColumnTypesRequest
 from fewround.passes.dense_sums import DenseSumsRequest
 from fewround.passes.description import ColumnNamesRequest, SchemaRequest, TablesRequest
@@ -24,7 +28,7 @@ from fewround.passes.round import RoundRequest
 from fewround.passes.row_hashes import HashRequest
 from fewround.passes.sample_sums import SampleSumsRequest
 from fewround.passes.score import ScoreRequest
-from fewround.passes.score_products import ScoreProductsRequest
+from fewround.passes.score_products import RandomInformationRequest, ScoreProductsRequest
 from fewround.passes.separation import SeparationRequest
 from fewround.passes.shape import ShapeRequest
 from fewround.passes.shared_rounds import SharedRoundsRequest
@@ -36,7 +40,9 @@ from fewround.protocol.codec import create_decoder
 from fewround.protocol.messages import CoordinatorMessage, WorkerMessage
 
 AnyRequest = (
-    ColumnNamesRequest
+    ClusterHashesRequest
+    | ClusterRegistersRequest
+    | ColumnNamesRequest
     | ColumnRangeRequest
     | ColumnTypesRequest
     | DenseSumsRequest
@@ -54,6 +60,7 @@ AnyRequest = (
     | PartialScoreRequest
     | PilotRequest
     | RateChangeRequest
+    | RandomInformationRequest
     | RoundRequest
     | SampleSumsRequest
     | SchemaRequest

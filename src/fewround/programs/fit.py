@@ -19,6 +19,7 @@ from fewround.programs.inference import (
     compute_information_criteria,
     compute_term_tests,
     describe_coefficients,
+    list_covariances,
 )
 from fewround.programs.initial_estimate import compute_initial_estimate
 from fewround.programs.likelihood import assess_fit
@@ -159,8 +160,9 @@ def describe_fit(
         residual_degrees_of_freedom=row_count - parameter_count,
         coefficients=describe_coefficients(context.design, coefficients, covariance.matrix),
         term_tests=adjust_term_tests(context.design, covariance, tests),
-        covariance=covariance.matrix.tolist(),
+        covariance=list_covariances(covariance.matrix),
         sketch_error=covariance.sketch_error,
+        cluster_count=covariance.cluster_count,
         shape_estimate=shape_estimate,
         holdout=holdout,
         cross_validation=validation,

@@ -18,7 +18,7 @@ def describe_coefficients(
     design: Design, coefficients: FloatArray, covariance: FloatArray
 ) -> list[Coefficient]:
     has_relativity = design.specification.link not in ("identity", "probit")
-    errors = np.sqrt(covariance.diagonal()).tolist()
+    errors = [None if math.isnan(x) else x for x in np.sqrt(covariance.diagonal()).tolist()]
     basis_indices = {
         index
         for term in design.terms
@@ -39,11 +39,19 @@ def describe_coefficients(
                 standard_error=error,
                 statistic=statistic,
                 p_value=None if statistic is None else math.erfc(abs(statistic) / math.sqrt(2)),
-                lower=estimate - _NORMAL_QUANTILE * error,
-                upper=estimate + _NORMAL_QUANTILE * error,
+                lower=None if error is None else estimate - _NORMAL_QUANTILE * error,
+                upper=None if error is None else estimate + _NORMAL_QUANTILE * error,
                 relativity=math.exp(estimate) if is_representable else None,
             )
         )
+    return rows
+
+
+def list_covariances(covariance: FloatArray) -> list[list[float | None]]:
+    """Return the rows of `covariance`, with None for NaN."""
+    entries = covariance.astype(object)
+    entries[np.isnan(covariance)] = None
+    rows: list[list[float | None]] = entries.tolist()
     return rows
 
 
@@ -60,7 +68,8 @@ def compute_term_tests(
         if not indices:
             continue
         values, block = coefficients[indices], covariance[np.ix_(indices, indices)]
-        statistic = float(values @ Decomposition(block).solve(values)) if block.any() else None
+        has_errors = block.any() and not np.isnan(block).any()
+        statistic = float(values @ Decomposition(block).solve(values)) if has_errors else None
         tests.append(
             TermTest(
                 term=name,

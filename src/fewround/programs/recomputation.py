@@ -10,7 +10,7 @@ from fewround.model.families import get_family
 from fewround.model.saved import convert_to_working, load_model
 from fewround.passes.dense_derivatives import check_family_is_supported
 from fewround.passes.dense_sums import DenseSums, DenseSumsRequest
-from fewround.programs.cluster_sketch import Covariance, sketch_covariance
+from fewround.programs.cluster_sketch import Covariance, select_semidefinite, sketch_covariance
 from fewround.programs.column_statistics import summarize_inputs
 from fewround.programs.penalized_recomputation import load_penalty, recompute_penalized_step
 from fewround.protocol.aggregate import FloatArray
@@ -65,8 +65,8 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
         if not REFINED_STEP_RANGE[0] < np.max(np.abs(step) / errors) < REFINED_STEP_RANGE[1]:
             break
     drifts = np.abs(reported - estimate) / errors
-    sandwich = None if penalty else (yield from _recompute_sandwich(request, sums, inverse))
-    chosen = errors if sandwich is None else np.sqrt(np.maximum(sandwich.matrix.diagonal(), 1e-300))
+    sandwich = None if penalty else (yield from _recompute_sandwich(fit, request, sums, inverse))
+    chosen = errors if sandwich is None else np.sqrt(np.fmax(sandwich.matrix.diagonal(), 1e-300))
     columns = (design.parameter_names, estimate.tolist(), chosen.tolist(), drifts.tolist())
     return RecomputationResult(
         row_count=statistics.selected_row_count,
@@ -86,11 +86,14 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
 
 
 def _recompute_sandwich(
-    request: DenseSumsRequest, sums: DenseSums, inverse: FloatArray
+    fit: dict[str, Any], request: DenseSumsRequest, sums: DenseSums, inverse: FloatArray
 ) -> Steps[Covariance | None]:
     if request.design.specification.cluster is not None:
         arguments = (request.design, request.estimate, inverse, sums.observation_count)
-        return (yield from sketch_covariance(*arguments, is_dense=True))
+        matrix, errors = yield from sketch_covariance(*arguments, is_dense=True)
+        is_kept = np.array([item.get("standard_error") is not None for item in fit["coefficients"]])
+        error = float(errors.max(where=is_kept, initial=0.0))
+        return Covariance(select_semidefinite(matrix, is_kept), error)
     products = sums.score_products
     return None if products is None else Covariance(inverse @ products @ inverse.T)
 

@@ -1,6 +1,7 @@
 """What a fit's standard errors and shape are, where they differ from the default."""
 
-from fewround.protocol.results import FitResult
+from fewround.errors import abbreviate_names
+from fewround.protocol.results import EXACT_CLUSTER_COUNT, FitResult
 
 
 def get_drift_unit(fit: FitResult) -> str:
@@ -12,10 +13,20 @@ def describe_inference(fit: FitResult) -> list[str]:
     if model.cluster is not None:
         error = fit.sketch_error or 0.0
         sketch = f"Their sketch has a random error of {error:.1%} (one standard deviation)."
-        sentences.append(f"Standard errors and tests are clustered by {model.cluster}.")
+        count = fit.cluster_count or 0  # earlier releases have none
+        amount = f"about {count:,}" if count > EXACT_CLUSTER_COUNT else f"{count:,}"
+        clusters = f", which has {amount} clusters" if count else ""
+        sentences.append(f"Standard errors and tests are clustered by {model.cluster}{clusters}.")
         sentences += [sketch] if error > 1e-6 else []
     elif model.covariance == "robust":
         sentences.append("Standard errors and tests are robust (HC0).")
+    withheld = [entry.name for entry in fit.coefficients if entry.standard_error is None]
+    if withheld and model.covariance == "robust":
+        unit = "row" if model.cluster is None else "cluster"
+        sentences.append(
+            f"There is no standard error for {abbreviate_names(withheld)}: each estimate depends"
+            f" on a single {unit} that the model fits exactly, so its variance cannot be measured."
+        )
     if fit.shape_estimate is not None:
         sentences.append(
             f"The shape {model.shape:.6g} is a maximum likelihood estimate with the standard error"

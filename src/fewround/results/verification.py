@@ -146,7 +146,7 @@ def _has_consistent_ratio(blocks: NewBlocks) -> bool:
 
 
 def _check_coefficients(result: FitResult) -> Iterator[str]:
-    covariance = result.covariance
+    covariance = [[value or 0.0 for value in row] for row in result.covariance or ()]
     errors = [entry.standard_error or 0.0 for entry in result.coefficients]
     if inconsistent := [
         entry.name
