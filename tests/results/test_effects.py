@@ -8,8 +8,8 @@ import pandas as pd
 import pytest
 
 from fewround import Fit, RefusalError
-from fewround.results.effect_sections import describe_relativities
 from fewround.results.effects import FittedModel
+from fewround.results.report.effect_sections import describe_relativities
 from tests.support.cluster import run_cluster
 from tests.support.fits import create_policies, fit_locally
 

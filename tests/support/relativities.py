@@ -14,7 +14,7 @@ from fewround.model.encoding import Encoder, create_scoring_design
 from fewround.model.families import get_family
 from fewround.model.saved import load_model
 from fewround.protocol.rows import Batch
-from fewround.results.charts import format_value
+from fewround.results.report.charts import format_value
 
 ROW_COUNT = 200
 PAGE_PRECISION = 5.1e-4  # the relative rounding error of 4 significant digits

@@ -48,7 +48,7 @@ def add_report_arguments(parser: ArgumentParser) -> None:
 
 
 def run_report(arguments: Namespace) -> int:
-    from fewround.results.page import render_comparison, render_report
+    from fewround.results.report.page import render_comparison, render_report
     from fewround.results.verification import verify_result
 
     has_selection = any(getattr(arguments, key) for key in SELECTION_KEYS)
@@ -129,7 +129,7 @@ def _choose_page_path(arguments: Namespace, name: str) -> str:
 
 def _write_refusal_page(error: RefusalError | ClientError, arguments: Namespace) -> bool:
     """Return False if `error`, from loading `arguments.fit`, has another cause than a refusal."""
-    from fewround.results.page import render_refusal
+    from fewround.results.report.page import render_refusal
 
     if isinstance(error, RefusalError):
         job_id, reason = arguments.fit, error.reason

@@ -171,14 +171,14 @@ class Fit:
 
     def render_report(self, evaluation: Document | None = None, *others: Document) -> str:
         """Return the HTML report. The arguments are results of `Client.evaluate`."""
-        from fewround.results.page import render_report
+        from fewround.results.report.page import render_report
 
         evaluations = map(_decode_evaluation, filter(None, (evaluation, *others)))
         return render_report(self.result, *evaluations)
 
     def render_comparison(self, second: Fit) -> str:
         """Return the HTML page of what changed from this fit to `second`."""
-        from fewround.results.page import render_comparison
+        from fewround.results.report.page import render_comparison
 
         return render_comparison(self.result, second.result)
 

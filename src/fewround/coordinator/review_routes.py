@@ -21,7 +21,7 @@ from fewround.protocol.results import (
 )
 from fewround.results.comparison import compare_fits
 from fewround.results.csv_output import format_rating_tables
-from fewround.results.page import render_comparison, render_refusal, render_report
+from fewround.results.report.page import render_comparison, render_refusal, render_report
 from fewround.results.verification import verify_result
 
 

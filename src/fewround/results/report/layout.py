@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from fewround.results.charts import LevelChart, LineChart, format_number
+from fewround.results.report.charts import LevelChart, LineChart, format_number
 from fewround.results.summary_tables import Column, Columns
 
 MAXIMUM_LABEL_WIDTH = 160  # in pixels; a longer label wraps

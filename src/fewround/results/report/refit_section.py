@@ -11,9 +11,14 @@ from fewround.protocol.limits import (
     list_limits,
 )
 from fewround.protocol.results import FitResult, RefitChanges
-from fewround.results.charts import Series, create_level_chart, create_value_scale, format_number
-from fewround.results.layout import Card, Section, Table, Verdict, create_table
-from fewround.results.model_sections import format_ratio
+from fewround.results.report.charts import (
+    Series,
+    create_level_chart,
+    create_value_scale,
+    format_number,
+)
+from fewround.results.report.layout import Card, Section, Table, Verdict, create_table
+from fewround.results.report.model_sections import format_ratio
 from fewround.results.summary_tables import Columns, tabulate_shifts
 
 _OPTION_NAMES = {

@@ -6,9 +6,14 @@ from decimal import ROUND_CEILING, Context
 
 from fewround.errors import abbreviate_names
 from fewround.protocol.results import FitResult
-from fewround.results.charts import Series, create_level_chart, create_value_scale, format_number
 from fewround.results.inference_text import describe_inference, get_drift_unit
-from fewround.results.layout import Card, Section, Table, Verdict
+from fewround.results.report.charts import (
+    Series,
+    create_level_chart,
+    create_value_scale,
+    format_number,
+)
+from fewround.results.report.layout import Card, Section, Table, Verdict
 
 LISTED_BLOCK_COUNT = 20
 SMALLEST_DRAWN_DISTANCE = 1e-9  # zero has no position on a logarithmic axis

@@ -6,12 +6,16 @@ from typing import Any
 
 from fewround.protocol.limits import list_broken_limits
 from fewround.protocol.results import FitResult
-from fewround.results.charts import format_number
 from fewround.results.comparison import compare_fits
-from fewround.results.effect_sections import create_effect_card, create_series, describe_conditions
 from fewround.results.effects import Axis, FittedModel
 from fewround.results.inference_text import get_drift_unit
-from fewround.results.layout import (
+from fewround.results.report.charts import format_number
+from fewround.results.report.effect_sections import (
+    create_effect_card,
+    create_series,
+    describe_conditions,
+)
+from fewround.results.report.layout import (
     Card,
     Page,
     Section,
@@ -20,8 +24,8 @@ from fewround.results.layout import (
     create_table,
     format_p_value,
 )
-from fewround.results.refit_section import add_limits, describe_changes, describe_shifts
-from fewround.results.run_sections import LISTED_BLOCK_COUNT, format_bound, format_time
+from fewround.results.report.refit_section import add_limits, describe_changes, describe_shifts
+from fewround.results.report.run_sections import LISTED_BLOCK_COUNT, format_bound, format_time
 from fewround.results.summary_tables import Columns, tabulate_changes, tabulate_directories
 from fewround.results.verification import verify_result
 

@@ -1,8 +1,8 @@
 """The section of the report with a fit's holdout, folds and penalty path."""
 
 from fewround.protocol.results import CrossValidation, EvaluationResult, FitResult, HoldoutFigures
-from fewround.results.charts import format_number
-from fewround.results.layout import Card, Section, Table, create_table
+from fewround.results.report.charts import format_number
+from fewround.results.report.layout import Card, Section, Table, create_table
 from fewround.results.summary_tables import tabulate_path
 
 

@@ -8,24 +8,24 @@ import msgspec
 
 from fewround.protocol.results import EvaluationResult, FitResult, Group
 from fewround.protocol.spline_notes import describe_splines
-from fewround.results.charts import (
+from fewround.results.effects import has_fitted_rows
+from fewround.results.report.charts import (
     Series,
     create_level_chart,
     create_line_chart,
     create_value_scale,
     format_number,
 )
-from fewround.results.effect_sections import (
+from fewround.results.report.effect_sections import (
     MAXIMUM_UNSORTED_LEVEL_COUNT,
     get_exposure_name,
     is_numeric,
     is_ordered,
 )
-from fewround.results.effects import has_fitted_rows
-from fewround.results.layout import Card, Section, Table, create_table, format_p_value
+from fewround.results.report.layout import Card, Section, Table, create_table, format_p_value
+from fewround.results.report.validation_section import format_score
 from fewround.results.row_overlap import count_fitted_rows, has_same_files
 from fewround.results.summary_tables import Column, tabulate_coefficients, tabulate_groups
-from fewround.results.validation_section import format_score
 
 
 def describe_evaluations(fit: FitResult, evaluations: Sequence[EvaluationResult]) -> list[Section]:

@@ -5,29 +5,29 @@ import msgspec
 
 from fewround.errors import Reason
 from fewround.protocol.results import EvaluationResult, FitResult
-from fewround.results.charts import format_number
-from fewround.results.comparison_page import describe_comparison
-from fewround.results.effect_sections import describe_relativities
 from fewround.results.effects import FittedModel
-from fewround.results.layout import Card, Page, Section, Table, Verdict
-from fewround.results.model_sections import (
+from fewround.results.report.charts import format_number
+from fewround.results.report.comparison_page import describe_comparison
+from fewround.results.report.effect_sections import describe_relativities
+from fewround.results.report.layout import Card, Page, Section, Table, Verdict
+from fewround.results.report.model_sections import (
     describe_coefficients,
     describe_evaluations,
     describe_terms,
 )
-from fewround.results.penalty_section import describe_penalty
-from fewround.results.refit_section import add_limits, describe_changes
-from fewround.results.run_sections import (
+from fewround.results.report.penalty_section import describe_penalty
+from fewround.results.report.refit_section import add_limits, describe_changes
+from fewround.results.report.run_sections import (
     describe_convergence,
     describe_manifest,
     describe_verdict,
     format_time,
 )
-from fewround.results.validation_section import describe_validation
+from fewround.results.report.validation_section import describe_validation
 from fewround.results.verification import verify_result
 
 _ENVIRONMENT = jinja2.Environment(
-    loader=jinja2.PackageLoader("fewround.results"),
+    loader=jinja2.PackageLoader("fewround.results.report"),
     autoescape=True,
     trim_blocks=True,
     undefined=jinja2.StrictUndefined,

@@ -1,8 +1,8 @@
 """The section of the report that describes a fit's penalties."""
 
 from fewround.protocol.results import FitResult, PenaltySummary
-from fewround.results.charts import format_number
-from fewround.results.layout import Card, Section, create_table
+from fewround.results.report.charts import format_number
+from fewround.results.report.layout import Card, Section, create_table
 from fewround.results.summary_tables import tabulate_credibility
 
 

@@ -11,7 +11,9 @@ import numpy as np
 from fewround.expressions.nodes import list_columns
 from fewround.model.design import Term
 from fewround.protocol.results import FitResult
-from fewround.results.charts import (
+from fewround.results.effects import Axis, Effect, FittedModel, Point
+from fewround.results.rating_tables import RatingTable, exponentiate, list_rating_tables
+from fewround.results.report.charts import (
     Series,
     create_level_chart,
     create_line_chart,
@@ -19,9 +21,7 @@ from fewround.results.charts import (
     format_number,
     format_value,
 )
-from fewround.results.effects import Axis, Effect, FittedModel, Point
-from fewround.results.layout import Card, Section, Table
-from fewround.results.rating_tables import RatingTable, exponentiate, list_rating_tables
+from fewround.results.report.layout import Card, Section, Table
 
 MAXIMUM_SERIES_COUNT = 4  # per chart; the stylesheet has as many colours
 MAXIMUM_CHART_COUNT = 4  # per interaction

@@ -1,0 +1,1 @@
+"""The HTML pages of a fit, a comparison and a refusal."""
