@@ -31,6 +31,41 @@ coordinator iterate without passes; it was not built.
 
 On freMTPL2 the shape is 1.013948 against 1.013943 from `glm.nb`, with a standard error of 0.0456.
 
+### A shape that "is 0"
+
+A penalized pilot can leave one row of a skewed column with an enormous mean. That row dominates both
+sums of the moment estimate, which is then exactly 1, the initial shape. The step was 0, and the
+safeguard bisected a bracket whose lower end was still 0. A moment step is now taken only if it moves.
+Skipping the shape until a first round would also avoid this, at the cost of a round; it was not built.
+
+Refusals of 120 fits of 1,000 rows, with true shapes of 0.3, 1.5 and 6 and a lognormal `x`:
+
+| Terms | 0.3.0 | Now |
+|---|---|---|
+| `bs(x, df=4) + C(level, credibility=10)` | 22 | 0 |
+| `x + I(x**2) + C(level, credibility=auto)` | 11 | 0 |
+| `increasing(bs(x, df=4)) + age` | 0 | 0 |
+
+The table omits the refusals of counts that are not overdispersed. The first model has six, and in
+each the Poisson fit's Σ((y − μ)² − y) is negative. Every shape is within 0.0101 standard errors of the
+maximum at its means. On 12 seeds, the first model's is within 0.004 of `MASS::theta.ml` at mgcv's
+means, and 0.40 to 0.46 standard errors above that of mgcv's `nb()`, which is a REML estimate.
+
+### Folds and holdouts
+
+A noise model gets a small shape, and a small shape makes every deviance small, so held-out deviances
+ranked it first. The options:
+
+1. A deviance against the saturated Poisson model, which is comparable. But `deviance` would no longer
+   be R's, nor that of the fit. Not built.
+2. Refuse `auto` with folds or a holdout. That removes a sound use.
+3. Report the held-out log-likelihood, and print it instead of the deviance. **Chosen.** It needs no
+   further exchange: the folds partition the fitted rows, whose saturated log-likelihood is known.
+
+Against `glm.nb` and `dnbinom` on 12 seeds of 1,000 rows, the holdout's is within 0.005. That of four
+folds is 0.1 to 1.7 higher, of about −1,000, because R estimates the shape in each fold and fewround
+keeps that of all rows. One parameter's optimism is about 1, for any formula.
+
 ## Derivation of the curvature rates
 
 The rates were first only checked on a grid. Each bounds the derivative of the logarithm of a row's

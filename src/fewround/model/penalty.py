@@ -29,6 +29,9 @@ class CredibilityGroup:
     indices: IndexArray
     strength: float
     is_estimated: bool
+    # Of an estimated strength: the last round's change of its logarithm, and the next one's limit.
+    log_change: float = 0.0
+    log_change_limit: float = 32.0
 
 
 @dataclass(frozen=True)

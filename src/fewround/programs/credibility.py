@@ -6,7 +6,7 @@ prior. The likelihood is a round's quadratic model, so the integral is exact and
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from scipy.linalg.lapack import dpotrf, dpotri
@@ -43,12 +43,22 @@ def solve_with_credibility(
         if residual * previous_residual < 0:
             damping *= previous_residual / (previous_residual - residual)
         dispersion, previous_residual = dispersion * math.exp(damping * residual), residual
-        strengths = _MarginalLikelihood(step, dispersion).find_strengths()
+        strengths = _MarginalLikelihood(step, dispersion, penalty).find_strengths()
         if strengths is not None:
             step = solve_penalized_step(penalty.replace_strengths(strengths), model, step.point)
         elif abs(residual) < _LOG_DISPERSION_TOLERANCE:
             break
     return step
+
+
+def record_strength_changes(previous: Penalty, penalty: Penalty) -> Penalty:
+    """Halve the limit on the change of each strength that reverses, so that no cycle persists."""
+    groups = []
+    for old, new in zip(previous.groups, penalty.groups, strict=True):
+        change = math.log(new.strength / old.strength)
+        limit = old.log_change_limit / (2 if change * old.log_change < 0 else 1)
+        groups.append(replace(new, log_change=change or old.log_change, log_change_limit=limit))
+    return replace(penalty, groups=tuple(groups))
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,7 +73,8 @@ class _Criterion:
 class _MarginalLikelihood:
     """Over the coordinates that are active in `step`, at their signs there."""
 
-    def __init__(self, step: PenalizedStep, dispersion: float) -> None:
+    def __init__(self, step: PenalizedStep, dispersion: float, previous: Penalty) -> None:
+        """`previous` has the strengths of the last round, and the limits on their changes."""
         penalty, active = step.penalty, np.flatnonzero(step.is_active)
         self._groups = [group for group in penalty.groups if group.is_estimated]
         self._penalty, self._dispersion = penalty, dispersion
@@ -82,7 +93,13 @@ class _MarginalLikelihood:
         self._initial = np.array([group.strength for group in self._groups])
         information = step.model.information.diagonal()
         means = np.array([max(information[g.indices].mean(), 1e-300) for g in self._groups])
-        self._lower, self._upper = (np.log(means * limit) for limit in _STRENGTH_RANGE)
+        centers, radii = np.transpose(
+            [(math.log(g.strength), g.log_change_limit) for g in previous.groups if g.is_estimated]
+        )
+        self._lower, self._upper = (
+            np.clip(np.log(means * limit), centers - radii, centers + radii)
+            for limit in _STRENGTH_RANGE
+        )
 
     def find_strengths(self) -> list[float] | None:
         """Return the strength of every group, or None if the present ones are the maximum."""

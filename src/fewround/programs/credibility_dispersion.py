@@ -27,13 +27,18 @@ _SIGNIFICANCE = 2.0  # in standard errors of the Pearson dispersion
 _MAXIMUM_LOG_CORRECTION = 3.0
 
 
+def has_dispersion_feedback(context: FitContext) -> bool:
+    """Return whether estimated strengths depend on a Pearson dispersion that depends on them.
+
+    With a heavy-tailed response they can have several fixed points, so such a fit takes no start.
+    """
+    has_strength = context.penalty is not None and context.penalty.has_estimated_strength
+    return has_strength and context.has_estimated_dispersion and context.family.curvature_rate > 0
+
+
 def add_saturated_likelihoods(context: FitContext) -> Steps[FitContext]:
     """Run one exchange if the fit estimates a strength and a gamma or Tweedie dispersion."""
-    family, penalty = context.family, context.penalty
-    has_likelihood = family.has_dispersion_parameter and context.has_estimated_dispersion
-    if not (
-        penalty and penalty.has_estimated_strength and has_likelihood and family.curvature_rate
-    ):
+    if not (has_dispersion_feedback(context) and context.family.has_dispersion_parameter):
         return context
     indices = _list_grid_indices(context)
     request = LikelihoodRequest(

@@ -13,7 +13,10 @@ from fewround.passes.sampling import Sampling
 from fewround.passes.settings import Settings
 from fewround.programs.binding import BoundDesign, bind_design
 from fewround.programs.context import FitContext, create_fit_context
-from fewround.programs.credibility_dispersion import add_saturated_likelihoods
+from fewround.programs.credibility_dispersion import (
+    add_saturated_likelihoods,
+    has_dispersion_feedback,
+)
 from fewround.programs.cross_validation import cross_validate
 from fewround.programs.inference import (
     compute_information_criteria,
@@ -100,7 +103,7 @@ def fit_design(
     validation = None
     if specification.has_path:
         context, validation = yield from select_alpha(context, options.tolerance)
-    if start is None and context.penalty is not None:
+    if context.penalty is not None and (start is None or has_dispersion_feedback(context)):
         context, estimate, pilot = yield from find_penalized_pilot(context, context.penalty)
     elif start is None:
         estimate, pilot = yield from find_pilot(context, settings, options.tolerance)

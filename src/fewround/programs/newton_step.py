@@ -10,7 +10,7 @@ from fewround.model.matrices import Decomposition
 from fewround.model.penalty import Penalty
 from fewround.programs.accuracy import Solution, assess_step
 from fewround.programs.context import FitContext
-from fewround.programs.credibility import solve_with_credibility
+from fewround.programs.credibility import record_strength_changes, solve_with_credibility
 from fewround.programs.credibility_dispersion import estimate_credibility_dispersion
 from fewround.programs.curvature import certify_within_range
 from fewround.programs.penalized_step import (
@@ -79,7 +79,7 @@ def _compute_penalized_step(context: FitContext, penalty: Penalty, sums: RoundSu
         return NewtonStep(
             context, sums, Decomposition(sums.hessian), np.zeros(len(model.score)), None
         )
-    context = replace(context, penalty=step.penalty)
+    context = replace(context, penalty=record_strength_changes(penalty, step.penalty))
     certificate, decomposition = certify_penalized_step(family, context.bounds, sums.hessian, step)
     if certificate is None:
         return NewtonStep(context, sums, decomposition, step.step, None, step)
