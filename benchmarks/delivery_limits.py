@@ -50,13 +50,13 @@ def run_year(scenario, arguments, directory):
     alarms, largest, trial_counts, detections = [], Counter(), Counter(), Counter()
 
     def refit_files(files, known_ids):
-        program = create_refit(result, files, known_ids)
+        program = create_refit(result, files, known_ids, arguments.max_delivery_ratio)
         return run_program(program, Source(patterns, files, directory))[0]
 
     night_count = arguments.days // arguments.interval_days
     for night in range(1, night_count + 1):
         for _ in range(arguments.interval_days):
-            scenario.deliver_night()
+            scenario.deliver_night(not arguments.append_only)
         known_ids, files = files.keys(), list_blocks(scenario)
         targets = select_targets(scenario, files, known_ids, arguments.interval_days)
         for target, block_ids in targets.items() if night % arguments.fault_interval == 0 else ():
@@ -86,6 +86,8 @@ def main():
     parser.add_argument("--days", type=int, default=365)
     parser.add_argument("--interval-days", type=int, default=1, help="between two refits")
     parser.add_argument("--fault-interval", type=int, default=23, help="in refits")
+    parser.add_argument("--append-only", action="store_true", help="restate no month")
+    parser.add_argument("--max-delivery-ratio", type=float)
     parser.add_argument("--late-share", type=float, default=LATE_SHARE)
     parser.add_argument("--formula", default=FORMULA)
     parser.add_argument("--seed", type=int, default=0)

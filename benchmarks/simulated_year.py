@@ -89,11 +89,11 @@ def list_blocks(scenario):
     return {f"{key}.{file.version}": file for key, file in scenario.files.items()}
 
 
-def create_refit(result, files, known_ids):
+def create_refit(result, files, known_ids, max_delivery_ratio=None):
     """Return the program of a night, with the limits of deploy/nightly.sh."""
     saved = msgspec.structs.replace(extract_saved_fit(result), dataset="claims")
     new = [Block(key, key, round(x.row_count)) for key, x in files.items() if key not in known_ids]
-    return refit_model(saved, new, Bounds(0.05))
+    return refit_model(saved, new, Bounds(0.05, max_delivery_ratio))
 
 
 def run_year(scenario, night_count, directory):

@@ -117,7 +117,7 @@ class Scenario:
         if claims.any():
             file.claims, file.version = file.claims + claims, file.version + 1
 
-    def deliver_night(self):
+    def deliver_night(self, restates_months=True):
         day = self._first_day + self.night
         self.night += 1
         month = day // MONTH_DAY_COUNT
@@ -125,7 +125,7 @@ class Scenario:
         for name, file in list(self.files.items()):
             if file.month < month - WINDOW_MONTH_COUNT:
                 del self.files[name]
-            elif file.month > month - restated_count:
+            elif restates_months and file.month > month - restated_count:
                 self._report_claims(file)
         self._add_file(f"day-{day}", day + 0.5, 1)
 

@@ -8,11 +8,12 @@ import pandas as pd
 import pytest
 
 from fewround import Fit
+from fewround.programs.delivery_ratio import compute_usual_ratio
 from fewround.programs.fit import fit_model
 from fewround.programs.refit import compare_fit, refit_model
 from fewround.programs.refit_changes import Bounds
 from fewround.protocol.datasets import Block
-from fewround.protocol.results import FitResult
+from fewround.protocol.results import Delivery, FitResult
 from fewround.protocol.saved_fits import extract_saved_fit
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from fewround.results.verification import verify_result
@@ -181,6 +182,12 @@ def test_usual_ratio_follows_accepted_nights_of_similar_size():
         (create_policies(15_000, 4), []),
     ]:
         assert list_broken_names(run_night(document, {"new": new}, bounds, old=old)) == expected
+
+
+def test_usual_ratio_adapts_to_a_lasting_change_within_three_nights():
+    earlier, later = (Delivery(row_count=1000, ratio=ratio) for ratio in (1.0, 0.5))
+    ratios = [compute_usual_ratio([earlier] * 25 + [later] * count, 1000) for count in (1, 3, 4)]
+    assert ratios == pytest.approx([1.0, 0.5**0.5, 0.5])
 
 
 def test_one_accepted_anomaly_does_not_become_usual():

@@ -22,6 +22,7 @@ NOISE_DEVIATION_COUNT = 3.5
 _NIGHT_COUNT = 30  # of `recent_deliveries`
 # Restated months have more of their claims than a new day, so only nights of similar size compare.
 _SIMILAR_SIZE_FACTOR = 4.0
+_SIMILAR_NIGHT_COUNT = 5  # the latest; with more, a lasting change breaks the limit for weeks
 _MAXIMUM_NOISE_FACTOR = 4.0  # upper over lower; a noisier night says little about the usual ratio
 _BISECTION_COUNT = 30
 _MAXIMUM_EXAMINED_FILE_COUNT = 2048  # every worker receives and returns a few values for each
@@ -62,7 +63,7 @@ def compute_usual_ratio(recent: Sequence[Delivery], row_count: int) -> float:
     """Return the median of 1 and the similar nights' ratios, which one odd night cannot set."""
     smallest, largest = row_count / _SIMILAR_SIZE_FACTOR, row_count * _SIMILAR_SIZE_FACTOR
     logarithms = [math.log(x.ratio) for x in recent if smallest <= x.row_count <= largest]
-    return math.exp(statistics.median([0.0, *logarithms]))
+    return math.exp(statistics.median([0.0, *logarithms[-_SIMILAR_NIGHT_COUNT:]]))
 
 
 def append_delivery(recent: Sequence[Delivery], blocks: NewBlocks | None) -> list[Delivery]:
