@@ -46,16 +46,18 @@ def find_penalized_pilot(
         model = create_quadratic_model(penalty, estimate, gradient, hessian)
         if (step := solve_with_credibility(penalty, model, lambda _: dispersion)) is None:
             break
-        penalty = step.penalty
-        estimate = adjust_penalized_step(
+        adjusted = adjust_penalized_step(
             context.family,
             context.mean_response,
             context.bounds,
-            penalty,
+            step.penalty,
             hessian,
             estimate,
             step.step,
         )
+        if not np.isfinite(adjusted).all():
+            break
+        penalty, estimate = step.penalty, adjusted
         if (
             context.family.curvature_rate * context.bounds.bound_magnitude(step.step)
             < _FINAL_CHANGE
