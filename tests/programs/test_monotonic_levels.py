@@ -46,8 +46,9 @@ def compute_isotonic_rates(frame):
     ],
     ids=str,
 )
-def test_evident_order_is_used(labels):
-    frame = create_frame(labels)
+@pytest.mark.parametrize("is_categorical", [False, True])
+def test_evident_order_is_used(labels, is_categorical):
+    frame = create_frame(labels).astype({"grade": "category"} if is_categorical else {})
     actual = predict_levels(frame, "increasing(C(grade))")
     assert actual == pytest.approx(compute_isotonic_rates(frame), rel=1e-3)
 
@@ -67,8 +68,9 @@ def test_evident_order_is_used(labels):
 )
 def test_other_text_needs_levels_or_an_ordered_categorical(labels):
     frame = create_frame(labels)
-    with pytest.raises(fewround.RefusalError, match=r"no evident order.*levels=\["):
-        fewround.fit(frame, "y ~ increasing(grade)")
+    for column in (frame.grade, frame.grade.astype("category")):
+        with pytest.raises(fewround.RefusalError, match=r"no evident order.*levels=\["):
+            fewround.fit(frame.assign(grade=column), "y ~ increasing(grade)")
     expected = pytest.approx(compute_isotonic_rates(frame), rel=1e-3)
     assert predict_levels(frame, f"increasing(C(grade, levels={labels}))") == expected
     ordered = frame.assign(grade=pd.Categorical(frame.grade, labels, ordered=True))

@@ -95,6 +95,7 @@ def extend_definition(
         any(item.has_padded_fraction for item in items),
         any(item.has_padded_integer for item in items),
         all(item.is_partition for item in items),
+        any(item.is_unordered for item in items),
     )
 
 

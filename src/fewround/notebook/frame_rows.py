@@ -13,7 +13,7 @@ from fewround.columns.frames import convert_frame, is_arrow_stream
 from fewround.columns.operations import convert_to_labels, get_values
 from fewround.passes.row_cache import RowCache
 from fewround.protocol.results import FRAME_BLOCK_ID
-from fewround.protocol.rows import Batch, Column
+from fewround.protocol.rows import Batch, Categories, Column
 from fewround.resources import count_usable_cores
 
 _BATCH_ROW_COUNT = 2**20
@@ -38,7 +38,7 @@ class Frame:
         table = self._get_table(name)
         return convert_column(table[name].slice(start, row_count), table.field(name))
 
-    def list_categories(self, column_names: Collection[str]) -> dict[str, tuple[Any, ...]]:
+    def list_categories(self, column_names: Collection[str]) -> dict[str, Categories]:
         """Return the labels of each pandas categorical and each ordered Arrow dictionary."""
         orders, is_pandas = {}, isinstance(self._frame, pd.DataFrame)
         for name in column_names:
@@ -46,7 +46,8 @@ class Frame:
             is_dictionary = pa.types.is_dictionary(array.type)
             if is_dictionary and (is_pandas or array.type.ordered) and array.chunk(0).dictionary:
                 categories = convert_column(array.chunk(0).dictionary)
-                orders[name] = tuple(convert_to_labels(categories.kind, get_values(categories)))
+                labels = tuple(convert_to_labels(categories.kind, get_values(categories)))
+                orders[name] = Categories(labels, array.type.ordered)
         return orders
 
     def divide_rows(self) -> list["FramePart"]:

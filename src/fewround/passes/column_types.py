@@ -31,7 +31,9 @@ class ColumnTypesRequest(ColumnRequest[EncodedDefinitions], frozen=True):
             for definition in _describe_column(column):
                 if categories := batch.categories.get(name):
                     column_type = replace(definition.type, is_factor=column.kind != "string")
-                    definition = ColumnDefinition(column_type, categories)
+                    definition = ColumnDefinition(
+                        column_type, categories.labels, is_unordered=not categories.is_ordered
+                    )
                 result.setdefault(name, set()).add(_encode_definition(definition))
 
     def create_stored_result(self, schema: Schema) -> EncodedDefinitions:

@@ -45,6 +45,7 @@ class LabelSummary:
     labels: set[Label]  # None stands for null rows
     kinds: set[Label]
     category_order: Sequence[Label] = ()
+    is_unordered: bool = False  # see `ColumnDefinition`
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,7 +88,7 @@ def summarize_inputs(
         )
         raise RefusalError("invalid_value", message)
     column_names = set(map(str, result.present_columns))
-    orders = {create_column(key): item.categories for key, item in schema.items()}
+    orders = {create_column(key): (x.categories, x.is_unordered) for key, x in schema.items()}
     statistics = ColumnStatistics(
         resolve_roles(roles, column_names), selected_row_count, excluded_row_count, count, {}, {}
     )
@@ -98,7 +99,7 @@ def summarize_inputs(
             _check_spread(probe.input, statistics.numbers[expression])
         else:
             statistics.factors[probe.input.name] = LabelSummary(
-                expression, summary.levels, summary.kinds, orders.get(expression, ())
+                expression, summary.levels, summary.kinds, *orders.get(expression, ((), False))
             )
     return statistics
 

@@ -27,7 +27,7 @@ def order_monotonic_levels(
         return factor
     labels = [x for x in factor.levels if x != factor.missing_label or x in summary.labels]
     bands = factor.expression.constants[3::2] if factor.expression.operator == "cut" else None
-    orders = (component.levels, bands, summary.category_order)
+    orders = (component.levels, bands, None if summary.is_unordered else summary.category_order)
     ordered = _sort_labels(factor.name, labels, orders)
     remaining = iter(ordered)
     levels = tuple(next(remaining) if level in labels else level for level in factor.levels)

@@ -44,6 +44,12 @@ class Column:
 
 
 @dataclass(frozen=True, slots=True)
+class Categories:
+    labels: tuple[Any, ...]
+    is_ordered: bool
+
+
+@dataclass(frozen=True, slots=True)
 class Batch:
     """Rows `start` to `start + row_count` of a block. `row_count` is positive.
 
@@ -56,8 +62,7 @@ class Batch:
     columns: Mapping[str, Column]  # the requested columns that the block has
     column_names: Sequence[str]  # every column that the block has
     masks: ConditionMasks = field(default_factory=dict)  # a cache that later passes may share
-    # The labels of each categorical column of a data frame, in their order.
-    categories: Mapping[str, tuple[Any, ...]] = field(default_factory=dict)
+    categories: Mapping[str, Categories] = field(default_factory=dict)  # of a data frame's columns
 
 
 class RowSource(Protocol):

@@ -34,6 +34,7 @@ class ColumnDefinition(Struct, frozen=True, omit_defaults=True):
     has_padded_fraction: bool = False
     has_padded_integer: bool = False
     is_partition: bool = False  # no file stores the column
+    is_unordered: bool = False  # of a pandas categorical: `categories` only arranges its levels
 
 
 ColumnTypes = dict[str, ColumnType]
