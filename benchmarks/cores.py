@@ -16,7 +16,7 @@ from collections import defaultdict
 from pathlib import Path
 
 import psutil
-from feature_interfaces import fit_with_client
+from main_job import fit_with_client
 from support import (
     DATASET,
     DRIFT_LIMIT,
@@ -110,7 +110,7 @@ def measure_layout(files, directory, formula, arguments):
                 seconds["commit", worker_count].append(cluster.commit_seconds)
                 for case in cases:
                     terms = shuffle_terms(formula, generator)
-                    document, duration = fit_with_client(cluster, terms, {"exposure": "exposure"})
+                    document, duration = fit_with_client(cluster, terms)
                     seconds[case, worker_count].append(duration)
                     documents.append(document)
                     if arguments.verbose:

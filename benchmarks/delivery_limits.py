@@ -1,4 +1,4 @@
-"""Counts the false alarms and the detections of a refit's limits in the year of simulated_year.py.
+"""Counts the false alarms and the detections of a refit's limits in the year of nights/scenario.py.
 
 Every night is refitted with the limits of deploy/nightly.sh, and accepted. On some nights, each
 fault is also applied to the new days, and to one restated month, and that refit is discarded.
@@ -12,7 +12,7 @@ from pathlib import Path
 
 import numpy as np
 from nights.scenario import FORMULA, LATE_SHARE, Scenario
-from simulated_year import Source, convert_patterns, create_refit, list_blocks, run_program
+from nights.simulation import Source, convert_patterns, create_refit, list_blocks, run_program
 
 from fewround import RefusalError
 from fewround.node import limit_library_threads

@@ -25,9 +25,13 @@ DRIFT_LIMIT = 0.01  # standard errors
 STANDARD_ERROR_LIMIT = 0.01  # relative
 
 
+def parse_count(text):
+    return int(float(text))
+
+
 def create_parser(description, row_count):
     parser = argparse.ArgumentParser(description=description)
-    parser.add_argument("--rows", type=lambda text: int(float(text)), default=row_count)
+    parser.add_argument("--rows", type=parse_count, default=row_count)
     parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--cores", type=int, default=8, help="for all processes together")
     parser.add_argument("--first-core", type=int, default=0, help="among the available cores")

@@ -2,7 +2,7 @@
 
 Timings are CPU ns per row for the 60-parameter model on one core of a shared 32-core AMD EPYC
 machine, at a load average of 30 to 300, so differences under about 20% are noise.
-`python -m benchmarks.review` measures the present code.
+They came from `benchmarks/review.py` (release 0.3.0). `benchmarks/features.py review` times the whole jobs.
 
 ## The dense pass of `verify --recompute`
 

@@ -1,4 +1,4 @@
-"""The Spark job of thirty_nights.py. It maintains a table that is partitioned by month and channel.
+"""The Spark job of nights/spark.py. It maintains a table that is partitioned by month and channel.
 
 Each line of standard input is a JSON list of a method's name and its arguments. The reply is a
 line with the table's row count, as Spark reads it back.

@@ -1,4 +1,4 @@
-"""The model of thirty_nights.py, and its pooled fit by statsmodels from the producer's table."""
+"""The model of nights/spark.py, and its pooled fit by statsmodels from the producer's table."""
 
 import numpy as np
 import pandas as pd

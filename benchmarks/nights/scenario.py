@@ -177,13 +177,3 @@ def fit_cells(matrix, exposure, claims, estimate):
         if np.abs(step / errors).max() < 1e-6:
             return estimate, errors
     raise AssertionError("the pooled fit did not converge")
-
-
-def summarize_nights(read_shares, round_counts):
-    """Return a line about each night's rows read, as a share of its snapshot."""
-    shares = np.array(read_shares)
-    return (
-        f"{len(shares)} nights: {shares.mean():.1%} of the rows read on average, median"
-        f" {np.median(shares):.2%}; {(shares >= 1).sum()} nights with a full pass;"
-        f" {np.mean(round_counts):.2f} rounds a night"
-    )

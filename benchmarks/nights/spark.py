@@ -2,34 +2,29 @@
 
 Five workers hold two replicas of each file. Besides a nightly append there are late claims, a
 rolling window, compactions, and the incidents of `INCIDENTS`. Every night is a refit, except the
-first and that of a newly approved design, and is compared with a pooled fit by statsmodels. The
-cluster is that of the `fewround` command on PATH.
+first and that of a newly approved design, and is compared with a pooled fit by statsmodels.
 """
 
-import argparse
 import contextlib
 import json
 import os
 import shutil
 import signal
 import subprocess
-import tempfile
+import sys
 import time
 import zlib
 from pathlib import Path
 
+from nights.records import Night, Timing, compute_read_share
 from nights.reference import MODEL, check_night
+from support import run_command
 
-NIGHTLY_SCRIPT = Path(__file__).resolve().parents[1] / "deploy" / "nightly.sh"
-PRODUCER_SCRIPT = Path(__file__).resolve().parent / "nights" / "producer.py"
+NIGHTLY_SCRIPT = Path(__file__).resolve().parents[2] / "deploy" / "nightly.sh"
+PRODUCER_SCRIPT = Path(__file__).resolve().with_name("producer.py")
 MONTHS = [f"2029-{month:02}" for month in range(1, 13)]
 WINDOW_MONTH_COUNT = 6
 LOST_WORKER = "worker-2"
-
-
-def run_command(*words):
-    process = subprocess.run(["fewround", *words, "--json"], stdout=subprocess.PIPE, check=True)
-    return json.loads(process.stdout)
 
 
 class Site:
@@ -143,15 +138,15 @@ def return_old_disk(site):
 def kill_script(site):
     """The scheduler kills an attempt once it has submitted its job, then starts two at once."""
     site.deliver_files()
-    job_count = len(run_command("jobs")["jobs"])
+    job_count = len(run_command("jobs")[0]["jobs"])
     attempt = site.start_script()
-    while len(run_command("jobs")["jobs"]) == job_count and attempt.poll() is None:
+    while len(run_command("jobs")[0]["jobs"]) == job_count and attempt.poll() is None:
         pass
     with contextlib.suppress(ProcessLookupError):
         os.killpg(attempt.pid, signal.SIGKILL)
     attempt.wait()
     exit_codes = [retry.wait() for retry in (site.start_script(), site.start_script())]
-    new_job_count = len(run_command("jobs")["jobs"]) - job_count
+    new_job_count = len(run_command("jobs")[0]["jobs"]) - job_count
     if (exit_codes, new_job_count) != ([0, 0], 1):
         raise AssertionError(f"the retries exited with {exit_codes} and ran {new_job_count} jobs")
 
@@ -190,13 +185,13 @@ def update_table(site, row_count):
     return [call[0] for call in calls]
 
 
-def run_nights(site, row_count):
+def run_nights(site, row_count, night_count):
     Path("model.toml").write_text(MODEL)
     for month in MONTHS[:WINDOW_MONTH_COUNT]:
         site.run_spark("append_rows", month, row_count)
     site.deliver_files()
     site.start_cluster()
-    for site.night in range(1, 31):
+    for site.night in range(1, night_count + 1):
         events = update_table(site, row_count)
         if incident := INCIDENTS.get(site.night):
             incident(site)
@@ -212,32 +207,20 @@ def run_nights(site, row_count):
             raise AssertionError(f"night {site.night} ran {'refit' if is_refit else 'fit'}")
         if is_refit:
             events.insert(0, f"mean rate {document['changes']['rate_change']:+.2%}")
-        print(
-            f"Night {site.night:2}: {site.row_count:,} rows, {len(document['manifest']['blocks'])}"
-            f" blocks, {seconds:.2f} s, drift {drift:.1e} ({', '.join(events)})",
-            flush=True,
-        )
+        timings = {"nightly.sh": Timing(seconds)}
+        yield Night(site.night, document, drift, compute_read_share(document), timings, events)
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--spark-python", type=Path, required=True, help="has pyspark installed")
-    parser.add_argument("--month-rows", type=int, default=30_000)
-    parser.add_argument("--directory", type=Path, help="a new directory that keeps fits and logs")
-    arguments = parser.parse_args()
-    command = [arguments.spark_python.absolute(), PRODUCER_SCRIPT, "table"]
-    os.environ.update(SPARK_LOCAL_IP="127.0.0.1", FEWROUND_CONFIG="state/cluster.json")
-    with contextlib.ExitStack() as stack:
-        if arguments.directory:
-            arguments.directory.mkdir()
-        directory = arguments.directory or stack.enter_context(tempfile.TemporaryDirectory())
-        stack.enter_context(contextlib.chdir(directory))
-        producer = stack.enter_context(
-            subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-        )
-        stack.callback(subprocess.run, ["fewround", "cluster", "down", "--state-dir", "state"])
-        run_nights(Site(producer), arguments.month_rows)
-
-
-if __name__ == "__main__":
-    main()
+def iterate_nights(arguments, directory):
+    if not arguments.python:
+        sys.exit("This case needs --python, an interpreter that has pyspark.")
+    command = [arguments.python.absolute(), PRODUCER_SCRIPT, "table"]
+    path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"  # for NIGHTLY_SCRIPT
+    os.environ.update(SPARK_LOCAL_IP="127.0.0.1", FEWROUND_CONFIG="state/cluster.json", PATH=path)
+    with (
+        contextlib.chdir(directory),
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job,
+        contextlib.ExitStack() as stack,
+    ):
+        stack.callback(run_command, "cluster", "down", "--state-dir", "state")
+        yield from run_nights(Site(job), arguments.rows // WINDOW_MONTH_COUNT, arguments.nights)

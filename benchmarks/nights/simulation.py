@@ -4,18 +4,14 @@ It runs the product's program, passes and store in one process on the aggregated
 nights/scenario.py. So it measures which blocks are read, and no time.
 """
 
-import argparse
-import tempfile
-from pathlib import Path
-
 import msgspec
 import numpy as np
 import pyarrow as pa
-from nights.scenario import FORMULA, Scenario, summarize_nights
+from nights.records import Night
+from nights.scenario import FORMULA, Scenario
 
 from fewround.columns.construction import convert_column
 from fewround.columns.operations import get_float_values, select_rows
-from fewround.node import limit_library_threads
 from fewround.passes.execution import run_request
 from fewround.passes.row_cache import RowCache
 from fewround.programs.fit import fit_model
@@ -76,6 +72,8 @@ def run_program(program, source):
         aggregate = run_request(exchange.request, rows, RowCache())
         if aggregate.errors:
             raise AssertionError(aggregate.errors)
+    # A cluster answers the exchange "types" from the snapshot's schema, without reading a row.
+    exchanges = [exchange for exchange in exchanges if exchange.name != "types"]
     all_ids = [block_id for block_id, _, _ in source.ranges]
     reads = [item.details.get("read_blocks", item.block_ids or all_ids) for item in exchanges]
     return result, [block_id for block_ids in reads for block_id in block_ids]
@@ -96,44 +94,19 @@ def create_refit(result, files, known_ids, max_delivery_ratio=None):
     return refit_model(saved, new, Bounds(0.05, max_delivery_ratio))
 
 
-def run_year(scenario, night_count, directory):
+def iterate_nights(arguments, directory):
+    scenario = Scenario(arguments.rows, arguments.seed, is_aggregated=True)
     patterns = convert_patterns(scenario)
     model = ModelSpecification(formula=FORMULA, exposure="exposure")
     program, files, result = fit_model(model, FitOptions()), {}, None
-    shares, round_counts, drift_ratios = [], [], []
-    for night in range(night_count + 1):
+    for night in range(arguments.nights + 1):
         known, files = files, list_blocks(scenario)
         if result:
             program = create_refit(result, files, known)
         result, read_ids = run_program(program, Source(patterns, files, directory))
-        diagnostics = result.manifest.diagnostics
-        drift_ratios.append(
-            scenario.check_fit(convert_to_document(result)) / diagnostics.drift_bound
-        )
-        if night:
-            if broken := list_broken_limits(result.changes):
-                raise AssertionError(f"night {night} raised a false alarm: {broken}")
-            shares.append(sum(files[key].row_count for key in read_ids) / scenario.count_rows())
-            round_counts.append(diagnostics.round_count)
-            if shares[-1] >= 1:
-                print(f"Night {night}: {shares[-1]:.2f} passes", flush=True)
+        if night and (broken := list_broken_limits(result.changes)):
+            raise AssertionError(f"night {night} raised a false alarm: {broken}")
+        document = convert_to_document(result)
+        read_share = sum(files[key].row_count for key in read_ids) / scenario.count_rows()
+        yield Night(night, document, scenario.check_fit(document), read_share)
         scenario.deliver_night()
-    print(summarize_nights(shares, round_counts))
-    print(
-        f"No night breaks a limit or its bound; the largest drift is {max(drift_ratios):.2f} of it"
-    )
-
-
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rows", type=float, default=40e9)
-    parser.add_argument("--nights", type=int, default=365)
-    parser.add_argument("--seed", type=int, default=0)
-    arguments = parser.parse_args()
-    limit_library_threads()
-    with tempfile.TemporaryDirectory() as directory:
-        run_year(Scenario(arguments.rows, arguments.seed, True), arguments.nights, Path(directory))
-
-
-if __name__ == "__main__":
-    main()

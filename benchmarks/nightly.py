@@ -1,0 +1,121 @@
+"""Runs the nights of one case, and checks each night's fit against a pooled fit.
+
+A case sets the defaults of the options. CPU times are the means of a step's runs.
+"""
+
+import statistics
+import sys
+import tempfile
+from collections import defaultdict
+from collections.abc import Callable
+from contextlib import closing
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+from nights import commands, spark
+from nights.deliveries import SmallFileDeliveries, SynthDeliveries, YearDeliveries
+from support import (
+    create_parser,
+    describe_exchanges,
+    describe_seconds,
+    parse_count,
+    prepare_machine,
+)
+from threadpoolctl import threadpool_limits
+
+
+@dataclass(frozen=True)
+class Case:
+    iterate_nights: Callable  # takes the arguments and an empty directory, and yields `Night`s
+    defaults: dict
+
+
+def create_command_case(producer_class, incidents=(), refit_words=(), **defaults):
+    options = {"producer_class": producer_class, "incidents": incidents, "refit_words": refit_words}
+    return Case(partial(commands.iterate_nights, **options), defaults)
+
+
+def simulate_nights(arguments, directory):
+    # It imports the product's internal modules, which another release on PYTHONPATH may lack.
+    from nights import simulation
+
+    return simulation.iterate_nights(arguments, directory)
+
+
+CASES = {
+    "large_files": create_command_case(SynthDeliveries, rows="5e7", workers=1, cores=1, nights=5),
+    "small_files": create_command_case(
+        SmallFileDeliveries, [commands.restart_cluster], rows="4e6", workers=800, cores=32, nights=5
+    ),
+    "year": create_command_case(
+        YearDeliveries,
+        refit_words=["--max-rate-change", "5%"],
+        rows="2e7",
+        workers=4,
+        cores=4,
+        fit_interval=30,
+    ),
+    "simulated_year": Case(simulate_nights, {"rows": "4e10"}),
+    "spark": Case(spark.iterate_nights, {"rows": 180_000, "nights": 30}),
+}
+
+
+def print_night(night):
+    manifest = night.document["manifest"]
+    steps = [f"{label} {timing.seconds:.3f} s" for label, timing in night.timings.items()]
+    figures = [f"{night.read_share:.2%} of the rows read", f"drift {night.drift:.1e} SE"]
+    print(f"Night {night.number}: {'; '.join([*steps, *figures, *night.events])}")
+    if steps:
+        megabytes = manifest["diagnostics"]["network_bytes"] / 1e6
+        print(f"  {describe_exchanges(night.document)}; {megabytes:.1f} MB")
+
+
+def print_summary(timings, read_shares, round_counts):
+    for label, runs in timings.items():
+        text = f"{label}: {describe_seconds([run.seconds for run in runs])}"
+        if runs[0].worker_seconds is not None:
+            coordinator = statistics.fmean(run.coordinator_seconds for run in runs)
+            workers = statistics.fmean(run.worker_seconds for run in runs)
+            text += f"; CPU time: coordinator {coordinator:.2f} s, workers {workers:.2f} s"
+        print(text)
+    print(
+        f"{len(read_shares)} nights: {np.mean(read_shares):.1%} of the rows read on average, median"
+        f" {np.median(read_shares):.2%}; {sum(x >= 1 for x in read_shares)} with a full pass;"
+        f" {np.mean(round_counts):.2f} rounds a night"
+    )
+
+
+def main():
+    parser = create_parser(__doc__, None)
+    parser.add_argument("case", choices=CASES)
+    parser.add_argument("--nights", type=int, default=365)
+    parser.add_argument("--files", type=parse_count, default=40_000, help="of small_files")
+    parser.add_argument("--fit-interval", type=int, default=0, help="nights between loaded fits")
+    parser.add_argument("--python", type=Path, help="of the peers' environment, for spark")
+    parser.set_defaults(repeats=1)
+    parser.set_defaults(**CASES[parser.parse_args().case].defaults)
+    arguments = parser.parse_args()
+    sys.stdout.reconfigure(line_buffering=True)
+    threadpool_limits(1)
+    timings, read_shares, round_counts = defaultdict(list), [], []
+    with prepare_machine(arguments) as root:
+        root.mkdir(parents=True, exist_ok=True)
+        for _ in range(arguments.repeats):
+            directory = Path(tempfile.mkdtemp(prefix=f"{arguments.case}-", dir=root))
+            with closing(CASES[arguments.case].iterate_nights(arguments, directory)) as nights:
+                for index, night in enumerate(nights):
+                    print_night(night)
+                    for label, timing in night.timings.items():
+                        timings[label].append(timing)
+                    if index:
+                        read_shares.append(night.read_share)
+                        round_counts.append(
+                            night.document["manifest"]["diagnostics"]["round_count"]
+                        )
+    print_summary(timings, read_shares, round_counts)
+
+
+if __name__ == "__main__":
+    main()

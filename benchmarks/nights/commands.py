@@ -1,0 +1,86 @@
+"""Runs `dataset commit` and `refit` after each delivery of a producer in nights/deliveries.py."""
+
+import json
+import os
+import time
+from collections import Counter
+
+import psutil
+from nights.records import Night, Timing, compute_read_share
+from support import DATASET, run_command, start_cluster
+
+IDLE_SECONDS = 2.5  # replicas start to prepare their entries within this time
+
+
+def measure_cpu_seconds(cluster):
+    """Return the CPU time of the nodes and their children, by role."""
+    roles = {node["pid"]: node["role"] for node in json.loads(cluster.config.read_text())["nodes"]}
+    seconds = Counter()
+    for process in psutil.process_iter(["ppid", "cpu_times"]):
+        if role := roles.get(process.pid) or roles.get(process.info["ppid"]):
+            seconds[role] += sum(process.info["cpu_times"][:4])
+    return seconds
+
+
+def time_command(cluster, *words):
+    before = measure_cpu_seconds(cluster)
+    document, seconds = cluster.run_command(*words)
+    cpu_seconds = measure_cpu_seconds(cluster) - before
+    return document, Timing(seconds, cpu_seconds["coordinator"], cpu_seconds["worker"])
+
+
+def wait_for_idle_workers(cluster, worker_count):
+    time.sleep(IDLE_SECONDS)
+    before = 0.0
+    while (after := measure_cpu_seconds(cluster)["worker"]) - before > 0.02 + 0.003 * worker_count:
+        before = after
+        time.sleep(0.3)
+
+
+def restart_cluster(cluster, data_root):
+    """Restart all nodes, with their stored sums evicted from the page cache."""
+    state = cluster.config.parent
+    run_command("cluster", "down", "--state-dir", state)
+    os.sync()  # dirty pages cannot be evicted
+    for path in state.glob("**/sums/*/*"):
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    run_command("cluster", "up", data_root, "--state-dir", state)
+
+
+def iterate_nights(arguments, directory, producer_class, incidents=(), refit_words=()):
+    """`incidents` has functions that run before the last nights, one for each."""
+    data_root = directory / "data"
+    producer = producer_class(arguments, data_root)
+    producer.deliver_files(0)
+    fit_words = "fit", DATASET, "--formula", producer.formula, "--exposure", "exposure"
+    previous_path, result_path = directory / "previous.json", directory / "result.json"
+    incidents = dict(enumerate(incidents, arguments.nights + 1 - len(incidents)))
+    with start_cluster(data_root) as cluster:
+        document, timing = time_command(cluster, *fit_words, "--output", result_path)
+        timings = {"first commit": Timing(cluster.commit_seconds), "cold fit": timing}
+        yield Night(
+            0, document, producer.check_fit(document), compute_read_share(document), timings
+        )
+        for night in range(1, arguments.nights + 1):
+            if incident := incidents.get(night):
+                incident(cluster, data_root)
+            suffix = f", after {incident.__name__}" if incident else ""
+            row_count = producer.deliver_files(night)
+            result_path.replace(previous_path)
+            _, commit_timing = time_command(
+                cluster, "dataset", "commit", DATASET, "--expect-rows", row_count
+            )
+            document, timing = time_command(
+                cluster, "refit", previous_path, *refit_words, "--output", result_path
+            )
+            read_share = compute_read_share(document)
+            label = "refit, full pass" if read_share >= 1 else "refit, stored sums"
+            timings = {f"commit{suffix}": commit_timing, label + suffix: timing}
+            if read_share >= 1:
+                wait_for_idle_workers(cluster, arguments.workers)
+            if arguments.fit_interval and night % arguments.fit_interval == 0:
+                cluster.run_command("verify", result_path, "--recompute")
+                fit, timings["loaded fit"] = time_command(cluster, *fit_words)
+                producer.check_fit(fit)
+            yield Night(night, document, producer.check_fit(document), read_share, timings)
