@@ -35,3 +35,20 @@ rows with every second weight zero, the standard error is R's to four digits.
 A result of 0.2.0 has no `observation_count`. `verify --recompute` rescales the recomputed errors to
 such a result's own degrees of freedom, and to its estimated negative binomial dispersion. Passing
 the convention to the job instead would have changed the documented request.
+
+## An absent row, for 0.4.0
+
+Each pass had its own rule for such rows, and the binding had none. With zero weights above the age of 60,
+a spline's boundary knot stayed at 89, where it predicted 90.8 instead of 0.2285. The same rows added levels
+without an estimate, could become the reference, and had to be valid, although `amount / claims` is 0 / 0
+exactly where its weight is zero.
+
+| Option | Outcome |
+|---|---|
+| Mask the rows in each pass of the binding | The rounds would still see values outside the ranges, where 0 × ∞ is NaN |
+| Add `weight > 0` to `where` when the binding finds a zero | Changes `row_count`, and the key of stored sums from night to night |
+| **`Selection` removes the rows, after `where`** | Chosen: one rule, and free for a batch without a zero |
+
+The cost is that of a filter. On a frame of 8 million rows with 50 parameters and 2% of zero exposures,
+a round took 0.04 s instead of 0.02 s, in two alternating runs on a busy machine. Without zeros it took 0.02 s
+before and after. Leaving harmless rows in would need a second validation to prove them harmless.

@@ -86,6 +86,7 @@ def test_holdout_in_evaluate_report_refit_and_verify(cluster, fit_path, tmp_path
 
 def test_pure_premium(cluster, fit_path):
     settings = {"family": "gamma", "weights": "claims", "where": "claims > 0"}
+    settings["holdout"] = Fit.load(fit_path).result.model.holdout
     severity = cluster.client.fit("policies", "I(loss / claims) ~ C(area)", **settings)
     assert "Pure premium with job" in run_text(cluster, "evaluate", fit_path, severity.job_id)
     evaluation = cluster.client.evaluate(Fit.load(fit_path), severity=severity.job_id)

@@ -76,7 +76,8 @@ def test_pure_premium_is_the_product_of_the_predictions(frequency, response, rol
         formula = FORMULA.replace("claims", "rate")
         frequency = fewround.fit(POLICIES, formula, weights="exposure", tolerance=1e-4, **SELECTION)
     formula = f"{response} ~ C(area, Treatment('B')) + fuel + log(density) + age"
-    severity = fewround.fit(POLICIES, formula, family="gamma", where="claims > 0", **roles)
+    options = {"family": "gamma", "where": "claims > 0", "holdout": SELECTION["holdout"]}
+    severity = fewround.fit(POLICIES, formula, **options, **roles)
     evaluation = fewround.evaluate(frequency, POLICIES, severity=severity, by="code")
     rows = HOLDOUT.assign(expected=expected_counts * severity.predict(HOLDOUT.assign(claims=1)))
     assert (evaluation["deviance"], evaluation["severity_job_id"]) == (None, severity.job_id)

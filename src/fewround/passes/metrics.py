@@ -113,6 +113,7 @@ class EvaluationRequest(DesignRequest[EvaluationTotals], frozen=True):
     edges: FloatArray
     score_center: float
     score_scale: float
+    is_product: bool = False  # of two models with the log link; it has no deviance
 
     def create_result(self) -> EvaluationTotals:
         width = len(TOTAL_NAMES)
@@ -124,7 +125,8 @@ class EvaluationRequest(DesignRequest[EvaluationTotals], frozen=True):
 
     def add_batch(self, result: EvaluationTotals, batch: EncodedBatch) -> None:
         scores = compute_predictor(self.design, self.estimate, replace(batch, exposure=None))
-        result.deviance += self._compute_deviance(batch, scores)
+        if not self.is_product:
+            result.deviance += self._compute_deviance(batch, scores)
         if self.design.specification.shape is not None:
             family = get_family(self.design.specification)
             result.saturated_log_likelihood += compute_saturated_log_likelihood(family, 1, [batch])
@@ -146,8 +148,10 @@ class EvaluationRequest(DesignRequest[EvaluationTotals], frozen=True):
     def _compute_means(self, batch: EncodedBatch, scores: FloatArray, rows: slice) -> FloatArray:
         exposure = _read_rows(batch.exposure, rows) if batch.exposure else 1.0
         # The logarithm of zero exposure gives a mean of zero.
-        family = get_family(self.design.specification)
-        return np.asarray(family.compute_mean(scores + np.log(exposure)))
+        predictors, family = scores + np.log(exposure), get_family(self.design.specification)
+        return (
+            np.exp(predictors) if self.is_product else np.asarray(family.compute_mean(predictors))
+        )
 
 
 def compute_row_totals(batch: EncodedBatch, rows: slice, means: FloatArray | float) -> FloatArray:

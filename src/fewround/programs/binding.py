@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression, create_column, create_constant
+from fewround.expressions.nodes import Expression, create_column
 from fewround.model.coding import CodedTerm, code_terms
 from fewround.model.column_types import copy_column_types
 from fewround.model.consistency import create_repeated_exposure_refusal
@@ -21,6 +21,7 @@ from fewround.model.formula import (
     parse_where,
 )
 from fewround.model.periods import add_later_periods
+from fewround.model.selection import create_selection_roles
 from fewround.passes.levels import Probe
 from fewround.programs.bases import Basis, fit_bases, list_spline_arguments
 from fewround.programs.column_statistics import ColumnStatistics, summarize_inputs
@@ -237,13 +238,11 @@ def _check_offset_values(specification: ModelSpecification, roles: Roles) -> Ste
     """Refuse an offset column that holds log(exposure), which its name does not show."""
     if roles.exposure is None or roles.offset is None:
         return
-    exposure, zero = roles.exposure.expression, create_constant(0)
-    logarithm = Expression("log", (exposure,))
+    logarithm = Expression("log", (roles.exposure.expression,))
     difference = Expression("subtract", (roles.offset.expression, logarithm))
-    has_exposure = Expression("greater", (exposure, zero))
-    expressions = [Expression("where", (has_exposure, x, zero)) for x in (logarithm, difference)]
+    expressions = [logarithm, difference]
     probes = [Probe(Input(roles.offset.name, item), "number") for item in expressions]
-    selection = replace(roles, response=None, exposure=None, offset=None, weights=None)
+    selection = create_selection_roles(roles)
     numbers = (yield from summarize_inputs(specification, selection, probes, "ranges")).numbers
     size, error = (max(-numbers[x].minimum, numbers[x].maximum) for x in expressions)
     if error < _OFFSET_ROUNDING * size:
@@ -288,7 +287,7 @@ def _add_terms(
     if probes := [
         Probe(plan.input, "number") for plan in indices if plan.input.expression not in numbers
     ]:
-        roles = replace(design.roles, response=None, exposure=None, offset=None, weights=None)
+        roles = create_selection_roles(design.roles)
         numbers = (
             numbers
             | (yield from summarize_inputs(design.specification, roles, probes, "ranges")).numbers

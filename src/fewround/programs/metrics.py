@@ -76,13 +76,15 @@ def evaluate_fit(
         parse_where(condition)
     where = join_conditions(where, holdout)
     if severity is not None:
-        design, estimate = multiply_models(design, estimate, *_load_working_model(severity))
-    bandings, extra_factors = yield from choose_groupings(design, where, by)
-    result = yield from _evaluate_rows(design, estimate, where, bandings, extra_factors)
-    if severity is not None:
-        result = replace(
-            result, deviance=None, log_likelihood=None, severity_job_id=severity.job_id
+        design, estimate = yield from multiply_models(
+            design, estimate, *_load_working_model(severity), where
         )
+    bandings, extra_factors = yield from choose_groupings(design, where, by)
+    result = yield from _evaluate_rows(
+        design, estimate, where, bandings, extra_factors, severity is not None
+    )
+    if severity is not None:
+        result = replace(result, deviance=None, severity_job_id=severity.job_id)
     return replace(result, fit_job_id=fit.job_id)
 
 
@@ -113,6 +115,7 @@ def _evaluate_rows(
     where: str | None,
     bandings: Sequence[_Banding],
     extra_factors: Sequence[str],
+    is_product: bool = False,
 ) -> Steps[EvaluationResult]:
     bound = yield from rebind_design(fitted, where, extra_factors)
     design = bound.design
@@ -123,6 +126,7 @@ def _evaluate_rows(
         estimate,
         np.array([item.edges for item in bandings]).reshape(len(bandings), EDGE_COUNT),
         *_locate_scores(ranges),
+        is_product,
     )
     sums = yield from run_exchange("evaluation", request)
     overall = describe_group(None, sums.scores.sum(axis=0))

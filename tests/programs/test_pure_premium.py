@@ -1,0 +1,136 @@
+"""A pure premium has the amounts of all evaluated rows, and predictions that saw no outcome."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import fewround
+from fewround import RefusalError
+
+
+def create_portfolio(row_count=6000):
+    generator = np.random.default_rng(0)
+    exposure = generator.uniform(0.2, 1, row_count)
+    claims = generator.poisson(exposure)
+    frame = pd.DataFrame(
+        {
+            "policy": np.arange(row_count),
+            "year": generator.integers(2021, 2025, row_count),
+            "cover": generator.choice(["a", "b"], row_count),
+            "index": generator.uniform(1, 2, row_count),
+            "exposure": exposure,
+            "claims": claims,
+            "amount": np.where(claims > 0, generator.gamma(2 * claims + 1e-9, 500), np.nan),
+            "shift": np.log(np.maximum(claims, 1)).round(4),
+        }
+    )
+    return frame.assign(cost=frame.amount / frame.claims, both=frame["shift"] + frame["index"])
+
+
+ROWS = create_portfolio()
+TEST_ROWS = ROWS[ROWS.year == 2024]
+PAST = "year < 2024"
+MEAN_COST = ("I(amount / claims) ~ cover", {"weights": "claims"})
+
+
+def fit_frequency(formula="claims ~ cover", **options):
+    return fewround.fit(ROWS, formula, **{"exposure": "exposure", "where": PAST} | options)
+
+
+def fit_severity(formula, options, where=f"claims > 0 and {PAST}"):
+    return fewround.fit(ROWS, formula, family="gamma", where=where, **options)
+
+
+def evaluate_last_year(frequency, severity, frame=ROWS):
+    return fewround.evaluate(frequency, frame, severity=severity, where="year == 2024")
+
+
+@pytest.mark.parametrize(
+    "where", [f"claims > 0 and {PAST}", f"claims > 0 and {PAST} and amount < 2000"]
+)
+@pytest.mark.parametrize(
+    ("formula", "options"),
+    [
+        MEAN_COST,
+        ("I(amount / claims) ~ cover", {}),
+        ("cost ~ cover + offset(log(index))", {"weights": "claims"}),
+        ("amount ~ cover", {"exposure": "claims"}),
+        ("amount ~ cover", {"exposure": "claims", "weights": "claims"}),
+        ("amount ~ cover + offset(log(claims))", {}),
+        ("amount ~ cover", {"offset": "shift"}),
+        ("amount ~ cover", {"offset": "shift", "weights": "claims"}),
+    ],
+)
+def test_totals_are_those_of_the_selected_rows(formula, options, where):
+    frequency, severity = fit_frequency(), fit_severity(formula, options, where)
+    evaluation = evaluate_last_year(frequency, severity)
+    premiums = frequency.predict(TEST_ROWS) * severity.predict(TEST_ROWS.assign(claims=1, shift=0))
+    assert evaluation["actual"] == pytest.approx(TEST_ROWS.amount.sum())
+    assert evaluation["expected"] == pytest.approx(premiums.sum())
+
+
+def test_weights_of_a_claim_count_apply_to_both_totals():
+    frequency, severity = fit_frequency(weights="index"), fit_severity(*MEAN_COST)
+    evaluation = evaluate_last_year(frequency, severity)
+    premiums = frequency.predict(TEST_ROWS) * severity.predict(TEST_ROWS)
+    assert evaluation["actual"] == pytest.approx((TEST_ROWS["index"] * TEST_ROWS.amount).sum())
+    assert evaluation["expected"] == pytest.approx(TEST_ROWS["index"] @ premiums)
+
+
+def test_recovery_counts_and_unknown_amount_is_refused():
+    models = fit_frequency(), fit_severity(*MEAN_COST)
+    frame, row = TEST_ROWS.copy(), TEST_ROWS.claims.idxmax()
+    frame.loc[row, "amount"] = -500
+    assert evaluate_last_year(*models, frame)["actual"] == pytest.approx(frame.amount.sum())
+    frame.loc[row, "amount"] = None
+    with pytest.raises(RefusalError, match=r"'amount' has nulls.*1 row"):
+        evaluate_last_year(*models, frame)
+
+
+@pytest.mark.parametrize(
+    ("frequency_formula", "formula", "options", "message"),
+    [
+        ("claims ~ cover", "cost ~ claims", {"weights": "claims"}, "computed from claims"),
+        ("claims ~ cover", "amount ~ C(claims > 1)", {}, "computed from claims"),
+        ("claims ~ cover", "cost ~ 1 + offset(0.5 * claims)", {"weights": "claims"}, "from claims"),
+        ("claims ~ log1p(fillna(amount, 0))", *MEAN_COST, "computed from amount"),
+        ("claims ~ cover", "amount ~ cover", {"offset": "both"}, "may contain the observed"),
+        ("claims ~ cover", "cost ~ 1", {"exposure": "index", "weights": "claims"}, "ambiguous"),
+    ],
+)
+def test_outcome_in_the_prediction_is_refused(frequency_formula, formula, options, message):
+    models = fit_frequency(frequency_formula), fit_severity(formula, options)
+    with pytest.raises(RefusalError, match=message):
+        evaluate_last_year(*models)
+
+
+@pytest.mark.parametrize(
+    ("frequency_options", "severity_options", "where", "is_refused"),
+    [
+        ({"holdout": "policy % 5 == 0"}, {}, None, True),
+        ({"holdout": "policy % 5 == 0"}, {"holdout": "policy % 10 == 0"}, None, True),
+        ({"where": PAST}, {}, "year == 2024", True),
+        ({"holdout": "policy % 10 == 0"}, {"holdout": "policy % 5 == 0"}, None, False),
+        ({"holdout": "year == 2024"}, {"where": "not (year >= 2024)"}, None, False),
+        ({"holdout": "policy % 5 == 0"}, {}, "True", False),
+        ({"where": PAST}, {}, None, False),
+    ],
+)
+def test_rows_that_only_the_severity_saw_are_refused(
+    frequency_options, severity_options, where, is_refused
+):
+    frequency = fit_frequency(**{"where": None} | frequency_options)
+    severity = fewround.fit(ROWS, MEAN_COST[0], family="gamma", **MEAN_COST[1], **severity_options)
+    if is_refused:
+        with pytest.raises(RefusalError, match="do not exclude their claims"):
+            fewround.evaluate(frequency, ROWS, severity=severity, where=where)
+    else:
+        evaluation = fewround.evaluate(frequency, ROWS, severity=severity, where=where)
+        assert evaluation["ratio"] == pytest.approx(1, abs=0.15)
+
+
+def test_another_frame_needs_no_column_of_the_filters():
+    models = fit_frequency(), fit_severity(*MEAN_COST)
+    frame = TEST_ROWS.drop(columns="year")
+    evaluation = fewround.evaluate(models[0], frame, severity=models[1], where="True")
+    assert evaluation["actual"] == pytest.approx(frame.amount.sum())
