@@ -53,6 +53,12 @@ term. The page and `--per-value` both read that decomposition.
 Working out the decomposition showed one more fault: `isnull(x)` was part of the curve of `x`, on which
 it is zero, so its coefficient was in no chart and no per-value table. Null is now a value of the axis.
 
+`predict` takes its rows from the same `create_design_matrix`, and no longer from the workers' kernel.
+That costs time: `Fit.predict` of 678,013 rows went from 0.022 to 0.044 s with 24 parameters, and from
+0.043 to 0.15 s with 104. The command took 1.6 to 1.9 s against 1.3 to 2.5 s, on a busy machine. A
+coordinate matrix, which needs no transposition, was no faster. The other direction, the kernel in the
+report, would compile on the leader and cannot express "no level".
+
 A curve by 298 zones had 75 charts on one scale, which a sparse zone stretched from 1e-96 to 1e54. It
 now has four, each on its own scale, and the page went from 2.1 MB to 0.6 MB.
 
@@ -81,6 +87,13 @@ each printed page, and a narrow card puts the marks under the numbers. What fail
 - The narrow layout for charts only. Plain tables squeezed their names into 70 pixels, and now share it.
 
 Tables stand after their `details` element and not within it, since closed content is not printed.
+
+## Text and HTML
+
+Seven tables had one definition for the terminal and one for the page. Each is now a set of columns of
+raw values, with two renderers. Shared strings would have been simpler, but the terminal's `0.0000` and
+`0.0` lose a p-value or a small exposure on the page. The text of 2,193 lines stayed the same, and the
+source grew by about 40 lines. Sentences stay separate, since the page has figures in their place.
 
 ## Rating tables
 

@@ -108,3 +108,13 @@ def test_curve_by_many_levels_has_the_best_supported_series(policies, has_exposu
     assert f"16 of 60 series, by {criterion}" in cards[0][1]
     assert "z59" in cards[0][2]
     check_relativities(fit, frame)
+
+
+@pytest.mark.parametrize("per_value", [False, True])
+def test_tables_name_the_level_that_scores_a_later_period(policies, per_value):
+    frame = policies.assign(month=[f"2030-{1 + index % 3:02}" for index in policies.policy])
+    fit = fewround.fit(frame, "claims ~ C(month)")
+    tables = fit.get_rating_tables(per_value=per_value)
+    (relativity,) = tables.relativity[tables.note == "also for later periods"]
+    expected = fit.predict({"month": "2030-04"}).iloc[0]
+    assert tables.relativity.iloc[0] * relativity == pytest.approx(expected)

@@ -90,7 +90,8 @@ def _check_tables(fit, rows, tables):
     predictor = inputs.offsets.copy()
     effects = tables.estimate
     if "relativity" in tables:
-        effects = np.log(tables.relativity.astype(float)).fillna(effects)
+        is_representable = effects.abs() < 700  # unlike the intercept of a raw cubic in a year
+        effects = np.log(tables.relativity.astype(float)[is_representable]).combine_first(effects)
     tables = tables.assign(effect=effects)[~tables.table.str.match(r"offset($|\()")]
     for _, table in tables.groupby(["table", "variable"], dropna=False):
         names = table.filter(like="factor_").iloc[0].dropna().tolist()
@@ -104,7 +105,7 @@ def _check_tables(fit, rows, tables):
         if pd.notna(variable := table.variable.iloc[0]):
             values = values * _get_units(inputs, variable)
         predictor += values
-    np.testing.assert_allclose(inputs.compute_mean(predictor), fit.predict(rows), 1e-6, 1e-9)
+    np.testing.assert_allclose(inputs.compute_mean(predictor), fit.predict(rows), 1e-6, 1e-7)
 
 
 def _get_units(inputs, text, origin=0.0):

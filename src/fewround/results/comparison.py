@@ -170,11 +170,6 @@ def compare_fits(first: FitResult, second: FitResult) -> Document:
     }
 
 
-def get_change_rank(entry: Document) -> tuple[float, ...]:
-    """Return a coefficient's sort key: the largest shift first, then the largest difference."""
-    return tuple(math.inf if entry[x] is None else -abs(entry[x]) for x in ("shift", "difference"))
-
-
 def compare_blocks(first: list[ManifestBlock], second: list[ManifestBlock]) -> Document:
     """Match blocks by identity, then the others by path."""
     first_paths, second_paths = ({b.id: b.path for b in side} for side in (first, second))

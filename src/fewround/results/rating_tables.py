@@ -5,11 +5,13 @@ import math
 import shlex
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 from typing import Any
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
 from fewround.model.design import Design, Factor, Term, Variable, has_basis_column
+from fewround.model.periods import find_latest_period, has_declared_fallback
 from fewround.model.saved import load_model
 from fewround.protocol.aggregate import Label
 from fewround.protocol.results import EvaluationResult, FitResult
@@ -19,6 +21,7 @@ Document = dict[str, Any]
 
 OTHER_LEVELS_NOTE = "also for unlisted levels"
 _LARGEST_UNSCALED_ESTIMATE = 5.0  # a relativity of 148 per unit
+_find_latest_period = lru_cache(8)(find_latest_period)  # every cell of a table asks
 
 
 @dataclass(frozen=True)
@@ -167,8 +170,10 @@ def _choose_unit(fit: FitResult, term: Term) -> float:
 
 def _describe_level(factor: Factor, level_index: int, is_interaction: bool) -> Iterator[str]:
     suffix = f" of {factor.name}" if is_interaction else ""
-    if level_index == factor.fallback_index:
-        yield OTHER_LEVELS_NOTE + suffix
+    if has_declared_fallback(factor):
+        yield from [OTHER_LEVELS_NOTE + suffix] if level_index == factor.fallback_index else []
+    elif level_index == _find_latest_period(factor):
+        yield f"also for later periods{suffix}"
     if factor.levels[level_index] == factor.missing_label:
         yield f"for null values{suffix}"
 
