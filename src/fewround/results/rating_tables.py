@@ -11,7 +11,7 @@ from typing import Any
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
 from fewround.model.design import Design, Factor, Term, Variable, has_basis_column
-from fewround.model.periods import find_latest_period, has_declared_fallback
+from fewround.model.periods import find_latest_period
 from fewround.model.saved import load_model
 from fewround.protocol.aggregate import Label
 from fewround.protocol.results import EvaluationResult, FitResult
@@ -170,10 +170,10 @@ def _choose_unit(fit: FitResult, term: Term) -> float:
 
 def _describe_level(factor: Factor, level_index: int, is_interaction: bool) -> Iterator[str]:
     suffix = f" of {factor.name}" if is_interaction else ""
-    if has_declared_fallback(factor):
-        yield from [OTHER_LEVELS_NOTE + suffix] if level_index == factor.fallback_index else []
-    elif level_index == _find_latest_period(factor):
+    if factor.periods and level_index == _find_latest_period(factor):
         yield f"also for later periods{suffix}"
+    elif level_index == factor.fallback_index:
+        yield OTHER_LEVELS_NOTE + suffix
     if factor.levels[level_index] == factor.missing_label:
         yield f"for null values{suffix}"
 
