@@ -9,6 +9,8 @@ decided another's decimal mark, which scaled it by 1,000, and only English rows 
 
 ## Logical types
 
+[A stored schema](dataset-schema.md) has since replaced the discovery of types in the first pass.
+
 - **Convert to local time when decoding.** Not built. `hash()` would change between releases, two
   zones could not be compared, and fits of 0.2.0 need the instants from the same cache.
 - **Read each block in its own zone.** Not built. DuckDB or Spark may export the same rows in UTC,

@@ -207,9 +207,12 @@ def test_predict_takes_any_arrow_stream(monthly_fit):
         fit.predict(table.rename_columns(["start", "start"]))
 
 
-def test_predict_reads_local_dates_of_a_factor_from_csv(policies, tmp_path, monkeypatch):
+@pytest.mark.parametrize("term", ["C(start)", "month(start)"])
+@pytest.mark.parametrize("stored_type", [object, str], ids=["date", "text"])
+def test_predict_reads_local_dates_from_csv(policies, tmp_path, monkeypatch, term, stored_type):
     monkeypatch.chdir(tmp_path)
-    fit = Fit(fit_locally(policies.assign(start=policies.start.dt.date), "claims ~ C(start)"))
+    starts = policies.start.dt.date.astype(stored_type)
+    fit = Fit(fit_locally(policies.assign(start=starts), f"claims ~ {term}"))
     fit.save("fit.json")
     (tmp_path / "in.csv").write_text("start\n01.03.2024\n")
     assert main(["predict", "fit.json", "in.csv", "--output", "out.parquet"]) == 0

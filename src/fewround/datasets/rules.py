@@ -1,5 +1,6 @@
-"""The four rules of a commit. Each is a function of the difference, and yields its obstacles.
+"""Four rules of a commit; `schema_rule.py` has the fifth.
 
+Each is a function of the difference, and yields its obstacles.
 `loss_rule.py` and `delivery_rule.py` have the two longer rules, and `repeats.py` compares the rows
 of files. journal/commit-rules.md has the alternatives.
 """

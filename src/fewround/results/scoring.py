@@ -106,10 +106,15 @@ class Scorer:
         ]
 
     def list_text_columns(self) -> set[str]:
-        """Return the input columns that must be text."""
+        """Return the input columns that must be text: not those whose text stands for dates."""
         design = self._design
         names = {name for name, item in design.roles.column_types if item.kind == "text"}
         names.intersection_update(self.column_names)
+        for factor in design.factors:
+            levels = [level for level in factor.levels if level != factor.missing_label]
+            names -= _find_date_columns(factor.expression, all(map(_is_time_level, levels)))
+        for variable in design.variables:
+            names -= _find_date_columns(variable.expression, False)
         # A fit before release 0.4.0 saved no type for most columns.
         for factor in design.factors:
             is_text = any(_is_text_level(x) and x != factor.missing_label for x in factor.levels)
@@ -154,6 +159,18 @@ def _is_text_level(level: Label) -> bool:
         if ISO_TIME.fullmatch(level) and datetime.fromisoformat(level).tzinfo is None:
             return convert_to_labels("timestamp", np.array([level], "M8[us]")) != [level]
     return True
+
+
+def _is_time_level(level: Label) -> bool:
+    return isinstance(level, str) and not _is_text_level(level)
+
+
+def _find_date_columns(expression: Expression, is_date: bool) -> set[str]:
+    """Return the columns that are read as dates, given whether the value of `expression` is one."""
+    if expression.operator == "column":
+        return {str(expression.constants[0])} if is_date else set()
+    is_date = expression.operator in ("date", "year", "month")
+    return set().union(*(_find_date_columns(item, is_date) for item in expression.arguments))
 
 
 def _is_text_literal(literal: Label) -> bool:
