@@ -64,3 +64,21 @@ def test_option_works_in_every_interface(cluster, tmp_path, name):
     table = pd.read_csv(io.StringIO(cluster.run_command("tables", path).stdout))
     assert table.standard_error[table.level_1 == "B"].item() == pytest.approx(errors[1])
     assert ("relativity" in table) == (name != "probit")
+
+
+def test_withheld_errors_pass_through_every_command(cluster, tmp_path):
+    path, page = tmp_path / "fit.json", tmp_path / "report.html"
+    options = ("--formula", "claims ~ C(month) + age", "--cluster", "month", "--output", path)
+    summary = cluster.run_command("fit", "claims", *options).stdout
+    assert "which has 6 clusters" in summary
+    fit = fewround.Fit.load(path)
+    refit = cluster.client.refit(fit)
+    for item in (fit, refit):
+        assert list(item.bse.dropna().index) == ["age"]
+    assert [entry.name for entry in refit.result.changes.shifts] == ["age"]
+    cluster.run_command("verify", path, "--recompute")
+    cluster.run_command("report", path, "--output", page)
+    for text in (summary, page.read_text()):
+        assert "There is no standard error for Intercept" in text
+    for words in (("tables", path), ("compare", path, refit.job_id)):
+        assert "nan" not in cluster.run_command(*words).stdout.lower()

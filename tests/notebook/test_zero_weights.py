@@ -6,6 +6,8 @@ import pytest
 
 import fewround
 from fewround import RefusalError
+from tests.support.combinations import refit_on_sources
+from tests.support.rows import create_source
 
 
 def create_observations(row_count=3000):
@@ -70,6 +72,18 @@ def test_fit_and_evaluation_equal_those_without_the_rows(column, predictors, opt
     ]
     if "*" not in predictors:  # the centres of a product come from a sample
         assert ranges[0] == pytest.approx(ranges[1])
+
+
+@pytest.mark.parametrize("column", ["weight", "exposure"])
+def test_refit_ignores_a_block_of_such_rows_and_its_new_levels(column):
+    options = {"exposure": "exposure", "weights": "weight", "tolerance": 1e-5}
+    fit = fewround.fit(OBSERVATIONS, "claims ~ bs(age, df=4) + area", **options)
+    rows = add_zero_rows(column)
+    is_first = (rows[column] == 0) & (rows.index % 2 == 0)
+    sources = [create_source(rows[is_first]), create_source(rows[~is_first])]
+    refit = refit_on_sources(refit_on_sources(fit, sources), sources)  # from stored sums
+    pd.testing.assert_series_equal(refit.params, fit.params, atol=1e-5)
+    assert (refit.result.row_count, refit.result.observation_count) == (5000, 3000)
 
 
 def test_mean_cost_needs_no_filter():

@@ -49,6 +49,7 @@ class BoundDesign:
     design: Design
     selected_row_count: int
     excluded_row_count: int
+    observation_count: int
     merged_levels: list[MergedLevel]
 
 
@@ -84,9 +85,7 @@ def bind_design(
     design, statistics = operands.design, operands.statistics
     design = replace(design, parameter_names=tuple(parameter_names))
     design = yield from _add_terms(design, coded_terms, plans, statistics)
-    return BoundDesign(
-        design, statistics.selected_row_count, statistics.excluded_row_count, operands.merged_levels
-    )
+    return _create_bound_design(design, statistics, operands.merged_levels)
 
 
 def bind_operands(
@@ -204,7 +203,14 @@ def rebind_design(
         factors=factors,
         variables=variables,
     )
-    return BoundDesign(design, statistics.selected_row_count, statistics.excluded_row_count, [])
+    return _create_bound_design(design, statistics, [])
+
+
+def _create_bound_design(
+    design: Design, statistics: ColumnStatistics, merged_levels: list[MergedLevel]
+) -> BoundDesign:
+    row_counts = (statistics.selected_row_count, statistics.excluded_row_count)
+    return BoundDesign(design, *row_counts, statistics.observation_count, merged_levels)
 
 
 def _create_extra_factor(component: Component, statistics: ColumnStatistics) -> Factor:

@@ -96,7 +96,7 @@ def fit_design(
     """Run all that follows the binding. A refit shares it, and so has every model option."""
     specification = bound.design.specification
     settings = adapt_settings(settings or Settings(), bound.design, options.order)
-    sampling = choose_sampling(settings, bound.selected_row_count)
+    sampling = choose_sampling(settings, bound.observation_count)
     design = yield from check_cluster_column(bound.design)
     context = yield from create_fit_context(design, sampling)
     context = yield from add_saturated_likelihoods(context)

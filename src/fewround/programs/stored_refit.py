@@ -123,7 +123,7 @@ class StoredRefit:
         design, fit = keep_scalings(bound.design, self._design), None
         counted: list[_Round] = []
         if supports_stored_sums(design) and (
-            convergence := (yield from self._run_rounds(design, bound.selected_row_count))
+            convergence := (yield from self._run_rounds(design, bound.observation_count))
         ):
             counted = self._rounds[-len(convergence.rounds) :]
             pilot = {"method": "start", "order": None, "start": self._start.job_id}

@@ -55,7 +55,7 @@ def compute_term_changes(fit: SavedFit, additions: Sequence[str]) -> Program:
         fitted, fitted.specification.fitted_condition, scores_rows=False
     )
     design = replace(bound.design, specification=fitted.specification)
-    sampling = choose_sampling(Settings(), bound.selected_row_count)
+    sampling = choose_sampling(Settings(), bound.observation_count)
     context = yield from create_fit_context(design, sampling)
     describe_change = partial(_describe_change, not find_conflict(features | Feature.DEVIANCE_TEST))
     untested: list[str] = []
