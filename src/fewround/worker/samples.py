@@ -55,11 +55,8 @@ class SampleService:
             new = await asyncio.to_thread(_merge_by_range, missing, reply.aggregate.samples)
             await asyncio.to_thread(self._save_samples, task.dataset, request, new)
             samples |= new
-        return replace(
-            reply,
-            row_count=count_rows(task.ranges) - count_rows(reply.released_ranges),
-            aggregate=replace(reply.aggregate, samples=list(samples.items())),
-        )
+        aggregate = replace(reply.aggregate, samples=list(samples.items()))
+        return replace(reply, row_count=count_rows(task.ranges), aggregate=aggregate)
 
     def _find_samples(self, task: Task, request: HashRequest) -> dict[RowRange, RowSample]:
         with self._lock:

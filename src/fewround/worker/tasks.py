@@ -16,7 +16,6 @@ from fewround.passes.dense_sums import DenseSumsRequest
 from fewround.passes.levels import LevelsRequest
 from fewround.passes.registry import read_request_type
 from fewround.passes.round import RoundRequest
-from fewround.passes.row_hashes import HashRequest
 from fewround.passes.summary import SummaryRequest
 from fewround.protocol.aggregate import merge_aggregates
 from fewround.protocol.messages import (
@@ -34,9 +33,7 @@ from fewround.worker.engine import Engine
 from fewround.worker.warm_up import WarmUp
 
 # These take long, have small results, and keep nothing for the next pass over the same task.
-_DIVISIBLE_REQUESTS = {
-    kind.__name__ for kind in (DenseSumsRequest, HashRequest, LevelsRequest, RoundRequest)
-}
+_DIVISIBLE_REQUESTS = {kind.__name__ for kind in (DenseSumsRequest, LevelsRequest, RoundRequest)}
 _WARMING_REQUESTS = {LevelsRequest.__name__, SummaryRequest.__name__}  # they read every column
 _MINIMUM_STEP_ROWS_PER_CORE = 2_000_000  # a step's fixed cost is about 3% of a round over these
 _MINIMUM_STEP_COUNT = 4

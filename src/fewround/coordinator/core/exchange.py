@@ -260,7 +260,9 @@ class ExchangeRun:
                 break  # this task does not end the exchange
             if entry.offers:
                 continue
-            ranges = self._list_ranges_in_task_order(entry)
+            ranges = entry.part.list_in_file_order(
+                self._locations.inventories[entry.worker], self._locations.versions[entry.worker]
+            )
             whole = set(ranges)
             candidates = (
                 item for item in self._locations.find_holders(reversed(ranges)) if item[0] in whole
@@ -277,13 +279,6 @@ class ExchangeRun:
                 request = ReleaseRequest(self.coverage.token, index, tuple(entry.offers))
                 instructions.append(Send(entry.worker, request))
         return instructions
-
-    def _list_ranges_in_task_order(self, entry: Assignment) -> Sequence[RowRange]:
-        if self._job.is_commit:
-            return entry.part
-        return entry.part.list_in_file_order(
-            self._locations.inventories[entry.worker], self._locations.versions[entry.worker]
-        )
 
     def _apply_release(
         self, entry: Assignment, ranges: Iterable[RowRange], offers: dict[RowRange, str]
