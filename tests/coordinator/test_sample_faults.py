@@ -51,7 +51,7 @@ class FakeWorkers:
         self.saved_ids = {name: set() for name in names}
         self.messages, self.read_counts = [], Counter()
         self.paused_until, self.reconnects_at, self.is_hung = 0.0, None, False
-        self.failure_message = None
+        self.failure_message, self.reply_count = None, 1
         for name in names:
             self.driver.handle_event(WorkerConnected(name))
             reply = ScanReply(0, "claims", None, 0.0, "version", INVENTORY)
@@ -77,7 +77,8 @@ class FakeWorkers:
                 self.messages += [(name, message)] if message else []
             elif self.driver.core.registry.get_liveness(name):
                 reply = self.create_reply(name, message)
-                self.driver.handle_message(MessageReceived(name, reply), 0)
+                for _ in range(self.reply_count):
+                    self.driver.handle_message(MessageReceived(name, reply), 0)
         self.driver.handle_event(TimeElapsed(TICK_SECONDS))
 
     def create_reply(self, name, message):
@@ -125,6 +126,7 @@ class FakeWorkers:
 
         obstacles = asyncio.run(asyncio.wait_for(run_comparison(), 30))
         assert not self.driver.core.jobs
+        assert not self.inject_fault, "The worker 'faulty' received no message"
         return obstacles
 
 
@@ -138,12 +140,19 @@ def restart_worker(workers):
     workers.reconnects_at = workers.now + 30
 
 
+def reconnect_worker(workers):
+    """The worker is back before the clock advances, without the request that it was sent."""
+    kill_worker(workers)
+    workers.driver.handle_event(WorkerConnected("faulty"))
+
+
 def pause_worker(workers):
     workers.paused_until = float("inf")
 
 
 def pause_worker_briefly(workers):
     workers.paused_until = workers.now + 30
+    workers.reply_count = 2  # a retransmission is answered too
 
 
 def hang_tasks(workers):
@@ -186,7 +195,7 @@ def test_failed_sole_holder_refuses_the_commit(inject_fault, cause, maximum_seco
     assert workers.now < maximum_seconds
 
 
-@pytest.mark.parametrize("inject_fault", [restart_worker, pause_worker_briefly])
+@pytest.mark.parametrize("inject_fault", [reconnect_worker, restart_worker, pause_worker_briefly])
 def test_sole_holder_that_returns_supplies_its_samples(inject_fault):
     obstacles = FakeWorkers(["faulty"], inject_fault).compare_rows()
     assert [obstacle.code for obstacle in obstacles] == ["repeated_rows"]

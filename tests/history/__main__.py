@@ -27,6 +27,7 @@ def parse_arguments():
     run.add_argument("--identity", choices=data.IDENTITIES, default="none", help="of the rows")
     run.add_argument("--blocks", type=int, help="initial files (default: 3 for each worker)")
     run.add_argument("--small-limits", action="store_true", help="use relays and divided tasks")
+    run.add_argument("--nightly", action="store_true", help="add a partitioned, typed dataset")
     run.add_argument("--upgrade-from", metavar="PYTHON", help="interpreter of an earlier release")
     run.add_argument("--pause-factor", type=float, default=1, help="scales pauses of the producer")
     generate.add_argument("data_root", type=Path, help="receives worker-INDEX/history/")
@@ -82,6 +83,7 @@ def main():
             block_count=arguments.blocks,
             has_small_limits=arguments.small_limits,
             previous_interpreter=arguments.upgrade_from,
+            has_nightly_dataset=arguments.nightly,
             pause_factor=arguments.pause_factor,
             **schedule,
             **size,

@@ -121,7 +121,7 @@ def check_exactly_once(history):
         row_count = sum(block["row_count"] for block in descriptions)
         for entry in manifest["exchanges"] + manifest["rounds"]:
             count = row_count
-            if entry["name"] == "new_blocks":  # `check_refit_changes` checks this figure
+            if entry["name"] in ("new_blocks", "new_files"):  # `check_refit_changes` checks it
                 count = job.result["changes"]["new_blocks"]["row_count"]
             minimum_count = count * QUORUMS.get(entry["name"], 1)
             if entry["name"] != "holders" and not minimum_count <= entry["row_count"] <= count:

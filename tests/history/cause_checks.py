@@ -97,32 +97,53 @@ def has_damaged_or_changing_copy(history, job, path):
     return False
 
 
-def are_removed_by_later_delivery(history, job, snapshot, paths):
-    """Return whether a delivery that began before `job` ended lacks the blocks at `paths`."""
-    ids = {block["id"] for block in history.get_descriptions(snapshot) if block["path"] in paths}
+def may_be_committed(history, delivery, time):
+    """Return whether a commit that began before `time` may have made `delivery` a snapshot."""
     return any(
-        delivery["start"] < job.finished_at
-        and ids.isdisjoint(block["id"] for block in delivery["blocks"])
+        call["start"] < min(time, delivery["end"])
+        and call["end"] > delivery["start"]
+        and (call["error"] or call["response"]["snapshot"] == delivery["snapshot"])
+        for call in history.list_calls("commit_dataset")
+    )
+
+
+def are_removed_everywhere(history, job, snapshot, paths):
+    """Return whether a commit removed the blocks at `paths`, and even silent workers lack them."""
+    blocks = [block for block in history.get_descriptions(snapshot) if block["path"] in paths]
+    files = list_constant_rows(history, job, history.list_workers())
+    ids = {block["id"] for block in blocks}
+    return not any(has_whole_block(files, block) for block in blocks) and any(
+        ids.isdisjoint(block["id"] for block in delivery["blocks"])
+        and may_be_committed(history, delivery, job.finished_at)
         for delivery in history.deliveries[history.snapshot_indices[snapshot] + 1 :]
     )
 
 
+def list_constant_rows(history, job, workers):
+    """Return (block id, start, stop) of each intact file that `workers` had throughout `job`."""
+    return [
+        rows
+        for worker in workers
+        for rows in history.get_constant_files(worker, job.submitted_at, job.finished_at).values()
+        if rows
+    ]
+
+
+def has_whole_block(held_rows, block):
+    ranges = [rows[1:] for rows in held_rows if rows[0] == block["id"]]
+    return covers_rows(ranges, block["row_count"])
+
+
 def explain_false_block_refusal(history, job, snapshot, paths):
     is_early = job.finished_at - job.submitted_at < job.submission["delay_timeout"]
-    if is_early and not are_removed_by_later_delivery(history, job, snapshot, paths):
+    if is_early and not are_removed_everywhere(history, job, snapshot, paths):
         return "it came before delay_timeout"
     blocks = {block["path"]: block for block in history.get_descriptions(snapshot)}
     if not paths or not set(paths) <= blocks.keys():
         return "its terms are not paths of the snapshot"
-    held_rows = [
-        rows
-        for worker in list_reachable_workers(history, job)
-        for rows in history.get_constant_files(worker, job.submitted_at, job.finished_at).values()
-        if rows
-    ]
+    held_rows = list_constant_rows(history, job, list_reachable_workers(history, job))
     for path in paths:
-        ranges = [rows[1:] for rows in held_rows if rows[0] == blocks[path]["id"]]
-        if covers_rows(ranges, blocks[path]["row_count"]):
+        if has_whole_block(held_rows, blocks[path]):
             return f"{path} had a reachable holder throughout"
     if job.final_body["reason"]["code"] == "unreadable_block" and not any(
         has_damaged_or_changing_copy(history, job, path) for path in paths

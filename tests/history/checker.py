@@ -9,6 +9,9 @@ from tests.history import (
     consistency_checks,
     refit_checks,
 )
+from tests.history.history import History
+from tests.history.nightly import checks as nightly_checks
+from tests.history.nightly.tables import DATASET as NIGHTLY_DATASET
 
 CHECKS = (
     answer_checks.CHECKS
@@ -22,6 +25,9 @@ CHECKS = (
 def find_violations(history):
     """Return the messages of each check that fails, by the check's name."""
     messages = {check.__name__: list(check(history)) for check in CHECKS}
+    nightly = History(history.all_events, NIGHTLY_DATASET)
+    for check in nightly_checks.SHARED_CHECKS + nightly_checks.CHECKS:
+        messages[f"{NIGHTLY_DATASET}/{check.__name__}"] = list(check(nightly))
     return {name: violations for name, violations in messages.items() if violations}
 
 
@@ -78,6 +84,8 @@ def summarize_history(history):
             ),
             "fits_running_when_a_fault_began": sum(is_interrupted(job, faults) for job in fits),
         }
+    if (nightly := History(history.all_events, NIGHTLY_DATASET)).deliveries:
+        summary["nightly"] = nightly_checks.summarize_nights(nightly)
     return summary
 
 

@@ -17,7 +17,7 @@ from tests.history.data import DATASET
 from tests.history.recorder import CallError
 
 EXIT_CODES = {"complete": 0, "refused": 3, "cancelled": 1, "failed": 1}
-JOB_SETTINGS = ("snapshot", "priority", "idempotency_key", "delay_timeout")
+JOB_SETTINGS = ("snapshot", "priority", "idempotency_key", "delay_timeout", "max_rate_change")
 
 
 def run_command(*arguments, interpreter=sys.executable, environment=None):
@@ -45,8 +45,10 @@ def read_saved_fit(path):
 class HttpClient:
     """Makes one attempt per call. After an error it rotates, unless `coordinator_index` is set."""
 
-    def __init__(self, name, configuration_path, coordinator_index=None, timeout=3.0):
-        self.name, self.timeout = name, timeout
+    def __init__(
+        self, name, configuration_path, coordinator_index=None, timeout=3.0, dataset=DATASET
+    ):
+        self.name, self.timeout, self.dataset = name, timeout, dataset
         configuration = json.loads(configuration_path.read_text())
         self.urls = [urlsplit(url) for url in configuration["coordinators"]]
         if coordinator_index is not None:
@@ -88,7 +90,7 @@ class HttpClient:
     def submit_job(self, submission):
         if fit := submission.get("fit"):
             fit = read_saved_fit(fit) if fit.endswith(".json") else fit
-            body = {"kind": "refit", "dataset": DATASET, "fit": fit}
+            body = {"kind": "refit", "dataset": self.dataset, "fit": fit}
             submission = body | get_job_settings(submission)
         return json.loads(self.send_request("POST", "jobs", submission))
 
@@ -111,19 +113,19 @@ class HttpClient:
         return json.loads(self.send_request("GET", "status"))
 
     def create_dataset(self, **settings):
-        return json.loads(self.send_request("POST", "datasets", {"name": DATASET, **settings}))
+        return json.loads(self.send_request("POST", "datasets", {"name": self.dataset, **settings}))
 
     def get_dataset(self):
-        return json.loads(self.send_request("GET", f"datasets/{DATASET}", timeout=30))
+        return json.loads(self.send_request("GET", f"datasets/{self.dataset}", timeout=30))
 
     def commit_dataset(self, **options):
-        path = f"datasets/{DATASET}/commits"
+        path = f"datasets/{self.dataset}/commits"
         return json.loads(self.send_request("POST", path, options, timeout=30))
 
 
 class PythonClient:
-    def __init__(self, name, configuration_path):
-        self.name = name
+    def __init__(self, name, configuration_path, dataset=DATASET):
+        self.name, self.dataset = name, dataset
         self.client = Client(configuration_path, on_notice=lambda notice: None)
 
     def call_method(self, method_name, argument, **keywords):
@@ -148,7 +150,7 @@ class PythonClient:
 
     def commit_dataset(self, **options):
         try:
-            return self.client.commit_dataset(DATASET, **options)
+            return self.client.commit_dataset(self.dataset, **options)
         except CommitRefusedError as error:
             return error.outcome
         except ClientError as error:

@@ -9,6 +9,9 @@ PRODUCER_PREFIX = "producer"  # of the names of the clients that send sufficient
 ORDER_CODES = {"stale_parent"}
 WORKER_FAILURE_CODES = {"comparison_failed"}
 RECONNECTION_SECONDS = 3.0
+CHILD_STALL_ACTIONS = ("pause_children", "slow_worker")
+WORKER_PAUSE_ACTIONS = ("pause_workers", "stall_workers")
+BRIEF_PAUSE_SECONDS = 12.0  # a commit waits until a worker has been silent for 15 s
 
 
 def has_exact_files(history, delivery, call):
@@ -40,6 +43,14 @@ def list_finished_commits(history):
                 yield delivery, call
 
 
+def can_refuse_commit(fault):
+    """A commit waits for a briefly paused worker, and for the replacement of a paused child."""
+    is_brief = fault["end"] - fault["start"] < BRIEF_PAUSE_SECONDS
+    if fault["action"] in CHILD_STALL_ACTIONS + WORKER_PAUSE_ACTIONS * is_brief:
+        return False
+    return bool(fault["nodes"])
+
+
 def check_finished_deliveries(history):
     """A finished, correct delivery commits, unless a node fails or another commit has taken it."""
     for delivery, call in list_finished_commits(history):
@@ -52,7 +63,7 @@ def check_finished_deliveries(history):
         elif codes <= ORDER_CODES and outcome["snapshot"] == delivery["snapshot"]:
             continue
         elif not (
-            any(fault["nodes"] for fault in faults)
+            any(map(can_refuse_commit, faults))
             and (outcome["silent_workers"] or codes <= WORKER_FAILURE_CODES)
         ):
             yield f"{describe_call(call)} refused a correct delivery: {outcome['obstacles']}"
@@ -68,4 +79,14 @@ def check_snapshot_sequence(history):
             yield f"{describe_call(call)} listed {unexpected or listed}, unlike the deliveries"
 
 
-CHECKS = [check_finished_deliveries, check_snapshot_sequence]
+def check_repeated_commits(history):
+    """All accepted commits with one idempotency key return one snapshot, changed or not."""
+    snapshots = {}
+    for call, outcome in history.list_responses("commit_dataset"):
+        key, snapshot = call["request"].get("idempotency_key"), outcome["snapshot"]
+        is_accepted = key and outcome["status"] != "refused"
+        if is_accepted and snapshots.setdefault(key, snapshot) != snapshot:
+            yield f"{describe_call(call)} returned {snapshot}, expected {snapshots[key]}"
+
+
+CHECKS = [check_finished_deliveries, check_snapshot_sequence, check_repeated_commits]

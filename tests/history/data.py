@@ -59,8 +59,12 @@ class Block:
         return sum(rows.stop - rows.start for rows in self.ranges)
 
     @property
+    def content(self):
+        return encode_block(self)
+
+    @property
     def id(self):
-        return xxhash.xxh3_128_hexdigest(encode_block(self))
+        return xxhash.xxh3_128_hexdigest(self.content)
 
     def describe(self):
         fields = {name: getattr(self, name) for name in ("index", "path", "row_count", "id")}

@@ -39,8 +39,10 @@ class Producer:
     `identity` is one of `data.IDENTITIES`.
     """
 
-    def __init__(self, workload, disks, clients, generator, identity="none", pause_factor=1):
-        self.workload, self.disks = workload, disks
+    def __init__(
+        self, workload, disks, clients, generator, base_row_count, identity="none", pause_factor=1
+    ):
+        self.workload, self.disks, self.base_row_count = workload, disks, base_row_count
         self.clients, self.generator = clients, generator
         self.identity, self.pause_factor = identity, pause_factor
         self.pending_deliveries = []
@@ -110,7 +112,7 @@ class Producer:
 
     def create_block(self):
         self.next_index += 1
-        return data.create_block(self.next_index, self.disks.base_row_count, self.identity)
+        return data.create_block(self.next_index, self.base_row_count, self.identity)
 
     def write_replicas(self, block, file):
         for worker in self.disks.get_holders(block):

@@ -21,14 +21,14 @@ class File:
 
 
 def create_file(block):
-    return File(data.encode_block(block), (block.id, 0, block.row_count))
+    return File(block.content, (block.id, 0, block.row_count))
 
 
 def split_block(block, piece_count):
     """Return the files that `fewround block split` writes, by name."""
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory, block.path)
-        path.write_bytes(data.encode_block(block))
+        path.write_bytes(block.content)
         options = ["--pieces", piece_count, "--output-dir", Path(directory, "pieces"), "--json"]
         pieces = json.loads(run_command("block", "split", path, *options).stdout)["pieces"]
         return {
@@ -40,17 +40,13 @@ def split_block(block, piece_count):
 
 
 class Disks:
-    def __init__(
-        self, recorder, data_root, worker_count, base_row_count, identity="none", block_count=None
-    ):
-        self.recorder, self.data_root, self.base_row_count = recorder, data_root, base_row_count
+    def __init__(self, recorder, data_root, worker_count, blocks, dataset=data.DATASET):
+        self.recorder, self.data_root, self.dataset = recorder, data_root, dataset
         self.lock = threading.RLock()
         self.workers = [data.get_worker_name(index) for index in range(worker_count)]
         self.files = {worker: {} for worker in self.workers}
         # The intended blocks after each delivery; the last entry is current.
-        self.versions = [
-            data.list_initial_blocks(worker_count, base_row_count, identity, block_count)
-        ]
+        self.versions = [blocks]
         self.holders = {}
         self.batch_paths = set()  # of a delivery of several new files, until it is committed
         self.repair_disks()
@@ -63,18 +59,19 @@ class Disks:
         with self.lock, self.recorder.record_event("disk", worker=worker) as event:
             files = self.files[worker]
             for name, file in changes.items():
-                path = self.data_root / worker / data.DATASET / name
+                path = self.data_root / worker / self.dataset / name
                 if file is None:
                     path.unlink(missing_ok=True)
                     files.pop(name, None)
                 elif files.get(name) != file:
+                    path.parent.mkdir(parents=True, exist_ok=True)
                     (Path.write_bytes if in_place else data.write_atomically)(path, file.content)
                     files[name] = file
             event["files"] = {name: file.rows for name, file in files.items()}
 
     @contextlib.contextmanager
     def hold_temporary_file(self, worker, name):
-        directory = self.data_root / worker / data.DATASET
+        directory = self.data_root / worker / self.dataset
         with self.recorder.record_event("temporary_file", worker=worker, path=name):
             (directory / name).parent.mkdir(parents=True, exist_ok=True)
             (directory / name).write_bytes(b"PAR1")
@@ -96,7 +93,7 @@ class Disks:
 
     def truncate_file(self, worker, block, generator):
         """Truncate the file, keeping its inode."""
-        content = data.encode_block(block)
+        content = block.content
         file = File(content[: generator.randrange(len(content))], None)
         self.update_files(worker, {block.path: file}, in_place=True)
 

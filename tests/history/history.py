@@ -66,10 +66,13 @@ def list_job_bodies(call):
 
 
 class History:
-    def __init__(self, events):
-        self.events = defaultdict(list)
+    """The events of one `dataset`, with the cluster's faults. None selects the main dataset."""
+
+    def __init__(self, events, dataset=None):
+        self.all_events, self.events = events, defaultdict(list)
         for event in sorted(events, key=lambda event: event["end"]):
-            self.events[event["type"]].append(event)
+            if event.get("dataset") == dataset or event["type"] in ("fault", "old_store"):
+                self.events[event["type"]].append(event)
         self.deliveries = self.events["delivery"]
         self.snapshot_indices = {
             delivery["snapshot"]: index for index, delivery in enumerate(self.deliveries)

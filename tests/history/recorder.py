@@ -12,9 +12,12 @@
 | `old_state`| The stopped `worker` gets an earlier state directory of any worker        |
 | `log`      | `counts` of some events in the nodes' logs, to show what a run exercised  |
 | `timeout`  | `message`: something did not end after the faults were healed             |
+
+An event of the nightly dataset has its name in `dataset`.
 """
 
 import contextlib
+import copy
 import json
 import threading
 import time
@@ -30,18 +33,24 @@ class CallError(Exception):
 
 class Recorder:
     def __init__(self, path):
-        self.path = path
+        self.path, self.common_fields = path, {}
         self.lock = threading.Lock()
         # Times are close to Unix time, for comparison with logs, but never step.
         self.clock_offset = time.time() - time.monotonic()
         path.write_text("")
+
+    def create_view(self, dataset):
+        """Return a Recorder of the same file, whose events belong to `dataset`."""
+        view = copy.copy(self)
+        view.common_fields = {"dataset": dataset}
+        return view
 
     def get_time(self):
         return time.monotonic() + self.clock_offset
 
     @contextlib.contextmanager
     def record_event(self, event_type, **fields):
-        event = {"type": event_type, "start": self.get_time(), **fields}
+        event = {"type": event_type, "start": self.get_time(), **self.common_fields, **fields}
         try:
             yield event
         finally:

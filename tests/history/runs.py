@@ -12,6 +12,9 @@ from tests.history.commit_checks import PRODUCER_PREFIX
 from tests.history.deliveries import Producer
 from tests.history.disks import Disks
 from tests.history.faults import FaultInjector
+from tests.history.nightly import tables
+from tests.history.nightly.faults import inject_commit_fault
+from tests.history.nightly.producer import NightlyProducer
 from tests.history.recorder import Recorder, read_events
 from tests.history.workload import RECOVERY_TIMEOUT, Workload
 
@@ -41,7 +44,21 @@ def commit_initial_blocks(workload, blocks):
         workload.commit_blocks(workload.client, event, blocks)
 
 
-def inject_faults(injector, workload, seconds):
+def create_nightly_producer(recorder, cluster, worker_count, seed, identity):
+    """Commit and fit the first snapshot of the nightly dataset."""
+    recorder, path = recorder.create_view(tables.DATASET), cluster.configuration_path
+    parts = tables.list_initial_parts()
+    disks = Disks(recorder, cluster.data_root, worker_count, parts, tables.DATASET)
+    workload = Workload(recorder, path, f"{seed}/nightly", delay_timeout=3, dataset=tables.DATASET)
+    settings = {"key_columns": tables.KEY_COLUMNS} if identity == "key" else {}
+    create_dataset(workload, worker_count, **settings)
+    commit_initial_blocks(workload, parts)
+    producer = NightlyProducer(workload, disks, random.Random(f"{seed}/nightly"))
+    producer.fit_models()
+    return producer
+
+
+def inject_faults(injector, workload, seconds, nightly_producer=None):
     """Run episodes for `seconds`, or on a slow machine until MINIMUM_FIT_COUNT fits complete.
 
     A short run draws only a few faults, so those of the leader always come first.
@@ -53,6 +70,8 @@ def inject_faults(injector, workload, seconds):
         if time.monotonic() > deadline + RECOVERY_TIMEOUT:
             raise TimeoutError(f"Fewer than {MINIMUM_FIT_COUNT} fits were completed")
         injector.run_episode(injector.draw_faults())
+        if nightly_producer:
+            inject_commit_fault(injector, nightly_producer)
 
 
 def run_before_upgrade(injector, workload, seconds):
@@ -89,6 +108,7 @@ def run_local(
     block_count=None,
     has_small_limits=False,
     previous_interpreter=None,
+    has_nightly_dataset=False,
 ):
     """Inject faults for `seconds`, heal them, kill and restart all nodes, and read everything.
 
@@ -104,7 +124,8 @@ def run_local(
             (data_root / data.get_worker_name(index)).mkdir(parents=True)
         cleanup.callback(cluster.stop_nodes)
         cluster.start_nodes()
-        disks = Disks(recorder, data_root, worker_count, base_row_count, identity, block_count)
+        blocks = data.list_initial_blocks(worker_count, base_row_count, identity, block_count)
+        disks = Disks(recorder, data_root, worker_count, blocks)
         path = cluster.configuration_path
         workload = Workload(recorder, path, seed, delay_timeout=3)
         cleanup.callback(workload.abort_clients)
@@ -115,12 +136,21 @@ def run_local(
         if previous_interpreter:
             run_before_upgrade(injector, workload, seconds=9)
             create_dataset(workload, worker_count, **settings)
+        nightly = None
+        if has_nightly_dataset:
+            nightly = create_nightly_producer(recorder, cluster, worker_count, seed, identity)
+            cleanup.callback(nightly.workload.abort_clients)
+            nightly.start_clients()
         workload.start_clients(job_client_count)
         clients = [HttpClient(PRODUCER_PREFIX, path), PythonClient(f"{PRODUCER_PREFIX}-1", path)]
         generator = random.Random(f"{seed}/producer")
-        producer = Producer(workload, disks, clients, generator, identity, pause_factor)
+        producer = Producer(
+            workload, disks, clients, generator, base_row_count, identity, pause_factor
+        )
         workload.repeat_step("producer", producer.run_next_delivery)
-        inject_faults(injector, workload, seconds)
+        inject_faults(injector, workload, seconds, nightly)
+        if nightly:
+            nightly.workload.stop_clients()
         workload.stop_clients()
         workload.refit_models()  # so that the next refits find stored sums on the disks
         injector.run_episode([injector.inject_total_kill])
@@ -128,6 +158,8 @@ def run_local(
         injector.run_episode([injector.inject_total_state_loss])
         workload.refit_models()
         workload.read_final_state()
+        if nightly:
+            nightly.workload.read_jobs_and_snapshots()
         counts = {text: cluster.count_log_lines(text) for text in LOG_EVENTS}
         with recorder.record_event("log", counts=counts):
             pass

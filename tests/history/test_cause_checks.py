@@ -40,3 +40,26 @@ def test_tombstone_is_a_cause_only_once_its_reinstating_commit_began(commit_star
     )
     job = create_refused_job("uncommitted_changes", ["a"], finished_at=20, observed_at=20)
     assert (explain_false_refusal(history, job) is None) == is_allowed
+
+
+@pytest.mark.parametrize(
+    ("commit_start", "files", "is_allowed"),
+    [(19, {}, True), (30, {}, False), (19, {"a": ["old", 0, 1]}, False)],
+    ids=["removed", "not committed yet", "on a silent worker"],
+)
+def test_early_refusal_needs_a_commit_and_no_copy(commit_start, files, is_allowed):
+    old, new = ({"path": "a", "id": name, "row_count": 1} for name in ("old", "new"))
+    commit = {"operation": "commit_dataset", "request": {}, "error": None}
+    history = History(
+        [
+            {"type": "delivery", "snapshot": "second", "blocks": [old], "start": 2, "end": 3},
+            {"type": "delivery", "snapshot": "third", "blocks": [new], "start": 4, "end": 60},
+            {"type": "disk", "worker": "w", "start": 4, "end": 4, "files": files},
+            {"type": "fault", "action": "pause_workers", "nodes": ["w"], "start": 6, "end": 9},
+            {"type": "call", "start": commit_start, "end": 60, "response": {"snapshot": "third"}}
+            | commit,
+        ]
+    )
+    job = create_refused_job("unreachable_blocks", ["a"], finished_at=20, observed_at=20)
+    job.submission["delay_timeout"] = 1800
+    assert (explain_false_refusal(history, job) is None) == is_allowed

@@ -22,7 +22,7 @@ def recorded_events(system):
     workload = system.workload
     workload.read_final_state()
     client = HttpClient(PRODUCER_PREFIX, system.cluster.configuration_path)
-    producer = Producer(workload, system.disks, [client], random.Random(1))
+    producer = Producer(workload, system.disks, [client], random.Random(1), base_row_count=20_000)
     producer.run_delivery(producer.deliver_restatement)
     workload.refit_models()
     workload.read_final_state()
@@ -187,6 +187,19 @@ def refuse_last_commit(editor, code, **fields):
     )
 
 
+def repeat_unchanged_commit(editor):
+    for snapshot in editor.snapshots:
+        outcome = {"status": "unchanged", "snapshot": snapshot}
+        editor.append_call("commit_dataset", outcome, idempotency_key="night")
+
+
+def refuse_commit_during_fault(editor, action):
+    call, _ = editor.history.list_responses("commit_dataset")[-1]
+    times = {"start": call["start"], "end": call["start"] + 5}
+    editor.events.append({"type": "fault", "action": action, "nodes": ["worker-0"], **times})
+    refuse_last_commit(editor, "comparison_failed")
+
+
 def replace_store(editor, *errors):
     """Append one call for each of `errors` while the store is old. None is a response."""
     start = editor.events[-1]["end"]
@@ -290,6 +303,8 @@ EDITS = {
     "check_finished_deliveries": {
         "false_repetition": lambda e: refuse_last_commit(e, "repeated_rows"),
         "silent_without_a_fault": lambda e: refuse_last_commit(e, "other", silent_workers=["a"]),
+        "paused_children": lambda e: refuse_commit_during_fault(e, "pause_children"),
+        "briefly_paused_worker": lambda e: refuse_commit_during_fault(e, "pause_workers"),
         "delivery_left_out": lambda e: e.get_last_response("commit_dataset").update(
             snapshot=e.snapshots[0]
         ),
@@ -300,6 +315,7 @@ EDITS = {
         ),
         "other_order": lambda e: e.get_last_response("get_dataset")["snapshots"].reverse(),
     },
+    "check_repeated_commits": {"later_snapshot": repeat_unchanged_commit},
     "check_termination": {
         "unfinished_job": leave_job_unfinished,
         "timeout": lambda e: e.events.append({"type": "timeout", "end": 0, "message": "No leader"}),

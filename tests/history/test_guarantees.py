@@ -4,13 +4,15 @@ import re
 from pathlib import Path
 
 from tests.history.checker import CHECKS
+from tests.history.nightly.checks import CHECKS as NIGHTLY_CHECKS
 
 TESTS_DIRECTORY = Path(__file__).parents[1]
 PAGE = (TESTS_DIRECTORY.parent / "docs" / "guarantees.md").read_text()
 
 
 def test_page_names_exactly_the_checks_of_the_checker():
-    assert set(re.findall(r"`(check_\w+)`", PAGE)) == {check.__name__ for check in CHECKS}
+    names = {check.__name__ for check in CHECKS + NIGHTLY_CHECKS}
+    assert set(re.findall(r"`(check_\w+)`", PAGE)) == names
 
 
 def test_every_named_test_file_exists():

@@ -8,9 +8,12 @@ from tests.history.runs import MINIMUM_FIT_COUNT, run_local
 
 
 @pytest.mark.parametrize(
-    ("coordinator_count", "seed", "identity"), [(1, 1, "none"), (3, 3, "none"), (1, 2, "key")]
+    ("coordinator_count", "seed", "identity", "has_nightly_dataset"),
+    [(1, 1, "none", False), (3, 3, "none", False), (1, 2, "key", False), (1, 4, "column", True)],
 )
-def test_promises_hold_under_faults(tmp_path, coordinator_count, seed, identity):
+def test_promises_hold_under_faults(
+    tmp_path, coordinator_count, seed, identity, has_nightly_dataset
+):
     events = run_local(
         tmp_path,
         seed,
@@ -20,6 +23,7 @@ def test_promises_hold_under_faults(tmp_path, coordinator_count, seed, identity)
         base_row_count=100_000,
         identity=identity,
         has_small_limits=identity == "key",
+        has_nightly_dataset=has_nightly_dataset,
     )
     history = History(events)
     assert find_violations(history) == {}, f"The history and the logs are in {tmp_path}"
@@ -29,3 +33,4 @@ def test_promises_hold_under_faults(tmp_path, coordinator_count, seed, identity)
     assert summary["fits_during_a_fault"] > 0
     assert summary["snapshots"] > 1
     assert summary["leader_epochs"] > 1
+    assert not has_nightly_dataset or summary["nightly"]["checked_refits"] > 0

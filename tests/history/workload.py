@@ -23,10 +23,10 @@ JOB_CLIENT_TYPES = [HttpClient, PythonClient] * 4 + [CommandClient]
 
 
 class Workload:
-    def __init__(self, recorder, configuration_path, seed, delay_timeout):
+    def __init__(self, recorder, configuration_path, seed, delay_timeout, dataset=DATASET):
         self.recorder, self.configuration_path = recorder, configuration_path
         self.seed, self.delay_timeout = seed, delay_timeout
-        self.client = HttpClient("main", configuration_path)
+        self.client = HttpClient("main", configuration_path, dataset=dataset)
         self.key_prefix = uuid.uuid4().hex[:8]
         self.stopping = threading.Event()
         self.deadline = time.monotonic() + RECOVERY_TIMEOUT
@@ -72,7 +72,7 @@ class Workload:
 
     def create_submission(self, model, **fields):
         return {
-            "dataset": DATASET,
+            "dataset": self.client.dataset,
             "model": model,
             "options": {"tolerance": 0.01},
             "snapshot": None,
@@ -201,6 +201,12 @@ class Workload:
     def start_loop(self, name, run_step, client):
         self.repeat_step(name, run_step, client, random.Random(f"{self.seed}/{name}"))
 
+    def start_committers(self):
+        steps = {"committer": self.commit_changes, "scheduler": self.commit_out_of_order}
+        for name, run_step in steps.items():
+            client = HttpClient(name, self.configuration_path, dataset=self.client.dataset)
+            self.start_loop(name, run_step, client)
+
     def start_clients(self, job_client_count=None):
         path = self.configuration_path
         self.deadline = float("inf")
@@ -210,8 +216,7 @@ class Workload:
             self.start_loop(name, self.run_job, client_type(name, path))
         clients = [HttpClient("duplicate-0", path), PythonClient("duplicate-1", path)]
         self.start_loop("duplicates", self.run_duplicates, clients)
-        self.start_loop("committer", self.commit_changes, HttpClient("committer", path))
-        self.start_loop("scheduler", self.commit_out_of_order, HttpClient("scheduler", path))
+        self.start_committers()
         self.start_loop("monitor", self.poll_status, HttpClient("monitor", path, timeout=1.0))
         for index in range(len(self.client.urls)):
             name = f"reader-{index}"
@@ -247,6 +252,10 @@ class Workload:
         for model in MODELS:
             self.run_final_job(self.create_submission(model.specification))
         self.refit_models()
+        self.read_jobs_and_snapshots()
+
+    def read_jobs_and_snapshots(self):
+        self.deadline = time.monotonic() + RECOVERY_TIMEOUT
         self.retry_call(self.client, "get_dataset")
         for status in self.retry_call(self.client, "list_jobs", limit=LIST_LIMIT)["jobs"]:
             if (status["idempotency_key"] or "").startswith(self.key_prefix):
