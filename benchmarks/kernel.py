@@ -19,8 +19,8 @@ from threadpoolctl import threadpool_limits
 
 from fewround.kernels.selection import select_rows
 from fewround.kernels.sums import compute_gradient, compute_sums
-from fewround.model.design import Design, EncodedBatch
-from fewround.model.families import Family, get_family
+from fewround.model.design.design import Design, EncodedBatch
+from fewround.model.families.families import Family, get_family
 from fewround.synthetic.generator import generate_table
 from fewround.synthetic.portfolio import FACTORS, MAIN_FORMULA, TERRITORY_FORMULA
 from fewround.worker.precompilation import compile_kernels

@@ -17,20 +17,20 @@ from benchmarks.study.blocks import RowBlock
 from fewround.kernels.predictor import compute_predictor
 from fewround.kernels.selection import select_rows
 from fewround.kernels.sums import compute_sums
-from fewround.model.design import get_coefficient_transform
+from fewround.model.design.design import get_coefficient_transform
 from fewround.model.matrices import Decomposition
 from fewround.passes.encoded_rows import compute_column_sums
-from fewround.passes.local_fits import PilotRequest
+from fewround.passes.pilot.local_fits import PilotRequest
+from fewround.passes.pilot.settings import Settings
 from fewround.passes.row_cache import RowCache
-from fewround.passes.settings import Settings
-from fewround.programs.accuracy import MAXIMUM_LOG_ERROR
-from fewround.programs.binding import bind_design
-from fewround.programs.certificate import certify_step
-from fewround.programs.context import create_fit_context
+from fewround.programs.binding.binding import bind_design
 from fewround.programs.fit import create_sample_solver
-from fewround.programs.initial_estimate import compute_initial_estimate
-from fewround.programs.pilot import solve_pairs
-from fewround.programs.sampling_interval import choose_sampling, choose_score_share
+from fewround.programs.newton.accuracy import MAXIMUM_LOG_ERROR
+from fewround.programs.newton.certificate import certify_step
+from fewround.programs.newton.context import create_fit_context
+from fewround.programs.newton.initial_estimate import compute_initial_estimate
+from fewround.programs.pilot.pilot import solve_pairs
+from fewround.programs.pilot.sampling_interval import choose_sampling, choose_score_share
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, unpack_result
 from fewround.protocol.rows import Column
 from fewround.protocol.specification import FitOptions, ModelSpecification

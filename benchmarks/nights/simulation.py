@@ -15,8 +15,8 @@ from fewround.columns.operations import get_float_values, select_rows
 from fewround.passes.execution import run_request
 from fewround.passes.row_cache import RowCache
 from fewround.programs.fit import fit_model
-from fewround.programs.refit import refit_model
-from fewround.programs.refit_changes import Bounds
+from fewround.programs.refit.changes import Bounds
+from fewround.programs.refit.refit import refit_model
 from fewround.protocol.datasets import Block
 from fewround.protocol.limits import list_broken_limits
 from fewround.protocol.results import convert_to_document

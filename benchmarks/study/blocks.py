@@ -9,11 +9,11 @@ import numpy as np
 from fewround.columns.operations import get_values
 from fewround.kernels.selection import select_rows
 from fewround.passes.execution import run_request
-from fewround.passes.local_fits import PilotRequest
-from fewround.passes.round import RoundRequest
+from fewround.passes.newton.round import RoundRequest
+from fewround.passes.newton.sample_sums import SampleSumsRequest
+from fewround.passes.pilot.local_fits import PilotRequest
+from fewround.passes.pilot.sampling import RowTotals, Sample, Sampler, SampleRequest, Subsample
 from fewround.passes.row_cache import RowCache, get_encoding_key
-from fewround.passes.sample_sums import SampleSumsRequest
-from fewround.passes.sampling import RowTotals, Sample, Sampler, SampleRequest, Subsample
 from fewround.protocol.aggregate import merge_aggregates, pack_result, unpack_result
 from fewround.protocol.codec import encode_value
 from fewround.protocol.rows import Column

@@ -6,8 +6,8 @@ import numpy as np
 from msgspec import structs
 
 from fewround.passes.encoded_rows import compute_cross_products, find_response_classes
-from fewround.passes.local_fits import EXTRAPOLATION_WEIGHTS, LocalFitter
-from fewround.passes.settings import Settings
+from fewround.passes.pilot.local_fits import EXTRAPOLATION_WEIGHTS, LocalFitter
+from fewround.passes.pilot.settings import Settings
 
 # The ridge is only what keeps a fit finite when its unpenalised estimate does not exist.
 LOCAL_SETTINGS = Settings(order=2, ridge=0.1, decrement_limit=1e-3, pass_limit=20)

@@ -10,9 +10,9 @@ import pyarrow.parquet as pq
 from scipy import special, stats
 
 from benchmarks.study.blocks import CellBlock, Driver, RowBlock
-from fewround.model.design import Design
-from fewround.model.families import get_family
-from fewround.programs.binding import bind_design
+from fewround.model.design.design import Design
+from fewround.model.families.families import get_family
+from fewround.programs.binding.binding import bind_design
 from fewround.protocol.specification import ModelSpecification
 from fewround.synthetic.generator import Population, create_random, label_codes
 from fewround.synthetic.layout import divide_rows

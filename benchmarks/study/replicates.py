@@ -12,13 +12,16 @@ from benchmarks.study.classical import compute_averages
 from benchmarks.study.datasets import create_dataset
 from benchmarks.study.reference import fit_reference, has_finite_estimate
 from fewround.errors import RefusalError
-from fewround.passes.settings import Settings
-from fewround.programs.context import create_fit_context
+from fewround.passes.pilot.settings import Settings
 from fewround.programs.fit import find_pilot
-from fewround.programs.initial_estimate import compute_initial_estimate, compute_null_intercept
-from fewround.programs.pilot import adapt_settings
-from fewround.programs.rounds import run_rounds
-from fewround.programs.sampling_interval import choose_sampling
+from fewround.programs.newton.context import create_fit_context
+from fewround.programs.newton.initial_estimate import (
+    compute_initial_estimate,
+    compute_null_intercept,
+)
+from fewround.programs.newton.rounds import run_rounds
+from fewround.programs.pilot.pilot import adapt_settings
+from fewround.programs.pilot.sampling_interval import choose_sampling
 
 DEFAULTS = Settings()
 TOLERANCES = (0.1, 0.01)

@@ -18,7 +18,7 @@ from benchmarks.study.datasets import create_dataset
 from benchmarks.study.grid import CLAIM_RATES, VARIANTS, create_setting, list_heavy_tailed_settings
 from benchmarks.study.reference import step_to_reference
 from benchmarks.study.tables import format_range, format_rate, format_rounds, format_table
-from fewround.programs.binding import BoundDesign
+from fewround.programs.binding.binding import BoundDesign
 from fewround.programs.fit import fit_design
 from fewround.protocol.specification import FitOptions
 

@@ -36,9 +36,9 @@ _COMPILER_IMPORT = re.compile(rb"^(from|import) (fewround\.jit|numba|llvmlite)\b
 # These import no compiler, but compiled code contains their constants or traces their functions.
 _INLINED_SOURCES = (
     "kernels/layout.py",
-    "model/binomial_links.py",
-    "model/families.py",
-    "model/row_math.py",
+    "model/families/binomial_links.py",
+    "model/families/families.py",
+    "model/families/row_math.py",
 )
 _CHECKSUM_BYTES = 16
 

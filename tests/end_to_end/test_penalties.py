@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import fewround
-from fewround.programs.refit import refit_model
+from fewround.programs.refit.refit import refit_model
 from fewround.protocol.saved_fits import extract_saved_fit
 from tests.support.cluster import run_cluster
 from tests.support.fits import create_policies, fit_locally, parse_fit, split_frame

@@ -12,8 +12,8 @@ from scipy.special import gammaln, logsumexp
 from fewround.errors import RefusalError
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.kernels.sums import compute_sums
-from fewround.model.design import EncodedBatch
-from fewround.model.families import FAMILIES_BY_NAME, get_family
+from fewround.model.design.design import EncodedBatch
+from fewround.model.families.families import FAMILIES_BY_NAME, get_family
 from fewround.protocol.rows import Column
 from fewround.protocol.specification import ModelSpecification
 from tests.support.batches import FAMILY_OPTIONS, create_design, create_family, draw_response

@@ -7,7 +7,7 @@ from fewround.kernels.lowering import BatchLowerer
 from fewround.kernels.predictor import compute_predictor
 from fewround.kernels.selection import select_rows
 from fewround.kernels.sums import compute_gradient, compute_sums
-from fewround.model.families import get_family
+from fewround.model.families.families import get_family
 from tests.support.designs import bind_tables, create_working_matrix, encode_tables
 from tests.support.fits import create_policies
 

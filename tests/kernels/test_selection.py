@@ -4,8 +4,8 @@ import pytest
 from fewround.columns.operations import can_be_zero, find_nonzero_rows
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.kernels.selection import select_rows
-from fewround.model.design import EncodedBatch
-from fewround.model.families import FAMILIES_BY_NAME
+from fewround.model.design.design import EncodedBatch
+from fewround.model.families.families import FAMILIES_BY_NAME
 from fewround.protocol.rows import Column
 from tests.support.batches import build_matrix, create_design, draw_batch, read_column
 

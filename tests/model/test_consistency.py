@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fewround.errors import RefusalError
-from fewround.model.formula import check_specification
+from fewround.model.formula.parser import check_specification
 from fewround.protocol.specification import ModelSpecification
 from tests.support.fits import create_policies, fit_locally
 

@@ -12,8 +12,8 @@ from fewround.columns.construction import convert_column, slice_column
 from fewround.columns.definitions import extend_definition
 from fewround.columns.hashing import digest_decimals, hash_rows
 from fewround.errors import RefusalError
-from fewround.model.column_types import ConversionError, convert_to_type
-from fewround.model.saved import load_model
+from fewround.model.design.column_types import ConversionError, convert_to_type
+from fewround.model.design.saved import load_model
 from fewround.protocol.schema import ColumnDefinition, ColumnType, parse_definition
 from tests.support.blocks import expand_column
 from tests.support.fits import create_policies, fit_locally

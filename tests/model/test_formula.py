@@ -9,7 +9,7 @@ from datetime import date
 import pytest
 
 from fewround.errors import RefusalError
-from fewround.model.formula import check_specification, parse_model
+from fewround.model.formula.parser import check_specification, parse_model
 from fewround.protocol.specification import ModelSpecification
 from tests.support.designs import bind_tables, create_table, encode_tables
 from tests.support.fuzzing import scale_count
@@ -130,7 +130,8 @@ def test_text_is_never_evaluated(text, monkeypatch):
 
 
 def test_workers_do_not_import_the_parser():
-    script = "import sys, fewround.passes.levels; print({'formulaic', 'pandas'} & set(sys.modules))"
+    script = "import sys, fewround.passes.binding.levels;"
+    script += " print({'formulaic', 'pandas'} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", script], text=True).strip() == "set()"
 
 

@@ -5,7 +5,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fewround.model.design import get_coefficient_transform
+from fewround.model.design.design import get_coefficient_transform
 from tests.support.designs import bind_tables, create_working_matrix
 
 OPERANDS = [

@@ -10,8 +10,8 @@ import pytest
 
 from fewround.columns.operations import get_values
 from fewround.errors import RefusalError
-from fewround.model.encoding import Encoder, create_scoring_design
-from fewround.programs.binding import bind_design, rebind_design
+from fewround.model.design.encoding import Encoder, create_scoring_design
+from fewround.programs.binding.binding import bind_design, rebind_design
 from fewround.protocol.specification import ModelSpecification
 from tests.support.designs import (
     bind_tables,

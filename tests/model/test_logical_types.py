@@ -14,8 +14,8 @@ import pytest
 from fewround.cli.main import main
 from fewround.client.fit import Fit
 from fewround.errors import RefusalError
-from fewround.model.saved import load_model
-from fewround.programs.binding import bind_design, rebind_design
+from fewround.model.design.saved import load_model
+from fewround.programs.binding.binding import bind_design, rebind_design
 from fewround.protocol.specification import ModelSpecification
 from tests.support.designs import bind_tables, create_table, get_refusal
 from tests.support.fits import fit_locally

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 
 from fewround.columns.operations import get_values
-from fewround.programs.binding import bind_design
+from fewround.programs.binding.binding import bind_design
 from fewround.protocol.specification import ModelSpecification
 from tests.support.designs import (
     bind_tables,
@@ -293,7 +293,7 @@ def test_condition_is_evaluated_once_per_source(monkeypatch):
         run_program(bind_design(ModelSpecification(formula="y ~ 1", where=where), None), [source])
         for where in ("x % 2 == 1", "x % 2 == 0")
     )
-    monkeypatch.delattr("fewround.model.selection.Selection._evaluate_condition")
+    monkeypatch.delattr("fewround.model.design.selection.Selection._evaluate_condition")
     assert list_responses(even.design) == list(range(2, 22, 2))
     assert list_responses(odd.design) == list(range(1, 22, 2))
 

@@ -4,8 +4,8 @@ import formulaic
 import numpy as np
 import pytest
 
-from fewround.model.predictor_bounds import create_predictor_bounds
-from fewround.passes.quantiles import MAXIMUM_DISTINCT_COUNT
+from fewround.model.design.predictor_bounds import create_predictor_bounds
+from fewround.passes.binding.quantiles import MAXIMUM_DISTINCT_COUNT
 from tests.model.test_formulaic_agreement import assert_agreement, create_frame
 from tests.support.designs import bind_tables, create_table, create_working_matrix, get_refusal
 

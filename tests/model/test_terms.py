@@ -5,7 +5,7 @@ import pandas as pd
 import pytest
 
 from fewround.columns.operations import get_values
-from fewround.model.design import get_coefficient_transform
+from fewround.model.design.design import get_coefficient_transform
 from fewround.passes import row_cache
 from tests.support.designs import (
     bind_tables,

@@ -7,12 +7,12 @@ import pytest
 
 from fewround.kernels.predictor import compute_predictor
 from fewround.model.matrices import Decomposition
-from fewround.passes.settings import Settings
-from fewround.programs.certificate import certify_step
-from fewround.programs.context import create_fit_context
-from fewround.programs.newton_step import compute_newton_step
-from fewround.programs.round_sums import correct_intercept, evaluate_estimate
-from fewround.programs.sampling_interval import choose_sampling
+from fewround.passes.pilot.settings import Settings
+from fewround.programs.newton.certificate import certify_step
+from fewround.programs.newton.context import create_fit_context
+from fewround.programs.newton.newton_step import compute_newton_step
+from fewround.programs.newton.round_sums import correct_intercept, evaluate_estimate
+from fewround.programs.pilot.sampling_interval import choose_sampling
 from tests.support.designs import bind_tables, encode_tables
 from tests.support.oracle import fit_dense
 from tests.support.portfolios import FAMILY_FIELDS, FORMULA, create_frame

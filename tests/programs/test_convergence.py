@@ -8,9 +8,9 @@ import pytest
 
 from fewround.errors import RefusalError
 from fewround.kernels.predictor import compute_predictor
-from fewround.model.families import get_family
-from fewround.model.saved import convert_to_working, load_model
-from fewround.passes.settings import Settings
+from fewround.model.design.saved import convert_to_working, load_model
+from fewround.model.families.families import get_family
+from fewround.passes.pilot.settings import Settings
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.support.designs import encode_tables
 from tests.support.oracle import fit_dense

@@ -7,7 +7,7 @@ from formulaic import model_matrix
 from fewround import Fit, RefusalError
 from fewround.columns.row_loops import compute_hashes
 from fewround.programs.fit import fit_model
-from fewround.programs.folds import FOLD_SEED
+from fewround.programs.selection.folds import FOLD_SEED
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.support.fits import (
     MODELS,

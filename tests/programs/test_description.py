@@ -9,7 +9,7 @@ import pytest
 import fewround
 from fewround import RefusalError
 from fewround.client.frames import Description
-from fewround.programs.description import describe_dataset
+from fewround.programs.review.description import describe_dataset
 from fewround.protocol.api import DescriptionSubmission
 from fewround.protocol.specification import ModelSpecification
 from tests.support.fits import create_policies, split_frame

@@ -5,8 +5,8 @@ import pandas as pd
 import pytest
 
 from fewround import Fit, RefusalError
-from fewround.programs.metric_groups import choose_edges
-from fewround.programs.metrics import evaluate_fit
+from fewround.programs.review.metric_groups import choose_edges
+from fewround.programs.review.metrics import evaluate_fit
 from tests.support.fits import (
     MODELS,
     create_policies,

@@ -6,7 +6,7 @@ import pytest
 from scipy import optimize, stats
 
 from fewround import Fit
-from fewround.model.families import get_family
+from fewround.model.families.families import get_family
 from tests.support.fits import create_policies, fit_locally
 
 

@@ -8,10 +8,10 @@ import pandas as pd
 import pytest
 
 from fewround import Fit
-from fewround.programs.delivery_ratio import compute_usual_ratio
 from fewround.programs.fit import fit_model
-from fewround.programs.refit import compare_fit, refit_model
-from fewround.programs.refit_changes import Bounds
+from fewround.programs.refit.changes import Bounds
+from fewround.programs.refit.delivery_ratio import compute_usual_ratio
+from fewround.programs.refit.refit import compare_fit, refit_model
 from fewround.protocol.datasets import Block
 from fewround.protocol.results import Delivery, FitResult
 from fewround.protocol.saved_fits import extract_saved_fit

@@ -9,9 +9,9 @@ from msgspec import structs
 
 from fewround.errors import RefusalError
 from fewround.kernels.scores import compute_scores
-from fewround.model.design import EncodedBatch
-from fewround.model.families import get_family
-from fewround.passes.dense_derivatives import evaluate_rows
+from fewround.model.design.design import EncodedBatch
+from fewround.model.families.families import get_family
+from fewround.passes.inference.dense_derivatives import evaluate_rows
 from fewround.protocol.rows import Column
 from fewround.protocol.specification import ModelSpecification
 from tests.support.batches import create_design

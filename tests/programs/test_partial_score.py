@@ -4,13 +4,13 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fewround.passes.drawn_rows import SEGMENT_COUNT, list_segment_ranges
-from fewround.passes.partial_score import RUN_DISTANCE, PartialScoreRequest
+from fewround.passes.newton.partial_score import RUN_DISTANCE, PartialScoreRequest
+from fewround.passes.newton.score import ScoreRequest
+from fewround.passes.pilot.drawn_rows import SEGMENT_COUNT, list_segment_ranges
+from fewround.passes.pilot.settings import Settings
 from fewround.passes.row_cache import RowCache
-from fewround.passes.score import ScoreRequest
-from fewround.passes.settings import Settings
 from fewround.programs.fit import fit_model
-from fewround.programs.sampling_interval import choose_sampling
+from fewround.programs.pilot.sampling_interval import choose_sampling
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.support.designs import bind_tables

@@ -6,7 +6,7 @@ import pytest
 from formulaic import model_matrix
 
 from fewround.errors import RefusalError
-from fewround.programs.recomputation import recompute_fit
+from fewround.programs.inference.recomputation import recompute_fit
 from fewround.protocol.specification import FitOptions
 from tests.support.oracle import evaluate_family
 from tests.support.portfolios import (

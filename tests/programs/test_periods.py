@@ -9,11 +9,11 @@ import pytest
 
 from fewround import Fit, RefusalError
 from fewround.expressions.nodes import create_column
-from fewround.model.design import Factor
-from fewround.model.periods import map_later_periods, order_periods
+from fewround.model.design.design import Factor
+from fewround.model.design.periods import map_later_periods, order_periods
 from fewround.programs.fit import fit_model
-from fewround.programs.metrics import evaluate_fit
-from fewround.programs.term_tests import compute_term_changes
+from fewround.programs.review.metrics import evaluate_fit
+from fewround.programs.selection.term_tests import compute_term_changes
 from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.protocol.saved_fits import extract_saved_fit
 from fewround.protocol.specification import FitOptions, ModelSpecification

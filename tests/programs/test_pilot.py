@@ -4,12 +4,12 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fewround.passes import sampling
-from fewround.passes.local_fits import EXTRAPOLATION_WEIGHTS
+from fewround.passes.pilot import sampling
+from fewround.passes.pilot.local_fits import EXTRAPOLATION_WEIGHTS
+from fewround.passes.pilot.settings import Settings
 from fewround.passes.row_cache import RowCache
-from fewround.passes.settings import Settings
 from fewround.programs.fit import fit_model
-from fewround.programs.sampling_interval import choose_sampling
+from fewround.programs.pilot.sampling_interval import choose_sampling
 from fewround.protocol.aggregate import merge_aggregates
 from fewround.protocol.codec import encode_value
 from fewround.protocol.results import convert_to_document

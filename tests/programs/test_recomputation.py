@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 from fewround import RefusalError
-from fewround.passes.dense_sums import CHUNK_ROW_COUNT
-from fewround.programs.recomputation import recompute_fit
+from fewround.passes.inference.dense_sums import CHUNK_ROW_COUNT
+from fewround.programs.inference.recomputation import recompute_fit
 from tests.support.fits import (
     MODELS,
     create_policies,
@@ -101,6 +101,6 @@ def test_family_without_formulas_is_refused(policies):
 
 
 def test_no_kernel_is_imported():
-    script = "import sys, fewround.programs.recomputation; print(*sys.modules)"
+    script = "import sys, fewround.programs.inference.recomputation; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     assert not [name for name in modules if name.startswith("fewround.kernels")]

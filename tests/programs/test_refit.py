@@ -6,8 +6,8 @@ import pandas as pd
 import pytest
 
 from fewround import Fit, RefusalError
-from fewround.programs.refit import refit_model
-from fewround.programs.refit_changes import Bounds
+from fewround.programs.refit.changes import Bounds
+from fewround.programs.refit.refit import refit_model
 from fewround.protocol.datasets import Block
 from fewround.protocol.results import FitResult
 from fewround.protocol.saved_fits import extract_saved_fit

@@ -5,7 +5,7 @@ import pytest
 from scipy.optimize import brentq
 
 from fewround.errors import RefusalError
-from fewround.passes.settings import Settings
+from fewround.passes.pilot.settings import Settings
 from fewround.programs.fit import fit_model
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.support.heavy_tails import compute_derivatives

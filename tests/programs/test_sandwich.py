@@ -16,7 +16,7 @@ from fewround import Fit
 from fewround.client.review_text import format_comparison
 from fewround.errors import RefusalError
 from fewround.model import sketch
-from fewround.passes.cluster_sketch import SketchRequest
+from fewround.passes.inference.cluster_sketch import SketchRequest
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.results import FitResult, RecomputationResult
 from fewround.results.rating_tables import list_rating_rows

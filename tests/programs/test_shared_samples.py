@@ -4,10 +4,10 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from fewround.passes.pilot.settings import Settings
 from fewround.passes.row_cache import RowCache
-from fewround.passes.settings import Settings
 from fewround.passes.shared_cache import SharedCache
-from fewround.programs.sampling_interval import choose_sampling
+from fewround.programs.pilot.sampling_interval import choose_sampling
 from tests.support.designs import bind_tables
 from tests.support.rows import create_source
 

@@ -5,14 +5,14 @@ import pandas as pd
 import pytest
 
 from fewround.columns.row_loops import find_true_indices, gather_entries
+from fewround.passes.newton.score import ScoreRequest
+from fewround.passes.pilot.settings import Settings
 from fewround.passes.row_cache import RowCache
-from fewround.passes.score import ScoreRequest
-from fewround.passes.settings import Settings
-from fewround.programs.context import create_fit_context
 from fewround.programs.fit import fit_model
-from fewround.programs.rounds import run_rounds
-from fewround.programs.sampling_interval import choose_sampling
-from fewround.programs.score_round import run_score_round
+from fewround.programs.newton.context import create_fit_context
+from fewround.programs.newton.rounds import run_rounds
+from fewround.programs.newton.score_round import run_score_round
+from fewround.programs.pilot.sampling_interval import choose_sampling
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.support.designs import bind_tables
 from tests.support.oracle import fit_dense
@@ -100,7 +100,7 @@ def test_sorted_or_numerous_levels_do_not_enlarge_the_sample(shares):
 
 
 def test_fit_with_a_sampled_first_hessian_is_certified_in_two_rounds(monkeypatch):
-    monkeypatch.setattr("fewround.programs.partial_score._MAXIMUM_SHARE", 0)
+    monkeypatch.setattr("fewround.programs.pilot.partial_score._MAXIMUM_SHARE", 0)
     frame, exchanges = create_claims([2, 600, 398]), []
     result = fit_claims(frame, exchanges)
     check_against_oracle(result, fit_dense(frame, CLAIMS_FORMULA))

@@ -4,10 +4,10 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fewround.passes import sampling as sampling_module
-from fewround.passes.settings import Settings
+from fewround.passes.pilot import sampling as sampling_module
+from fewround.passes.pilot.settings import Settings
 from fewround.programs.fit import fit_model
-from fewround.programs.sampling_interval import choose_sampling
+from fewround.programs.pilot.sampling_interval import choose_sampling
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.support.designs import bind_tables
 from tests.support.oracle import fit_dense

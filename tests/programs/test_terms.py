@@ -5,7 +5,7 @@ import pytest
 from scipy.stats import chi2
 
 from fewround import RefusalError
-from fewround.programs.term_tests import compute_term_changes
+from fewround.programs.selection.term_tests import compute_term_changes
 from fewround.protocol.saved_fits import extract_saved_fit
 from tests.support.fits import (
     MODELS,

@@ -14,11 +14,11 @@ from benchmarks.study.reference import has_finite_estimate
 from benchmarks.study.replicates import Replicate, run_replicate
 from benchmarks.study.runner import read_records
 from benchmarks.study.tables import create_frame, list_violations
-from fewround.passes.round import RoundRequest
-from fewround.passes.settings import Settings
-from fewround.programs.context import create_fit_context
+from fewround.passes.newton.round import RoundRequest
+from fewround.passes.pilot.settings import Settings
 from fewround.programs.fit import fit_model
-from fewround.programs.sampling_interval import choose_sampling
+from fewround.programs.newton.context import create_fit_context
+from fewround.programs.pilot.sampling_interval import choose_sampling
 from fewround.protocol.specification import FitOptions
 from tests.support.rows import create_source, run_program
 

@@ -4,8 +4,8 @@ import math
 
 import numpy as np
 
-from fewround.model.design import Design, EncodedBatch, Factor, Term, Variable
-from fewround.model.families import get_family
+from fewround.model.design.design import Design, EncodedBatch, Factor, Term, Variable
+from fewround.model.families.families import get_family
 from fewround.protocol.rows import Column
 from fewround.protocol.specification import ModelSpecification
 from tests.support.oracle import sum_dense

@@ -7,8 +7,8 @@ from fewround import Fit
 from fewround.client.submissions import create_recomputation
 from fewround.notebook.execution import run_on_frame
 from fewround.notebook.frame_rows import Frame
-from fewround.programs.recomputation import recompute_fit
-from fewround.programs.refit import refit_model
+from fewround.programs.inference.recomputation import recompute_fit
+from fewround.programs.refit.refit import refit_model
 from fewround.protocol.results import convert_to_document
 from fewround.protocol.saved_fits import extract_saved_fit
 from tests.support.fits import complete_document, create_policies

@@ -7,9 +7,9 @@ import pytest
 
 from fewround.columns.operations import get_float_values, get_values
 from fewround.errors import RefusalError
-from fewround.model.design import Design
-from fewround.passes.levels import LevelsRequest
-from fewround.programs.binding import bind_design
+from fewround.model.design.design import Design
+from fewround.passes.binding.levels import LevelsRequest
+from fewround.programs.binding.binding import bind_design
 from fewround.protocol.aggregate import pack_result
 from fewround.protocol.specification import ModelSpecification
 from tests.support.rows import create_source, iterate_encoded_batches, run_program

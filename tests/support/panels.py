@@ -6,7 +6,7 @@ import numpy as np
 import pandas as pd
 
 from fewround.programs.fit import fit_model
-from fewround.programs.recomputation import recompute_fit
+from fewround.programs.inference.recomputation import recompute_fit
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.support.fits import complete_document
 from tests.support.rows import create_source, run_program

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from fewround.columns.construction import convert_column
 from fewround.columns.frames import convert_frame
 from fewround.columns.operations import get_float_values, get_values
-from fewround.model.encoding import Encoder, create_scoring_design
-from fewround.model.families import get_family
-from fewround.model.saved import load_model
+from fewround.model.design.encoding import Encoder, create_scoring_design
+from fewround.model.design.saved import load_model
+from fewround.model.families.families import get_family
 from fewround.protocol.rows import Batch
 from fewround.results.report.charts import format_value
 

@@ -10,10 +10,10 @@ import pyarrow as pa
 import xxhash
 
 from fewround.columns.construction import convert_column
-from fewround.passes.column_types import ColumnTypesRequest
+from fewround.passes.binding.column_types import ColumnTypesRequest
 from fewround.passes.execution import run_request
+from fewround.passes.pilot.sampling import Sampler
 from fewround.passes.row_cache import RowCache
-from fewround.passes.sampling import Sampler
 from fewround.programs.execution import describe_data_errors
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result
 from fewround.protocol.codec import create_decoder, encode_value

@@ -14,7 +14,7 @@ from fewround.coordinator.driver import Driver
 from fewround.coordinator.levels_cache import LevelsCache
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
-from fewround.passes.levels import LevelsRequest
+from fewround.passes.binding.levels import LevelsRequest
 from fewround.passes.stored_results import BlockRequest
 from fewround.programs.execution import complete_result, resume_program
 from fewround.protocol.aggregate import NO_SUMS, Aggregate, merge_aggregates, pack_result

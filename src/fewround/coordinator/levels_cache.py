@@ -10,10 +10,10 @@ from dataclasses import replace
 from msgspec import structs
 
 from fewround.expressions.nodes import list_columns
-from fewround.model.column_types import list_column_types
-from fewround.model.families import get_family
-from fewround.model.selection import ColumnPlan, restrict_column_types
-from fewround.passes.levels import LevelsRequest, LevelsResult, ProbeSummary
+from fewround.model.design.column_types import list_column_types
+from fewround.model.design.selection import ColumnPlan, restrict_column_types
+from fewround.model.families.families import get_family
+from fewround.passes.binding.levels import LevelsRequest, LevelsResult, ProbeSummary
 from fewround.passes.shared_cache import compute_key
 from fewround.protocol.aggregate import Aggregate, pack_result, unpack_result
 from fewround.protocol.datasets import Snapshot

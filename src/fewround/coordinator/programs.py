@@ -2,13 +2,13 @@
 
 from collections.abc import Mapping, Sequence
 
-from fewround.programs.description import describe_dataset
 from fewround.programs.fit import fit_model
-from fewround.programs.metrics import evaluate_fit
-from fewround.programs.recomputation import recompute_fit
-from fewround.programs.refit import compare_fit, refit_model
-from fewround.programs.refit_changes import Bounds
-from fewround.programs.term_tests import compute_term_changes
+from fewround.programs.inference.recomputation import recompute_fit
+from fewround.programs.refit.changes import Bounds
+from fewround.programs.refit.refit import compare_fit, refit_model
+from fewround.programs.review.description import describe_dataset
+from fewround.programs.review.metrics import evaluate_fit
+from fewround.programs.selection.term_tests import compute_term_changes
 from fewround.protocol.api import (
     AnySubmission,
     DescriptionSubmission,

@@ -30,7 +30,7 @@ from fewround.coordinator.worker_socket import (
     start_runner,
 )
 from fewround.limits import MAXIMUM_REQUEST_BYTES
-from fewround.model.formula import check_specification
+from fewround.model.formula.parser import check_specification
 from fewround.node import run_node
 from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.messages import CONNECT_PATH

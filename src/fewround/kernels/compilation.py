@@ -6,8 +6,8 @@ from fewround.kernels.losses import compile_loss
 from fewround.kernels.lowering import compile_lowering
 from fewround.kernels.scores import add_group_scores, compute_scores
 from fewround.kernels.sums import compute_sums
-from fewround.model.design import Design, EncodedBatch, Term
-from fewround.model.families import FAMILIES
+from fewround.model.design.design import Design, EncodedBatch, Term
+from fewround.model.families.families import FAMILIES
 from fewround.protocol.rows import Column
 from fewround.protocol.specification import ModelSpecification
 

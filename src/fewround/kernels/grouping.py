@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from fewround.kernels.tile import CONSTANT_LANE
-from fewround.model.design import Term
+from fewround.model.design.design import Term
 
 # Beyond this total, more and smaller tables of pairs are faster (journal/kernel.md).
 _CACHED_CELL_COUNT = 2**19

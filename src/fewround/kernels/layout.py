@@ -31,7 +31,7 @@ from fewround.kernels.products import BLOCK_SIZE
 from fewround.kernels.runs import OFFSET_LIMIT, RUN_LIMIT
 from fewround.kernels.tile import CONSTANT_LANE, SCORE, TILE_ROW_COUNT
 from fewround.kernels.vector_ir import LANE_COUNT
-from fewround.model.design import Design, Term
+from fewround.model.design.design import Design, Term
 
 MAXIMUM_FEATURE_COUNT = 2**16  # a cell's code is a uint16
 

@@ -11,8 +11,8 @@ from fewround.columns.operations import (
     get_float_values,
     select_rows,
 )
-from fewround.model.design import EncodedBatch
-from fewround.model.families import Family
+from fewround.model.design.design import EncodedBatch
+from fewround.model.families.families import Family
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column
 

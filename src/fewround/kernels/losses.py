@@ -29,7 +29,7 @@ from fewround.kernels.vector_ir import (
     load_vector,
     store_vector,
 )
-from fewround.model.families import FAMILIES, Family
+from fewround.model.families.families import FAMILIES, Family
 
 TOTAL_COUNT = 4  # the score, observed information, deviance and Pearson term
 # The modes of a loss. LLVM removes the terms that a mode does not use, and with a constant

@@ -21,8 +21,8 @@ from fewround.expressions.nodes import Expression
 from fewround.expressions.splines import apply_spline, compute_spline, get_pieces
 from fewround.jit import define_allocating_kernel
 from fewround.kernels.selection import slice_rows
-from fewround.model.deferred_columns import DeferredColumns
-from fewround.model.design import Design, EncodedBatch, Factor, Term, Variable
+from fewround.model.design.deferred_columns import DeferredColumns
+from fewround.model.design.design import Design, EncodedBatch, Factor, Term, Variable
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column
 

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from fewround.jit import define_kernel
 from fewround.kernels.selection import map_batch, slice_rows
-from fewround.model.design import EncodedBatch
+from fewround.model.design.design import EncodedBatch
 from fewround.protocol.rows import Column
 
 

@@ -48,7 +48,7 @@ from fewround.kernels.vectors import (
     check_codes,
     combine_columns,
 )
-from fewround.model.design import Design, EncodedBatch
+from fewround.model.design.design import Design, EncodedBatch
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column
 

@@ -21,8 +21,8 @@ from fewround.kernels.tile import (
     create_tile,
     get_column,
 )
-from fewround.model.design import Design, EncodedBatch, Term
-from fewround.model.families import get_family
+from fewround.model.design.design import Design, EncodedBatch, Term
+from fewround.model.families.families import get_family
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column
 

@@ -7,8 +7,8 @@ from typing import Any
 from numpy.typing import NDArray
 
 from fewround.columns import operations as columns
-from fewround.model.deferred_columns import map_columns
-from fewround.model.design import EncodedBatch
+from fewround.model.design.deferred_columns import map_columns
+from fewround.model.design.design import EncodedBatch
 from fewround.protocol.rows import Column
 
 

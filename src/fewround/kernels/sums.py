@@ -54,8 +54,8 @@ from fewround.kernels.tile import (
 )
 from fewround.kernels.tracing import TRACED_LANE_COUNT
 from fewround.kernels.vectors import combine_columns, fill_column
-from fewround.model.design import Design, EncodedBatch
-from fewround.model.families import Family
+from fewround.model.design.design import Design, EncodedBatch
+from fewround.model.families.families import Family
 from fewround.protocol.aggregate import FloatArray
 
 

@@ -13,7 +13,7 @@ from llvmlite import ir
 from numba.core import cgutils
 from numpy.lib.mixins import NDArrayOperatorsMixin
 
-from fewround.model.row_math import evaluate_polynomial, multiply_lazily
+from fewround.model.families.row_math import evaluate_polynomial, multiply_lazily
 
 TRACED_LANE_COUNT = 16
 FLOATS = ir.VectorType(ir.DoubleType(), TRACED_LANE_COUNT)

@@ -14,8 +14,8 @@ from threadpoolctl import threadpool_limits
 from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError
 from fewround.notebook.frame_rows import Frame, FramePart
+from fewround.passes.binding.levels import LevelsRequest
 from fewround.passes.execution import run_request
-from fewround.passes.levels import LevelsRequest
 from fewround.programs.execution import complete_result, resume_program
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.exchange import ROUND_NAME, Exchange, Program

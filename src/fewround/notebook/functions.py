@@ -12,10 +12,10 @@ from fewround.client.submissions import check_setting_names, create_fit_submissi
 from fewround.errors import RefusalError
 from fewround.notebook.execution import run_on_frame
 from fewround.notebook.frame_rows import Frame
-from fewround.programs.description import describe_dataset
 from fewround.programs.fit import fit_model
-from fewround.programs.metrics import evaluate_fit
-from fewround.programs.term_tests import compute_term_changes
+from fewround.programs.review.description import describe_dataset
+from fewround.programs.review.metrics import evaluate_fit
+from fewround.programs.selection.term_tests import compute_term_changes
 from fewround.protocol.api import DescriptionSubmission, FitSubmission
 from fewround.protocol.results import convert_to_document, encode_json
 from fewround.protocol.saved_fits import extract_saved_fit

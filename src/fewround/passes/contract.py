@@ -2,7 +2,7 @@
 
 A pass never iterates, starts a thread or keeps state between requests; `passes.execution` and the
 worker do. They choose which batches share a result: those of one block, or of many. A pass that
-ends with a step on a sample is a `passes.sampling.SampleRequest`.
+ends with a step on a sample is a `passes.pilot.sampling.SampleRequest`.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -10,7 +10,7 @@ from contextlib import contextmanager
 from functools import partial
 from typing import ClassVar, Generic, TypeVar
 
-from fewround.model.design import Design, EncodedBatch
+from fewround.model.design.design import Design, EncodedBatch
 from fewround.protocol.aggregate import Result
 from fewround.protocol.exchange import Request
 from fewround.protocol.rows import Batch

@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 
 from fewround.columns.operations import can_be_zero, get_values
 from fewround.kernels.sums import Sums, compute_gradient, compute_sums
-from fewround.model.design import Design, EncodedBatch, Term
-from fewround.model.families import FAMILIES_BY_NAME, Family
+from fewround.model.design.design import Design, EncodedBatch, Term
+from fewround.model.families.families import FAMILIES_BY_NAME, Family
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column
 

@@ -6,10 +6,10 @@ import numpy as np
 
 from fewround.errors import RefusalError
 from fewround.passes.contract import ColumnRequest, DesignRequest
+from fewround.passes.pilot.sampling import SampleRequest
+from fewround.passes.pilot.tails import list_heavy_variables
 from fewround.passes.row_cache import RowCache
-from fewround.passes.sampling import SampleRequest
 from fewround.passes.stored_results import BlockRequest, run_block_request
-from fewround.passes.tails import list_heavy_variables
 from fewround.protocol.aggregate import Aggregate, DataError, pack_result
 from fewround.protocol.exchange import Request
 from fewround.protocol.rows import MERGED_ID_PREFIX, RowSource

@@ -7,35 +7,39 @@ import msgspec
 import xxhash
 
 import fewround
-from fewround.passes.cluster_sketch import SketchProductRequest, SketchRequest
-from fewround.passes.clusters import (
+from fewround.passes.binding.column_types import ColumnTypesRequest
+from fewround.passes.binding.levels import LevelsRequest, LevelTotalsRequest, MomentsRequest
+from fewround.passes.binding.quantiles import DistinctValuesRequest, WindowCountsRequest
+from fewround.passes.inference.cluster_sketch import SketchProductRequest, SketchRequest
+from fewround.passes.inference.clusters import (
     ClusterHashesRequest,
     ClusterRegistersRequest,
 )
-from fewround.passes.column_types import ColumnTypesRequest
-from fewround.passes.dense_sums import DenseSumsRequest
-from fewround.passes.description import ColumnNamesRequest, SchemaRequest, TablesRequest
-from fewround.passes.diagnosis import DiagnosisRequest
-from fewround.passes.fold_keys import FoldKeysRequest
-from fewround.passes.levels import LevelsRequest, LevelTotalsRequest, MomentsRequest
-from fewround.passes.likelihood import LikelihoodRequest
-from fewround.passes.local_fits import PilotRequest
-from fewround.passes.metrics import ColumnRangeRequest, EvaluationRequest, ScoreRangeRequest
-from fewround.passes.partial_score import PartialScoreRequest
-from fewround.passes.quantiles import DistinctValuesRequest, WindowCountsRequest
-from fewround.passes.rate_changes import DeliveryFilesRequest, DeliveryRequest, RateChangeRequest
-from fewround.passes.round import RoundRequest
+from fewround.passes.inference.dense_sums import DenseSumsRequest
+from fewround.passes.inference.likelihood import LikelihoodRequest
+from fewround.passes.inference.score_products import RandomInformationRequest, ScoreProductsRequest
+from fewround.passes.newton.diagnosis import DiagnosisRequest
+from fewround.passes.newton.partial_score import PartialScoreRequest
+from fewround.passes.newton.round import RoundRequest
+from fewround.passes.newton.sample_sums import SampleSumsRequest
+from fewround.passes.newton.score import ScoreRequest
+from fewround.passes.newton.separation import SeparationRequest
+from fewround.passes.newton.shape import ShapeRequest
+from fewround.passes.newton.shared_rounds import SharedRoundsRequest
+from fewround.passes.newton.slopes import SlopesRequest
+from fewround.passes.pilot.local_fits import PilotRequest
+from fewround.passes.pilot.summary import SummaryRequest
+from fewround.passes.refit.rate_changes import (
+    DeliveryFilesRequest,
+    DeliveryRequest,
+    RateChangeRequest,
+)
+from fewround.passes.refit.stored_binding import StoredBindingRequest
+from fewround.passes.refit.stored_round import StoredRoundRequest
+from fewround.passes.review.description import ColumnNamesRequest, SchemaRequest, TablesRequest
+from fewround.passes.review.metrics import ColumnRangeRequest, EvaluationRequest, ScoreRangeRequest
 from fewround.passes.row_hashes import HashRequest
-from fewround.passes.sample_sums import SampleSumsRequest
-from fewround.passes.score import ScoreRequest
-from fewround.passes.score_products import RandomInformationRequest, ScoreProductsRequest
-from fewround.passes.separation import SeparationRequest
-from fewround.passes.shape import ShapeRequest
-from fewround.passes.shared_rounds import SharedRoundsRequest
-from fewround.passes.slopes import SlopesRequest
-from fewround.passes.stored_binding import StoredBindingRequest
-from fewround.passes.stored_round import StoredRoundRequest
-from fewround.passes.summary import SummaryRequest
+from fewround.passes.selection.fold_keys import FoldKeysRequest
 from fewround.protocol.codec import create_decoder
 from fewround.protocol.messages import CoordinatorMessage, WorkerMessage
 

@@ -10,11 +10,11 @@ from typing import ClassVar
 import xxhash
 
 from fewround.errors import RefusalError
-from fewround.model.deferred_columns import list_stored_columns
-from fewround.model.design import Design, EncodedBatch
-from fewround.model.encoding import Encoder
-from fewround.model.selection import restrict_column_types
-from fewround.passes.sampling import Sample, Sampler, Sampling
+from fewround.model.design.deferred_columns import list_stored_columns
+from fewround.model.design.design import Design, EncodedBatch
+from fewround.model.design.encoding import Encoder
+from fewround.model.design.selection import restrict_column_types
+from fewround.passes.pilot.sampling import Sample, Sampler, Sampling
 from fewround.passes.shared_cache import CacheMissError, SharedCache, compute_key
 from fewround.protocol.rows import Batch, ConditionMasks, RowSource
 

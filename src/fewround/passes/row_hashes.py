@@ -8,7 +8,7 @@ import numpy as np
 from fewround.columns.definitions import PANDAS_INDEX_PREFIX
 from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError, suggest_match
-from fewround.model.column_types import ConversionError, convert_to_type
+from fewround.model.design.column_types import ConversionError, convert_to_type
 from fewround.passes.contract import ColumnRequest
 from fewround.protocol.aggregate import DataError, RangeSamples
 from fewround.protocol.rows import Batch

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import numpy as np
 import xxhash
 
-from fewround.model.design import EncodedBatch
+from fewround.model.design.design import EncodedBatch
 from fewround.protocol.codec import encode_value
 
 # Twice the sample of 50 million rows of a typical model.

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fewround import __version__
 from fewround.errors import ReasonCode, RefusalError, abbreviate_names
-from fewround.passes.column_types import ColumnTypesRequest
+from fewround.passes.binding.column_types import ColumnTypesRequest
 from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates, pack_result
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange, Program

@@ -6,46 +6,46 @@ from typing import Any
 import msgspec
 from msgspec import structs
 
-from fewround.model.design import Design
-from fewround.model.families import get_family
-from fewround.model.saved import load_model
-from fewround.passes.sampling import Sampling
-from fewround.passes.settings import Settings
-from fewround.programs.binding import BoundDesign, bind_design
-from fewround.programs.context import FitContext, create_fit_context
-from fewround.programs.credibility_dispersion import (
-    add_saturated_likelihoods,
-    has_dispersion_feedback,
-)
-from fewround.programs.cross_validation import cross_validate
-from fewround.programs.inference import (
+from fewround.model.design.design import Design
+from fewround.model.design.saved import load_model
+from fewround.model.families.families import get_family
+from fewround.passes.pilot.sampling import Sampling
+from fewround.passes.pilot.settings import Settings
+from fewround.programs.binding.binding import BoundDesign, bind_design
+from fewround.programs.inference.coefficients import (
     compute_information_criteria,
     compute_term_tests,
     describe_coefficients,
     list_covariances,
 )
-from fewround.programs.initial_estimate import compute_initial_estimate
-from fewround.programs.likelihood import assess_fit
-from fewround.programs.metrics import evaluate_holdout
-from fewround.programs.partial_score import correct_pilot
-from fewround.programs.penalized_pilot import find_penalized_pilot
-from fewround.programs.penalty_inference import apply_penalty_to_result
-from fewround.programs.penalty_path import select_alpha
-from fewround.programs.pilot import adapt_settings, run_pilot
-from fewround.programs.refinement import SampleSolver
-from fewround.programs.rounds import Convergence, run_rounds
-from fewround.programs.sampling_interval import (
-    choose_sampling,
-    choose_score_share,
-)
-from fewround.programs.sandwich import (
+from fewround.programs.inference.likelihood import assess_fit
+from fewround.programs.inference.penalty_inference import apply_penalty_to_result
+from fewround.programs.inference.sandwich import (
     adjust_term_tests,
     check_cluster_column,
     compute_covariance,
     resolve_covariance,
 )
-from fewround.programs.shape import estimate_shape
-from fewround.programs.start import check_start, convert_start
+from fewround.programs.newton.context import FitContext, create_fit_context
+from fewround.programs.newton.credibility_dispersion import (
+    add_saturated_likelihoods,
+    has_dispersion_feedback,
+)
+from fewround.programs.newton.initial_estimate import compute_initial_estimate
+from fewround.programs.newton.refinement import SampleSolver
+from fewround.programs.newton.rounds import Convergence, run_rounds
+from fewround.programs.newton.shape import estimate_shape
+from fewround.programs.pilot.partial_score import correct_pilot
+from fewround.programs.pilot.penalized_pilot import find_penalized_pilot
+from fewround.programs.pilot.pilot import adapt_settings, run_pilot
+from fewround.programs.pilot.sampling_interval import (
+    choose_sampling,
+    choose_score_share,
+)
+from fewround.programs.pilot.start import check_start, convert_start
+from fewround.programs.review.metrics import evaluate_holdout
+from fewround.programs.selection.cross_validation import cross_validate
+from fewround.programs.selection.penalty_path import select_alpha
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Program, Steps
 from fewround.protocol.results import (

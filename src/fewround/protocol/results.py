@@ -107,7 +107,7 @@ class Manifest(Record, kw_only=True):
 
 
 class SavedBasis(Record, kw_only=True):
-    """Where workers have stored the sums of a refit. See `model.strata`."""
+    """Where workers have stored the sums of a refit. See `model.design.strata`."""
 
     common_levels: dict[str, list[Label]]  # by stratified factor
     estimate: list[float]  # the working parameters of the core design

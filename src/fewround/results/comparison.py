@@ -18,8 +18,8 @@ from numpy.polynomial import Polynomial
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
-from fewround.model.design import Design, Factor, Term, Variable
-from fewround.model.saved import load_model
+from fewround.model.design.design import Design, Factor, Term, Variable
+from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import Label
 from fewround.protocol.results import FitResult, ManifestBlock
 from fewround.results.deviance_test import compute_deviance_test

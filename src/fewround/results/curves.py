@@ -11,7 +11,7 @@ from fewround.columns.operations import get_float_values
 from fewround.expressions.interpreter import evaluate_expression
 from fewround.expressions.nodes import Expression, list_columns
 from fewround.expressions.operands import EvaluationError
-from fewround.model.design import Design, Variable
+from fewround.model.design.design import Design, Variable
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column
 

@@ -8,7 +8,7 @@ from numpy.typing import ArrayLike
 from scipy.sparse import csr_array
 
 from fewround.columns.operations import get_float_values, get_values
-from fewround.model.design import Design, EncodedBatch, Term, find_parameter_indices
+from fewround.model.design.design import Design, EncodedBatch, Term, find_parameter_indices
 from fewround.protocol.aggregate import FloatArray
 
 NO_LEVEL = -1  # a level index at which every term of its factor is zero

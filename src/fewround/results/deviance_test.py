@@ -2,9 +2,9 @@
 
 from typing import Any
 
-from fewround.model.combinations import Feature, find_conflict
-from fewround.model.design import Design
-from fewround.model.formula import parse_model
+from fewround.model.design.design import Design
+from fewround.model.formula.combinations import Feature, find_conflict
+from fewround.model.formula.parser import parse_model
 from fewround.protocol.results import FRAME_BLOCK_ID, FitResult, Manifest
 from fewround.results.nesting import ModelSpace
 

@@ -13,8 +13,8 @@ from scipy.sparse import csr_array
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import list_columns
 from fewround.expressions.operands import EvaluationError
-from fewround.model.design import Design, Term, Variable
-from fewround.model.saved import load_model
+from fewround.model.design.design import Design, Term, Variable
+from fewround.model.design.saved import load_model
 from fewround.protocol.results import EvaluationResult, FitResult, GroupTable
 from fewround.results.curves import (
     choose_step,

@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from fewround.columns.operations import get_float_values, get_range
 from fewround.expressions.nodes import list_columns
-from fewround.model.design import Design, EncodedBatch
+from fewround.model.design.design import Design, EncodedBatch
 
 _ROUNDING = 1e-7  # relative; a limit that was stored as float32 is still within the range
 

@@ -12,7 +12,7 @@ import numpy as np
 
 from fewround.expressions.nodes import Expression
 from fewround.expressions.splines import MAXIMUM_SPLINE_DEGREE, evaluate_spline, get_pieces
-from fewround.model.design import Design, Factor, Power
+from fewround.model.design.design import Design, Factor, Power
 from fewround.protocol.results import Label, MergedLevel
 
 

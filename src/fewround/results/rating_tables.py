@@ -10,9 +10,9 @@ from typing import Any
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
-from fewround.model.design import Design, Factor, Term, Variable, has_basis_column
-from fewround.model.periods import find_latest_period
-from fewround.model.saved import load_model
+from fewround.model.design.design import Design, Factor, Term, Variable, has_basis_column
+from fewround.model.design.periods import find_latest_period
+from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import Label
 from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.results.effects import NULL, Effect, FittedModel, has_fitted_rows

@@ -15,11 +15,11 @@ from fewround.columns.logical_types import ISO_TIME
 from fewround.columns.operations import convert_to_labels
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
-from fewround.model.design import Factor
-from fewround.model.encoding import Encoder, create_scoring_design
-from fewround.model.families import get_family
-from fewround.model.periods import find_latest_period
-from fewround.model.saved import convert_to_working, load_model
+from fewround.model.design.design import Factor
+from fewround.model.design.encoding import Encoder, create_scoring_design
+from fewround.model.design.periods import find_latest_period
+from fewround.model.design.saved import convert_to_working, load_model
+from fewround.model.families.families import get_family
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import FitResult
 from fewround.protocol.rows import Batch, Column

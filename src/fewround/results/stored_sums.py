@@ -4,8 +4,8 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from fewround.model.saved import convert_to_working, load_model
-from fewround.model.strata import load_basis
+from fewround.model.design.saved import convert_to_working, load_model
+from fewround.model.design.strata import load_basis
 from fewround.protocol.results import ExchangeEntry, FitManifest, FitResult
 
 _ESTIMATE_TOLERANCE = 1e-7  # in working parameters; for the rounding of the coefficient transform

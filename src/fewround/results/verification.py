@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from fewround.errors import RefusalError, abbreviate_names
-from fewround.model.saved import load_model
+from fewround.model.design.saved import load_model
 from fewround.protocol.limits import (
     LIMIT_TITLES,
     clip_ratio,

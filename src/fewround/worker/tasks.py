@@ -12,11 +12,11 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from fewround.passes.dense_sums import DenseSumsRequest
-from fewround.passes.levels import LevelsRequest
+from fewround.passes.binding.levels import LevelsRequest
+from fewround.passes.inference.dense_sums import DenseSumsRequest
+from fewround.passes.newton.round import RoundRequest
+from fewround.passes.pilot.summary import SummaryRequest
 from fewround.passes.registry import read_request_type
-from fewround.passes.round import RoundRequest
-from fewround.passes.summary import SummaryRequest
 from fewround.protocol.aggregate import merge_aggregates
 from fewround.protocol.messages import (
     Contribution,

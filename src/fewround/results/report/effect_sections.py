@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from fewround.expressions.nodes import list_columns
-from fewround.model.design import Term
+from fewround.model.design.design import Term
 from fewround.protocol.results import FitResult
 from fewround.results.effects import Axis, Effect, FittedModel, Point
 from fewround.results.rating_tables import RatingTable, exponentiate, list_rating_tables

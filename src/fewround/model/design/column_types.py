@@ -1,0 +1,211 @@
+"""The one conversion of a stored column to its logical type.
+
+A commit hashes rows through `convert_to_type`. A fit saves the types of its columns in `Roles`, so
+its passes, a refit and `predict` read them through `interpret_column`, which calls the same code.
+"""
+
+import dataclasses
+import re
+from collections.abc import Callable, Container, Mapping
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from fewround.columns.definitions import LOGICAL_KINDS, describe_partition, infer_definition
+from fewround.columns.operations import (
+    MICROSECONDS_PER_DAY,
+    NUMERIC_KINDS,
+    TIME_KINDS,
+    convert_to_labels,
+    count_rows,
+    get_entries,
+    index_column,
+    is_entirely_null,
+    mark_nan_as_null,
+)
+from fewround.expressions.nodes import Expression, create_column, list_columns
+from fewround.expressions.operands import KIND_NAMES, Array, EvaluationError, apply_function
+from fewround.expressions.times import convert_to_local_times, convert_to_timestamps
+from fewround.model.design.design import Roles
+from fewround.protocol.rows import UTC_ZONE, Column
+from fewround.protocol.schema import ColumnType, format_type
+
+_COLUMN = create_column("")
+_INTEGER = re.compile(r"[-+]?0*[0-9]{1,19}(\.0*)?")
+# A float64 tells apart no more than 17 significant digits.
+_FLOAT = re.compile(
+    r"[-+]?(?=\.?[0-9])[0.]*(\.?[0-9]){0,17}\.?0*([eE][-+]?[0-9]{1,3})?|NaN|nan|-?inf"
+)
+_BOOLEANS = {"false": 0, "true": 1, "0": 0, "1": 1}
+
+
+class ConversionError(Exception):
+    """A conversion would lose information, or is ambiguous."""
+
+
+def convert_to_type(column: Column, column_type: ColumnType) -> Column:
+    """Return `column` with `column_type`, or raise `ConversionError`."""
+    kind = LOGICAL_KINDS.get(column.kind)
+    if kind is None or (kind, column.time_zone) == (column_type.kind, column_type.time_zone):
+        return column
+    column = mark_nan_as_null(column)
+    if is_entirely_null(column):
+        return column
+    try:
+        return _CONVERSIONS[column_type.kind](column, column_type)
+    except EvaluationError:
+        raise ConversionError from None
+
+
+def interpret_column(name: str, column: Column, roles: Roles) -> Column:
+    """Return the stored `column` with the type that it has in the model.
+
+    Expressions treat all numbers alike and all times alike. So rows that no commit has checked
+    raise `ConversionError` only if they have neither the type nor a related one.
+    """
+    column_type = next((item for key, item in roles.column_types if key == name), None)
+    if roles.ignores_logical_types:
+        if column_type and column_type.kind in ("number", "text"):
+            column = _convert_related(name, column, column_type)
+        time_zone = UTC_ZONE if column.kind in ("string", "timestamp") else None
+        return dataclasses.replace(column, time_zone=time_zone, extension_name=None)
+    if column_type is None and column.is_partition and column.kind == "string":
+        # The fit is from release 0.3.0, which saved only time zones and text partitions.
+        column_type = infer_definition(list(map(describe_partition, get_entries(column)))).type
+    if column_type is None or column.extension_name:
+        return column
+    return _convert_related(name, column, column_type)
+
+
+def _convert_related(name: str, column: Column, column_type: ColumnType) -> Column:
+    try:
+        return convert_to_type(column, column_type)
+    except ConversionError:
+        pass
+    if column_type.kind == "mixed":
+        raise ConversionError(
+            f"Column {name!r} has different types or time zones in different files. Choose one"
+            f" with `fewround dataset commit --column-type {name}=TYPE`."
+        )
+    if column.kind in NUMERIC_KINDS and column_type.kind == "boolean":
+        return column
+    if column_type.time_zone and column.kind in TIME_KINDS:
+        return convert_to_timestamps(create_column(name), column, column_type.time_zone)
+    if column.kind in TIME_KINDS and column_type.kind in ("text", *TIME_KINDS):
+        return column
+    if column.kind == "string" and column_type.kind == "date":
+        return _convert_related(name, column, ColumnType("timestamp"))
+    raise ConversionError(
+        f"Column {name!r} has the type {format_type(column_type)} in the model, but holds"
+        f" {KIND_NAMES[column.kind]} that does not convert to it without loss or ambiguity."
+        " Use one type for both, or fit a new model."
+    )
+
+
+def copy_column_types(roles: Roles, source: Roles, names: Container[str] | None = None) -> Roles:
+    """Return `roles` with the column types of `source`, or with those of `names` among them."""
+    types = tuple(item for item in source.column_types if names is None or item[0] in names)
+    return replace(roles, column_types=types, ignores_logical_types=source.ignores_logical_types)
+
+
+def list_column_types(roles: Roles, expression: Expression) -> list[ColumnType]:
+    """Return the types on which the value of `expression` depends, for a cache key."""
+    names = list_columns(expression)
+    return [column_type for name, column_type in roles.column_types if name in names]
+
+
+def add_column_types(roles: Roles, types: Mapping[str, ColumnType]) -> Roles:
+    """A column that has a type in `roles` keeps it."""
+    return replace(roles, column_types=tuple(sorted({**types, **dict(roles.column_types)}.items())))
+
+
+def _convert_to_number(column: Column, _: ColumnType) -> Column:
+    if column.kind == "boolean":
+        return dataclasses.replace(column, kind="integer")
+    if column.kind != "string":
+        raise ConversionError
+    labels = get_entries(column).tolist()
+    integers = [_parse_integer(label) for label in labels]
+    if None not in integers:
+        return _replace_entries(column, "integer", integers, np.int64)
+    return _replace_entries(column, "float", list(map(_parse_float, labels, integers)), np.float64)
+
+
+def _parse_integer(label: str) -> int | None:
+    if _INTEGER.fullmatch(label) is None:
+        return None
+    value = int(label.partition(".")[0])
+    return value if -(2**63) <= value < 2**63 else None
+
+
+def _parse_float(label: str, integer: int | None) -> float | None:
+    if integer is not None:
+        return float(integer) if float(integer) == integer else None
+    return float(label) if _FLOAT.fullmatch(label) and label.count(".") <= 1 else None
+
+
+def _convert_to_boolean(column: Column, _: ColumnType) -> Column:
+    if column.kind == "string":
+        entries = [_BOOLEANS.get(label.lower()) for label in get_entries(column).tolist()]
+        return _replace_entries(column, "boolean", entries, np.uint8)
+    if column.kind not in NUMERIC_KINDS:
+        raise ConversionError
+    _check_entries(column, np.isin(get_entries(column), (0, 1), invert=True))
+    return apply_function("boolean", lambda entries: entries == 1, [column])
+
+
+def _convert_to_text(column: Column, column_type: ColumnType) -> Column:
+    """The number 1 may stand for '1', '01' or '1.0'. Only a directory's name tells which."""
+    if not (column.is_partition or column_type.is_declared):
+        raise ConversionError
+    column = index_column(convert_to_local_times(_COLUMN, column))
+    labels: list[Any] = convert_to_labels(column.kind, get_entries(column))
+    if column.kind == "boolean":
+        labels = ["true" if label else "false" for label in labels]
+    return _replace_entries(column, "string", list(map(str, labels)), object)
+
+
+def _convert_to_date(column: Column, _: ColumnType) -> Column:
+    column = convert_to_local_times(_COLUMN, convert_to_timestamps(_COLUMN, column))
+    _check_entries(column, get_entries(column) % MICROSECONDS_PER_DAY != 0)
+    return apply_function("date", lambda times: times // MICROSECONDS_PER_DAY, [column])
+
+
+def _convert_to_timestamp(column: Column, column_type: ColumnType) -> Column:
+    """A timestamp without a zone may be a local time or UTC, unless those are the same."""
+    zones = {column.time_zone, column_type.time_zone}
+    is_ambiguous = column.kind == "timestamp" and None in zones and UTC_ZONE not in zones
+    if is_ambiguous and not column_type.is_declared:
+        raise ConversionError
+    if column_type.time_zone is None:
+        column = convert_to_local_times(_COLUMN, column)
+    return convert_to_timestamps(_COLUMN, column, column_type.time_zone)
+
+
+def _refuse_conversion(column: Column, _: ColumnType) -> Column:
+    raise ConversionError
+
+
+def _replace_entries(column: Column, kind: Any, entries: list[Any], dtype: Any) -> Column:
+    """An entry of None has no equivalent, which is an error only if a row uses it."""
+    if None in entries:
+        _check_entries(column, np.array([entry is None for entry in entries]))
+        valid_entry = next(entry for entry in entries if entry is not None)
+        entries = [valid_entry if entry is None else entry for entry in entries]
+    return dataclasses.replace(column, kind=kind, dictionary=np.array(entries, dtype))
+
+
+def _check_entries(column: Column, is_invalid: Array) -> None:
+    if count_rows(column, is_invalid):
+        raise ConversionError
+
+
+_CONVERSIONS: dict[str, Callable[[Column, ColumnType], Column]] = {
+    "number": _convert_to_number,
+    "boolean": _convert_to_boolean,
+    "text": _convert_to_text,
+    "date": _convert_to_date,
+    "timestamp": _convert_to_timestamp,
+    "mixed": _refuse_conversion,
+}

@@ -1,0 +1,171 @@
+"""Conversion of batches to the columns that kernels read. Plain columns are not copied."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from fewround.columns.operations import (
+    NUMERIC_KINDS,
+    convert_to_labels,
+    count_rows,
+    get_entries,
+    get_used_entries,
+    index_column,
+    is_entirely_null,
+)
+from fewround.errors import abbreviate_names
+from fewround.model.design.deferred_columns import DeferredColumns
+from fewround.model.design.design import Design, EncodedBatch, Factor, Input
+from fewround.model.design.periods import has_declared_fallback, map_later_periods
+from fewround.model.design.selection import ColumnPlan, Selection
+from fewround.model.families.families import get_family
+from fewround.protocol.aggregate import DataError
+from fewround.protocol.rows import Batch, Column
+
+_NO_ROWS = Column("integer", np.zeros(0, np.uint8))
+_MINIMUM_DEFERRED_ROW_COUNT = 2**14  # for fewer, lowering a spline costs more than its columns
+
+
+class Encoder:
+    """Encodes many batches for one design. `checks_values` is needless on rows that were bound.
+
+    With `fallback_row_counts`, a later period counts as the latest one. It receives, by factor, the
+    rows whose label that period or the fallback level replaces.
+    """
+
+    def __init__(
+        self,
+        design: Design,
+        checks_values: bool = True,
+        fallback_row_counts: Counter[str] | None = None,
+    ) -> None:
+        self._design = design
+        self._checks_values = checks_values
+        self._family = get_family(design.specification)
+        self._factors = [_FactorEncoder(factor, fallback_row_counts) for factor in design.factors]
+        self._variables = [Input(item.name, item.expression) for item in design.variables]
+        self._splines = {
+            index: item.expression
+            for index, item in enumerate(design.variables)
+            if item.expression.operator == "spline" and not checks_values
+        }
+        expressions = [factor.expression for factor in design.factors]
+        expressions += [variable.expression for variable in design.variables]
+        self._plan = ColumnPlan(design.roles, expressions)
+        self.column_names = self._plan.names
+
+    def encode_batch(self, batch: Batch) -> tuple[EncodedBatch, list[DataError]]:
+        """Return the selected rows, or no rows and every error."""
+        selection = Selection(batch, self._plan, self._checks_values)
+        if selection.row_count:
+            factors = [factor.encode_levels(selection) for factor in self._factors]
+            variables = self._evaluate_variables(selection)
+            response, exposure, offset, weights = selection.evaluate_roles(
+                self._design.roles, self._family
+            )
+            if not selection.errors:
+                return EncodedBatch(
+                    selection.row_count,
+                    tuple(filter(None, factors)),
+                    variables,
+                    response or Column("integer", np.zeros(selection.row_count, np.uint8)),
+                    exposure,
+                    offset,
+                    weights,
+                ), []
+        factor_columns = (_NO_ROWS,) * len(self._factors)
+        variable_columns = (_NO_ROWS,) * len(self._variables)
+        return EncodedBatch(
+            0, factor_columns, variable_columns, _NO_ROWS, None, None, None
+        ), selection.errors
+
+    def _evaluate_variables(self, selection: Selection) -> Sequence[Column]:
+        if not self._splines or selection.row_count < _MINIMUM_DEFERRED_ROW_COUNT:
+            return tuple(filter(None, map(selection.evaluate_number, self._variables)))
+        expressions = [item.expression for item in self._variables]
+        for index, spline in self._splines.items():
+            expressions[index] = spline.arguments[0]
+        names = dict(zip(expressions, (item.name for item in self._variables), strict=True))
+        columns = {key: selection.evaluate_number(Input(name, key)) for key, name in names.items()}
+        return DeferredColumns(tuple(filter(None, map(columns.get, expressions))), self._splines)
+
+
+class _FactorEncoder:
+    def __init__(self, factor: Factor, fallback_row_counts: Counter[str] | None) -> None:
+        self._factor = factor
+        self._fallback_row_counts = fallback_row_counts
+        self._input = Input(factor.name, factor.expression)
+        self._indices = {label: index for index, label in enumerate(factor.levels)}
+        self._unknown_index = -1 if factor.fallback_index is None else factor.fallback_index
+        if fallback_row_counts is not None and not has_declared_fallback(factor):
+            self._unknown_index = -1
+        self._index_type = np.min_scalar_type(len(factor.levels))
+
+    def encode_levels(self, selection: Selection) -> Column | None:
+        missing_label = self._factor.missing_label
+        column = selection.evaluate_input(self._input, allows_nulls=missing_label is not None)
+        if column is None:
+            return None
+        column = index_column(column)
+        labels = convert_to_labels(column.kind, get_entries(column))
+        if selection.checks_values and not is_entirely_null(column):
+            self._check_kind(selection, column)
+        values = column.values
+        if column.nulls is not None and missing_label is not None:
+            values = values.astype(np.min_scalar_type(len(labels)))
+            values[column.nulls] = len(labels)
+            labels.append(missing_label)
+            column = Column(column.kind, values, np.array(labels, object))
+        indices = [self._indices.get(label, self._unknown_index) for label in labels]
+        if self._fallback_row_counts is not None:
+            later = map_later_periods(self._factor, labels) if -1 in indices else {}
+            indices = list(map(later.get, labels, indices))
+            is_unknown = np.array([label not in self._indices for label in labels], bool)
+            if row_count := count_rows(column, is_unknown):
+                self._fallback_row_counts[self._factor.name] += row_count
+        if -1 in indices:
+            if selection.checks_values:
+                self._report_unknown(
+                    selection,
+                    Column("string", values, np.array(labels, object), column.nulls),
+                    indices,
+                )
+            indices = [max(index, 0) for index in indices]  # entries that no row uses
+        if indices == list(range(len(indices))):
+            return Column("integer", values)
+        return Column("integer", values, np.array(indices, self._index_type))
+
+    def _check_kind(self, selection: Selection, column: Column) -> None:
+        """Keep the fallback from absorbing a whole column that was stored with another type."""
+        factor = self._factor
+        levels = [level for level in factor.levels if level != factor.missing_label]
+        is_numeric = column.kind in NUMERIC_KINDS
+        is_mixed = factor.expression.operator in ("group", "cut", "where", "fillna")
+        if (
+            levels
+            and not is_mixed
+            and all(isinstance(level, str) == is_numeric for level in levels)
+        ):
+            problem = (
+                f"The levels of {factor.name} are {'text' if is_numeric else 'numbers'}, but the"
+                f" column has the type {column.kind}. Use the type that it had in the fit."
+            )
+            selection.add_error("invalid_value", factor.name, problem, selection.row_count)
+
+    def _report_unknown(self, selection: Selection, column: Column, indices: Sequence[int]) -> None:
+        if row_count := count_rows(column, np.array(indices) < 0):
+            is_known = dict(zip(get_entries(column), np.array(indices) >= 0, strict=True))
+            unknown = [repr(label) for label in get_used_entries(column) if not is_known[label]]
+            problem = (
+                f"{self._factor.name} has no level {abbreviate_names(unknown)}. Correct the data,"
+                " or fit a model that names a fallback level with C(..., fallback='label')."
+            )
+            selection.add_error("invalid_value", self._factor.name, problem, row_count)
+
+
+def create_scoring_design(design: Design) -> Design:
+    """Return `design` for rows to be scored: all are selected, and their response is zero."""
+    roles = replace(design.roles, response=None, weights=None, where=None, multipliers=())
+    return replace(design, roles=roles)

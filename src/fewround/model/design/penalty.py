@@ -1,0 +1,257 @@
+"""A model's elastic net, credibility terms and monotonic terms, as one convex function.
+
+It is added to half the deviance. Its coordinates make every kink and constraint that of a single
+coordinate at zero: a penalized coefficient is a coordinate, a monotonic term has the differences of
+its adjacent coefficients, and the other coordinates are working parameters.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+
+from fewround.errors import RefusalError
+from fewround.model.design.design import Design, Term
+from fewround.model.design.predictor_bounds import IndexArray
+from fewround.protocol.aggregate import FloatArray
+
+Mask = NDArray[np.bool_]
+
+
+@dataclass(frozen=True, slots=True)
+class CredibilityGroup:
+    """The coefficients b of one formula term, whose penalty is `strength` * |b|² / 2."""
+
+    term: str
+    indices: IndexArray
+    strength: float
+    is_estimated: bool
+    # Of an estimated strength: the last round's change of its logarithm, and the next one's limit.
+    log_change: float = 0.0
+    log_change_limit: float = 32.0
+
+
+@dataclass(frozen=True)
+class Penalty:
+    """u'Su / 2 + Σ (positive_slopes * max(u, 0) + negative_slopes * max(-u, 0)) in coordinates u.
+
+    S is `matrix`. An infinite slope forbids that sign.
+    """
+
+    to_coordinates: FloatArray  # u = to_coordinates @ working parameters
+    to_parameters: FloatArray  # its inverse
+    differences: FloatArray  # a restricted coordinate is its entry of differences @ coefficients
+    accumulation: FloatArray  # its inverse
+    directions: FloatArray  # 1 if the coordinate cannot be negative, -1 if not positive, else 0
+    is_restricted: Mask  # penalized, or part of a monotonic term
+    net_weights: FloatArray  # of each coefficient in the elastic net: 0 or 1
+    groups: tuple[CredibilityGroup, ...]
+    weight_total: float  # multiplies `alpha`
+    alpha: float
+    l1_ratio: float
+
+    @cached_property
+    def ridge_weights(self) -> FloatArray:
+        """The quadratic penalty of each coefficient."""
+        weights = self.net_weights * (self.weight_total * self.alpha * (1 - self.l1_ratio))
+        for group in self.groups:
+            weights[group.indices] = group.strength
+        return weights
+
+    @cached_property
+    def matrix(self) -> FloatArray:
+        if not self.directions.any():
+            return np.diag(self.ridge_weights)
+        return (self.accumulation.T * self.ridge_weights) @ self.accumulation
+
+    @cached_property
+    def lasso_weights(self) -> FloatArray:
+        """Of each coordinate. A monotonic term's signs are known, so its L1 norm is linear."""
+        counts: FloatArray = self.net_weights @ self.accumulation
+        return counts * (self.weight_total * self.alpha * self.l1_ratio)
+
+    @cached_property
+    def positive_slopes(self) -> FloatArray:
+        return np.where(self.directions < 0, np.inf, self.lasso_weights)
+
+    @cached_property
+    def negative_slopes(self) -> FloatArray:
+        return np.where(self.directions > 0, np.inf, self.lasso_weights)
+
+    @cached_property
+    def has_kink(self) -> Mask:
+        return self.positive_slopes + self.negative_slopes > 0
+
+    @cached_property
+    def is_shrunk(self) -> Mask:
+        """Whether the penalty grows without limit in both directions of each coordinate."""
+        return np.asarray((self.matrix.diagonal() > 0) | (self.lasso_weights != 0))
+
+    @property
+    def has_valid_errors(self) -> bool:
+        """Only credibility is a model of the coefficients, which gives them a covariance."""
+        return not (self.alpha or self.directions.any())
+
+    @property
+    def has_estimated_strength(self) -> bool:
+        return any(group.is_estimated for group in self.groups)
+
+    def replace_strengths(self, strengths: Sequence[float]) -> "Penalty":
+        pairs = zip(self.groups, strengths, strict=True)
+        return replace(self, groups=tuple(replace(group, strength=float(x)) for group, x in pairs))
+
+    def replace_transform(self, transform: FloatArray) -> "Penalty":
+        """Return the same penalty of the coefficients, for other working parameters."""
+        matrix, inverse = _relate_coordinates(self.differences, self.is_restricted, transform)
+        return replace(self, to_coordinates=matrix, to_parameters=inverse)
+
+    def compute_value(self, estimate: FloatArray) -> float:
+        """Return the penalty of working parameters that meet the constraints."""
+        point = self.to_coordinates @ estimate
+        return float(point @ self.matrix @ point / 2 + self.lasso_weights @ np.abs(point))
+
+    def compute_slope(self, origin: FloatArray, step: FloatArray, length: float) -> float:
+        """Return the derivative in `length` at `origin + length * step`, just before `length`."""
+        start, change = self.to_coordinates @ origin, self.to_coordinates @ step
+        point = start + length * (1 - 1e-9) * change
+        return float((self.matrix @ point + self.lasso_weights * np.sign(point)) @ change)
+
+    def project_estimate(self, estimate: FloatArray) -> FloatArray:
+        """Return `estimate` with each difference that violates a constraint set to zero."""
+        point = self.to_coordinates @ estimate
+        return estimate - self.to_parameters @ (point * (point * self.directions < 0))
+
+    def project_direction(self, direction: FloatArray) -> FloatArray:
+        """Return the part of `direction` along which the penalty stays constant at any length."""
+        point = self.to_coordinates @ direction
+        return self.to_parameters @ (point * (~self.is_shrunk & (point * self.directions >= 0)))
+
+    def is_constant_along(self, direction: FloatArray) -> bool:
+        point = np.abs(self.to_coordinates @ direction)
+        return not (point[self.is_shrunk | self.has_kink] > 1e-9 * point.max()).any()
+
+    def compute_coefficients(self, transform: FloatArray, point: FloatArray) -> FloatArray:
+        """Return the user's coefficients at the coordinates `point`, with exact zeros and ties."""
+        coefficients = transform @ (self.to_parameters @ point)
+        return np.where(self.is_restricted, self.accumulation @ point + 0.0, coefficients)
+
+
+def is_penalized(design: Design) -> bool:
+    return any(_is_restricted(design, term) for term in design.terms)
+
+
+def create_penalty(
+    design: Design, transform: FloatArray, weight_total: float, initial_strength: float = 1.0
+) -> Penalty:
+    """Return the penalty of `design`. An estimated credibility starts at `initial_strength`.
+
+    `transform` maps working parameters to coefficients, and `weight_total` is the sum of the
+    prior weights. For a path, `dataclasses.replace` the result's `alpha`.
+    """
+    specification, size = design.specification, len(design.parameter_names)
+    terms_by_name: dict[str, list[Term]] = {}
+    for term in design.terms:
+        terms_by_name.setdefault(term.name, []).append(term)
+    differences, directions = np.eye(size), np.zeros(size)
+    net_weights, is_restricted = np.zeros(size), np.zeros(size, np.bool_)
+    groups = []
+    for name, terms in terms_by_name.items():
+        first = terms[0]
+        indices = np.array([i for term in terms for i in term.parameter_indices if i >= 0], np.intp)
+        is_restricted[indices] = _is_restricted(design, first)
+        if first.credibility is not None:
+            is_estimated = first.credibility == "auto"
+            strength = initial_strength if is_estimated else float(first.credibility)
+            groups.append(CredibilityGroup(name, indices, strength, is_estimated))
+        elif specification.alpha and not _is_intercept(first):
+            net_weights[indices] = 1.0
+        if first.direction:
+            sequence = _list_monotonic_sequence(design, terms)
+            if -1 not in sequence and specification.l1_ratio and net_weights[indices].any():
+                message = (
+                    f"The monotonic term {name} has no reference level among its ordered levels,"
+                    " which l1_ratio > 0 needs. Keep the intercept, and an ordered reference."
+                )
+                raise RefusalError("invalid_model", message, [name])
+            _add_differences(differences, directions, sequence, first.direction)
+    return Penalty(
+        *_relate_coordinates(differences, is_restricted, transform),
+        differences=differences,
+        accumulation=np.asarray(np.linalg.inv(differences)) if directions.any() else differences,
+        directions=directions,
+        is_restricted=is_restricted,
+        net_weights=net_weights,
+        groups=tuple(groups),
+        weight_total=weight_total,
+        alpha=alpha if isinstance(alpha := specification.alpha or 0.0, float | int) else 1.0,
+        l1_ratio=specification.l1_ratio or 0.0,
+    )
+
+
+def select_free_terms(design: Design) -> tuple[Design, list[int]]:
+    """Return the design of the terms that the rows alone must identify, and their parameters."""
+    terms = [term for term in design.terms if not _is_restricted(design, term)]
+    indices = sorted(i for term in terms for i in term.parameter_indices if i >= 0)
+    if len(terms) == len(design.terms):
+        return design, indices
+    new_indices = {old: new for new, old in enumerate(indices)} | {-1: -1}
+    terms = [
+        structs.replace(
+            term, parameter_indices=tuple(new_indices[i] for i in term.parameter_indices)
+        )
+        for term in terms
+    ]
+    names = tuple(design.parameter_names[index] for index in indices)
+    return structs.replace(design, terms=tuple(terms), parameter_names=names), indices
+
+
+def _relate_coordinates(
+    differences: FloatArray, is_restricted: Mask, transform: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    matrix = np.where(is_restricted[:, None], differences @ transform, np.eye(len(transform)))
+    return matrix, np.asarray(np.linalg.inv(matrix))
+
+
+def _is_intercept(term: Term) -> bool:
+    return not term.factor_indices and term.variable_index is None
+
+
+def _is_restricted(design: Design, term: Term) -> bool:
+    has_net = bool(design.specification.alpha) and not _is_intercept(term)
+    return has_net or term.credibility is not None or term.direction != 0
+
+
+def _list_monotonic_sequence(design: Design, terms: Sequence[Term]) -> list[int]:
+    """Return the parameters in the order of their effects, with -1 for an effect fixed at zero."""
+    if not terms[0].factor_indices:
+        indices, spline = (
+            [term.parameter_indices[0] for term in terms],
+            design.splines.get(terms[0].name),
+        )
+        is_complete = spline and spline.options.spans_constant and len(spline.columns) == len(terms)
+        return indices if is_complete else [-1, *indices]
+    factor = design.factors[terms[0].factor_indices[0]]
+    labels = factor.monotonic_levels
+    if labels is None:  # a fit of format 2 did not constrain a last level of missing text
+        is_free = (
+            isinstance(factor.missing_label, str) and factor.levels[-1] == factor.missing_label
+        )
+        labels = factor.levels[: -1 if is_free else None]
+    indices_by_label = dict(zip(factor.levels, terms[0].parameter_indices, strict=True))
+    return [indices_by_label[label] for label in labels if label in indices_by_label]
+
+
+def _add_differences(
+    differences: FloatArray, directions: FloatArray, sequence: Sequence[int], direction: int
+) -> None:
+    """Make each coordinate the difference from its neighbour on the side of the reference."""
+    origin = sequence.index(-1) if -1 in sequence else 0
+    for position, index in enumerate(sequence):
+        if position != origin:
+            side = 1 if position > origin else -1
+            directions[index] = side * direction
+            if (neighbor := sequence[position - side]) >= 0:
+                differences[index, neighbor] = -1.0

@@ -1,0 +1,1 @@
+"""The response distributions and their links."""

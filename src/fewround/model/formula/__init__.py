@@ -1,0 +1,1 @@
+"""A model's text: its syntax, its terms and its valid combinations."""

@@ -1,0 +1,154 @@
+"""The table of which model features and commands can be combined (docs/formulas.md).
+
+Every combination that `CONFLICTS` does not list is supported. tests/notebook/test_invariants.py
+draws from `Feature`, so each member needs an entry there.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from enum import Flag, auto
+
+from fewround.errors import RefusalError
+from fewround.model.families.families import get_family
+from fewround.model.formula.penalty_syntax import Credibility
+from fewround.protocol.specification import ModelSpecification
+
+
+class Feature(Flag):
+    """A model has the union of its features. A command on its fit adds one more."""
+
+    EXPOSURE = auto()
+    OFFSET = auto()
+    WEIGHTS = auto()
+    WHERE = auto()
+    HOLDOUT = auto()
+    FOLDS = auto()
+    NAMED_TERMS = auto()
+    DISPERSION = auto()
+    IDENTITY_LINK = auto()
+    ESTIMATED_SHAPE = auto()
+    ALPHA = auto()
+    ALPHA_PATH = auto()
+    CREDIBILITY = auto()
+    ESTIMATED_CREDIBILITY = auto()
+    MONOTONIC = auto()
+    MODEL_COVARIANCE = auto()  # stated, not the default
+    ROBUST_COVARIANCE = auto()
+    CLUSTER = auto()
+    # Commands and figures that not every fit has.
+    TERMS_COMMAND = auto()
+    DEVIANCE_TEST = auto()  # the p-values of `compare` and `terms`
+
+
+PENALTIES = (
+    Feature.ALPHA
+    | Feature.ALPHA_PATH
+    | Feature.CREDIBILITY
+    | Feature.ESTIMATED_CREDIBILITY
+    | Feature.MONOTONIC
+)
+SANDWICHES = Feature.ROBUST_COVARIANCE | Feature.CLUSTER
+
+
+@dataclass(frozen=True, slots=True)
+class Conflict:
+    """No member of `first` can be combined with a member of `second`."""
+
+    first: Feature
+    second: Feature
+    options: tuple[str, ...]  # the `terms` of the refusal
+    message: str
+
+
+CONFLICTS = (
+    Conflict(
+        Feature.EXPOSURE,
+        Feature.IDENTITY_LINK,
+        ("exposure",),
+        "Exposure multiplies the mean, which the identity link cannot express. Pass the column as"
+        " weights or as an offset.",
+    ),
+    Conflict(
+        Feature.MODEL_COVARIANCE,
+        Feature.CLUSTER,
+        ("covariance", "cluster"),
+        "Clustered errors are robust errors. Omit the covariance 'model', or the cluster.",
+    ),
+    Conflict(
+        SANDWICHES,
+        PENALTIES,
+        ("covariance",),
+        "Robust and clustered standard errors ignore the bias of alpha, credibility and monotonic"
+        " terms, so they are not valid for this model. Omit covariance and cluster.",
+    ),
+    Conflict(
+        Feature.ALPHA_PATH,
+        Feature.ESTIMATED_CREDIBILITY | Feature.ESTIMATED_SHAPE,
+        ("alpha",),
+        "A path of `alpha` needs a fixed credibility and a fixed shape. Estimate them in a fit with"
+        " one `alpha`, and write those values instead of auto.",
+    ),
+    Conflict(
+        Feature.TERMS_COMMAND | Feature.DEVIANCE_TEST,
+        PENALTIES,
+        ("terms",),
+        "Deviance and score tests are not valid with alpha, credibility or monotonic terms. Test"
+        " the model without them, or compare fits by their `folds` or `holdout`.",
+    ),
+    Conflict(
+        Feature.DEVIANCE_TEST,
+        SANDWICHES,
+        ("covariance",),
+        "A deviance test assumes the model's variance, which robust errors do not.",
+    ),
+)
+
+
+def collect_features(
+    specification: ModelSpecification, credibilities: Iterable[Credibility], is_monotonic: bool
+) -> Feature:
+    """Return the features of a model whose terms have `credibilities`."""
+    strengths = set(filter(None, credibilities))
+    conditions = {
+        Feature.EXPOSURE: specification.exposure is not None,
+        Feature.OFFSET: specification.offset is not None,
+        Feature.WEIGHTS: specification.weights is not None,
+        Feature.WHERE: specification.where is not None,
+        Feature.HOLDOUT: specification.holdout is not None,
+        Feature.FOLDS: specification.folds is not None,
+        Feature.NAMED_TERMS: bool(specification.terms),
+        Feature.DISPERSION: specification.dispersion is not None,
+        Feature.IDENTITY_LINK: get_family(specification).link == "identity",
+        Feature.ESTIMATED_SHAPE: specification.shape == "auto",
+        Feature.ALPHA: bool(specification.alpha) and not specification.has_path,
+        Feature.ALPHA_PATH: specification.has_path,
+        Feature.CREDIBILITY: bool(strengths - {"auto"}),
+        Feature.ESTIMATED_CREDIBILITY: "auto" in strengths,
+        Feature.MONOTONIC: is_monotonic,
+        Feature.MODEL_COVARIANCE: specification.covariance == "model",
+        Feature.ROBUST_COVARIANCE: specification.covariance == "robust",
+        Feature.CLUSTER: specification.cluster is not None,
+    }
+    return Feature(sum(feature.value for feature, is_present in conditions.items() if is_present))
+
+
+def find_conflict(features: Feature) -> Conflict | None:
+    return next((x for x in CONFLICTS if features & x.first and features & x.second), None)
+
+
+def check_combination(features: Feature) -> None:
+    if conflict := find_conflict(features):
+        raise RefusalError("invalid_model", conflict.message, conflict.options)
+
+
+def check_folds(specification: ModelSpecification) -> None:
+    """Refuse an option of cross-validation without the options that it needs."""
+    if (specification.folds is None) != (specification.fold_by is None):
+        message = (
+            "`folds` and `fold_by` go together: the number of folds, and the column whose rows stay"
+            " in one fold, such as the policy number."
+        )
+        raise RefusalError("invalid_model", message, ["folds", "fold_by"])
+    if specification.has_path and specification.folds is None:
+        message = "Cross-validation chooses among several values of `alpha`. Set `folds`."
+        raise RefusalError("invalid_model", message, ["alpha"])

@@ -1,0 +1,337 @@
+"""A model's text, checked and translated before any data is read."""
+
+import ast
+import functools
+from collections import Counter
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, replace
+from typing import Literal
+
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import Expression, create_column, list_columns
+from fewround.expressions.syntax import (
+    UnsupportedSyntaxError,
+    bind_arguments,
+    get_function_name,
+    parse_expression,
+    parse_syntax,
+    read_distinct_labels,
+    read_flag,
+    read_items,
+    read_literal,
+    read_number,
+    refuse_text,
+    translate_node,
+)
+from fewround.limits import MAXIMUM_FORMULA_LENGTH, MAXIMUM_PARAMETER_COUNT
+from fewround.model.design.design import Input, Roles, SplineOptions
+from fewround.model.families.families import get_family
+from fewround.model.formula.combinations import (
+    Feature,
+    check_combination,
+    check_folds,
+    collect_features,
+)
+from fewround.model.formula.consistency import (
+    check_exposure_is_not_offset,
+    check_response_is_not_predictor,
+)
+from fewround.model.formula.penalty_syntax import (
+    DIRECTIONS,
+    Credibility,
+    check_elastic_net,
+    combine_credibilities,
+    read_credibility,
+)
+from fewround.model.formula.spline_syntax import parse_spline
+from fewround.model.formula.term_algebra import Operand, OperandTerm, expand_formula
+from fewround.protocol.aggregate import Label
+from fewround.protocol.specification import ModelSpecification
+
+MAXIMUM_OFFSET_COUNT = 50
+MAXIMUM_POLYNOMIAL_DEGREE = 8
+
+ComponentKind = Literal["inferred", "factor", "raw_polynomial", "polynomial", "spline", "offset"]
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Component:
+    """One operand of a term. The kind "inferred" is a factor if its values are text."""
+
+    name: str
+    expression: Expression
+    kind: ComponentKind = "inferred"
+    degree: int = 1
+    spline: SplineOptions | None = None
+    levels: tuple[Label, ...] | None = None
+    reference: Label = None
+    uses_exposure_reference: bool = False
+    missing_label: Label = None
+    fallback: Label = None
+    credibility: Credibility = None
+    direction: Literal[-1, 0, 1] = 0
+
+
+@dataclass(frozen=True, slots=True)
+class FormulaTerm:
+    name: str
+    components: tuple[Component, ...]  # none for the intercept
+
+    @property
+    def credibility(self) -> Credibility:
+        return combine_credibilities([component.credibility for component in self.components])
+
+
+@dataclass(frozen=True, slots=True)
+class ParsedModel:
+    roles: Roles
+    terms: tuple[FormulaTerm, ...]
+    removed_columns: tuple[str, ...]  # of operands that `-` removes; they must still exist
+    features: Feature
+
+    def list_components(self) -> list[Component]:
+        return list(dict.fromkeys(item for term in self.terms for item in term.components))
+
+
+def check_specification(specification: ModelSpecification) -> None:
+    """Raise `RefusalError` if the model is invalid whatever the data."""
+    parse_model(specification)
+
+
+@functools.lru_cache(maxsize=16)
+def parse_model(specification: ModelSpecification) -> ParsedModel:
+    get_family(specification)
+    check_elastic_net(specification)
+    for name in ("formula", "exposure", "offset", "weights", "holdout", "fold_by"):
+        _check_text(name, getattr(specification, name))
+    left, right, removed = expand_formula(specification.formula)
+    if len(left) != 1 or len(left[0]) != 1:
+        problem = "the left of ~ must be one response; write arithmetic inside I()"
+        raise refuse_text(specification.formula, problem)
+    definitions = _parse_definitions(specification.terms or {})
+
+    @functools.cache
+    def parse_operand(operand: Operand) -> Component:
+        return definitions.get(operand) or _parse_operand(operand)
+
+    response = parse_operand(left[0][0])
+    if response.kind != "inferred" or response.direction:
+        raise refuse_text(response.name, "the response must be a number")
+    terms, offsets = _parse_terms(right, parse_operand)
+    if not terms:
+        raise refuse_text(specification.formula, "it has no term; `~ 1` fits only an intercept")
+    if offset := _parse_role(specification.offset):
+        offsets.insert(0, offset)
+    for condition in (specification.where, specification.holdout):  # each must be valid by itself
+        parse_where(condition)
+    exposure, weights = _parse_role(specification.exposure), _parse_role(specification.weights)
+    roles = Roles(
+        response=Input(response.name, response.expression),
+        exposure=exposure,
+        offset=functools.reduce(_add_inputs, offsets) if offsets else None,
+        weights=weights,
+        where=parse_where(specification.fitted_condition),
+        multipliers=tuple(filter(None, (weights, exposure))),
+    )
+    removed_columns = list_columns(*(parse_operand(operand).expression for operand in removed))
+    is_monotonic = any(item.direction for term in terms for item in term.components)
+    features = collect_features(specification, (term.credibility for term in terms), is_monotonic)
+    model = ParsedModel(roles, tuple(terms), tuple(removed_columns), features)
+    check_folds(specification)
+    check_combination(features)
+    check_exposure_is_not_offset(roles.exposure, roles.offset)
+    check_response_is_not_predictor(
+        Input(response.name, response.expression),
+        (Input(item.name, item.expression) for item in model.list_components()),
+    )
+    for name, count in Counter(item.name for item in model.list_components()).items():
+        if count > 1:
+            raise refuse_text(name, "it is both a column's name and an expression; write Q('name')")
+    return model
+
+
+def parse_where(text: str | None) -> Input | None:
+    _check_text("where", text)
+    return None if text is None else Input(text, parse_expression(text))
+
+
+def parse_factor(text: str) -> Component:
+    """Parse a column's name, a call of `C`, or an expression such as a call of `cut`."""
+    _check_text("factor", text)
+    try:
+        component = _parse_operand(Operand(text, False))
+    except RefusalError as error:
+        return Component(name=text, expression=_require_column(text, error), kind="factor")
+    if component.kind == "factor":
+        return component
+    return Component(
+        name=text, expression=_prefer_column(text, component.expression), kind="factor"
+    )
+
+
+def _check_text(name: str, text: str | None) -> None:
+    if text is None:
+        return
+    if len(text) > MAXIMUM_FORMULA_LENGTH:
+        message = (
+            f"The {name} has {len(text)} characters, and the limit is {MAXIMUM_FORMULA_LENGTH}."
+            " Store long mappings as a column of the data."
+        )
+        raise RefusalError("limit_exceeded", message, [name])
+    if not text.strip() or text.encode(errors="replace").decode() != text:
+        message = f"`{name}` is empty or not valid Unicode. Correct it, or omit it."
+        raise RefusalError("invalid_model", message, [name])
+
+
+def _parse_definitions(terms: Mapping[str, str]) -> dict[Operand, Component]:
+    """Return the component that each name stands for. Names inside a definition are columns."""
+    _check_text("table of terms", "".join([*terms, *terms.values()]) or None)
+    definitions = {}
+    for name, text in terms.items():
+        _check_text(f"terms.{name}", text)
+        if not name.isidentifier() or name == "Intercept":
+            problem = "a name in `terms` has only letters, digits and _, and is not Intercept"
+            raise refuse_text(name, problem)
+        definitions[Operand(name, True)] = replace(_parse_operand(Operand(text, False)), name=name)
+    return definitions
+
+
+def _parse_terms(
+    operand_terms: list[OperandTerm], parse_operand: Callable[[Operand], Component]
+) -> tuple[list[FormulaTerm], list[Input]]:
+    if len(operand_terms) > MAXIMUM_PARAMETER_COUNT:
+        message = (
+            f"The formula has {len(operand_terms)} terms, and a model has at most"
+            f" {MAXIMUM_PARAMETER_COUNT} parameters. Remove some interactions."
+        )
+        raise RefusalError("limit_exceeded", message, ["formula"])
+    terms, offsets = [], []
+    for operands in operand_terms:
+        name = ":".join(operand.text for operand in operands) or "Intercept"
+        components = tuple(map(parse_operand, operands))
+        if len(components) > 1 and any(component.direction for component in components):
+            raise refuse_text(name, "a monotonic term cannot be part of an interaction")
+        if all(component.kind != "offset" for component in components):
+            terms.append(FormulaTerm(name, components))
+        elif len(components) == 1:
+            offsets.append(Input(name, components[0].expression))
+        else:
+            raise refuse_text(name, "offset() cannot be part of an interaction")
+    if len(offsets) > MAXIMUM_OFFSET_COUNT:
+        message = f"A formula has at most {MAXIMUM_OFFSET_COUNT} offset() terms."
+        raise RefusalError("limit_exceeded", message, ["formula"])
+    return terms, offsets
+
+
+def _add_inputs(left: Input, right: Input) -> Input:
+    return Input(
+        f"{left.name} + {right.name}", Expression("add", (left.expression, right.expression))
+    )
+
+
+def _parse_role(text: str | None) -> Input | None:
+    """Parse the name of a column, which may have any characters, or else an expression."""
+    if text is None:
+        return None
+    try:
+        return Input(text, _prefer_column(text, parse_expression(text)))
+    except RefusalError as error:
+        return Input(text, _require_column(text, error))
+
+
+def _require_column(name: str, error: RefusalError) -> Expression:
+    """Return the column `name`, with the syntax error to show if it turns out not to exist."""
+    return Expression("column", constants=(name, str(error)))
+
+
+def _prefer_column(name: str, expression: Expression) -> Expression:
+    column = create_column(name)
+    return column if expression == column else Expression("alternative", (column, expression))
+
+
+def _parse_operand(operand: Operand) -> Component:
+    name = operand.text
+    if operand.is_column:
+        return Component(name=name, expression=create_column(name))
+    try:
+        return _parse_node(name, parse_syntax(name))
+    except UnsupportedSyntaxError as error:
+        raise refuse_text(name, error) from None
+
+
+def _parse_node(name: str, node: ast.expr) -> Component:
+    if not isinstance(node, ast.Call):
+        return Component(name=name, expression=translate_node(node))
+    match get_function_name(node):
+        case "C":
+            return _parse_categorical(name, node)
+        case "poly":
+            return _parse_polynomial(name, node)
+        case "bs" | "cr":
+            expression, options = parse_spline(node)
+            return Component(name=name, expression=expression, kind="spline", spline=options)
+        case function if function in DIRECTIONS:
+            return _parse_monotonic(name, node, DIRECTIONS[function])
+        case "offset":
+            argument = bind_arguments(node, ["x"])["x"]
+            return Component(name=name, expression=translate_node(argument), kind="offset")
+    return Component(name=name, expression=translate_node(node))
+
+
+def _parse_monotonic(name: str, call: ast.Call, direction: Literal[-1, 1]) -> Component:
+    argument = bind_arguments(call, ["term"])["term"]
+    component = _parse_node(name, argument)
+    spline = component.spline
+    if (
+        component.direction
+        or component.kind not in ("inferred", "factor", "spline")
+        or (spline and spline.function != "bs")
+    ):
+        raise UnsupportedSyntaxError("a monotonic term is one factor, number, cut() or bs()")
+    if spline and spline.is_centered:
+        raise UnsupportedSyntaxError("a monotonic spline cannot be centred")
+    return replace(component, name=name, direction=direction)
+
+
+def _parse_categorical(name: str, call: ast.Call) -> Component:
+    arguments = bind_arguments(
+        call, ["data"], ["contrasts", "levels", "missing", "fallback", "credibility"]
+    )
+    reference = _find_reference(arguments["contrasts"]) if "contrasts" in arguments else None
+    uses_exposure = reference is not None and get_function_name(reference) == "most_exposure"
+    levels = arguments.get("levels")
+    return Component(
+        name=name,
+        expression=translate_node(arguments["data"]),
+        kind="factor",
+        levels=None if levels is None else tuple(read_distinct_labels(read_items(levels))),
+        reference=None if reference is None or uses_exposure else read_literal(reference),
+        uses_exposure_reference=uses_exposure,
+        missing_label=read_literal(arguments["missing"]) if "missing" in arguments else None,
+        fallback=read_literal(arguments["fallback"]) if "fallback" in arguments else None,
+        credibility=read_credibility(arguments.get("credibility")),
+    )
+
+
+def _find_reference(contrasts: ast.expr) -> ast.expr | None:
+    parameter = {"Treatment": "reference", "contr.treatment": "base"}.get(
+        get_function_name(contrasts)
+    )
+    if parameter is None:
+        raise UnsupportedSyntaxError("the only contrast is Treatment(reference='label')")
+    if not isinstance(contrasts, ast.Call):
+        return None
+    return bind_arguments(contrasts, [], [parameter]).get(parameter)
+
+
+def _parse_polynomial(name: str, call: ast.Call) -> Component:
+    arguments = bind_arguments(call, ["x"], ["degree", "raw"])
+    degree = read_number(arguments["degree"]) if "degree" in arguments else 1
+    if type(degree) is not int or not 1 <= degree <= MAXIMUM_POLYNOMIAL_DEGREE:
+        raise UnsupportedSyntaxError(f"degree must be from 1 to {MAXIMUM_POLYNOMIAL_DEGREE}")
+    return Component(
+        name=name,
+        expression=translate_node(arguments["x"]),
+        kind="raw_polynomial" if read_flag(arguments.get("raw"), False) else "polynomial",
+        degree=degree,
+    )

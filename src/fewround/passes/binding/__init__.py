@@ -1,0 +1,1 @@
+"""Passes that bind a formula to the rows."""

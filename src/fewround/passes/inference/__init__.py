@@ -1,0 +1,1 @@
+"""Passes for covariances, likelihoods and the recomputation."""

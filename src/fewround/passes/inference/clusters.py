@@ -1,0 +1,83 @@
+"""The clusters of a sandwich covariance: their hashes and their number."""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+
+import numpy as np
+
+from fewround.columns.hashing import hash_rows
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import create_column
+from fewround.model.design.design import Design, EncodedBatch, Input
+from fewround.model.design.encoding import Encoder
+from fewround.model.design.selection import ColumnPlan, Selection, create_selection_roles
+from fewround.passes.contract import ColumnRequest
+from fewround.protocol.aggregate import Label, Result
+from fewround.protocol.rows import Batch
+from fewround.protocol.samples import Hashes
+
+HASH_BITS = 63
+REGISTER_BITS = 14  # a count from 16,384 registers has a relative deviation of 0.8%
+RANK_LIMIT = 64
+
+
+class ClusterRequest(ColumnRequest[Result], frozen=True):
+    """A pass over the rows of `design` and its cluster column."""
+
+    design: Design
+
+    def list_columns(self) -> Sequence[str]:
+        names = [*Encoder(self.design).column_names, self.design.specification.cluster]
+        return list(dict.fromkeys(filter(None, names)))
+
+    def hash_clusters(self, batch: Batch, salt: int) -> Hashes:
+        """Return the hash of each selected row's cluster."""
+        name = self.design.specification.cluster
+        assert name is not None
+        cluster = Input(name, create_column(name))
+        plan = ColumnPlan(create_selection_roles(self.design.roles), [cluster.expression])
+        selection = Selection(batch, plan, checks_values=False)
+        if not selection.row_count:
+            return np.zeros(0, np.uint64)
+        column = selection.evaluate_input(cluster)
+        if column is None:  # a recomputation has no `check_cluster_column`
+            message = f"The cluster column {name!r} cannot be read from these rows."
+            raise RefusalError("invalid_model", message, [name])
+        return hash_rows({"": column}, selection.row_count, salt)
+
+
+def encode_rows(encoder: Encoder, batch: Batch) -> EncodedBatch:
+    rows, errors = encoder.encode_batch(batch)
+    if errors:
+        raise RefusalError(errors[0].code, errors[0].problem, [errors[0].column])
+    return rows
+
+
+class ClusterRegistersRequest(ClusterRequest[set[Label]], frozen=True):
+    """The HyperLogLog registers that are not empty, each as `index * RANK_LIMIT + rank`."""
+
+    def create_result(self) -> set[Label]:
+        return set()
+
+    @contextmanager
+    def accumulate(self, result: set[Label], row_count: int) -> Iterator[Callable[[Batch], None]]:
+        bit_count = HASH_BITS - REGISTER_BITS
+        minima = np.full(2**REGISTER_BITS, 2**bit_count)
+
+        def add_batch(batch: Batch) -> None:
+            hashes = self.hash_clusters(batch, 0).view(np.int64)
+            np.minimum.at(minima, hashes >> bit_count, hashes & (2**bit_count - 1))
+
+        yield add_batch
+        ranks = bit_count + 1 - np.frexp(minima)[1]
+        result.update((np.arange(len(ranks)) * RANK_LIMIT + ranks)[ranks > 0].tolist())
+
+
+class ClusterHashesRequest(ClusterRequest[set[Label]], frozen=True):
+    """The hashes of the clusters. It is sent only if they are as few as a factor's levels."""
+
+    def create_result(self) -> set[Label]:
+        return set()
+
+    def add_batch(self, result: set[Label], batch: Batch) -> None:
+        result.update(np.unique(self.hash_clusters(batch, 0)).tolist())

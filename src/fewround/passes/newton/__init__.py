@@ -1,0 +1,1 @@
+"""Passes of Newton's method, and those that explain its refusals."""

@@ -1,0 +1,1 @@
+"""The sample of a worker's rows, and the passes over it."""

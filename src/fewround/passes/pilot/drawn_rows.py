@@ -1,0 +1,129 @@
+"""The random choice of a batch's sampled rows, which depends on no predictor."""
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fewround.columns.operations import RowIndices, mark_other_rows
+from fewround.columns.row_loops import find_true_indices, gather_entries
+from fewround.model.design.design import EncodedBatch
+from fewround.model.families.families import Family
+
+SEGMENT_COUNT = 256
+
+
+class DrawnRows(NamedTuple):
+    """Rows of one batch, ordered by their subsamples."""
+
+    indices: RowIndices
+    subsample_starts: tuple[int, ...]  # positions in `indices`, and then its length
+    intervals: NDArray[Any]  # the number of rows that each row stands for
+    segments: NDArray[np.uint8]  # see `list_segment_ranges`
+
+
+class AddedRows(NamedTuple):
+    """The change that makes a sample keep some rows whole."""
+
+    rows: DrawnRows  # those that it lacks
+    positions: RowIndices  # of those that it has, which then stand only for themselves
+
+
+def count_events(batch: EncodedBatch, family: Family) -> int:
+    return int(np.count_nonzero(_mark_events(family, batch)))
+
+
+def draw_rows(
+    batch: EncodedBatch,
+    family: Family,
+    interval: int,
+    event_interval: int,
+    subsample_count: int,
+    seed: int,
+) -> DrawnRows:
+    """Draw one in `event_interval` events, and one in `interval` other rows."""
+    generator = np.random.default_rng(seed)
+    indices = _draw_indices(batch.row_count, interval, generator)
+    events = indices[:0]
+    if interval > 1:
+        is_event = _mark_events(family, batch)
+        indices = gather_entries(indices, find_true_indices(~gather_entries(is_event, indices)))
+        events = find_true_indices(is_event)
+    if event_interval > 1:
+        events = events[_draw_indices(len(events), event_interval, generator)]
+    intervals = np.array([interval, event_interval], np.min_scalar_type(interval))
+    intervals = intervals.repeat([len(indices), len(events)])
+    indices = np.concatenate([indices, events])
+    return _assign_subsamples(indices, intervals, subsample_count, batch.row_count, seed)
+
+
+def add_whole_rows(
+    batch: EncodedBatch, drawn: DrawnRows, row_sets: Sequence[RowIndices], seed: int
+) -> AddedRows:
+    is_whole = np.zeros(batch.row_count, np.bool_)
+    for indices in row_sets:
+        is_whole[indices] = True
+    positions = find_true_indices(gather_entries(is_whole, drawn.indices))
+    is_whole[drawn.indices[positions]] = False
+    indices, subsample_count = find_true_indices(is_whole), len(drawn.subsample_starts) - 1
+    intervals = np.ones(len(indices), np.uint8)
+    return AddedRows(
+        _assign_subsamples(indices, intervals, subsample_count, batch.row_count, seed), positions
+    )
+
+
+def draw_first_segment(seed: int) -> int:
+    return int(np.random.default_rng(seed).integers(SEGMENT_COUNT))
+
+
+def list_segment_ranges(
+    row_count: int, first_segment: int, start: int, stop: int
+) -> list[tuple[int, int]]:
+    """Return the row ranges of a batch's segments `start` to `stop`.
+
+    A batch has `SEGMENT_COUNT` segments of adjacent rows, numbered from `first_segment` on.
+    """
+    first = (start + first_segment) % SEGMENT_COUNT
+    last = first + stop - start
+    ranges = [(first, min(last, SEGMENT_COUNT)), (0, max(last - SEGMENT_COUNT, 0))]
+    ranges = [(_find_first_row(a, row_count), _find_first_row(b, row_count)) for a, b in ranges]
+    return [(a, b) for a, b in ranges if a < b]
+
+
+def _find_first_row(segment: int, row_count: int) -> int:
+    return -(-segment * row_count // SEGMENT_COUNT)
+
+
+def _draw_indices(count: int, interval: int, generator: np.random.Generator) -> RowIndices:
+    """Draw one index from each run of `interval`; a fixed stride could follow a period."""
+    indices = np.arange(0, count, interval, dtype=np.uint32)
+    indices += generator.integers(interval, size=len(indices), dtype=np.uint32)
+    return indices if indices[-1] < count else indices[:-1]
+
+
+def _mark_events(family: Family, batch: EncodedBatch) -> NDArray[np.bool_]:
+    """Where most binomial responses are not 0, the rows below 1 take the role of the events."""
+    if family.lower_boundary is None:
+        return np.zeros(batch.row_count, np.bool_)
+    is_event = mark_other_rows(batch.response, 0)
+    if family.upper_boundary is not None and 2 * np.count_nonzero(is_event) > batch.row_count:
+        return mark_other_rows(batch.response, family.upper_boundary)
+    return is_event
+
+
+def _assign_subsamples(
+    indices: RowIndices, intervals: NDArray[Any], subsample_count: int, row_count: int, seed: int
+) -> DrawnRows:
+    generator = np.random.default_rng(np.random.SeedSequence(seed, spawn_key=[len(indices)]))
+    labels = generator.integers(subsample_count, size=len(indices), dtype=np.uint8)
+    positions = [find_true_indices(labels == label) for label in range(subsample_count)]
+    order = np.concatenate(positions)
+    indices = gather_entries(indices, order)
+    segments = (indices * np.uint64(SEGMENT_COUNT) // np.uint64(row_count)).astype(np.uint8)
+    return DrawnRows(
+        indices,
+        tuple(np.cumsum([0, *map(len, positions)]).tolist()),
+        gather_entries(intervals, order),
+        segments - np.uint8(draw_first_segment(seed)),
+    )

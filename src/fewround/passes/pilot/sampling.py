@@ -1,0 +1,233 @@
+"""The weighted sample of a worker's rows that the summary and the local fits read.
+
+The sample only selects the starting point of the rounds, so it never affects the certified answer.
+"""
+
+import math
+from collections.abc import Callable, Hashable
+from contextlib import AbstractContextManager
+from dataclasses import dataclass, replace
+from typing import Any, ClassVar, NamedTuple
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from fewround.columns.operations import RowIndices, get_values
+from fewround.kernels.likelihood import compute_saturated_log_likelihood
+from fewround.model.design.design import Design, EncodedBatch
+from fewround.model.design.selection import restrict_column_types
+from fewround.model.families.families import Family, get_family
+from fewround.passes.contract import DesignRequest
+from fewround.passes.encoded_rows import count_informative_rows, sum_informative_weights
+from fewround.passes.pilot import rare_levels
+from fewround.passes.pilot.drawn_rows import DrawnRows, add_whole_rows, count_events, draw_rows
+from fewround.passes.pilot.sampled_inputs import SampledInputs
+from fewround.passes.pilot.tails import find_tail_rows, list_tails
+from fewround.passes.shared_cache import BatchValues, SharedCache, compute_key
+from fewround.protocol.aggregate import FloatArray, Result
+from fewround.protocol.rows import Column
+
+MAXIMUM_SAMPLE_BYTES = 160 * 2**20
+# Events are all kept up to this pooled count and share, because a rare level has few of them.
+_POOLED_EVENT_COUNT = 2_000_000
+_EVENT_SHARE = 0.1
+# A task also keeps this many events per sampled row, for files in which the events are adjacent.
+_EVENT_QUOTA = 2
+
+
+class Sampling(Struct, frozen=True, kw_only=True):
+    interval: int  # one in this many rows is kept, and its weight is multiplied by as much
+    pooled_row_count: int  # the selected rows of all workers
+    minimum_row_count: int
+    subsample_count: int  # rows are assigned at random to this many sub-blocks
+
+
+class RowTotals(NamedTuple):
+    """Exact sums over all selected rows. See `programs.newton.summary.Summary`."""
+
+    row_count: int = 0
+    informative_row_count: int = 0
+    weight_total: float = 0.0
+    saturated_log_likelihood: float = 0.0
+
+
+@dataclass(frozen=True, slots=True)
+class Subsample:
+    """The sampled rows of the smallest sub-block."""
+
+    batch: EncodedBatch  # its weights are already multiplied by `intervals`
+    intervals: FloatArray  # the number of rows that each sampled row stands for
+    segments: NDArray[np.uint8]  # see `drawn_rows.list_segment_ranges`
+
+
+@dataclass(frozen=True, slots=True)
+class Sample:
+    subsamples: list[Subsample | None]  # None for a subsample without rows
+    totals: RowTotals
+
+
+class SampleRequest(DesignRequest[Result], frozen=True):
+    """A pass with a final step on a sample of its rows, which is drawn once for a job."""
+
+    sampling: Sampling
+    # False skips `accumulate_seeded`, so that no row is read if the sample is cached.
+    reads_all_rows: ClassVar[bool] = False
+
+    def accumulate_seeded(
+        self, result: Result, row_count: int
+    ) -> AbstractContextManager[Callable[[EncodedBatch, int], None]]:
+        """As `accumulate`, but the function also takes the seed of the batch's sample."""
+        raise NotImplementedError
+
+    def add_sample(
+        self, result: Result, sample: Sample, check_interrupt: Callable[[], None]
+    ) -> None:
+        """`check_interrupt` is to be called between steps that take as long as a batch."""
+        raise NotImplementedError
+
+
+def compute_minimum_interval(design: Design, sampling: Sampling, row_count: int) -> int:
+    """Return the smallest interval at which a sample of `row_count` rows fits in memory."""
+    row_bytes = 2 * len(design.factors) + 8 * (len(design.variables) + 4)
+    row_count = min(row_count, sampling.pooled_row_count)
+    return max(math.ceil(row_count * row_bytes / MAXIMUM_SAMPLE_BYTES), 1)
+
+
+def compute_whole_event_share(sampling: Sampling) -> float:
+    """Return the share of events among the rows up to which a sample keeps all of them."""
+    pooled_share = min(_POOLED_EVENT_COUNT / sampling.pooled_row_count, _EVENT_SHARE)
+    return max(pooled_share, _EVENT_QUOTA / sampling.interval)
+
+
+def compute_totals_key(design: Design) -> bytes:
+    """Return a value that is equal for designs whose `RowTotals` are."""
+    family = get_family(design.specification)
+    has_alpha = design.specification.alpha is not None
+    return compute_key(
+        restrict_column_types(design.roles),
+        family.name,
+        family.parameter,
+        family.has_dispersion_parameter,
+        has_alpha,
+    )
+
+
+class Sampler:
+    """Draws the sample of a task that has `row_count` rows before `where` selects any.
+
+    Each batch's drawn rows, and each input's values in them, are separate entries of `cache`.
+    """
+
+    def __init__(
+        self, design: Design, sampling: Sampling, row_count: int, cache: SharedCache | None = None
+    ) -> None:
+        self.minimum_interval = compute_minimum_interval(design, sampling, row_count)
+        interval = min(sampling.interval, row_count // sampling.minimum_row_count)
+        self.interval = max(interval, self.minimum_interval)
+        # The share of a batch, and the count in the task, up to which all events are kept.
+        self.event_share = min(
+            _POOLED_EVENT_COUNT / sampling.pooled_row_count, _EVENT_SHARE, 1 / self.minimum_interval
+        )
+        self.event_allowance = _EVENT_QUOTA * row_count // self.interval
+        self.seeds: list[int] = []  # of the batches so far
+        self._design = design
+        self._family = get_family(design.specification)
+        self._cache = cache or SharedCache(0)
+        self._inputs = SampledInputs(design)
+        self._tails = list_tails(design, self.interval) if self.interval > 1 else []
+        self._totals_key = compute_totals_key(design)
+        self._subsample_count = sampling.subsample_count
+        self._totals: list[RowTotals] = []
+        self._subsample_starts: list[tuple[int, ...]] = []  # of each part
+        # For each input, then for the intervals and for the segments, the array of each part.
+        self._parts: list[list[NDArray[Any]]] = [[] for _ in range(len(self._inputs.gathers) + 2)]
+
+    def add_batch(self, batch: EncodedBatch | None, seed: int) -> None:
+        """`seed` identifies the batch's rows. Without `batch`, `CacheMissError` can be raised."""
+        values = BatchValues(self._cache, seed, batch)
+        has_alpha = self._design.specification.alpha is not None
+        totals = values.load_value(self._totals_key, _compute_totals, self._family, has_alpha)
+        event_key = self._inputs.response_key, self._family.name
+        event_interval = self._choose_event_interval(values, event_key, totals.row_count)
+        options = self.interval, event_interval, self._subsample_count
+        key = event_key, options
+        drawn = values.load_value(key, draw_rows, self._family, *options, seed)
+        row_sets = self._find_rare_rows(values, totals.row_count)
+        row_sets |= self._find_tail_rows(values, totals.row_count)
+        if row_sets:
+            added_key = key, tuple(row_sets)
+            added = values.load_value(added_key, add_whole_rows, drawn, [*row_sets.values()], seed)
+            drawn = drawn._replace(intervals=drawn.intervals.copy())
+            drawn.intervals[added.positions] = 1
+            self._add_part(values, added_key, added.rows)
+        self._add_part(values, key, drawn)
+        self._totals.append(totals)
+        self.seeds.append(seed)
+
+    def create_sample(self) -> Sample:
+        subsamples: list[list[NDArray[Any]]] = [[] for _ in range(self._subsample_count)]
+        for parts in self._parts if self._subsample_starts else ():
+            pairs = list(zip(parts, self._subsample_starts, strict=True))
+            parts.clear()  # so that only one input is in memory twice
+            for index, arrays in enumerate(subsamples):
+                arrays.append(np.concatenate([x[at[index] : at[index + 1]] for x, at in pairs]))
+        totals = RowTotals(*map(sum, zip(*self._totals, strict=True)))
+        return Sample(list(map(self._create_subsample, subsamples)), totals)
+
+    def _choose_event_interval(self, values: BatchValues, key: Hashable, row_count: int) -> int:
+        if self.interval == 1:
+            return 1
+        event_count, interval = values.load_value(key, count_events, self._family), 1
+        if event_count > max(self.event_allowance, int(self.event_share * row_count)):
+            interval = math.ceil(event_count * self.interval / row_count)
+        self.event_allowance -= event_count // interval
+        return interval
+
+    def _find_rare_rows(self, values: BatchValues, row_count: int) -> dict[Hashable, RowIndices]:
+        interval, rows_by_factor = self.interval, {}
+        if interval < rare_levels.MINIMUM_INTERVAL:
+            return {}
+        for index, factor_key in enumerate(self._inputs.factor_keys):
+            level_count = len(self._design.factors[index].levels)
+            rows_by_factor[factor_key] = values.load_value(
+                (factor_key, interval), rare_levels.find_rare_rows, index, level_count, interval
+            )
+        factor_keys = rare_levels.choose_rare_factors(rows_by_factor, row_count, interval)
+        return {key: rows_by_factor[key] for key in factor_keys}
+
+    def _find_tail_rows(self, values: BatchValues, row_count: int) -> dict[Hashable, RowIndices]:
+        row_sets: dict[Hashable, RowIndices] = {}
+        for tail in self._tails:
+            # In sorted files all rows of a task can be in a tail, and they must fit in memory.
+            limit = row_count // (self.minimum_interval * len(self._tails))
+            key = self._inputs.variable_keys[tail.variable_index], tail[1:], limit
+            row_sets[key] = values.load_value(key, find_tail_rows, tail, limit)
+        return row_sets
+
+    def _add_part(self, values: BatchValues, key: Hashable, rows: DrawnRows) -> None:
+        if not len(rows.indices):
+            return
+        arrays = [
+            values.load_value((key, input_key), gather, rows.indices)
+            for input_key, gather in self._inputs.gathers
+        ]
+        for parts, array in zip(self._parts, [*arrays, rows.intervals, rows.segments], strict=True):
+            parts.append(array)
+        self._subsample_starts.append(rows.subsample_starts)
+
+    def _create_subsample(self, arrays: list[NDArray[Any]]) -> Subsample | None:
+        if not arrays or not len(arrays[0]):
+            return None
+        batch, intervals = self._inputs.create_batch(arrays[:-2]), arrays[-2].astype(np.float64)
+        weights = intervals * get_values(batch.weights) if batch.weights else intervals
+        return Subsample(replace(batch, weights=Column("float", weights)), intervals, arrays[-1])
+
+
+def _compute_totals(batch: EncodedBatch, family: Family, has_alpha: bool) -> RowTotals:
+    count, saturated = count_informative_rows(batch), 0.0
+    if not family.has_dispersion_parameter:
+        saturated = compute_saturated_log_likelihood(family, 1.0, [batch])
+    has_weights = has_alpha and batch.weights is not None
+    weight_total = sum_informative_weights(batch) if has_weights else count
+    return RowTotals(batch.row_count, count, weight_total, saturated)

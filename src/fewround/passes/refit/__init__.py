@@ -1,0 +1,1 @@
+"""Passes over stored results, and those of a refit's limits."""

@@ -1,0 +1,183 @@
+"""A round of a refit, with its validation, from the stored sums of each block."""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+import xxhash
+from msgspec import Struct
+
+from fewround.model.design.strata import Effects, SumsBasis
+from fewround.model.matrices import get_triangle_shape, pack_triangle, unpack_triangle
+from fewround.passes.binding.levels import LevelsRequest, LevelsResult
+from fewround.passes.encoded_rows import are_finite
+from fewround.passes.refit.stratum_sums import (
+    ACTUAL,
+    DEVIANCE,
+    GRADIENT,
+    PEARSON,
+    TOTAL_COUNT,
+    Stratum,
+    StratumAccumulator,
+)
+from fewround.passes.stored_results import BlockRequest, ReadRows
+from fewround.protocol.aggregate import (
+    Aggregate,
+    FloatArray,
+    merge_aggregates,
+    pack_result,
+    unpack_result,
+)
+from fewround.protocol.rows import RowSource
+
+# A stratum's stored sums lose up to this many nats of precision when they are scaled.
+_MAXIMUM_SHIFT = 12.0
+_HASH_BYTES = 8
+
+
+class BlockSums(Struct, array_like=True):
+    validation: Aggregate
+    strata: list[Stratum]
+    sums: FloatArray  # a row for each stratum
+    totals: FloatArray
+    is_complete: bool  # False if only `validation` is
+
+
+class PreviousFit(Struct, frozen=True):
+    """An estimate near that of the basis, whose expected totals the round also returns."""
+
+    displacement: FloatArray
+    effects: Effects
+    new_block_hashes: bytes  # see `hash_block_ids`
+
+
+@dataclass(slots=True)
+class StoredRoundResult:
+    """The gradient and Hessian have the core parameters, and then the columns of the effects."""
+
+    validation: LevelsResult
+    gradient: FloatArray
+    hessian: FloatArray
+    totals: FloatArray
+    deviance: float = 0.0
+    pearson: float = 0.0
+    magnitude: float = 0.0  # of the terms of which `deviance` is a difference
+    previous_expected: float = 0.0
+    new_actual: float = 0.0
+    new_expected: float = 0.0
+    failure_count: int = 0  # if it is positive, only `validation` and `read` are complete
+    read: ReadRows = field(default_factory=ReadRows)
+
+
+def hash_block_ids(block_ids: Iterable[str]) -> bytes:
+    return b"".join(xxhash.xxh3_64_digest(block_id.encode()) for block_id in block_ids)
+
+
+class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True):
+    validation: LevelsRequest
+    basis: SumsBasis
+    effects: Effects
+    previous: PreviousFit | None
+
+    def create_result(self) -> StoredRoundResult:
+        size = len(self.basis.estimate) + len(self.effects.columns)
+        arrays = np.zeros(size), np.zeros(get_triangle_shape(size)), np.zeros(TOTAL_COUNT)
+        return StoredRoundResult(self.validation.create_result(), *arrays)
+
+    def get_entry_type(self) -> type[BlockSums]:
+        return BlockSums
+
+    def get_key(self) -> Any:
+        return self.validation, self.basis
+
+    def get_purpose(self) -> Any:
+        return "round"
+
+    def compute_entry(self, source: RowSource) -> tuple[BlockSums, bool]:
+        """Validate and sum in one pass, so that no column is decoded twice."""
+        result, accumulator = self.validation.create_result(), StratumAccumulator(self.basis)
+        factors, probes = self.basis.design.factors, self.validation.probes
+        names = {factor.name for factor in factors}
+        pairs = list(zip(probes, result.probes, strict=True))
+        numbers = [summary for probe, summary in pairs if probe.input.name not in names]
+        levels = {probe.input.name: x.levels for probe, x in pairs if probe.kind != "number"}
+        labels = {i: levels.get(factors[i].name, set()) for i in self.basis.stratified_indices}
+        is_complete = True
+        with self.validation.accumulate(result, source.row_count) as validate_batch:
+            for batch in source.iterate_batches(self.validation.list_columns(), False):
+                validate_batch(batch)
+                is_complete = (
+                    is_complete
+                    and not result.errors
+                    and not any(summary.levels for summary in numbers)  # text for a number
+                    and accumulator.add_batch(batch, labels)
+                )
+        sums, totals = np.array(list(accumulator.sums.values())), accumulator.totals
+        validation = pack_result(result)
+        is_complete = is_complete and validation.is_finite()
+        is_complete = is_complete and are_finite([np.append(sums, totals)])
+        return BlockSums(validation, list(accumulator.sums), sums, totals, is_complete), is_complete
+
+    def combine_entries(
+        self, entries: Iterable[tuple[str, BlockSums]], read: ReadRows
+    ) -> Aggregate:
+        result, validations = self.create_result(), []
+        content = self.previous.new_block_hashes if self.previous else b""
+        hashes = {content[i : i + _HASH_BYTES] for i in range(0, len(content), _HASH_BYTES)}
+        by_stratum: dict[tuple[Stratum, bool], FloatArray] = {}  # and whether its blocks are new
+        for block_id, entry in entries:
+            validations.append(entry.validation)
+            if not entry.is_complete:
+                result.failure_count += 1
+                continue
+            is_new = hash_block_ids([block_id]) in hashes
+            result.totals += entry.totals
+            result.new_actual += is_new * entry.totals[ACTUAL]
+            for stratum, sums in zip(entry.strata, entry.sums, strict=True):
+                by_stratum[stratum, is_new] = by_stratum.get((stratum, is_new), 0.0) + sums
+        if (validation := merge_aggregates(validations)).errors:
+            return validation
+        hessian = np.zeros((len(result.gradient),) * 2)
+        for (stratum, is_new), sums in by_stratum.items():
+            self._add_stratum(result, hessian, stratum, is_new, sums)
+        result.hessian = pack_triangle(hessian)
+        if not are_finite([pack_result(result).sums]):
+            result = self.create_result()
+            result.failure_count = 1
+        result.validation, result.read = unpack_result(validation, result.validation), read
+        return pack_result(result)
+
+    def _add_stratum(
+        self,
+        result: StoredRoundResult,
+        hessian: FloatArray,
+        stratum: Stratum,
+        is_new: bool,
+        sums: FloatArray,
+    ) -> None:
+        size, shift = len(self.basis.estimate), self.effects.compute_shift(stratum)
+        if not abs(shift) <= _MAXIMUM_SHIFT:
+            result.failure_count += 1
+            return
+        gradient = sums[GRADIENT : GRADIENT + size]
+        information = unpack_triangle(sums[GRADIENT + size :])
+        means = information[0]  # Σ w μ x, since the first column is the intercept
+        expected, actual = float(means[0]), float(gradient[0] + means[0])
+        growth, decay = math.expm1(shift), math.expm1(-shift)
+        # In the stratum's rows, the indicator of each of its labels equals the intercept.
+        columns = [size + index for index in self.effects.find_columns(stratum)]
+        targets, sources = np.r_[:size, columns].astype(int), [*range(size), *[0] * len(columns)]
+        result.gradient[targets] += (gradient - growth * means)[sources]
+        hessian[np.ix_(targets, targets)] += math.exp(shift) * information[sources][:, sources]
+        result.deviance += sums[DEVIANCE] + 2 * (expected * growth - actual * shift)
+        result.magnitude += sums[DEVIANCE] + 2 * (expected * abs(growth) + abs(actual * shift))
+        result.pearson += sums[PEARSON] + (sums[PEARSON] + 2 * actual) * decay
+        result.pearson += expected * (growth - decay)
+        if self.previous:
+            step = self.previous.displacement
+            total = expected + float((means + information @ step / 2) @ step)
+            total *= float(np.exp(self.previous.effects.compute_shift(stratum)))
+            result.previous_expected += total
+            result.new_expected += is_new * total

@@ -1,0 +1,1 @@
+"""Passes that evaluate a fit or describe a dataset."""

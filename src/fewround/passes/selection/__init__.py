@@ -1,0 +1,1 @@
+"""Passes of cross-validation."""

@@ -1,0 +1,1 @@
+"""A model's text bound to the pooled rows: columns, levels and bases."""

@@ -1,0 +1,187 @@
+"""The columns of each numeric operand. Those of `poly`, `bs` and `cr` depend on the pooled rows."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+from msgspec.structs import replace
+
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import Expression
+from fewround.model.design.design import Design, Input, Spline, SplineOptions, Variable
+from fewround.model.design.splines import create_spline_columns, find_spline_range
+from fewround.model.formula.parser import Component
+from fewround.passes.binding.levels import MomentsRequest
+from fewround.programs.binding.column_statistics import ColumnStatistics, NumberSummary
+from fewround.programs.binding.quantiles import QuantileQuery, find_quantiles
+from fewround.programs.binding.variables import create_orthogonal_polynomials, raise_to_power
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps, run_exchange
+
+
+@dataclass(frozen=True, slots=True)
+class Basis:
+    """The named columns of a numeric operand."""
+
+    columns: list[Input]
+    spans_constant: bool = False  # they add up to 1, so the first is a reference, like a level
+    summaries: dict[Expression, NumberSummary] = field(default_factory=dict)  # known without rows
+
+
+def fit_bases(
+    design: Design,
+    numeric: Sequence[Component],
+    statistics: ColumnStatistics,
+    frozen: Design | None,
+    start: Design | None,
+) -> Steps[tuple[Design, dict[str, Basis]]]:
+    """Return `design` with its polynomials and splines, and the basis of each operand.
+
+    `frozen` supplies both kinds. `start` supplies only knots: a polynomial's span is the same for
+    any rows.
+    """
+    known = [spline for item in (frozen, start) if item for spline in item.splines.values()]
+    polynomials = yield from _fit_polynomials(design, numeric, statistics, frozen)
+    splines = yield from _fit_splines(design, numeric, statistics, known)
+    design = replace(design, polynomials=polynomials, splines=splines)
+    return design, {item.name: _create_basis(item, design, statistics) for item in numeric}
+
+
+def list_spline_arguments(design: Design, statistics: ColumnStatistics) -> list[Variable]:
+    """Return a variable for the argument of each spline. It has no term, and records the range."""
+    names = {spline.argument: name for name, spline in design.splines.items()}
+    return [
+        statistics.numbers[argument].create_variable(Input(name, argument), True)
+        for argument, name in names.items()
+    ]
+
+
+def _create_basis(component: Component, design: Design, statistics: ColumnStatistics) -> Basis:
+    name = component.name
+    if component.kind == "polynomial":
+        return Basis(_name_columns(name, design.polynomials[name], 1))
+    if component.kind == "raw_polynomial":
+        powers = [raise_to_power(component.expression, k + 1) for k in range(component.degree)]
+        return Basis(_name_columns(name, powers, 0))
+    if component.spline is None:
+        return Basis([Input(name, component.expression)])
+    options, columns = component.spline, design.splines[name].columns
+    argument = statistics.numbers[component.expression]
+    extremes = argument.minimum, argument.maximum
+    summaries = {  # like indicators, the columns need no centring or scaling
+        column: NumberSummary(*find_spline_range(column, *extremes), mean=0.0, deviation=1.0)
+        for column in columns
+    }
+    first_index = 0 if options.function == "bs" and options.spans_constant else 1
+    return Basis(_name_columns(name, columns, first_index), options.spans_constant, summaries)
+
+
+def _name_columns(name: str, columns: Sequence[Expression], first_index: int) -> list[Input]:
+    return [Input(f"{name}[{index}]", item) for index, item in enumerate(columns, first_index)]
+
+
+def _create_argument(component: Component, statistics: ColumnStatistics) -> Variable:
+    item = Input(component.name, component.expression)
+    return statistics.numbers[component.expression].create_variable(item, True)
+
+
+def _fit_polynomials(
+    design: Design,
+    numeric: Sequence[Component],
+    statistics: ColumnStatistics,
+    frozen: Design | None,
+) -> Steps[dict[str, tuple[Expression, ...]]]:
+    earlier = frozen.polynomials.values() if frozen else ()
+    known = {(columns[0].arguments[0], len(columns)): columns for columns in earlier}
+    components = [item for item in numeric if item.kind == "polynomial"]
+    if added := [item for item in components if (item.expression, item.degree) not in known]:
+        variables = tuple(_create_argument(item, statistics) for item in added)
+        maximum_power = 2 * max(item.degree for item in added)
+        sums = yield from run_exchange(
+            "moments", MomentsRequest(replace(design, variables=variables), maximum_power)
+        )
+        for item, variable, moments in zip(added, variables, sums, strict=True):
+            columns = create_orthogonal_polynomials(variable, item.degree, moments)
+            known[item.expression, item.degree] = columns
+    return {item.name: known[item.expression, item.degree] for item in components}
+
+
+def _fit_splines(
+    design: Design,
+    numeric: Sequence[Component],
+    statistics: ColumnStatistics,
+    earlier: Sequence[Spline],
+) -> Steps[dict[str, Spline]]:
+    known = {(spline.argument, spline.options): spline for spline in reversed(earlier)}
+    keys = {item.name: (item.expression, item.spline) for item in numeric if item.spline}
+    added = [
+        (_create_argument(item, statistics), item.spline)
+        for item in numeric
+        if item.spline and keys[item.name] not in known
+    ]
+    queries = {
+        variable.name: _create_query(variable, options, statistics)
+        for variable, options in added
+        if options.quantile_count
+    }
+    answers = yield from find_quantiles(design, list(queries.values()))
+    quantiles = dict(zip(queries, answers, strict=True))
+    for variable, options in added:
+        inner_knots = quantiles.get(variable.name, np.array(options.inner_knots))
+        spline = yield from _create_spline(design, variable, options, inner_knots)
+        known[variable.expression, options] = spline
+    return {name: known[key] for name, key in keys.items()}
+
+
+def _find_boundary_knots(variable: Variable, options: SplineOptions) -> tuple[float, float]:
+    lower = variable.minimum if options.lower_bound is None else options.lower_bound
+    upper = variable.maximum if options.upper_bound is None else options.upper_bound
+    if not lower < upper:
+        message = (
+            f"The boundary knots of {variable.name} are {lower:g} and {upper:g}, which is no range."
+            " Remove the term, or change lower_bound and upper_bound."
+        )
+        raise RefusalError("invalid_model", message, [variable.name])
+    return lower, upper
+
+
+def _create_query(
+    variable: Variable, options: SplineOptions, statistics: ColumnStatistics
+) -> QuantileQuery:
+    lower, upper = _find_boundary_knots(variable, options)
+    if options.function == "bs" and options.extrapolation == "extend":
+        lower, upper = variable.minimum, variable.maximum
+    is_integer = statistics.numbers[variable.expression].is_integer
+    return QuantileQuery(
+        variable, lower, upper, options.quantile_count, is_integer, options.function == "cr"
+    )
+
+
+def _create_spline(
+    design: Design, variable: Variable, options: SplineOptions, inner_knots: FloatArray
+) -> Steps[Spline]:
+    lower, upper = _find_boundary_knots(variable, options)
+    if outside := [knot for knot in inner_knots if not lower <= knot <= upper]:
+        message = (
+            f"The knot {outside[0]:g} of {variable.name} is outside its range, {lower:g} to"
+            f" {upper:g}. Remove the knot, or change lower_bound and upper_bound."
+        )
+        raise RefusalError("invalid_model", message, [variable.name])
+    # A knot on the boundary, or one more repeat than these, would add a dependent column.
+    values, counts = np.unique(inner_knots, return_counts=True)
+    counts = np.minimum(counts, options.degree + 1 if options.function == "bs" else 1)
+    knots = np.r_[lower, np.repeat(values, counts * (lower < values) * (values < upper)), upper]
+    columns = create_spline_columns(variable.expression, options, knots)
+    if options.is_centered:
+        variables = tuple(replace(variable, expression=x, center=0.0, scale=1.0) for x in columns)
+        request = MomentsRequest(replace(design, variables=variables), 1)
+        sums = yield from run_exchange("moments", request)
+        columns = create_spline_columns(variable.expression, options, knots, sums[:, 1])
+    elif not options.spans_constant:
+        columns = columns[1:]
+    if len(columns) <= options.spans_constant:
+        message = f"{variable.name} has no knot inside its range, so it is constant. Pass knots."
+        raise RefusalError("aliasing", message, [variable.name])
+    return Spline(
+        argument=variable.expression, options=options, knots=tuple(knots.tolist()), columns=columns
+    )

@@ -1,0 +1,314 @@
+"""The program that turns a model's text into a `Design` for the pooled rows."""
+
+import dataclasses
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import Expression, create_column
+from fewround.model.design.column_types import copy_column_types
+from fewround.model.design.design import Design, Factor, Input, Roles, Term
+from fewround.model.design.periods import add_later_periods
+from fewround.model.design.selection import create_selection_roles
+from fewround.model.formula.coding import CodedTerm, code_terms
+from fewround.model.formula.consistency import create_repeated_exposure_refusal
+from fewround.model.formula.parser import (
+    Component,
+    FormulaTerm,
+    ParsedModel,
+    parse_factor,
+    parse_model,
+    parse_where,
+)
+from fewround.passes.binding.levels import Probe
+from fewround.programs.binding.bases import Basis, fit_bases, list_spline_arguments
+from fewround.programs.binding.column_statistics import ColumnStatistics, summarize_inputs
+from fewround.programs.binding.levels import (
+    check_known_labels,
+    check_label_types,
+    choose_levels,
+    create_observed_factor,
+)
+from fewround.programs.binding.monotonic_levels import order_monotonic_levels
+from fewround.programs.binding.variables import (
+    VariablePlan,
+    factorize_expression,
+    plan_variables,
+)
+from fewround.protocol.exchange import Steps
+from fewround.protocol.results import MergedLevel
+from fewround.protocol.specification import ModelSpecification
+
+_OFFSET_ROUNDING = 1e-3  # relative; a stored logarithm may have been rounded
+
+
+@dataclass(frozen=True, slots=True)
+class BoundDesign:
+    design: Design
+    selected_row_count: int
+    excluded_row_count: int
+    observation_count: int
+    merged_levels: list[MergedLevel]
+
+
+@dataclass(frozen=True, slots=True)
+class BoundOperands:
+    design: Design  # with factors and bases, but without terms
+    bases: dict[str, Basis]
+    statistics: ColumnStatistics
+    merged_levels: list[MergedLevel]
+
+
+def bind_design(
+    specification: ModelSpecification,
+    frozen: Design | None = None,
+    follows_data: bool = False,
+    start: Design | None = None,
+    pending_periods: Sequence[MergedLevel] = (),
+) -> Steps[BoundDesign]:
+    """Validate the selected rows and fix the state of every term, or take it from `frozen`.
+
+    With `follows_data`, the levels of `frozen` change as `refit_levels.follow_levels` allows.
+    `pending_periods` are merged although their factors name no fallback.
+    The exchange "levels" always runs. "level_totals" follows for a fallback or `most_exposure`,
+    "moments" for an orthogonal polynomial, and "ranges" for products and powers of numbers,
+    and for an offset beside an exposure. "knots" finds the quantiles of splines that neither
+    `frozen` nor `start` has.
+    """
+    model = parse_model(specification)
+    operands = yield from bind_operands(
+        specification, model, frozen, follows_data, start, pending_periods
+    )
+    coded_terms, parameter_names, plans = code_operands(model.terms, operands)
+    design, statistics = operands.design, operands.statistics
+    design = replace(design, parameter_names=tuple(parameter_names))
+    design = yield from _add_terms(design, coded_terms, plans, statistics)
+    return _create_bound_design(design, statistics, operands.merged_levels)
+
+
+def bind_operands(
+    specification: ModelSpecification,
+    model: ParsedModel,
+    frozen: Design | None,
+    follows_data: bool = False,
+    start: Design | None = None,
+    pending_periods: Sequence[MergedLevel] = (),
+) -> Steps[BoundOperands]:
+    """Run the part of `bind_design` that does not depend on how terms combine the operands."""
+    components = {component.name: component for component in model.list_components()}
+    roles = copy_column_types(model.roles, frozen.roles) if frozen else model.roles
+    probes = _list_probes(model.list_components())
+    probes += [  # they only check that the column exists
+        Probe(Input(f"-{name}", Expression("isnull", (create_column(name),))), "number")
+        for name in model.removed_columns
+    ]
+    statistics = yield from summarize_inputs(specification, roles, probes)
+    yield from _check_offset_values(specification, statistics.roles)
+    design = Design(
+        specification=specification,
+        factors=(),
+        variables=(),
+        terms=(),
+        parameter_names=(),
+        roles=statistics.roles,
+    )
+    numeric = [
+        component for name, component in components.items() if name not in statistics.factors
+    ]
+    if frozen:
+        _check_frozen_kinds(model.list_components(), statistics, frozen)
+    observed = tuple(
+        create_observed_factor(components[name], summary)
+        for name, summary in statistics.factors.items()
+    )
+    factors, merged_levels = yield from choose_levels(
+        replace(design, factors=observed), components, frozen, follows_data, pending_periods
+    )
+    factors = tuple(
+        order_monotonic_levels(x, components[x.name], statistics.factors[x.name], bool(frozen))
+        for x in factors
+    )
+    design, bases = yield from fit_bases(design, numeric, statistics, frozen, start)
+    for basis in bases.values():
+        statistics.numbers.update(basis.summaries)
+    if frozen and follows_data:
+        _keep_shifts(statistics, frozen)
+    return BoundOperands(replace(design, factors=factors), bases, statistics, merged_levels)
+
+
+def code_operands(
+    terms: Sequence[FormulaTerm], operands: BoundOperands
+) -> tuple[list[CodedTerm], list[str], list[VariablePlan | None]]:
+    """Return the coded terms, the parameter names, and the variable of each coded term."""
+    bases, factors = operands.bases, operands.design.factors
+    columns = {name: basis.columns for name, basis in bases.items()}
+    column_names = {name: [item.name for item in items] for name, items in columns.items()}
+    complete_bases = {name for name, basis in bases.items() if basis.spans_constant}
+    coded_terms, names = code_terms(terms, factors, column_names, complete_bases)
+    return coded_terms, names, plan_variables(coded_terms, columns, operands.statistics.numbers)
+
+
+def rebind_design(
+    design: Design,
+    where: str | None,
+    extra_factors: Sequence[str] = (),
+    *,
+    scores_rows: bool = True,
+) -> Steps[BoundDesign]:
+    """Validate the rows that `where` selects for a fitted design, whose parameters stay the same.
+
+    `where` replaces the design's own. Each of `extra_factors`, a column's name or an expression,
+    is appended to `design.factors` without a term; its null rows have the label "(null)".
+    With `scores_rows`, a later period becomes a level with the parameters of the latest one. Such a
+    design can be scored, but not fitted.
+    """
+    extras = [parse_factor(text) for text in extra_factors]
+    inputs = [Input(factor.name, factor.expression) for factor in design.factors]
+    probes = [
+        Probe(item, "factor", factor.missing_label is not None)
+        for item, factor in zip(inputs, design.factors, strict=True)
+    ]
+    probes += [Probe(Input(item.name, item.expression), "factor", True) for item in extras]
+    probes += [Probe(Input(item.name, item.expression), "number") for item in design.variables]
+    specification = replace(design.specification, where=where)
+    statistics = yield from summarize_inputs(
+        specification, replace(design.roles, where=parse_where(where)), probes
+    )
+    for index, factor in enumerate(design.factors):
+        component = Component(
+            name=factor.name, expression=factor.expression, missing_label=factor.missing_label
+        )
+        observed = create_observed_factor(component, statistics.factors[factor.name])
+        check_label_types(observed, factor.levels)
+        if scores_rows:
+            design = add_later_periods(design, index, observed.levels)
+        if design.factors[index].fallback_index is None:
+            rows = replace(design, specification=specification, roles=statistics.roles)
+            yield from check_known_labels(rows, observed, design.factors[index].levels)
+    variables = tuple(
+        replace(
+            item,
+            minimum=statistics.numbers[item.expression].minimum,
+            maximum=statistics.numbers[item.expression].maximum,
+        )
+        for item in design.variables
+    )
+    factors = (*design.factors, *(_create_extra_factor(item, statistics) for item in extras))
+    design = replace(
+        design,
+        specification=specification,
+        roles=statistics.roles,
+        factors=factors,
+        variables=variables,
+    )
+    return _create_bound_design(design, statistics, [])
+
+
+def _create_bound_design(
+    design: Design, statistics: ColumnStatistics, merged_levels: list[MergedLevel]
+) -> BoundDesign:
+    row_counts = (statistics.selected_row_count, statistics.excluded_row_count)
+    return BoundDesign(design, *row_counts, statistics.observation_count, merged_levels)
+
+
+def _create_extra_factor(component: Component, statistics: ColumnStatistics) -> Factor:
+    missing_label = "(null)" if component.missing_label is None else component.missing_label
+    labelled = Component(
+        name=component.name, expression=component.expression, missing_label=missing_label
+    )
+    return create_observed_factor(labelled, statistics.factors[component.name])
+
+
+def _list_probes(components: Sequence[Component]) -> list[Probe]:
+    """Return a probe for each operand, and for each base of the products among them."""
+    probes = []
+    for component in components:
+        item = Input(component.name, component.expression)
+        if component.kind == "factor":
+            probes.append(Probe(item, "factor", component.missing_label is not None))
+        else:
+            probes.append(Probe(item, "inferred" if component.kind == "inferred" else "number"))
+    numeric = [probe.input for probe in probes if probe.kind != "factor"]
+    covered = {item.expression for item in numeric}
+    for item in numeric:
+        for base in factorize_expression(item.expression)[1]:
+            if base not in covered:
+                covered.add(base)
+                probes.append(Probe(Input(item.name, base), "number"))
+    return probes
+
+
+def _check_offset_values(specification: ModelSpecification, roles: Roles) -> Steps[None]:
+    """Refuse an offset column that holds log(exposure), which its name does not show."""
+    if roles.exposure is None or roles.offset is None:
+        return
+    logarithm = Expression("log", (roles.exposure.expression,))
+    difference = Expression("subtract", (roles.offset.expression, logarithm))
+    expressions = [logarithm, difference]
+    probes = [Probe(Input(roles.offset.name, item), "number") for item in expressions]
+    selection = create_selection_roles(roles)
+    numbers = (yield from summarize_inputs(specification, selection, probes, "ranges")).numbers
+    size, error = (max(-numbers[x].minimum, numbers[x].maximum) for x in expressions)
+    if error < _OFFSET_ROUNDING * size:
+        raise create_repeated_exposure_refusal(roles.exposure, roles.offset)
+
+
+def _keep_shifts(statistics: ColumnStatistics, frozen: Design) -> None:
+    """Keep the expressions of powers and products, and with them their stored results."""
+    for power in (power for variable in frozen.variables for power in variable.powers):
+        if power.shift and (summary := statistics.numbers.get(power.expression)):
+            statistics.numbers[power.expression] = dataclasses.replace(summary, mean=power.shift)
+
+
+def _check_frozen_kinds(
+    components: Sequence[Component], statistics: ColumnStatistics, frozen: Design
+) -> None:
+    """Refuse data that turns a numeric operand of `frozen` into a factor, or the reverse."""
+    factor_names = {factor.name for factor in frozen.factors}
+    earlier = parse_model(frozen.specification).list_components()
+    for component in components:
+        name = component.name
+        is_factor, was_factor = name in statistics.factors, name in factor_names
+        if is_factor != was_factor and (was_factor or component in earlier):
+            old, new = ("numbers", "text") if is_factor else ("text", "numbers")
+            message = (
+                f"{name} had {old} in the earlier fit and has {new} now, which would change its"
+                " term. Rewrite the files with the earlier type, or fit without the earlier design."
+            )
+            raise RefusalError("invalid_value", message, [name])
+
+
+def _add_terms(
+    design: Design,
+    coded_terms: Sequence[CodedTerm],
+    plans: Sequence[VariablePlan | None],
+    statistics: ColumnStatistics,
+) -> Steps[Design]:
+    if not coded_terms:
+        raise RefusalError("invalid_model", "The model has no parameters. Add an intercept.")
+    indices = {plan: index for index, plan in enumerate(dict.fromkeys(filter(None, plans)))}
+    numbers = statistics.numbers
+    if probes := [
+        Probe(plan.input, "number") for plan in indices if plan.input.expression not in numbers
+    ]:
+        roles = create_selection_roles(design.roles)
+        numbers = (
+            numbers
+            | (yield from summarize_inputs(design.specification, roles, probes, "ranges")).numbers
+        )
+    terms = tuple(
+        Term(
+            name=term.name,
+            factor_indices=term.factor_indices,
+            variable_index=None if plan is None else indices[plan],
+            parameter_indices=tuple(term.parameter_indices),
+            credibility=term.source.credibility,
+            direction=next((component.direction for component in term.source.components), 0),
+        )
+        for term, plan in zip(coded_terms, plans, strict=True)
+    )
+    variables = [plan.create_variable(numbers) for plan in indices]
+    variables += list_spline_arguments(design, statistics)
+    return replace(design, variables=tuple(variables), terms=terms)

@@ -1,0 +1,132 @@
+"""The pooled summary of inputs: one exchange, and the checks that need every block's reply."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from fewround.errors import RefusalError, abbreviate_names
+from fewround.expressions.nodes import Expression, create_column, resolve_alternatives
+from fewround.model.design.design import Input, Roles, Variable
+from fewround.model.design.selection import MAXIMUM_MAGNITUDE, ColumnPlan
+from fewround.passes.binding.levels import LevelsRequest, Probe, ProbeSummary, resolve_roles
+from fewround.programs.binding.column_types import bind_column_types
+from fewround.protocol.aggregate import Label
+from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.specification import ModelSpecification
+
+
+@dataclass(frozen=True, slots=True)
+class NumberSummary:
+    """The extremes are exact; the mean and the standard deviation come from a sample."""
+
+    minimum: float
+    maximum: float
+    mean: float
+    deviation: float
+    is_integer: bool = False
+
+    def create_variable(self, item: Input, is_centered: bool) -> Variable:
+        scale = self.deviation if is_centered else math.hypot(self.mean, self.deviation)
+        return Variable(
+            name=item.name,
+            minimum=self.minimum,
+            maximum=self.maximum,
+            center=self.mean if is_centered else 0.0,
+            scale=scale or 1.0,
+            expression=item.expression,
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class LabelSummary:
+    expression: Expression
+    labels: set[Label]  # None stands for null rows
+    kinds: set[Label]
+    category_order: Sequence[Label] = ()
+    is_unordered: bool = False  # see `ColumnDefinition`
+
+
+@dataclass(frozen=True, slots=True)
+class ColumnStatistics:
+    roles: Roles
+    selected_row_count: int
+    excluded_row_count: int
+    observation_count: int
+    numbers: dict[Expression, NumberSummary]
+    factors: dict[str, LabelSummary]  # by the probe's name
+
+
+def summarize_inputs(
+    specification: ModelSpecification, roles: Roles, probes: Sequence[Probe], name: str = "levels"
+) -> Steps[ColumnStatistics]:
+    """Validate the selected rows and summarize `probes`."""
+    names = ColumnPlan(roles, [probe.input.expression for probe in probes]).names
+    roles, schema = yield from bind_column_types(roles, names)
+    factor_columns = {create_column(key) for key, item in roles.column_types if item.is_factor}
+    probes = [
+        replace(x, kind="factor")
+        if x.kind == "inferred" and x.input.expression in factor_columns
+        else x
+        for x in probes
+    ]
+    result = yield from run_exchange(name, LevelsRequest(specification, roles, tuple(probes)))
+    if partial_names := sorted(map(str, result.present_columns & result.absent_columns)):
+        message = (
+            f"Column {abbreviate_names(map(repr, partial_names))} is in some blocks but not in"
+            " others. Rewrite the files that lack it, or exclude their rows with `where`."
+        )
+        raise RefusalError("invalid_value", message, partial_names)
+    selected_row_count, excluded_row_count = result.selected_row_count, result.excluded_row_count
+    if not selected_row_count:
+        raise _refuse_empty_selection(roles, excluded_row_count)
+    if not (count := result.observation_count):
+        message = (
+            "Every selected row has zero exposure or zero weight, so there is no observation."
+            " Check the exposure and weights columns and the row filter."
+        )
+        raise RefusalError("invalid_value", message)
+    column_names = set(map(str, result.present_columns))
+    orders = {create_column(key): (x.categories, x.is_unordered) for key, x in schema.items()}
+    statistics = ColumnStatistics(
+        resolve_roles(roles, column_names), selected_row_count, excluded_row_count, count, {}, {}
+    )
+    for probe, summary in zip(probes, result.probes, strict=True):
+        expression = resolve_alternatives(probe.input.expression, column_names)
+        if summary.extremes:
+            statistics.numbers[expression] = _summarize_number(summary, count)
+            _check_spread(probe.input, statistics.numbers[expression])
+        else:
+            statistics.factors[probe.input.name] = LabelSummary(
+                expression, summary.levels, summary.kinds, *orders.get(expression, ((), False))
+            )
+    return statistics
+
+
+def _check_spread(item: Input, summary: NumberSummary) -> None:
+    """The variance of a coefficient would overflow."""
+    if 0 < summary.maximum - summary.minimum < 1 / MAXIMUM_MAGNITUDE:
+        message = (
+            f"The values of {item.name} differ by less than {1 / MAXIMUM_MAGNITUDE:g}."
+            " Multiply them by a power of ten."
+        )
+        raise RefusalError("invalid_value", message, [item.name])
+
+
+def _refuse_empty_selection(roles: Roles, excluded_row_count: int) -> RefusalError:
+    if roles.where is None or not excluded_row_count:
+        return RefusalError("invalid_value", "The snapshot has no rows. Commit files with rows.")
+    message = f"`where` selects none of the {excluded_row_count} rows. Change {roles.where.name!r}."
+    return RefusalError("invalid_model", message, ["where"])
+
+
+def _summarize_number(summary: ProbeSummary, row_count: int) -> NumberSummary:
+    minimum, maximum = summary.extremes.minimum, summary.extremes.maximum
+    mean, mean_square = summary.total / row_count, summary.square_total / row_count
+    variance, spread = mean_square - mean * mean, maximum - minimum
+    # The variance is lost to rounding if the values are far from zero or the sample is constant.
+    deviation = math.sqrt(variance) if variance > 1e-12 * mean_square else spread / 4
+    deviation = min(max(deviation, spread / math.sqrt(2 * row_count)), spread / 2)
+    mean = min(max(mean, minimum), maximum)
+    return NumberSummary(minimum, maximum, mean, deviation, "float" not in summary.kinds)

@@ -1,0 +1,234 @@
+"""The choice of each factor's levels, reference and fallback."""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from fewround.errors import RefusalError, abbreviate_names, suggest_match
+from fewround.limits import MAXIMUM_LEVEL_COUNT
+from fewround.model.design.design import Design, Factor, Input
+from fewround.model.design.periods import order_periods
+from fewround.model.families.families import get_family
+from fewround.model.formula.parser import Component
+from fewround.passes.binding.levels import (
+    LevelTotalsRequest,
+    Probe,
+    describe_level_limit,
+    describe_unknown_labels,
+)
+from fewround.programs.binding.column_statistics import LabelSummary, summarize_inputs
+from fewround.programs.binding.refit_levels import follow_levels
+from fewround.protocol.aggregate import FloatArray, Label
+from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.results import MergedLevel
+
+
+def create_observed_factor(component: Component, summary: LabelSummary) -> Factor:
+    """Return a factor with the labels that occur, in their own order or as numbers, then text."""
+    labels = [label for label in summary.labels if label is not None]
+    if len(labels) > MAXIMUM_LEVEL_COUNT:
+        raise RefusalError("limit_exceeded", describe_level_limit(component.name), [component.name])
+    levels: list[Label]
+    if summary.expression.operator == "cut":
+        levels = [label for label in summary.expression.constants[3::2] if label in summary.labels]
+    else:
+        ranks = {label: rank for rank, label in enumerate(summary.category_order)}
+        levels = sorted(labels, key=lambda x: (ranks.get(x, len(ranks)), isinstance(x, str), x))
+    if summary.kinds == {"boolean"}:
+        levels = [bool(level) for level in levels]
+    elif "string" not in summary.kinds and (
+        summary.kinds == {"float"} or any(isinstance(level, float) for level in levels)
+    ):
+        levels = [float(str(level)) if float(str(level)) == level else level for level in levels]
+    if None in summary.labels and component.missing_label not in levels:
+        levels.append(component.missing_label)
+    return Factor(
+        name=component.name,
+        levels=tuple(levels),
+        expression=summary.expression,
+        missing_label=component.missing_label,
+    )
+
+
+def choose_levels(
+    observed: Design,
+    components: Mapping[str, Component],
+    frozen: Design | None,
+    follows_data: bool,
+    pending_periods: Sequence[MergedLevel] = (),
+) -> Steps[tuple[tuple[Factor, ...], list[MergedLevel]]]:
+    """Return the final factors of `observed`, and a record of each level merged into a fallback."""
+    counted = tuple(
+        factor
+        for factor in observed.factors
+        if components[factor.name].fallback is not None
+        or components[factor.name].uses_exposure_reference
+    )
+    totals: dict[str, FloatArray] = {}
+    if counted:
+        request = LevelTotalsRequest(replace(observed, factors=counted))
+        arrays = yield from run_exchange("level_totals", request)
+        totals = {factor.name: array for factor, array in zip(counted, arrays, strict=True)}
+    merges_claim_free = get_family(observed.specification).lower_boundary == 0
+    factors, merged_levels = [], []
+    for factor in observed.factors:
+        approved = _find_frozen_factor(factor, frozen)
+        choice = _LevelChoice(factor, components[factor.name], approved, totals.get(factor.name))
+        if approved and follows_data:
+            choice.levels = follow_levels(approved, factor, components[factor.name])
+        if components[factor.name].fallback is None:
+            yield from check_known_labels(observed, factor, choice.levels)
+        merged_levels += choice.merge_levels(merges_claim_free, bool(observed.specification.alpha))
+        if pending := [item for item in pending_periods if item.factor == factor.name]:
+            choice.merge_periods(pending)
+            merged_levels += pending
+        factors.append(choice.create_factor())
+    return tuple(factors), merged_levels
+
+
+def _find_frozen_factor(factor: Factor, frozen: Design | None) -> Factor | None:
+    """Match by name, or by expression so that adding an option such as `fallback` is possible."""
+    candidates = frozen.factors if frozen else ()
+    matches = [item for item in candidates if item.name == factor.name]
+    matches += [item for item in candidates if item.expression == factor.expression]
+    return matches[0] if matches else None
+
+
+def check_known_labels(design: Design, observed: Factor, levels: Sequence[Label]) -> Steps[None]:
+    """Refuse labels outside `levels`, after an exchange that finds their files and row counts."""
+    known = set(levels)
+    if unknown := tuple(label for label in observed.levels if label not in known):
+        probe = Probe(Input(observed.name, observed.expression), "factor", True, unknown)
+        yield from summarize_inputs(design.specification, design.roles, [probe])
+        # No row has the label itself: it is the `missing` label of null rows.
+        raise RefusalError("invalid_value", describe_unknown_labels(probe), [observed.name])
+
+
+def check_label_types(observed: Factor, levels: Sequence[Label]) -> None:
+    """Keep a fallback from absorbing a whole column that was rewritten with another type."""
+    found, expected = (
+        {isinstance(label, str) for label in labels if label != observed.missing_label}
+        for labels in (observed.levels, levels)
+    )
+    if found and expected and not found & expected:
+        types = ("numbers", "text") if True in expected else ("text", "numbers")
+        message = f"{observed.name} has {types[0]} in the data, but its levels are {types[1]}."
+        raise RefusalError("invalid_value", f"{message} Use one type for both.", [observed.name])
+
+
+class _LevelChoice:
+    def __init__(
+        self,
+        observed: Factor,
+        component: Component,
+        frozen: Factor | None,
+        totals: FloatArray | None,
+    ) -> None:
+        self._observed = observed
+        self._component = component
+        self._frozen = frozen
+        self.levels = list(frozen.levels if frozen else component.levels or observed.levels)
+        rows = np.zeros((len(observed.levels), 3)) if totals is None else totals.T
+        self._totals = dict(zip(observed.levels, rows.tolist(), strict=True))
+        self._merged: list[Label] = []
+        self._fallback = component.fallback
+        check_label_types(observed, self.levels)
+
+    def _find_level(self, role: str, label: Label) -> int:
+        if label in self.levels:
+            return self.levels.index(label)
+        name, levels = self._observed.name, [repr(level) for level in self.levels]
+        hint = suggest_match(str(label), map(str, self.levels)) if isinstance(label, str) else ""
+        if str(label) in map(str, self.levels):
+            hint = f" Write it {'without' if isinstance(label, str) else 'in'} quotes."
+        message = (
+            f"The {role} {label!r} is not a level of {name}.{hint}"
+            f" The levels are {abbreviate_names(levels)}."
+        )
+        raise RefusalError("invalid_model", message, [name])
+
+    def merge_levels(self, merges_claim_free: bool, has_alpha: bool) -> list[MergedLevel]:
+        """A shrunk level has an estimate without claims or rows, so only a new one is merged."""
+        is_shrunk = has_alpha or self._component.credibility is not None
+        name, fallback = self._observed.name, self._component.fallback
+        if fallback is None:
+            if not is_shrunk:
+                self._check_presence()
+            return []
+        fallback = self.levels[self._find_level("fallback", fallback)]
+        known = set(self.levels)
+        records = []
+        for label in dict.fromkeys([*self.levels, *self._observed.levels]):
+            row_count, exposure, claim_count = self._totals.get(label, (0, 0.0, 0))
+            if label not in known:
+                reason = "new"
+            elif not (
+                is_shrunk or label == fallback or (claim_count if merges_claim_free else exposure)
+            ):
+                reason = "claim_free" if row_count else "absent"
+            else:
+                continue
+            self._merged.append(label)
+            records.append(
+                MergedLevel(
+                    factor=name,
+                    level=label,
+                    fallback=fallback,
+                    reason=reason,
+                    row_count=int(row_count),
+                    exposure=exposure,
+                )
+            )
+        merged = set(self._merged)
+        self.levels = [level for level in self.levels if level not in merged]
+        return records
+
+    def merge_periods(self, records: Sequence[MergedLevel]) -> None:
+        self._merged += [record.level for record in records]
+        self.levels = [level for level in self.levels if level not in self._merged]
+        self._fallback = records[0].fallback
+
+    def _check_presence(self) -> None:
+        name = self._observed.name
+        if absent := [level for level in self.levels if level not in self._totals]:
+            message = (
+                f"No selected row has the level {abbreviate_names(map(repr, absent))} of {name}, so"
+                " it has no estimate. Merge such levels with C(..., fallback='label'), or fit"
+                " without fixed levels."
+            )
+            raise RefusalError("aliasing", message, [f"{name}[{level}]" for level in absent])
+
+    def _choose_reference(self) -> Label:
+        if self._component.reference is not None:
+            return self._component.reference
+        if self._frozen is not None:
+            reference = self._frozen.levels[self._frozen.reference_index]
+            if reference in self.levels or reference in self._merged:
+                return reference
+        if not self._component.uses_exposure_reference:
+            return self.levels[0]
+        exposures = {level: self._totals.get(level, (0, 0.0))[1] for level in self.levels}
+        for label in self._merged:
+            exposures[self._fallback] += self._totals.get(label, (0, 0.0))[1]
+        threshold = max(exposures.values()) * (1 - 1e-9)  # rounding must not decide a tie
+        return next(level for level in self.levels if exposures[level] >= threshold)
+
+    def create_factor(self) -> Factor:
+        fallback, reference = self._fallback, self._choose_reference()
+        return replace(
+            self._observed,
+            levels=tuple(self.levels),
+            reference_index=self._find_level(
+                "reference", fallback if reference in self._merged else reference
+            ),
+            fallback_index=None if fallback is None else self.levels.index(fallback),
+            periods=self._order_periods(),
+        )
+
+    def _order_periods(self) -> tuple[Label, ...]:
+        """A formula that lists the levels or names a fallback has its own rule for new periods."""
+        if self._component.levels is not None or self._component.fallback is not None:
+            return ()
+        labels = (*self.levels, *self._merged)
+        return order_periods(replace(self._observed, levels=labels), self._frozen)

@@ -1,0 +1,77 @@
+"""The levels of a refit, which follow the data where the saved model implies them."""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from fewround.model.design.design import Design, Factor
+from fewround.model.design.periods import find_latest_period, is_period
+from fewround.model.formula.parser import Component
+from fewround.protocol.aggregate import Label
+
+
+def follow_levels(saved: Factor, observed: Factor, component: Component) -> list[Label]:
+    """Drop the levels without rows, and add new periods, bands and the label of null rows.
+
+    With credibility, any new level is added. A formula that lists the levels or names a fallback
+    has stated another rule.
+    """
+    present = set(observed.levels)
+    kept = {level: level for level in saved.levels if level in present}
+    if component.fallback is not None or component.levels is not None:
+        return list(saved.levels)
+    is_open = observed.expression.operator == "cut" or component.credibility is not None
+    levels = [
+        kept.get(label, label)  # 2030 stays an integer if a file stores it as 2030.0
+        for label in observed.levels
+        if label in kept or is_open or label == observed.missing_label or is_period(saved, label)
+    ]
+    return levels if len(levels) > len(kept) else list(kept)
+
+
+def restore_levels(design: Design, approved_levels: Mapping[str, Sequence[Label]]) -> Design:
+    """Return the `frozen` design of a refit, with the levels that earlier refits lacked."""
+    factors = []
+    for factor in design.factors:
+        levels = tuple(dict.fromkeys([*approved_levels.get(factor.name, ()), *factor.levels]))
+        reference_index = levels.index(factor.levels[factor.reference_index])
+        factors.append(replace(factor, levels=levels, reference_index=reference_index))
+    return replace(design, factors=tuple(factors))
+
+
+def list_approved_levels(frozen: Design, design: Design) -> dict[str, list[Label]]:
+    """Return the levels of each factor of `frozen` that would otherwise be unknown next time."""
+    levels = {factor.name: set(factor.levels) for factor in design.factors}
+    return {
+        factor.name: list(factor.levels)
+        for factor in frozen.factors
+        if any(
+            factor.fallback_index is not None or not is_period(factor, level)
+            for level in set(factor.levels) - levels.get(factor.name, set())
+        )
+    }
+
+
+def add_default_levels(design: Design) -> Design:
+    """Return `design` such that any label is scored: as the latest period, with the effect 0 of a
+    credibility level that has no rows, or as the reference.
+    """
+    factors, terms = list(design.factors), list(design.terms)
+    for index, factor in enumerate(design.factors):
+        if factor.fallback_index is not None:
+            continue
+        own_terms = {i: term for i, term in enumerate(terms) if index in term.factor_indices}
+        levels, default = factor.levels, find_latest_period(factor)
+        if default is None and all(term.credibility is not None for term in own_terms.values()):
+            levels, default = (*levels, None), len(levels)  # no row has the label None
+            for term_index, term in own_terms.items():
+                shape = [len(factors[i].levels) for i in term.factor_indices]
+                widths = [(0, int(i == index)) for i in term.factor_indices]
+                cells = np.pad(
+                    np.reshape(term.parameter_indices, shape), widths, constant_values=-1
+                )
+                terms[term_index] = replace(term, parameter_indices=tuple(cells.ravel().tolist()))
+        default = factor.reference_index if default is None else default
+        factors[index] = replace(factor, levels=levels, fallback_index=default)
+    return replace(design, factors=tuple(factors), terms=tuple(terms))

@@ -1,0 +1,93 @@
+"""Intervals, tests and information criteria, as fields of the result document."""
+
+import math
+
+import numpy as np
+from scipy.special import chdtrc
+
+from fewround.model.design.design import Design, has_basis_column
+from fewround.model.matrices import Decomposition
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.results import Coefficient, TermTest
+
+_NORMAL_QUANTILE = 1.959963984540054  # two-sided 95%
+_MAXIMUM_EXPONENT = 709.0
+
+
+def describe_coefficients(
+    design: Design, coefficients: FloatArray, covariance: FloatArray
+) -> list[Coefficient]:
+    has_relativity = design.specification.link not in ("identity", "probit")
+    errors = [None if math.isnan(x) else x for x in np.sqrt(covariance.diagonal()).tolist()]
+    basis_indices = {
+        index
+        for term in design.terms
+        if has_basis_column(design, term)
+        for index in term.parameter_indices
+    }
+    rows: list[Coefficient] = []
+    for name, estimate, error in zip(
+        design.parameter_names, coefficients.tolist(), errors, strict=True
+    ):
+        statistic = estimate / error if error else None
+        is_representable = has_relativity and estimate < _MAXIMUM_EXPONENT
+        is_representable &= len(rows) not in basis_indices
+        rows.append(
+            Coefficient(
+                name=name,
+                estimate=estimate,
+                standard_error=error,
+                statistic=statistic,
+                p_value=None if statistic is None else math.erfc(abs(statistic) / math.sqrt(2)),
+                lower=None if error is None else estimate - _NORMAL_QUANTILE * error,
+                upper=None if error is None else estimate + _NORMAL_QUANTILE * error,
+                relativity=math.exp(estimate) if is_representable else None,
+            )
+        )
+    return rows
+
+
+def list_covariances(covariance: FloatArray) -> list[list[float | None]]:
+    """Return the rows of `covariance`, with None for NaN."""
+    entries = covariance.astype(object)
+    entries[np.isnan(covariance)] = None
+    rows: list[list[float | None]] = entries.tolist()
+    return rows
+
+
+def compute_term_tests(
+    design: Design, coefficients: FloatArray, covariance: FloatArray
+) -> list[TermTest]:
+    """Return, for each term of the formula, the Wald test that all its coefficients are zero."""
+    indices_by_term: dict[str, list[int]] = {}
+    for term in design.terms:
+        indices = indices_by_term.setdefault(term.name, [])
+        indices += [index for index in term.parameter_indices if index >= 0]
+    tests = []
+    for name, indices in indices_by_term.items():
+        if not indices:
+            continue
+        values, block = coefficients[indices], covariance[np.ix_(indices, indices)]
+        has_errors = block.any() and not np.isnan(block).any()
+        statistic = float(values @ Decomposition(block).solve(values)) if has_errors else None
+        tests.append(
+            TermTest(
+                term=name,
+                statistic=statistic,
+                degrees_of_freedom=len(indices),
+                p_value=None if statistic is None else float(chdtrc(len(indices), statistic)),
+            )
+        )
+    return tests
+
+
+def compute_information_criteria(
+    log_likelihood: float | None, parameter_count: float, row_count: int
+) -> tuple[float | None, float | None]:
+    """Return the AIC and the BIC."""
+    if log_likelihood is None:
+        return None, None
+    return (
+        2 * parameter_count - 2 * log_likelihood,
+        math.log(row_count) * parameter_count - 2 * log_likelihood,
+    )

@@ -1,0 +1,98 @@
+"""The log-likelihood of a solution, and its total of actual over expected responses."""
+
+import math
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fewround.model.families import dispersion_grid as grid
+from fewround.passes.encoded_rows import create_null_design
+from fewround.passes.inference.likelihood import LikelihoodRequest, LikelihoodResult
+from fewround.programs.newton.accuracy import Solution
+from fewround.programs.newton.context import FitContext
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps, run_exchange
+
+_SEARCH_RADIUS = 2.0  # of the log dispersion in one exchange
+_EXCHANGE_LIMIT = 12
+
+
+@dataclass(frozen=True, slots=True)
+class GoodnessOfFit:
+    log_likelihood: float | None = None  # None if it is unbounded, as for an exact Gaussian fit
+    log_likelihood_error: float | None = None
+    likelihood_dispersion: float | None = None
+    actual_over_expected: float | None = None  # None if the expected total is not positive
+
+
+def assess_fit(context: FitContext, solution: Solution) -> Steps[GoodnessOfFit]:
+    """A family with a canonical link and no dispersion parameter needs no exchange."""
+    family = context.family
+    # The score equation of the intercept makes the totals equal under a canonical link.
+    is_balanced = family.is_canonical and context.has_free_constant
+    estimate = None
+    if not is_balanced:  # the rounds may have moved the centres of `solution.estimate`
+        estimate = np.asarray(np.linalg.solve(context.transform, solution.coefficients), np.float64)
+    indices = _choose_grid(context, solution)
+    sums = None
+    if indices or not is_balanced:
+        sums = yield from _run_pass(context, indices, estimate)
+    ratio = 1.0 if is_balanced else None
+    if sums is not None and sums.expected > 0:
+        ratio = sums.actual / sums.expected
+    figures = GoodnessOfFit()
+    if not family.has_dispersion_parameter:
+        value = context.summary.saturated_log_likelihood - solution.deviance / 2
+        figures = GoodnessOfFit(value, solution.deviance_error_bound / 2, 1.0)
+    elif sums is not None and indices:
+        figures = yield from _maximize_likelihood(context, solution, indices, sums)
+    return replace(figures, actual_over_expected=ratio)
+
+
+def _choose_grid(context: FitContext, solution: Solution) -> range:
+    """Center the grid on the saddlepoint estimate: the deviance per row that has a density."""
+    family = context.family
+    if not family.has_dispersion_parameter:
+        return range(0)
+    if family.has_fixed_dispersion:
+        return range(1)
+    if solution.is_exact_fit or not solution.deviance > 0:
+        return range(0)
+    spacing = grid.get_grid_spacing(family)
+    center = round(math.log(solution.deviance / max(context.summary.class_counts[0], 1)) / spacing)
+    radius = math.ceil(_SEARCH_RADIUS / spacing)
+    return range(center - radius, center + radius + 1)
+
+
+def _run_pass(
+    context: FitContext, indices: range, estimate: FloatArray | None
+) -> Steps[LikelihoodResult]:
+    design = create_null_design(context.design) if estimate is None else context.design
+    request = LikelihoodRequest(design, indices.start, len(indices), estimate)
+    return (yield from run_exchange("likelihood", request))
+
+
+def _maximize_likelihood(
+    context: FitContext, solution: Solution, indices: range, sums: LikelihoodResult
+) -> Steps[GoodnessOfFit]:
+    """Move the grid until the maximum over the dispersion is inside it."""
+    spacing, margin = grid.get_grid_spacing(context.family), grid.POINT_COUNT // 2
+    for _ in range(_EXCHANGE_LIMIT):
+        if sums.overflow_count:
+            break
+        dispersions = np.exp(spacing * np.array(indices))
+        values = sums.saturated_log_likelihoods - solution.deviance / (2 * dispersions)
+        best = int(values.argmax())
+        if context.family.has_fixed_dispersion:
+            offset, value, error = 0.0, float(values[best]), 0.0
+        elif margin < best < len(indices) - margin - 1:
+            offset, value, error = grid.interpolate_maximum(values, best)
+        else:
+            shift = (len(indices) - 4 * margin) * (1 if best > margin else -1)
+            indices = range(indices.start + shift, indices.stop + shift)
+            sums = yield from _run_pass(context, indices, None)
+            continue
+        dispersion = math.exp(spacing * (indices[best] + offset))
+        error += sums.interpolation_errors[best] + solution.deviance_error_bound / (2 * dispersion)
+        return GoodnessOfFit(value, float(error), dispersion)
+    return GoodnessOfFit()

@@ -1,0 +1,119 @@
+"""An independent check of a fit: Newton's method on the sums of a dense design matrix."""
+
+from typing import Any
+
+import numpy as np
+
+from fewround.errors import RefusalError
+from fewround.model.design.design import get_coefficient_transform
+from fewround.model.design.saved import convert_to_working, load_model
+from fewround.model.families.families import get_family
+from fewround.passes.inference.dense_derivatives import check_family_is_supported
+from fewround.passes.inference.dense_sums import DenseSums, DenseSumsRequest
+from fewround.programs.binding.column_statistics import summarize_inputs
+from fewround.programs.inference.cluster_sketch import (
+    Covariance,
+    select_semidefinite,
+    sketch_covariance,
+)
+from fewround.programs.inference.penalized_recomputation import (
+    load_penalty,
+    recompute_penalized_step,
+)
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Program, Steps, run_exchange
+from fewround.protocol.results import (
+    Manifest,
+    RecomputationResult,
+    RecomputedCoefficient,
+    create_manifest,
+)
+
+# A Newton step measures the drift to second order. Another pass follows a step, in standard
+# errors, within this range: a shorter one is accurate, and a longer one exceeds every tolerance.
+REFINED_STEP_RANGE = (0.02, 3.0)
+MAXIMUM_PASS_COUNT = 6
+
+
+def recompute_fit(fit: dict[str, Any]) -> Program:
+    """Return the pooled estimate, standard errors and deviance, and the drift of `fit`."""
+    design, reported = load_model(fit)
+    check_family_is_supported(design.specification)
+    reported_estimate = convert_to_working(design, reported)  # refuses a singular transform
+    transform = get_coefficient_transform(design)
+    estimate, penalty = reported, load_penalty(fit, design, transform)
+    statistics = yield from summarize_inputs(design.specification, design.roles, [])
+    for _ in range(MAXIMUM_PASS_COUNT):
+        request = DenseSumsRequest(design, convert_to_working(design, estimate))
+        sums = yield from run_exchange("recompute", request)
+        expected = sums.observed if sums.expected is None else sums.expected
+        if penalty is None:
+            working_step = _invert_information(sums.observed) @ sums.score
+            covariance, parameter_count = _invert_information(expected), float(len(reported))
+            inverse = transform @ covariance
+            variances = np.sum(inverse * transform, axis=1)
+        else:
+            working_step, variances, parameter_count = recompute_penalized_step(
+                penalty,
+                transform,
+                reported_estimate,
+                request.estimate,
+                sums.score,
+                sums.observed,
+                expected,
+            )
+        dispersion = 1.0
+        if not get_family(design.specification).has_fixed_dispersion:
+            dispersion = sums.pearson / max(sums.observation_count - parameter_count, 1)
+        # An exact fit has no dispersion, and a coefficient that a penalty fixes has no error.
+        errors = np.where(variances > 0, np.maximum(np.sqrt(dispersion * variances), 1e-150), 1.0)
+        step = transform @ working_step
+        estimate = estimate + step
+        if not REFINED_STEP_RANGE[0] < np.max(np.abs(step) / errors) < REFINED_STEP_RANGE[1]:
+            break
+    drifts = np.abs(reported - estimate) / errors
+    sandwich = None if penalty else (yield from _recompute_sandwich(fit, request, sums, inverse))
+    chosen = errors if sandwich is None else np.sqrt(np.fmax(sandwich.matrix.diagonal(), 1e-300))
+    columns = (design.parameter_names, estimate.tolist(), chosen.tolist(), drifts.tolist())
+    return RecomputationResult(
+        row_count=statistics.selected_row_count,
+        drift=float(drifts.max()),
+        deviance=sums.deviance
+        - float(working_step @ (2 * sums.score - sums.observed @ working_step)),
+        dispersion=dispersion,
+        pearson_chi2=sums.pearson,
+        model_standard_errors=None if sandwich is None else errors.tolist(),
+        sketch_error=sandwich.sketch_error if sandwich else None,
+        coefficients=[
+            RecomputedCoefficient(name=name, estimate=value, standard_error=error, drift=drift)
+            for name, value, error, drift in zip(*columns, strict=True)
+        ],
+        manifest=create_manifest(Manifest),
+    )
+
+
+def _recompute_sandwich(
+    fit: dict[str, Any], request: DenseSumsRequest, sums: DenseSums, inverse: FloatArray
+) -> Steps[Covariance | None]:
+    if request.design.specification.cluster is not None:
+        arguments = (request.design, request.estimate, inverse, sums.observation_count)
+        matrix, errors = yield from sketch_covariance(*arguments, is_dense=True)
+        is_kept = np.array([item.get("standard_error") is not None for item in fit["coefficients"]])
+        error = float(errors.max(where=is_kept, initial=0.0))
+        return Covariance(select_semidefinite(matrix, is_kept), error)
+    products = sums.score_products
+    return None if products is None else Covariance(inverse @ products @ inverse.T)
+
+
+def _invert_information(information: FloatArray) -> FloatArray:
+    scale = np.sqrt(np.maximum(np.diag(information), 1e-300))
+    try:
+        inverse_root = np.linalg.inv(np.linalg.cholesky(information / np.outer(scale, scale)))
+    except np.linalg.LinAlgError:
+        raise RefusalError(
+            "ill_conditioned",
+            "The information matrix at the file's coefficients is singular on this snapshot, so"
+            " they are not its pooled fit. Check that the file and the snapshot belong together.",
+        ) from None
+    inverse: FloatArray = inverse_root.T @ inverse_root / np.outer(scale, scale)
+    return inverse

@@ -1,0 +1,145 @@
+"""Robust and clustered covariances (see docs/covariance.md)."""
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+from scipy.special import fdtrc
+
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import Expression, create_column
+from fewround.model.design.column_types import copy_column_types
+from fewround.model.design.design import Design, Input
+from fewround.model.design.selection import create_selection_roles
+from fewround.model.matrices import Decomposition, unpack_triangle
+from fewround.passes.binding.levels import Probe
+from fewround.passes.inference.score_products import RandomInformationRequest, ScoreProductsRequest
+from fewround.passes.newton.round import RoundRequest
+from fewround.programs.binding.column_statistics import summarize_inputs
+from fewround.programs.inference.cluster_sketch import (
+    Covariance,
+    count_clusters,
+    select_semidefinite,
+    sketch_covariance,
+)
+from fewround.programs.newton.accuracy import Solution
+from fewround.programs.newton.context import FitContext
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.results import TermTest
+from fewround.protocol.specification import ModelSpecification
+
+# A sandwich has the inverse information twice. Beyond this bound on the logarithm of a model-based
+# standard error, the information of the last round is recomputed at the solution.
+_MAXIMUM_LOG_ERROR = 0.002
+_MAXIMUM_SKETCH_ERROR = 0.15
+# A sandwich with at least this share of the model-based variance in every direction lacks none.
+_SUSPECT_VARIANCE_RATIO = 0.1
+# An error is withheld if the sandwich cannot measure this share of its model-based variance.
+_MAXIMUM_UNMEASURED_SHARE = 1e-3
+
+
+def resolve_covariance(specification: ModelSpecification) -> ModelSpecification:
+    """Return the model with the covariance that its cluster column implies."""
+    if specification.cluster is None or specification.covariance is not None:
+        return specification
+    return structs.replace(specification, covariance="robust")
+
+
+def check_cluster_column(design: Design) -> Steps[Design]:
+    """Refuse a cluster column that is absent or has nulls. Return `design` with its type."""
+    name = design.specification.cluster
+    if name is None:
+        return design
+    is_null = Expression("isnull", (create_column(name),))
+    roles = create_selection_roles(design.roles)
+    probes = [Probe(Input(name, is_null), "number")]
+    statistics = yield from summarize_inputs(design.specification, roles, probes, "clusters")
+    if statistics.numbers[is_null].maximum:
+        message = (
+            f"The cluster column {name!r} has nulls or NaN. Give each of those rows its cluster,"
+            " or exclude them with notnull() in `where`."
+        )
+        raise RefusalError("null_value", message, [name])
+    return structs.replace(design, roles=copy_column_types(design.roles, statistics.roles))
+
+
+def compute_covariance(context: FitContext, solution: Solution) -> Steps[Covariance]:
+    """Return the covariance that the model asks for. The model-based one needs no exchange."""
+    design, transform, estimate = context.design, context.transform, solution.estimate
+    if design.specification.covariance != "robust" or solution.is_exact_fit:
+        return Covariance(solution.covariance)
+    decomposition = solution.decomposition
+    if solution.log_standard_error_bound > _MAXIMUM_LOG_ERROR or not context.family.is_canonical:
+        sums = yield from run_exchange("information", RoundRequest(design, estimate, None))
+        decomposition = Decomposition(unpack_triangle(sums.hessians[-1]))
+    inverse = transform @ decomposition.inverse_root @ decomposition.inverse_root.T
+    name, errors, cluster_count = design.specification.cluster, None, None
+    if name is None:
+        products = yield from run_exchange("covariance", ScoreProductsRequest(design, estimate))
+        matrix = inverse @ unpack_triangle(products) @ inverse.T
+    else:
+        if (cluster_count := (yield from count_clusters(design))) == 1:
+            message = f"The cluster column {name!r} has one value. Choose a column that has many."
+            raise RefusalError("invalid_model", message, [name])
+        arguments = (design, estimate, inverse, context.summary.informative_row_count)
+        matrix, errors = yield from sketch_covariance(*arguments, is_dense=False)
+    is_kept = yield from _find_measured_coefficients(context, solution, matrix)
+    error = None if errors is None else float(errors.max(where=is_kept, initial=0.0))
+    if error and (error > _MAXIMUM_SKETCH_ERROR or (matrix.diagonal()[is_kept] < 0).any()):
+        message = (
+            f"Clustered standard errors would have a random error of {error:.0%}, because several"
+            " workers have so few rows that they send only a few sums. Put the rows on fewer"
+            " workers, or omit the cluster."
+        )
+        raise RefusalError("limit_exceeded", message, [name or ""])
+    return Covariance(select_semidefinite(matrix, is_kept), error, cluster_count)
+
+
+def _find_measured_coefficients(
+    context: FitContext, solution: Solution, sandwich: FloatArray
+) -> Steps[NDArray[np.bool_]]:
+    """Return which coefficients depend on no direction that changes one cluster's predictors alone.
+
+    The fit makes that cluster's score zero in such a direction, so the sandwich has no variance
+    there. Give each cluster a random u: these are the directions in which u times the predictors'
+    change is still in the model's span, so that the regression of the product has no residual.
+    """
+    root = Decomposition(solution.covariance).inverse_root
+    ratio = np.linalg.eigvalsh(root.T @ sandwich @ root)[0]
+    if ratio > _SUSPECT_VARIANCE_RATIO + solution.drift_bound**2:
+        return np.ones(len(sandwich), np.bool_)
+    request = RandomInformationRequest(context.design, solution.estimate)
+    information, *weighted = map(unpack_triangle, (yield from run_exchange("leverage", request)))
+    decomposition = Decomposition(information)
+    root = decomposition.inverse_root
+    first, second = (root.T @ matrix @ root for matrix in weighted)
+    residuals, directions = np.linalg.eigh(second - first @ first)
+    rounding_error = max(1e-13 * decomposition.condition_bound, 1e-9)
+    variances = np.square(context.transform @ root @ directions)
+    unmeasured = variances[:, residuals < rounding_error].sum(axis=1)
+    return np.asarray(unmeasured < _MAXIMUM_UNMEASURED_SHARE * variances.sum(axis=1))
+
+
+def adjust_term_tests(
+    design: Design, covariance: Covariance, tests: list[TermTest]
+) -> list[TermTest]:
+    """Omit the tests whose sandwich is singular, and allow for the random error of a sketch.
+
+    A sketch of m buckets is a Wishart matrix, so the statistic has Hotelling's distribution.
+    """
+    if design.specification.covariance != "robust":
+        return tests
+    bucket_count = 0.5 / max(covariance.sketch_error or 0.0, 1e-5) ** 2
+    adjusted = []
+    for test in tests:
+        terms = [term for term in design.terms if term.name == test.term]
+        indices = sorted({index for term in terms for index in term.parameter_indices} - {-1})
+        block = Decomposition(np.nan_to_num(covariance.matrix[np.ix_(indices, indices)]))
+        statistic, p_value, size = test.statistic, test.p_value, test.degrees_of_freedom
+        if statistic is None or not block.is_well_conditioned or size > bucket_count / 2:
+            statistic = p_value = None
+        elif covariance.sketch_error:
+            remainder = bucket_count - size + 1
+            p_value = float(fdtrc(size, remainder, statistic * remainder / (bucket_count * size)))
+        adjusted.append(structs.replace(test, statistic=statistic, p_value=p_value))
+    return adjusted

@@ -1,0 +1,1 @@
+"""Newton's method: the driver, its steps and their certificate."""

@@ -1,0 +1,151 @@
+"""The stop rule: bounds on the errors of everything that a fit reports."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from fewround.model.families.families import Family
+from fewround.model.matrices import Decomposition
+from fewround.programs.newton.certificate import Certificate
+from fewround.programs.newton.penalized_step import PenalizedStep
+from fewround.programs.newton.round_sums import RoundSums
+from fewround.protocol.aggregate import FloatArray
+
+# Standard errors are within 1%.
+MAXIMUM_LOG_ERROR = math.log(1.01)
+_RELATIVE_DEVIANCE_ERROR = 1e-5
+_ABSOLUTE_DEVIANCE_ERROR = 0.02
+_DRIFT_ROUNDING = 1e-6
+_EPSILON = float(np.finfo(np.float64).eps)
+_SUM_ROUNDING = 1e-13  # the relative error of a sum over many rows
+# Residuals within this many rounding errors of the predictor are those of an exact fit.
+_EXACT_FIT_RESIDUAL = 1024.0
+
+
+@dataclass(frozen=True, slots=True)
+class Solution:
+    """The estimate after a Newton step, with bounds on its errors against the pooled fit."""
+
+    estimate: FloatArray  # working parameters, at the centres of the last round
+    coefficients: FloatArray  # the user's
+    covariance: FloatArray  # of the user's coefficients
+    deviance: float
+    pearson: float
+    dispersion: float
+    decomposition: Decomposition  # of the information before the step
+    drift_bound: float  # in standard errors
+    log_standard_error_bound: float
+    deviance_error_bound: float
+    is_exact_fit: bool  # the residuals are rounding errors, so the standard errors are too
+    penalized: PenalizedStep | None = None
+    credibility_dispersion: float | None = None  # at which strengths were estimated
+
+    def is_accurate(self, tolerance: float) -> bool:
+        return self.is_exact_fit or (
+            self.drift_bound <= tolerance
+            and self.log_standard_error_bound <= MAXIMUM_LOG_ERROR
+            and self.deviance_error_bound <= get_deviance_tolerance(self.deviance, self.dispersion)
+        )
+
+
+def get_deviance_tolerance(deviance: float, dispersion: float) -> float:
+    """The absolute part follows a dispersion below 1, so that small units do not loosen it."""
+    return _RELATIVE_DEVIANCE_ERROR * deviance + _ABSOLUTE_DEVIANCE_ERROR * min(dispersion, 1.0)
+
+
+def assess_step(
+    family: Family,
+    transform: FloatArray,
+    sums: RoundSums,
+    decomposition: Decomposition,
+    step: FloatArray,
+    certificate: Certificate,
+    dispersion_degrees_of_freedom: float | None,
+    expected_decomposition: Decomposition | None = None,
+) -> Solution:
+    """Return the result of the certified `step` from `sums.estimate`.
+
+    `transform` maps working parameters to coefficients, and `decomposition` is that of
+    `sums.hessian`. `dispersion_degrees_of_freedom` is None if the dispersion is fixed at 1.
+    With a penalty, `decomposition` and `expected_decomposition` include its curvature.
+    """
+    root = decomposition.inverse_root
+    is_quadratic = family.curvature_rate == 0
+    score_change = sums.hessian @ step
+    decrement = math.sqrt(max(float(step @ score_change), 0.0))
+    # Without a penalty the step leaves no score, and the decrease is the squared decrement.
+    decrease = float((2 * sums.gradient - score_change) @ step)
+    remaining_score = float(np.linalg.norm((sums.gradient - score_change) @ root))
+    change = certificate.log_weight_change
+    resolution = _compute_resolution(family.curvature_rate, sums)
+    rounding = resolution + _EPSILON * decomposition.condition_bound * decrement
+    deviance = max(sums.deviance - decrease, 0.0)
+    deviance_error = (
+        decrement**2 * change * math.exp(change) / 3
+        + 2 * (certificate.score_norm + remaining_score) * certificate.distance
+        + 2 * (decrement + remaining_score) * rounding
+        + _SUM_ROUNDING * sums.magnitude
+    )
+    pearson = deviance if is_quadratic else max(sums.pearson, 0.0)
+
+    dispersion, log_error = 1.0, change / 2
+    if dispersion_degrees_of_freedom is not None:
+        dispersion = pearson / dispersion_degrees_of_freedom
+        if is_quadratic:
+            residual_error = deviance_error / math.sqrt(pearson) if pearson else math.inf
+        else:
+            residual_error = _bound_residual_change(sums, root, step, certificate)
+        log_error += change + _bound_log_ratio(residual_error, math.sqrt(pearson))
+
+    observed_root = expected_root = transform @ root
+    if not family.is_canonical:
+        expected_root = (
+            expected_decomposition or Decomposition(sums.expected_hessian)
+        ).inverse_root
+        expected_root = transform @ expected_root
+    # The certificate is in units of the observed information at unit dispersion.
+    observed, expected = (np.linalg.norm(x, axis=1) for x in (observed_root, expected_root))
+    ratio = (observed / np.where(expected > 0, expected, 1.0)).max()
+    drift_bound = math.inf
+    if dispersion > 0 and log_error < 50:
+        scale = math.exp(log_error) * float(ratio) / math.sqrt(dispersion)
+        drift_bound = scale * (certificate.distance + rounding) + _DRIFT_ROUNDING
+    is_exact_fit = (
+        dispersion_degrees_of_freedom is not None
+        and math.sqrt(max(sums.pearson, 0.0)) <= _EXACT_FIT_RESIDUAL * resolution
+    )
+    return Solution(
+        estimate=sums.estimate + step,
+        coefficients=transform @ (sums.estimate + step),
+        covariance=dispersion * (expected_root @ expected_root.T),
+        deviance=deviance,
+        pearson=pearson,
+        dispersion=dispersion,
+        decomposition=decomposition,
+        drift_bound=0.0 if is_exact_fit else drift_bound,
+        log_standard_error_bound=0.0 if is_exact_fit else log_error,
+        deviance_error_bound=deviance_error,
+        is_exact_fit=is_exact_fit,
+    )
+
+
+def _compute_resolution(curvature_rate: float, sums: RoundSums) -> float:
+    """Return the H-norm of the rounding error of the predictors."""
+    column_norms = np.sqrt(np.maximum(sums.hessian.diagonal(), 0.0))
+    link_error = curvature_rate * column_norms.max()
+    return float(_EPSILON * (np.abs(sums.estimate) @ column_norms + link_error))
+
+
+def _bound_residual_change(
+    sums: RoundSums, root: FloatArray, step: FloatArray, certificate: Certificate
+) -> float:
+    """Bound the norm of the change of the means, in Pearson units, up to the pooled estimate."""
+    step_norm = math.sqrt(max(float(step @ sums.expected_hessian @ step), 0.0))
+    norm_ratio = math.sqrt(max(np.sum(root * (sums.expected_hessian @ root)), 0.0))
+    return math.exp(certificate.log_weight_change) * (step_norm + norm_ratio * certificate.distance)
+
+
+def _bound_log_ratio(error: float, value: float) -> float:
+    """Bound |log(v / value)| for any v within `error` of `value`."""
+    return -math.log1p(-error / value) if error < value else math.inf

@@ -1,0 +1,97 @@
+"""The dispersion at which `credibility=auto` estimates its strengths (journal/penalties.md).
+
+The Pearson dispersion of a fit falls as sparse levels overfit, and a lower dispersion lowers their
+strength. The REML dispersion has no such feedback, but is too low for a heavy-tailed response.
+So the result is the REML dispersion, unless the Pearson dispersion is significantly larger.
+"""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+
+from fewround.model.families import dispersion_grid as grid
+from fewround.passes.encoded_rows import create_null_design
+from fewround.passes.inference.likelihood import LikelihoodRequest
+from fewround.programs.newton.context import FitContext
+from fewround.programs.newton.penalized_step import PenalizedStep
+from fewround.programs.newton.round_sums import RoundSums
+from fewround.programs.newton.steps import get_variance_power
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps, run_exchange
+
+# The grid's range of log(dispersion / information of one event). Below it, the saddlepoint
+# approximation of the likelihood is accurate.
+_LOG_DISPERSION_RANGE = (-6.0, 5.0)
+_SIGNIFICANCE = 2.0  # in standard errors of the Pearson dispersion
+_MAXIMUM_LOG_CORRECTION = 3.0
+
+
+def has_dispersion_feedback(context: FitContext) -> bool:
+    """Return whether estimated strengths depend on a Pearson dispersion that depends on them.
+
+    With a heavy-tailed response they can have several fixed points, so such a fit takes no start.
+    """
+    has_strength = context.penalty is not None and context.penalty.has_estimated_strength
+    return has_strength and context.has_estimated_dispersion and context.family.curvature_rate > 0
+
+
+def add_saturated_likelihoods(context: FitContext) -> Steps[FitContext]:
+    """Run one exchange if the fit estimates a strength and a gamma or Tweedie dispersion."""
+    if not (has_dispersion_feedback(context) and context.family.has_dispersion_parameter):
+        return context
+    indices = _list_grid_indices(context)
+    request = LikelihoodRequest(
+        create_null_design(context.design), indices.start, len(indices), None
+    )
+    sums = yield from run_exchange("likelihood", request)
+    values = None if sums.overflow_count else sums.saturated_log_likelihoods
+    return replace(context, saturated_log_likelihoods=values)
+
+
+def estimate_credibility_dispersion(
+    context: FitContext, sums: RoundSums, step: PenalizedStep
+) -> float:
+    """Return the dispersion for the strengths of `step`, which starts from `sums`."""
+    if not context.has_estimated_dispersion:
+        return 1.0
+    row_count = context.summary.informative_row_count
+    degrees_of_freedom = float(step.degrees_of_freedom.sum())
+    residual_count = max(row_count - degrees_of_freedom, 1.0)
+    deviance = sums.deviance - step.deviance_decrease
+    if not context.family.curvature_rate:
+        return deviance / residual_count
+    power = get_variance_power(context.family) or 1.0
+    information = context.event_information * context.event_count
+    pearson = sums.pearson / residual_count
+    # The Pearson statistic's posterior mean exceeds its value at the mode by about this factor.
+    predictor_variance = pearson * degrees_of_freedom / information
+    pearson *= math.exp(min(power**2 * predictor_variance / 2, _MAXIMUM_LOG_CORRECTION))
+    if context.saturated_log_likelihoods is None:
+        # Quasi-likelihood. The second term is near 1 for sparse counts, and 0 for dense responses.
+        sparsity = context.event_information * (1 - context.event_count / row_count)
+        return max(pearson, min(sparsity, 1.0))
+    reml = _maximize_reml(context, context.saturated_log_likelihoods, step, deviance)
+    relative_variance = power * (2 * power - 1) * reml / information + 2 / row_count
+    return max(reml, pearson * math.exp(-_SIGNIFICANCE * math.sqrt(relative_variance)))
+
+
+def _list_grid_indices(context: FitContext) -> range:
+    center, spacing = math.log(context.event_information), grid.get_grid_spacing(context.family)
+    return range(*(round((center + offset) / spacing) for offset in _LOG_DISPERSION_RANGE))
+
+
+def _maximize_reml(
+    context: FitContext, saturated: FloatArray, step: PenalizedStep, deviance: float
+) -> float:
+    """Return the dispersion that maximizes the marginal likelihood at the strengths of `step`."""
+    matrix, spacing = step.penalty.matrix, grid.get_grid_spacing(context.family)
+    penalized_deviance = max(deviance + float(step.point @ matrix @ step.point), 0.0)
+    free_count = np.count_nonzero(step.is_active & (matrix.diagonal() == 0))
+    logs = spacing * np.array(_list_grid_indices(context))
+    values = saturated + (free_count * logs - penalized_deviance * np.exp(-logs)) / 2
+    best, margin = int(values.argmax()), grid.POINT_COUNT // 2
+    if best <= margin:
+        return penalized_deviance / max(context.event_count - int(free_count), 1.0)
+    offset = grid.interpolate_maximum(values, best)[0] if best < len(logs) - margin - 1 else 0.0
+    return math.exp(logs[best] + spacing * offset)

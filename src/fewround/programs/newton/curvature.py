@@ -1,0 +1,61 @@
+"""The certificate of a link whose curvature rate depends on the range of the predictor."""
+
+from dataclasses import replace
+
+from fewround.expressions.nodes import Expression, create_constant
+from fewround.model.design.design import Design, Input
+from fewround.model.design.predictor_bounds import PredictorBounds
+from fewround.model.design.selection import create_selection_roles
+from fewround.model.families.families import Family
+from fewround.passes.binding.levels import Probe
+from fewround.programs.binding.column_statistics import summarize_inputs
+from fewround.programs.newton.certificate import Certificate, certify_step
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps
+
+# A rate covers predictors within this distance of those at the round's estimate.
+_PREDICTOR_MARGIN = 0.25
+
+
+def bind_offset_range(design: Design, family: Family) -> Steps[Family]:
+    """Return `family` with the range of offset + log(exposure), if its rate depends on it."""
+    roles = design.roles
+    if family.rate_function is None:
+        return family
+    if roles.offset is None and roles.exposure is None:
+        return replace(family, offset_range=(0.0, 0.0))
+    offset = roles.offset.expression if roles.offset else create_constant(0)
+    if roles.exposure:
+        offset = Expression("add", (offset, Expression("log", (roles.exposure.expression,))))
+    selection = create_selection_roles(roles)
+    probes = [Probe(Input("offset", offset), "number")]
+    statistics = yield from summarize_inputs(design.specification, selection, probes, "ranges")
+    summary = statistics.numbers[offset]
+    return replace(family, offset_range=(summary.minimum, summary.maximum))
+
+
+def bound_curvature_rate(family: Family, bounds: PredictorBounds, estimate: FloatArray) -> float:
+    """Return an M with |f'''| <= M f'' for every row, within `_PREDICTOR_MARGIN` of `estimate`."""
+    if family.rate_function is None:
+        return family.curvature_rate
+    return family.rate_function(
+        family.offset_range[0] - bounds.bound_above(-estimate) - _PREDICTOR_MARGIN,
+        family.offset_range[1] + bounds.bound_above(estimate) + _PREDICTOR_MARGIN,
+    )
+
+
+def certify_within_range(
+    family: Family,
+    bounds: PredictorBounds,
+    estimate: FloatArray,
+    hessian: FloatArray,
+    inverse_root: FloatArray,
+    step: FloatArray,
+    solver_error: float = 0.0,
+) -> Certificate | None:
+    """Return the certificate of `step` from `estimate`, if the rate covers its whole region."""
+    rate = bound_curvature_rate(family, bounds, estimate)
+    certificate = certify_step(bounds, rate, hessian, inverse_root, step, solver_error=solver_error)
+    if certificate is None or family.rate_function is None:
+        return certificate
+    return certificate if certificate.log_weight_change < rate * _PREDICTOR_MARGIN else None

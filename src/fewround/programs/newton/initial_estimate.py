@@ -1,0 +1,93 @@
+"""A closed-form estimate from the summary, which the manual calls the anchor.
+
+The pilot starts there, and local fits are shrunk toward it.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fewround.model.design.design import Design
+from fewround.model.design.predictor_bounds import PredictorBounds
+from fewround.model.families.families import Family
+from fewround.model.families.links import LINKS
+from fewround.model.matrices import Decomposition
+from fewround.programs.newton.summary import Summary
+from fewround.protocol.aggregate import FloatArray
+
+# The most that the numeric columns of the estimate may add to a predictor, outliers included.
+_VARIABLE_LIMIT = 20.0
+
+
+def compute_null_intercept(family: Family, summary: Summary) -> float:
+    """Estimate the intercept of the model that has the offset and no other term."""
+    predictor = family.apply_link(_compute_mean(family, summary))
+    return float(predictor - summary.offset_total / summary.weight_total - summary.offset_center)
+
+
+def compute_initial_estimate(
+    design: Design, family: Family, bounds: PredictorBounds, summary: Summary
+) -> FloatArray:
+    """Regress each cell's marginal effect, and the linearised response, on the main effects."""
+    gram, total = summary.gram, summary.weight_total
+    if family.link == "identity":
+        return Decomposition(gram).solve(summary.response_sums - summary.offset_sums)
+    if not bounds.has_constant:
+        return np.zeros(len(bounds.constant))
+    mean, column_weights = _compute_mean(family, summary), gram @ bounds.constant
+    slope = LINKS[family.link].compute_slope(mean)
+    targets = (summary.response_sums - mean * column_weights) / slope
+    cell_weights = np.maximum(bounds.sum_cells(column_weights), 0.0)
+    effects = _compute_cell_effects(family, bounds, summary, cell_weights)
+    effects = bounds.center_cells(effects, cell_weights)
+    has_parameter = bounds.is_indicator & (bounds.cell_parameters >= 0)
+    targets[bounds.cell_parameters[has_parameter]] = (cell_weights * effects)[has_parameter]
+    targets -= summary.offset_sums - column_weights * summary.offset_total / total
+
+    is_main = _find_main_effects(design, bounds.constant)
+    estimate = np.zeros(len(targets))
+    estimate[is_main] = Decomposition(gram[np.ix_(is_main, is_main)]).solve(targets[is_main])
+    estimate = _limit_variables(bounds, estimate)
+    estimate -= bounds.constant * (estimate @ column_weights / total)
+    if family.link == "log":
+        # log E[exp(x'θ)] is half the variance of a normal predictor whose mean is zero.
+        estimate -= bounds.constant * (estimate @ gram @ estimate / (2 * total))
+    return estimate + bounds.constant * compute_null_intercept(family, summary)
+
+
+def _compute_mean(family: Family, summary: Summary) -> float:
+    """Return the weighted mean response per unit of base, strictly inside its domain."""
+    mean = summary.response_total / summary.weight_total
+    if family.link == "identity":
+        return mean
+    return float(np.clip(mean, 1e-300, family.maximum * (1 - 1e-15)))
+
+
+def _compute_cell_effects(
+    family: Family, bounds: PredictorBounds, summary: Summary, cell_weights: FloatArray
+) -> FloatArray:
+    """Return each cell's marginal effect on the predictor, shrunk by half an event."""
+    counts = [bounds.sum_cells(gram @ bounds.constant) for gram in summary.class_grams]
+    event_counts = np.maximum(np.min(counts, axis=0), 0.0)
+    with np.errstate(all="ignore"):
+        means = bounds.sum_cells(summary.response_sums) / cell_weights
+        effects = family.apply_link(means) - family.apply_link(_compute_mean(family, summary))
+    return np.asarray(
+        np.where(np.isfinite(effects), effects, 0.0) * event_counts / (event_counts + 0.5)
+    )
+
+
+def _find_main_effects(design: Design, constant: FloatArray) -> NDArray[np.bool_]:
+    """Return the parameters of terms with one input, and those that form `constant`."""
+    is_main = constant > 0
+    for term in design.terms:
+        if len(term.factor_indices) + (term.variable_index is not None) == 1:
+            is_main[[index for index in term.parameter_indices if index >= 0]] = True
+    return is_main
+
+
+def _limit_variables(bounds: PredictorBounds, estimate: FloatArray) -> FloatArray:
+    indices = bounds.cell_parameters[~bounds.is_indicator & (bounds.cell_parameters >= 0)]
+    part = np.zeros(len(estimate))
+    part[indices] = estimate[indices]
+    extent = bounds.bound_above(part)
+    return estimate - part * (1 - _VARIABLE_LIMIT / max(extent, _VARIABLE_LIMIT))

@@ -1,0 +1,97 @@
+"""The maximum likelihood shape of a negative binomial, alternating with rounds at a fixed shape.
+
+The likelihood is not concave in the shape, so its distance from the maximum is a Newton estimate.
+The coefficients are certified at the reported shape.
+"""
+
+import math
+from dataclasses import replace
+
+from msgspec import structs
+
+from fewround.errors import RefusalError
+from fewround.model.families.families import get_family
+from fewround.passes.newton.shape import ShapeRequest
+from fewround.programs.newton.context import FitContext
+from fewround.programs.newton.rounds import Convergence, RoundOutcome, run_rounds
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.results import ShapeEstimate
+
+_ALTERNATION_LIMIT = 20
+_STEP_COUNT_LIMIT = 60
+_STEP_LIMIT = 2.0  # of the logarithm of the shape
+_MINIMUM_MOMENT_STEP = 1e-6
+# Relative to a mean response of at least 1. Beyond it, the variance is Poisson's within 0.01%.
+_MAXIMUM_SHAPE = 1e4
+
+
+def estimate_shape(
+    context: FitContext, estimate: FloatArray, tolerance: float
+) -> Steps[tuple[Convergence, ShapeEstimate]]:
+    """Iterate from `estimate` and the shape of `context`. The result's design has the shape."""
+    if not context.has_events:
+        message = "Every response is 0, so the shape has no estimate. Give the shape as a number."
+        raise RefusalError("not_converged", message, ["shape"])
+    rounds: list[RoundOutcome] = []
+    convergence = None
+    for _ in range(_ALTERNATION_LIMIT):
+        shape = context.family.parameter
+        context, result = yield from _maximize_likelihood(
+            context, estimate, tolerance, is_first=convergence is None
+        )
+        if convergence is not None and context.family.parameter == shape:
+            if result is None:
+                message = (
+                    "The responses vary no more than Poisson counts, so the likelihood has no"
+                    " maximum at a finite shape. Use the poisson family."
+                )
+                raise RefusalError("not_converged", message, ["shape"])
+            return replace(convergence, context=context, rounds=rounds), result
+        convergence = yield from run_rounds(context, estimate, tolerance)
+        context, estimate = convergence.context, convergence.solution.estimate
+        rounds += convergence.rounds
+    raise _create_refusal(context.family.parameter)
+
+
+def _maximize_likelihood(
+    context: FitContext, estimate: FloatArray, tolerance: float, *, is_first: bool
+) -> Steps[tuple[FitContext, ShapeEstimate | None]]:
+    """Take Newton steps in log(shape) at fixed means. None means that the shape is at its limit."""
+    shape, limit = context.family.parameter, _MAXIMUM_SHAPE * max(context.mean_response, 1.0)
+    lower, upper = 0.0, math.inf  # the slope is positive at `lower` and negative at `upper`
+    for index in range(_STEP_COUNT_LIMIT):
+        specification = structs.replace(context.design.specification, shape=shape)
+        design = structs.replace(context.design, specification=specification)
+        request = ShapeRequest(design, estimate, with_moments=is_first and index == 0)
+        sums = yield from run_exchange("shape", request)
+        summary = replace(context.summary, saturated_log_likelihood=sums.saturated_log_likelihood)
+        context = replace(context, design=design, family=get_family(specification), summary=summary)
+        slope = shape * sums.slope
+        information = -(shape * shape * sums.curvature + slope)
+        if shape >= limit and slope > 0:
+            return context, None
+        step = math.copysign(_STEP_LIMIT, slope)
+        # Where the likelihood is not concave in log(shape), it is nearly quadratic in 1 / shape.
+        if information <= 0 < information - slope:
+            step = max(-math.log1p(-slope / (information - slope)), -_STEP_LIMIT)
+        elif information > 0:
+            step = min(max(slope / information, -_STEP_LIMIT), _STEP_LIMIT)
+            drift = abs(slope) / math.sqrt(information)
+            if drift <= tolerance and abs(step) <= tolerance and sums.curvature < 0:
+                error = 1 / math.sqrt(-sums.curvature)
+                return context, ShapeEstimate(standard_error=error, estimated_drift=drift)
+        if sums.excess_total > 0:
+            moment_step = math.log(sums.mean_total / sums.excess_total / shape)
+            # One outlying mean makes the moment estimate 1, which is also the initial shape.
+            if moment_step * slope > 0 and abs(moment_step) > _MINIMUM_MOMENT_STEP:
+                step = min(max(moment_step, -20.0), 20.0)
+        lower, upper = (shape, upper) if slope > 0 else (lower, shape)
+        shape *= math.exp(step)
+        shape = min(shape if lower < shape < upper else math.sqrt(lower * upper), limit)
+    raise _create_refusal(shape)
+
+
+def _create_refusal(shape: float) -> RefusalError:
+    message = f"The shape did not converge, and was last {shape:.6g}. Give the shape as a number."
+    return RefusalError("not_converged", message, ["shape"])

@@ -1,0 +1,1 @@
+"""The estimate from which the rounds start."""

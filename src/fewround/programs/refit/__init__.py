@@ -1,0 +1,1 @@
+"""A fit from the previous one: stored sums, changes and limits."""

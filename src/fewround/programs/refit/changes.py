@@ -1,0 +1,214 @@
+"""What a night changed against the previous fit, and the limits on that (docs/refit.md)."""
+
+import math
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from fewround.model.design.design import Design, get_coefficient_transform
+from fewround.model.design.saved import convert_to_working, load_model
+from fewround.model.design.strata import find_intercept
+from fewround.passes.inference.likelihood import LikelihoodRequest
+from fewround.passes.refit.rate_changes import ChangeSums, FittedModel, RateChangeRequest
+from fewround.programs.pilot.start import convert_start
+from fewround.programs.refit.delivery_ratio import (
+    append_delivery,
+    list_deviating_files,
+    score_delivery,
+)
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.datasets import Block
+from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.limits import (
+    DEFAULT_MAX_DELIVERY_RATIO,
+    compute_delivery_ratio,
+    create_limit,
+)
+from fewround.protocol.results import FitResult, LevelChange, RefitChanges, Shift, TermChange
+from fewround.protocol.saved_fits import SavedFit
+
+SHIFT_COUNT = 10
+_LISTED_TERM_COUNT = 5
+_LISTED_TERM_SHARE = 0.1  # of the root mean square change
+
+Totals = tuple[float, float]  # actual and expected
+
+
+class Bounds(NamedTuple):
+    max_rate_change: float | None = None
+    max_delivery_ratio: float | None = None
+
+
+NO_BOUNDS = Bounds()
+
+
+class PreviousTotals(NamedTuple):
+    """Totals under the previous fit that a round has already returned."""
+
+    all_rows: Totals
+    new_blocks: Totals | None
+
+
+def describe_changes(
+    previous: SavedFit,
+    fit: FitResult,
+    new_blocks: Sequence[Block] | None,
+    bounds: Bounds,
+    known: PreviousTotals | None = None,
+    inverse_root: FloatArray | None = None,
+) -> Steps[RefitChanges]:
+    """Every factor of `previous` must have a fallback, so that it scores all rows of `fit`.
+
+    A refit from stored sums has the `inverse_root` of its information, which replaces a pass.
+    """
+    earlier, current = _load_models(previous, fit)
+    start = convert_start(current.design, previous)
+    if inverse_root is None:
+        sums = yield from run_exchange("rate_change", RateChangeRequest(earlier, current))
+    else:
+        sums = _derive_change_sums(current.design, current.estimate - start, inverse_root)
+        sums.actual, sums.expected = known.all_rows if known else (yield from _score_rows(earlier))
+    rate_change = rms_change = experience = None
+    scale = 1.0  # of a row's change
+    if not sums.unscored_count:
+        if fit.actual_over_expected and sums.expected > 0 and sums.weight > 0:
+            rate_change = sums.actual / fit.actual_over_expected / sums.expected - 1
+            scale = sums.expected / sums.weight if fit.model.link == "identity" else 1.0
+            rms_change = math.sqrt(sums.squares / sums.weight) / scale
+        if new_blocks is not None:
+            experience = yield from score_delivery(
+                earlier, fit, new_blocks, previous.recent_deliveries, known and known.new_blocks
+            )
+    max_rate_change, max_delivery_ratio = bounds
+    if max_delivery_ratio is None and max_rate_change is not None and new_blocks is not None:
+        max_delivery_ratio = DEFAULT_MAX_DELIVERY_RATIO
+    mean, rms, delivery = limits = [
+        create_limit("mean_rate_change", rate_change, max_rate_change),
+        create_limit("rms_rate_change", rms_change, max_rate_change),
+        create_limit("delivery_ratio", compute_delivery_ratio(experience), max_delivery_ratio),
+    ]
+    if new_blocks and experience:
+        explained = [delivery] if delivery.status == "broken" else []
+        excess = (experience.actual - experience.expected) / (sums.expected or 1.0)
+        if mean.status == "broken" and rate_change and excess / rate_change > 0.5:
+            explained.append(mean)  # otherwise removed files or the model have moved the mean
+        if explained:
+            files = yield from list_deviating_files(earlier, new_blocks, experience)
+            for limit in explained:
+                limit.files = files
+    if rms.status == "broken" and rms_change:
+        names = _list_term_names(current.design, earlier.design)
+        if inverse_root is None:
+            request = RateChangeRequest(*(_add_terms(x, names) for x in (earlier, current)))
+            sums = yield from run_exchange("term_changes", request)
+        else:
+            sums = _derive_change_sums(
+                current.design, current.estimate - start, inverse_root, names
+            )
+        rms.terms = _list_term_changes(names, sums, scale, rms_change)
+    has_same_link = previous.model.link == fit.model.link
+    return RefitChanges(
+        shifts=_list_shifts(previous, fit, current.design, start) if has_same_link else [],
+        levels=list(_list_level_changes(earlier.design, current.design)),
+        new_blocks=experience,
+        rate_change=rate_change,
+        max_rate_change=max_rate_change,
+        exceeds_max_rate_change=any(limit.status == "broken" for limit in limits),
+        limits=limits,
+        recent_deliveries=append_delivery(previous.recent_deliveries, experience),
+    )
+
+
+def _load_models(previous: SavedFit, fit: FitResult) -> tuple[FittedModel, FittedModel]:
+    """Both models get the rows, the response and the weights of `fit`."""
+    earlier, current = (
+        FittedModel(design, convert_to_working(design, coefficients))
+        for design, coefficients in (load_model(previous), load_model(fit))
+    )
+    shared = {x: getattr(current.design.roles, x) for x in ("response", "weights", "where")}
+    design = replace(earlier.design, roles=replace(earlier.design.roles, **shared))
+    return replace(earlier, design=design), current
+
+
+def _score_rows(model: FittedModel) -> Steps[Totals]:
+    request = LikelihoodRequest(model.design, 0, 0, model.estimate)
+    totals = yield from run_exchange("rate_change", request)
+    return totals.actual, totals.expected
+
+
+def _derive_change_sums(
+    design: Design, step: FloatArray, inverse_root: FloatArray, names: Sequence[str] = ()
+) -> ChangeSums:
+    """Poisson's information is Σ weight * mean * x xᵀ, so it has the sums of any change x'step."""
+    intercept = find_intercept(design)
+    assert intercept is not None
+    constant = np.eye(len(step))[intercept.parameter_indices[0]]
+    vectors = np.array([constant, step, *(_split_estimate(design, step, names) if names else ())])
+    roots = np.linalg.solve(inverse_root, vectors.T)
+    sums, squares = roots[:, 0] @ roots, np.square(roots).sum(axis=0)
+    return ChangeSums(sums[2:], squares[2:], float(squares[1]), float(sums[0]))
+
+
+def _list_term_names(*designs: Design) -> list[str]:
+    return list(dict.fromkeys(term.name for design in designs for term in design.terms))
+
+
+def _split_estimate(design: Design, estimate: FloatArray, names: Sequence[str]) -> FloatArray:
+    """Return, for each of `names`, the working parameters of that term's coefficients alone."""
+    coefficients = get_coefficient_transform(design) @ estimate
+    parts = np.zeros((len(names), len(estimate)))
+    for term in design.terms:
+        indices = [index for index in term.parameter_indices if index >= 0]
+        parts[names.index(term.name), indices] = coefficients[indices]
+    return np.ascontiguousarray(convert_to_working(design, parts.T).T)
+
+
+def _add_terms(model: FittedModel, names: Sequence[str]) -> FittedModel:
+    parts = _split_estimate(model.design, model.estimate, names)
+    return replace(model, term_estimates=tuple(parts))
+
+
+def _list_term_changes(
+    names: Sequence[str], sums: ChangeSums, scale: float, rms_change: float
+) -> list[TermChange]:
+    variances = sums.term_squares / sums.weight - (sums.term_sums / sums.weight) ** 2
+    changes = np.sqrt(np.maximum(variances, 0.0)) / scale
+    return [
+        TermChange(term=names[index], change=float(changes[index]))
+        for index in np.argsort(-changes, kind="stable")[:_LISTED_TERM_COUNT]
+        if changes[index] >= _LISTED_TERM_SHARE * rms_change
+    ]
+
+
+def _list_shifts(
+    previous: SavedFit, fit: FitResult, design: Design, start: FloatArray
+) -> list[Shift]:
+    """Compare the common coefficients in the references of `fit`, largest shift first."""
+    names = {entry.name for entry in previous.coefficients}
+    converted = get_coefficient_transform(design) @ start
+    shifts = [
+        Shift(
+            name=entry.name,
+            previous=value,
+            estimate=entry.estimate,
+            shift=(entry.estimate - value) / entry.standard_error,
+        )
+        for entry, value in zip(fit.coefficients, converted.tolist(), strict=True)
+        if entry.name in names and entry.standard_error
+    ]
+    return sorted(shifts, key=lambda entry: -abs(entry.shift))[:SHIFT_COUNT]
+
+
+def _list_level_changes(earlier: Design, design: Design) -> Iterator[LevelChange]:
+    factors = {factor.name: factor for factor in earlier.factors}
+    for new in design.factors:
+        old = factors.get(new.name, new)
+        old_levels, new_levels = set(old.levels), {*new.levels, None}  # see `add_default_levels`
+        yield from (LevelChange(new.name, x, "added") for x in new.levels if x not in old_levels)
+        if new.fallback_index is None:  # otherwise they are in `merged_levels`
+            removed = [level for level in old.levels if level not in new_levels]
+            yield from (LevelChange(new.name, level, "removed") for level in removed)
+        if (reference := new.levels[new.reference_index]) != old.levels[old.reference_index]:
+            yield LevelChange(new.name, reference, "reference")

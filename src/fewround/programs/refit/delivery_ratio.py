@@ -1,0 +1,115 @@
+"""Actual against expected in a delivery: its sampling noise, its usual value and its files.
+
+journal/delivery-limits.md has the measurements behind the constants.
+"""
+
+import math
+import statistics
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from fewround.model.families.families import Family, get_family
+from fewround.passes.refit.rate_changes import DeliveryFilesRequest, DeliveryRequest, FittedModel
+from fewround.protocol.datasets import Block
+from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.limits import RATIO_RANGE, clip_ratio
+from fewround.protocol.results import Delivery, FileTotals, FitResult, NewBlocks
+from fewround.protocol.specification import ModelSpecification
+
+NOISE_DEVIATION_COUNT = 3.5
+_NIGHT_COUNT = 30  # of `recent_deliveries`
+# Restated months have more of their claims than a new day, so only nights of similar size compare.
+_SIMILAR_SIZE_FACTOR = 4.0
+_SIMILAR_NIGHT_COUNT = 5  # the latest; with more, a lasting change breaks the limit for weeks
+_MAXIMUM_NOISE_FACTOR = 4.0  # upper over lower; a noisier night says little about the usual ratio
+_BISECTION_COUNT = 30
+_MAXIMUM_EXAMINED_FILE_COUNT = 2048  # every worker receives and returns a few values for each
+_LISTED_FILE_COUNT = 10
+_LISTED_SHARE = 0.1  # of the largest deviation of a file
+
+
+def score_delivery(
+    earlier: FittedModel,
+    fit: FitResult,
+    blocks: Sequence[Block],
+    recent: Sequence[Delivery],
+    poisson_totals: tuple[float, float] | None,
+) -> Steps[NewBlocks]:
+    """`poisson_totals` are the actual and expected totals of `blocks`, if a round has them."""
+    actual, expected = poisson_totals or (0.0, 0.0)
+    variance = expected
+    if blocks and poisson_totals is None:
+        block_ids = frozenset(block.id for block in blocks)
+        sums = yield from run_exchange("new_blocks", DeliveryRequest(earlier), block_ids=block_ids)
+        actual, expected, variance = sums.actual.item(), sums.expected.item(), sums.variance.item()
+    result = NewBlocks(
+        block_count=len(blocks),
+        row_count=sum(block.row_count for block in blocks),
+        actual=actual,
+        expected=expected,
+        ratio=actual / expected if expected > 0 else None,
+    )
+    if result.ratio is None:
+        return result
+    relative_variance = fit.dispersion * variance / expected / expected
+    lower, upper = _bound_ratio(_get_noise_family(fit.model), result.ratio, relative_variance)
+    usual_ratio = compute_usual_ratio(recent, result.row_count)
+    return replace(result, lower=lower, upper=upper, usual_ratio=usual_ratio)
+
+
+def compute_usual_ratio(recent: Sequence[Delivery], row_count: int) -> float:
+    """Return the median of 1 and the similar nights' ratios, which one odd night cannot set."""
+    smallest, largest = row_count / _SIMILAR_SIZE_FACTOR, row_count * _SIMILAR_SIZE_FACTOR
+    logarithms = [math.log(x.ratio) for x in recent if smallest <= x.row_count <= largest]
+    return math.exp(statistics.median([0.0, *logarithms[-_SIMILAR_NIGHT_COUNT:]]))
+
+
+def append_delivery(recent: Sequence[Delivery], blocks: NewBlocks | None) -> list[Delivery]:
+    """A night that breaks a limit is included too: to refit its result is to accept it."""
+    if blocks and blocks.ratio and blocks.lower and blocks.upper:
+        is_precise = blocks.upper <= _MAXIMUM_NOISE_FACTOR * blocks.lower
+        if is_precise and blocks.ratio > 0:
+            recent = [*recent, Delivery(row_count=blocks.row_count, ratio=blocks.ratio)]
+    return list(recent[-_NIGHT_COUNT:])
+
+
+def list_deviating_files(
+    earlier: FittedModel, blocks: Sequence[Block], totals: NewBlocks
+) -> Steps[list[FileTotals]]:
+    """Return the files that add most to the delivery's deviation from its usual ratio."""
+    blocks = sorted(blocks, key=lambda block: -block.row_count)[:_MAXIMUM_EXAMINED_FILE_COUNT]
+    request = DeliveryFilesRequest(earlier, tuple(block.id for block in blocks))
+    sums = yield from run_exchange("new_files", request, block_ids=frozenset(request.block_ids))
+    usual_ratio = totals.usual_ratio or 1.0
+    sign = math.copysign(1.0, totals.actual - usual_ratio * totals.expected)
+    deviations = sign * (sums.actual - usual_ratio * sums.expected)
+    return [
+        FileTotals(
+            path=blocks[index].path,
+            actual=float(sums.actual[index]),
+            expected=float(sums.expected[index]),
+        )
+        for index in np.argsort(-deviations, kind="stable")[:_LISTED_FILE_COUNT]
+        if deviations[index] > max(_LISTED_SHARE * deviations.max(), 0.0)
+    ]
+
+
+def _get_noise_family(model: ModelSpecification) -> Family:
+    """Return the family whose deviance describes a total. That of counts is Poisson's."""
+    family = get_family(model)
+    is_count = family.name in ("binomial", "negative_binomial")
+    return get_family(ModelSpecification(formula=model.formula)) if is_count else family
+
+
+def _bound_ratio(family: Family, ratio: float, relative_variance: float) -> tuple[float, float]:
+    """Return the likelihood interval of the true ratio, which also holds for few claims or none."""
+    limit = NOISE_DEVIATION_COUNT**2 * relative_variance
+    inside, outside = np.full(2, clip_ratio(ratio)), np.array(RATIO_RANGE)
+    for _ in range(_BISECTION_COUNT):
+        middle = np.sqrt(inside * outside)
+        deviances = family.evaluate_rows(np.full(2, ratio), family.apply_link(middle))[3]
+        is_inside = deviances <= limit
+        inside, outside = np.where(is_inside, middle, inside), np.where(is_inside, outside, middle)
+    return float(inside[0]), float(inside[1])

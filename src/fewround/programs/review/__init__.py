@@ -1,0 +1,1 @@
+"""Evaluations of a fit, and tables of a dataset."""

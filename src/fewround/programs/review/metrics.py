@@ -1,0 +1,233 @@
+"""The program that measures how well a fit predicts a set of rows."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import create_column, list_columns, resolve_alternatives
+from fewround.model.design.design import Design, Input, Variable
+from fewround.model.design.saved import convert_to_working, load_model
+from fewround.model.design.selection import ColumnPlan, create_selection_roles
+from fewround.model.formula.parser import parse_factor, parse_where
+from fewround.passes.review.histograms import EDGE_COUNT
+from fewround.passes.review.metrics import (
+    ColumnRangeRequest,
+    EvaluationRequest,
+    EvaluationTotals,
+    ScoreRangeRequest,
+    ScoreRanges,
+)
+from fewround.programs.binding.binding import rebind_design
+from fewround.programs.binding.column_types import bind_column_types
+from fewround.programs.review.metric_groups import (
+    choose_edges,
+    compute_gini,
+    compute_lift,
+    describe_group,
+    describe_histogram,
+    merge_bands,
+)
+from fewround.programs.review.pure_premium import multiply_models
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Program, Steps, run_exchange
+from fewround.protocol.results import (
+    EvaluationResult,
+    GroupTable,
+    HoldoutFigures,
+    Manifest,
+    create_manifest,
+)
+from fewround.protocol.saved_fits import SavedFit
+from fewround.protocol.specification import join_conditions
+
+MAXIMUM_BY_COUNT = 100
+MAXIMUM_UNBANDED_RANGE = 30  # integers within a narrower range are tabulated by value
+
+
+@dataclass(frozen=True, slots=True)
+class _Banding:
+    variable: Variable
+    edges: FloatArray
+    is_integer: bool
+
+
+def evaluate_fit(
+    fit: SavedFit,
+    where: str | None,
+    by: Sequence[str],
+    holdout: str | None = None,
+    severity: SavedFit | None = None,
+) -> Program:
+    """Evaluate `fit`, or its product with `severity`, on the rows of `where` and `holdout`.
+
+    Without `where`, the filter is that of `fit`, and so is the default of `holdout`.
+    """
+    check_by_count(by)
+    design, estimate = _load_working_model(fit)
+    if where is None:
+        model = design.specification
+        where, holdout = model.where, model.holdout if holdout is None else holdout
+    for condition in (where, holdout):  # each must be valid by itself
+        parse_where(condition)
+    where = join_conditions(where, holdout)
+    if severity is not None:
+        design, estimate = yield from multiply_models(
+            design, estimate, *_load_working_model(severity), where
+        )
+    bandings, extra_factors = yield from choose_groupings(design, where, by)
+    result = yield from _evaluate_rows(
+        design, estimate, where, bandings, extra_factors, severity is not None
+    )
+    if severity is not None:
+        result = replace(result, deviance=None, severity_job_id=severity.job_id)
+    return replace(result, fit_job_id=fit.job_id)
+
+
+def evaluate_holdout(design: Design, estimate: FloatArray) -> Steps[HoldoutFigures | None]:
+    """Return the figures of the design's holdout, if it has one, at working parameters."""
+    model = design.specification
+    if model.holdout is None:
+        return None
+    where = join_conditions(model.where, model.holdout)
+    result = yield from _evaluate_rows(design, estimate, where, [], [])
+    return HoldoutFigures(**{key: getattr(result, key) for key in HoldoutFigures.__struct_fields__})
+
+
+def check_by_count(by: Sequence[str]) -> None:
+    if len(by) > MAXIMUM_BY_COUNT:
+        message = f"`by` has {len(by)} entries, and the limit is {MAXIMUM_BY_COUNT}."
+        raise RefusalError("limit_exceeded", message, ["by"])
+
+
+def _load_working_model(fit: SavedFit) -> tuple[Design, FloatArray]:
+    design, coefficients = load_model(fit)
+    return design, convert_to_working(design, coefficients)
+
+
+def _evaluate_rows(
+    fitted: Design,
+    estimate: FloatArray,
+    where: str | None,
+    bandings: Sequence[_Banding],
+    extra_factors: Sequence[str],
+    is_product: bool = False,
+) -> Steps[EvaluationResult]:
+    bound = yield from rebind_design(fitted, where, extra_factors)
+    design = bound.design
+    scored = replace(design, factors=design.factors[: len(fitted.factors)])
+    ranges = yield from run_exchange("scores", ScoreRangeRequest(scored, estimate))
+    request = EvaluationRequest(
+        replace(design, variables=(*design.variables, *(item.variable for item in bandings))),
+        estimate,
+        np.array([item.edges for item in bandings]).reshape(len(bandings), EDGE_COUNT),
+        *_locate_scores(ranges),
+        is_product,
+    )
+    sums = yield from run_exchange("evaluation", request)
+    overall = describe_group(None, sums.scores.sum(axis=0))
+    has_gini = ranges.responses.minimum >= 0 and overall.actual > 0
+    gini, gini_error_bound = compute_gini(sums.scores) if has_gini else (None, None)
+    log_likelihood = sums.saturated_log_likelihood - sums.deviance / 2
+    return EvaluationResult(
+        fit_job_id="",
+        where=where,
+        row_count=bound.selected_row_count,
+        exposure=overall.exposure,
+        actual=overall.actual,
+        expected=overall.expected,
+        ratio=overall.ratio,
+        deviance=sums.deviance,
+        log_likelihood=None if fitted.specification.shape is None else log_likelihood,
+        gini=gini,
+        gini_error_bound=gini_error_bound,
+        lift=compute_lift(sums.scores),
+        tables=_list_tables(fitted, design, bandings, sums),
+        manifest=create_manifest(Manifest, excluded_row_count=bound.excluded_row_count),
+    )
+
+
+def choose_groupings(
+    design: Design, where: str | None, by: Sequence[str]
+) -> Steps[tuple[list[_Banding], list[str]]]:
+    """Divide the model's numeric columns and `by` into those to band and those with levels."""
+    names = list_columns(*(variable.expression for variable in design.variables))
+    inputs = {create_column(name): Input(name, create_column(name)) for name in names}
+    known = {factor.expression for factor in design.factors if factor.fallback_index is None}
+    known_names = {*names, *(factor.name for factor in design.factors)}
+    categorical = []
+    for text in dict.fromkeys(by):
+        component = parse_factor(text)
+        if component.expression in known or component.name in known_names:
+            continue
+        if text.replace(" ", "").startswith("C("):
+            categorical.append(text)
+        else:
+            inputs[component.expression] = Input(text, component.expression)
+    roles = replace(create_selection_roles(design.roles), where=parse_where(where))
+    if not inputs:
+        return [], categorical
+    roles, _ = yield from bind_column_types(roles, ColumnPlan(roles, inputs).names)
+    ranges = yield from run_exchange("columns", ColumnRangeRequest(roles, tuple(inputs.values())))
+    bandings, column_names = [], set(map(str, ranges.column_names))
+    for item, kinds, extremes in zip(inputs.values(), ranges.kinds, ranges.extremes, strict=True):
+        if not kinds or not kinds <= {"integer", "float"}:
+            is_listed = item.name in by or kinds == {"boolean"}
+            categorical += [item.name] if is_listed and item.expression not in known else []
+            continue
+        minimum, maximum = extremes.minimum, extremes.maximum
+        if kinds == {"integer"} and maximum - minimum < MAXIMUM_UNBANDED_RANGE:
+            categorical += [] if item.expression in known else [item.name]
+            continue
+        variable = Variable(
+            name=item.name,
+            minimum=minimum,
+            maximum=maximum,
+            center=0.0,
+            scale=1.0,
+            expression=resolve_alternatives(item.expression, column_names),
+        )
+        is_integer = kinds == {"integer"}
+        bandings.append(_Banding(variable, choose_edges(minimum, maximum, is_integer), is_integer))
+    return bandings, categorical
+
+
+def _locate_scores(ranges: ScoreRanges) -> tuple[float, float]:
+    """Return the mean of the scores and twice their standard deviation."""
+    mean, mean_square = ranges.total / ranges.row_count, ranges.square_total / ranges.row_count
+    spread, variance = ranges.scores.maximum - ranges.scores.minimum, mean_square - mean * mean
+    if variance > 1e-12 * mean_square:
+        return mean, 2 * math.sqrt(variance)
+    return mean, max(spread, 1e-9 * abs(mean)) or 1.0  # rounding has erased the variance
+
+
+def _list_tables(
+    fitted: Design, design: Design, bandings: Sequence[_Banding], sums: EvaluationTotals
+) -> list[GroupTable]:
+    inputs: list[Any] = [*fitted.factors, *fitted.variables]
+    model_columns = set(list_columns(*(item.expression for item in inputs)))
+    tables, histograms = [], {}
+    for index, factor in enumerate(design.factors):
+        pairs = zip(factor.levels, sums.levels[index], strict=True)
+        groups = [describe_group(label, totals) for label, totals in pairs if totals[0]]
+        tables.append((factor.name, factor.expression, "levels", groups))
+    for index, item in enumerate(bandings):
+        groups = merge_bands(sums.bands[index], item.edges, item.variable.minimum)
+        tables.append((item.variable.name, item.variable.expression, "bands", groups))
+        if item.variable.name in model_columns:
+            bins = (sums.bands[index], item.edges, item.variable.minimum, item.is_integer)
+            histograms[item.variable.name] = describe_histogram(*bins)
+    return [
+        GroupTable(
+            name=name,
+            kind=kind,
+            is_in_model=model_columns.issuperset(list_columns(expression)),
+            groups=groups,
+            histogram=histograms.get(name),
+        )
+        for name, expression, kind, groups in tables
+    ]

@@ -1,0 +1,1 @@
+"""The choice of a model: term tests, folds and penalty paths."""

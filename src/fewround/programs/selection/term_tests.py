@@ -1,0 +1,193 @@
+"""The program of `terms`, and the exact deviance test of dropping each term of a fit."""
+
+from collections.abc import Mapping, Sequence
+from functools import partial
+
+import numpy as np
+from msgspec.structs import replace
+from scipy.linalg import null_space
+from scipy.special import chdtrc
+
+from fewround.errors import RefusalError, abbreviate_names
+from fewround.model.design.design import Design
+from fewround.model.design.saved import convert_to_working, load_model
+from fewround.model.formula.combinations import Feature, check_combination, find_conflict
+from fewround.model.formula.parser import parse_model
+from fewround.passes.pilot.settings import Settings
+from fewround.programs.binding.binding import rebind_design
+from fewround.programs.newton.context import FitContext, create_fit_context
+from fewround.programs.newton.initial_estimate import compute_null_intercept
+from fewround.programs.newton.round_sums import RoundSums, correct_intercept
+from fewround.programs.pilot.sampling_interval import choose_sampling
+from fewround.programs.selection.score_tests import bind_candidates, compute_scores
+from fewround.programs.selection.submodels import (
+    ROUND_LIMIT,
+    Descent,
+    SubmodelStep,
+    create_descent,
+    run_shared_rounds,
+    solve_in_subspace,
+)
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Program, Steps
+from fewround.protocol.results import Manifest, create_manifest
+from fewround.protocol.saved_fits import SavedFit
+from fewround.protocol.selection_results import TermChange, TermsResult
+
+# The error of a submodel's deviance, in units of the dispersion and as a share of its change.
+_ABSOLUTE_ERROR = 1e-3
+_RELATIVE_ERROR = 1e-6
+_SUM_ROUNDING = 1e-13
+# A start whose deviance is above this multiple of the full model's is replaced by the null model.
+_START_DEVIANCE_RATIO = 3.0
+# In units of the dispersion: a larger decrease by the model's own terms would bias a score test.
+_STATIONARY_DECREASE = 1e-3
+
+
+def compute_term_changes(fit: SavedFit, additions: Sequence[str]) -> Program:
+    """Test adding each of `additions` or, if there are none, dropping each term of `fit`."""
+    fitted, coefficients = load_model(fit)
+    features = parse_model(fitted.specification).features
+    check_combination(features | Feature.TERMS_COMMAND)
+    estimate = convert_to_working(fitted, coefficients)
+    candidates = yield from bind_candidates(fitted, additions)
+    bound = yield from rebind_design(
+        fitted, fitted.specification.fitted_condition, scores_rows=False
+    )
+    design = replace(bound.design, specification=fitted.specification)
+    sampling = choose_sampling(Settings(), bound.observation_count)
+    context = yield from create_fit_context(design, sampling)
+    describe_change = partial(_describe_change, not find_conflict(features | Feature.DEVIANCE_TEST))
+    untested: list[str] = []
+    if candidates:
+        scores = yield from compute_scores(design, estimate, candidates)
+        dispersion = _estimate_dispersion(context, scores.pearson)
+        if not scores.own_decrease <= _STATIONARY_DECREASE * dispersion:
+            estimate = (yield from _refine_estimate(context, estimate)).estimate
+            scores = yield from compute_scores(design, estimate, candidates)
+            dispersion = _estimate_dispersion(context, scores.pearson)
+        changes = [describe_change(*item, None, dispersion) for item in scores.tests]
+    else:
+        full = yield from _refine_estimate(context, estimate)
+        dispersion = _estimate_dispersion(context, full.sums.pearson)
+        indices, untested = _list_droppable_terms(design)
+        bases = {name: _find_subspace(context.transform, item) for name, item in indices.items()}
+        steps = yield from _fit_subspaces(context, full, bases, dispersion)
+        full_deviance, full_error = full.predict_deviance(full.sums)
+        changes = []
+        for name in bases:
+            deviance, error = steps[name].predict_deviance(steps[name].sums)
+            error += full_error + _SUM_ROUNDING * (steps[name].sums.magnitude + full_deviance)
+            change = max(deviance - full_deviance, 0.0)
+            changes.append(describe_change(name, change, len(indices[name]), error, dispersion))
+    return TermsResult(
+        fit_job_id=fit.job_id,
+        test="score" if candidates else "deviance",
+        row_count=bound.selected_row_count,
+        dispersion=dispersion,
+        terms=changes,
+        untested_terms=untested,
+        manifest=create_manifest(Manifest, excluded_row_count=bound.excluded_row_count),
+    )
+
+
+def _estimate_dispersion(context: FitContext, pearson: float) -> float:
+    return pearson / context.residual_degrees_of_freedom if context.has_estimated_dispersion else 1
+
+
+def _describe_change(
+    has_valid_test: bool,
+    term: str,
+    change: float,
+    size: int,
+    error: float | None,
+    dispersion: float,
+) -> TermChange:
+    """A model with robust errors does not trust the variance on which the p-value rests."""
+    statistic = change / dispersion if has_valid_test and size and dispersion > 0 else None
+    return TermChange(
+        term=term,
+        deviance_change=change,
+        degrees_of_freedom=size,
+        p_value=None if statistic is None else float(chdtrc(size, statistic)),
+        statistic=statistic,
+        deviance_change_error_bound=error,
+    )
+
+
+def _list_droppable_terms(design: Design) -> tuple[dict[str, list[int]], list[str]]:
+    """Return the parameters of each term that no other contains, and the names of the others."""
+    terms = parse_model(design.specification).terms
+    operands = {term.name: {item.name for item in term.components} for term in terms}
+    contained = [name for name, own in operands.items() if any(own < x for x in operands.values())]
+    indices: dict[str, list[int]] = {}
+    for term in design.terms:
+        if operands.get(term.name) and term.name not in contained:
+            indices.setdefault(term.name, []).extend(i for i in term.parameter_indices if i >= 0)
+    return indices, [name for name in contained if operands[name]]
+
+
+def _find_subspace(transform: FloatArray, indices: Sequence[int]) -> FloatArray:
+    """Return an orthonormal basis of the working parameters whose coefficients `indices` are 0."""
+    rows = transform[indices] / np.abs(transform[indices]).max(axis=1, keepdims=True)
+    is_involved = (np.abs(rows) > 1e-14).any(axis=0)
+    identity = np.eye(len(transform))
+    coupled = identity[:, is_involved] @ null_space(rows[:, is_involved], rcond=0.0)
+    return np.hstack([identity[:, ~is_involved], coupled])
+
+
+def _solve_with_shift(context: FitContext, basis: FloatArray, sums: RoundSums) -> SubmodelStep:
+    """Dropping a strong term moves the mean predictor, and that part needs no further round."""
+    constant = context.bounds.constant
+    if np.allclose(basis @ (constant @ basis), constant):
+        sums = correct_intercept(context, sums)
+    return solve_in_subspace(context, basis, sums)
+
+
+def _refine_estimate(context: FitContext, estimate: FloatArray) -> Steps[SubmodelStep]:
+    """Return the full model's step. It takes one round, unless the rows are not the fit's."""
+    descent = create_descent(context, None, estimate)
+    for _ in range(ROUND_LIMIT):
+        (sums,) = (yield from run_shared_rounds("model", context.design, [descent.estimate])).rounds
+        if step := descent.add_sums(sums):
+            dispersion = _estimate_dispersion(context, step.sums.pearson)
+            decrease = step.compute_squared_length()
+            limit = _STATIONARY_DECREASE * dispersion + _SUM_ROUNDING * step.sums.deviance
+            if step.certificate and decrease <= limit:
+                return step
+    message = "The model has no certified estimate on these rows. Fit it to this snapshot first."
+    raise RefusalError("not_converged", message)
+
+
+def _fit_subspaces(
+    context: FitContext, full: SubmodelStep, bases: Mapping[str, FloatArray], dispersion: float
+) -> Steps[dict[str, SubmodelStep]]:
+    """Start each submodel from the full model's quadratic, and iterate all in shared passes."""
+    pending: dict[str, Descent] = {}
+    steps: dict[str, SubmodelStep] = {}
+    null_estimate = context.bounds.constant * compute_null_intercept(
+        context.family, context.summary
+    )
+    for name, basis in bases.items():
+        solve = partial(_solve_with_shift, context, basis)
+        pending[name] = Descent(context, solve, solve(full.sums).estimate)
+    for round_index in range(ROUND_LIMIT):
+        if not pending:
+            return steps
+        estimates = [descent.estimate for descent in pending.values()]
+        shared = yield from run_shared_rounds("terms", context.design, estimates)
+        for (name, descent), sums in zip(list(pending.items()), shared.rounds, strict=True):
+            is_poor = sums is None or sums.deviance > _START_DEVIANCE_RATIO * full.sums.deviance
+            if is_poor and not round_index and context.family.curvature_rate:
+                descent.estimate = bases[name] @ (null_estimate @ bases[name])
+            elif (step := descent.add_sums(sums)) and step.certificate:
+                deviance, error = step.predict_deviance(step.sums)
+                change = abs(deviance - full.sums.deviance)
+                if error <= _ABSOLUTE_ERROR * dispersion + _RELATIVE_ERROR * change:
+                    steps[name] = step
+                    del pending[name]
+    message = (
+        f"The model without {abbreviate_names(pending)} has no certificate after {ROUND_LIMIT}"
+        " rounds. Cap outlying numeric columns with clip() or take their logarithm."
+    )
+    raise RefusalError("not_converged", message, pending)
