@@ -51,6 +51,7 @@ could inflate until the limit is void.
 
 | Rows | Late claims | False alarms | Largest mean change | Largest RMS change | Largest delivery ratio |
 |---|---|---|---|---|---|
+| 40 billion | 20% | 0 | 0.5% | 1.2% | 1.13 |
 | 40 billion | 30% | 0 | 0.7% | 1.8% | 1.23 |
 | 40 billion | 40% | 0 | 1.0% | 2.4% | 1.38 |
 | 40 billion, no year term | 40% | 0 | 1.0% | 1.1% | 1.48 |
@@ -59,6 +60,8 @@ could inflate until the limit is void.
 | 20 million | 30% | 0 | 0.8% | 1.9% | 1.03 |
 | 20 million | 40% | 0 | 1.0% | 2.5% | 1.07 |
 | 40 billion, 12 monthly refits | 30% | 0 | 0.8% | 2.9% | 1.11 |
+
+The same year on a real cluster, with 20 million rows and `--max-rate-change 5%`, had no false alarm either.
 
 Detections by any limit or by a refusal, with 30% of late claims:
 

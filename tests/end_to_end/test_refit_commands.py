@@ -256,7 +256,7 @@ def test_nightly_script_refits_and_withholds_a_large_rate_change(cluster, tmp_pa
     run_night("10", 14_000, exit_code=3)
     assert "c.parquet" in run_night("10", 14_000, exit_code=3, NEW_FIT="1")
     write_block(cluster, "nightly", "c", NEW)
-    assert "with a new key" in run_night("10", 14_000, exit_code=3)
+    assert "a new --idempotency-key" in run_night("10", 14_000, exit_code=3)
     run_night("10", 14_000, "--idempotency-key", "corrected")
     (directory / "10.json").unlink()
     second = run_night("11", 14_000)
