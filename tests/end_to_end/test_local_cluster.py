@@ -9,14 +9,17 @@ import sys
 import urllib.request
 from http.client import HTTPException
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import psutil
 import pytest
 
+from fewround.cluster import launcher
 from fewround.cluster.launcher import select_worker_cores
 from fewround.cluster.local import create_layout, stop_cluster
 from fewround.cluster.ports import bind_free_port, reserve_ports
+from fewround.cluster.state import LocalNode
 from fewround.tls import create_client_context
 from tests.end_to_end.portfolio import (
     FIT,
@@ -63,6 +66,22 @@ def is_alive(pid):
 def test_workers_get_their_own_cores_only_if_the_shares_are_equal(worker_count, expected):
     shares = [select_worker_cores([0, 1, 4, 5], worker_count, i) for i in range(worker_count)]
     assert shares == expected
+
+
+def test_every_worker_gets_as_many_threads_as_its_share_has_cores(tmp_path, monkeypatch):
+    mask, thread_counts = {0: range(8)}, []
+    monkeypatch.setattr(os, "sched_getaffinity", mask.get)
+    monkeypatch.setattr(os, "sched_setaffinity", mask.__setitem__)
+    monkeypatch.setattr("fewround.resources._read_limits", lambda *_: [])
+    monkeypatch.setattr("fewround.worker.precompilation.compile_kernels", Mock())
+    monkeypatch.setattr(launcher, "gc", Mock())
+    monkeypatch.setattr(
+        launcher, "fork_node", lambda _, run: thread_counts.append(run.args[0].thread_count)
+    )
+    nodes = [LocalNode(tmp_path, "worker", name) for name in ("w0", "w1")]
+    layout = Mock(worker_names=["w0", "w1"], coordinator_urls=["http://localhost:1"], data_root=".")
+    launcher.launch_workers(Mock(layout=layout), nodes)
+    assert thread_counts == [4, 4]
 
 
 def test_up_starts_only_stopped_nodes_and_down_stops_paused_ones(tmp_path, state):

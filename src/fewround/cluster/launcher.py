@@ -48,6 +48,7 @@ def launch_workers(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
     worker_count = len(cluster.layout.worker_names)
     cache_share = compute_default_capacity() // worker_count
     cores = sorted(os.sched_getaffinity(0))
+    thread_count = math.ceil(count_usable_cores() / worker_count)  # before the mask is narrowed
     for node in nodes:
         configuration = WorkerConfiguration(
             name=node.name,
@@ -56,7 +57,7 @@ def launch_workers(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
             data_directory=str(Path(cluster.layout.data_root) / node.name),
             state_directory=str(node.state_directory),
             cache_bytes=max(cache_share - PROCESS_BYTES, cache_share // 4),
-            thread_count=math.ceil(count_usable_cores() / worker_count),
+            thread_count=thread_count,
         )
         index = cluster.layout.worker_names.index(node.name)
         os.sched_setaffinity(0, select_worker_cores(cores, worker_count, index))  # inherited
