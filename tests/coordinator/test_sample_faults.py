@@ -45,16 +45,16 @@ TICK_SECONDS = 0.1
 class FakeWorkers:
     """Every worker holds every file. A fault of "faulty" begins with its first task."""
 
-    def __init__(self, names, inject_fault=None):
+    def __init__(self, names, inject_fault=None, inventory=INVENTORY):
         self.driver, self.inject_fault = Driver(1, self.send_message), inject_fault
-        self.inventories = dict.fromkeys(names, INVENTORY)
+        self.inventories = dict.fromkeys(names, inventory)
         self.saved_ids = {name: set() for name in names}
         self.messages, self.read_counts = [], Counter()
         self.paused_until, self.reconnects_at, self.is_hung = 0.0, None, False
         self.failure_message, self.reply_count = None, 1
         for name in names:
             self.driver.handle_event(WorkerConnected(name))
-            reply = ScanReply(0, "claims", None, 0.0, "version", INVENTORY)
+            reply = ScanReply(0, "claims", None, 0.0, "version", inventory)
             self.driver.core.get_locations("claims").record_scan(name, reply)
 
     @property
@@ -106,7 +106,7 @@ class FakeWorkers:
         return Contribution(message.token, message.index, row_count, 0.1, aggregate)
 
     def compare_rows(self, is_committed=False):
-        """Return the obstacles of a commit of `INVENTORY`."""
+        """Return the obstacles of a commit of the workers' files."""
         count = len(self.inventories)
         dataset = DatasetRecord(
             name="claims", worker_count=count, replica_count=count, worker_local_paths=False
@@ -174,6 +174,14 @@ def damage_files(workers):
 def test_replica_takes_over(inject_fault):
     workers = FakeWorkers(["faulty", "replica"], inject_fault)
     assert [obstacle.code for obstacle in workers.compare_rows()] == ["repeated_rows"]
+    assert workers.now < 3
+
+
+def test_replica_takes_over_the_hung_task_of_a_single_small_file():
+    workers = FakeWorkers(
+        ["faulty", "replica"], hang_tasks, Inventory((FileEntry("a", 32 * "a", 9),))
+    )
+    assert not workers.compare_rows()
     assert workers.now < 3
 
 

@@ -196,6 +196,8 @@ class ExchangeRun:
             instructions += self._request_releases(seconds_per_row, busy_workers)
             if len(self.accepted) >= len(self.outstanding):
                 self._mark_slow_tasks(seconds_per_row)
+        elif len(self.outstanding) == 1:  # no other task shows the usual time
+            self._mark_slow_tasks(seconds_per_row=0.0)
         if any(retry_at <= now for retry_at in self._exclusions.values()):
             self._exclusions = {key: at for key, at in self._exclusions.items() if at > now}
             self._scheduled_version = None
@@ -218,7 +220,8 @@ class ExchangeRun:
         ]
 
     def _mark_slow_tasks(self, seconds_per_row: float) -> None:
-        now, mean_row_count = self._registry.now, self.covered_row_count / len(self.accepted)
+        now = self._registry.now
+        mean_row_count = self.covered_row_count / max(len(self.accepted), 1)
         for entry in self.outstanding.values():
             # A worker that is known to be slow has fewer rows, and needs as long as the others.
             usual_seconds = seconds_per_row * max(entry.part.row_count, mean_row_count)
