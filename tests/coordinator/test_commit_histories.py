@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fewround.datasets import difference as difference_module
-from fewround.datasets.plan import compute_change_times, create_outcome, list_next_members
+from fewround.datasets.outcome import compute_change_times, create_outcome, list_next_members
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.rules import find_obstacles
 from fewround.protocol.api import CommitRequest

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from fewround.coordinator.core.block_locations import BlockLocations
-from fewround.coordinator.core.planner import Planner
+from fewround.coordinator.core.planner import AssignmentPlanner
 from fewround.coordinator.core.worker_registry import WorkerRegistry
 from fewround.protocol.datasets import Block, FileEntry, Inventory, Piece, Snapshot
 from fewround.protocol.messages import ScanReply
@@ -44,7 +44,7 @@ def check_plan(plan, snapshot, files_by_worker):
 @pytest.mark.parametrize("seed", range(10))
 def test_updated_plan_gives_each_row_to_one_ready_holder(seed):
     generator, registry, locations = random.Random(seed), WorkerRegistry(), BlockLocations()
-    planner, snapshot = Planner(registry), Snapshot("claims", "first", tuple(BLOCKS))
+    planner, snapshot = AssignmentPlanner(registry), Snapshot("claims", "first", tuple(BLOCKS))
     for step in range(200):
         worker = generator.choice(WORKERS)
         match generator.choice(["files", "connection", "snapshot", "speed"]):
@@ -72,7 +72,7 @@ def test_updated_plan_gives_each_row_to_one_ready_holder(seed):
 
 def test_prepared_plan_moves_no_block_of_an_absent_worker():
     registry, locations = WorkerRegistry(), BlockLocations()
-    planner, snapshot = Planner(registry), Snapshot("claims", "first", tuple(BLOCKS))
+    planner, snapshot = AssignmentPlanner(registry), Snapshot("claims", "first", tuple(BLOCKS))
     inventory = Inventory(tuple(FileEntry(b.path, b.id, ROW_COUNT) for b in BLOCKS))
     for worker in "vw":
         registry.add_worker(worker)

@@ -10,7 +10,7 @@ from msgspec.structs import asdict, replace
 
 from fewround.datasets.difference import Difference, compute_difference
 from fewround.datasets.obstacles import create_obstacle
-from fewround.datasets.plan import compute_change_times, create_outcome, list_next_members
+from fewround.datasets.outcome import compute_change_times, create_outcome, list_next_members
 from fewround.datasets.replicas import ReplicaIndex, get_file_identity, locate_blocks
 from fewround.datasets.rules import check_rollback, find_obstacles, list_unconfirmed_removals
 from fewround.datasets.schema_rule import SchemaChange

@@ -4,7 +4,7 @@ import math
 
 from fewround.jit import define_inline
 from fewround.kernels.intrinsics import Pointer, advance_pointer
-from fewround.kernels.layout import FIRST_LANE, FIRST_TABLE, SECOND_LANE, Plan
+from fewround.kernels.layout import FIRST_LANE, FIRST_TABLE, SECOND_LANE, KernelPlan
 from fewround.kernels.predictor import count_predictor_steps, get_run, locate_run
 from fewround.kernels.prefetching import Queue
 from fewround.kernels.products import (
@@ -28,7 +28,9 @@ from fewround.kernels.vectors import multiply_columns
 
 
 @define_inline
-def accumulate_scores(plan: Plan, tile: Pointer, count: int, sums: Pointer, queue: Queue) -> None:
+def accumulate_scores(
+    plan: KernelPlan, tile: Pointer, count: int, sums: Pointer, queue: Queue
+) -> None:
     """Add the score times each lane, and by cell of the tables of lanes, indexed like effects."""
     scores = get_column(tile, SCORE)
     for lane in range(CONSTANT_LANE, plan.lane_stop, BLOCK_SIZE):
@@ -41,7 +43,12 @@ def accumulate_scores(plan: Plan, tile: Pointer, count: int, sums: Pointer, queu
 
 @define_inline
 def accumulate_lane_products(
-    plan: Plan, tile: Pointer, count: int, information: Pointer, products: Pointer, queue: Queue
+    plan: KernelPlan,
+    tile: Pointer,
+    count: int,
+    information: Pointer,
+    products: Pointer,
+    queue: Queue,
 ) -> Queue:
     """Add the products with the score to row 0, and the lower triangle times `information`."""
     stride, weighted = plan.lane_count, get_column(tile, plan.first_scratch_column)
@@ -63,7 +70,7 @@ def accumulate_lane_products(
 
 @define_inline
 def accumulate_lane_tables(
-    plan: Plan, tile: Pointer, count: int, information: Pointer, tables: Pointer, queue: Queue
+    plan: KernelPlan, tile: Pointer, count: int, information: Pointer, tables: Pointer, queue: Queue
 ) -> Queue:
     """Add the score, and the other lanes weighted by `information`, to the tables of lanes."""
     for run in range(plan.lane_run_count):
@@ -80,7 +87,7 @@ def accumulate_lane_tables(
 
 @define_inline
 def accumulate_pair_tables(
-    plan: Plan,
+    plan: KernelPlan,
     tile: Pointer,
     count: int,
     tables: Pointer,
@@ -99,7 +106,7 @@ def accumulate_pair_tables(
 
 @define_inline
 def _multiply_by_lanes(
-    plan: Plan, run: int, tile: Pointer, count: int, weights: Pointer
+    plan: KernelPlan, run: int, tile: Pointer, count: int, weights: Pointer
 ) -> Pointer:
     """Return a column of `weights` times the variables of a run. It may replace the predictor."""
     for field in range(FIRST_LANE, SECOND_LANE + 1):
@@ -112,11 +119,11 @@ def _multiply_by_lanes(
 
 
 @define_inline
-def _get_lane_run(plan: Plan, run: int, tile: Pointer) -> Run:
+def _get_lane_run(plan: KernelPlan, run: int, tile: Pointer) -> Run:
     return get_run(plan, run, tile, plan.first_offset_column + plan.runs[run, FIRST_TABLE])
 
 
-def count_steps(plan: Plan, copy_count: int) -> int:
+def count_steps(plan: KernelPlan, copy_count: int) -> int:
     """Return how many steps of its queue a whole tile prefetches, with the predictor's steps."""
     block_count = len(range(CONSTANT_LANE, plan.lane_stop, BLOCK_SIZE))
     loop_count = len(plan.runs) + plan.lane_run_count * (plan.lane_count // LANE_COUNT - 1)

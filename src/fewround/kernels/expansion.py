@@ -10,8 +10,8 @@ from fewround.kernels.layout import (
     GROUP_LANE,
     MARGIN_START,
     Expansion,
+    KernelPlan,
     Layout,
-    Plan,
 )
 from fewround.kernels.tile import SCORE_LANE
 from fewround.protocol.aggregate import FloatArray
@@ -60,7 +60,7 @@ def _add_row_sums(
 
 @define_kernel
 def _expand_margins(
-    plan: Plan,
+    plan: KernelPlan,
     expansion: Expansion,
     margins: FloatArray,
     buffer: FloatArray,
@@ -89,7 +89,7 @@ def _expand_margins(
 
 
 @define_inline
-def _locate_feature(plan: Plan, feature: int) -> tuple[int, int, int, int]:
+def _locate_feature(plan: KernelPlan, feature: int) -> tuple[int, int, int, int]:
     """Return where a feature's row starts, and the number of earlier features that it covers.
 
     Then return the offsets from that start to its square and to its product with the score.

@@ -35,16 +35,16 @@ from fewround.model.design.design import Design, Term
 
 MAXIMUM_FEATURE_COUNT = 2**16  # a cell's code is a uint16
 
-# The fields of `Plan.groups`. The group's factors end at `INPUT_STOP` in `Plan.inputs`.
+# The fields of `KernelPlan.groups`. The group's factors end at `INPUT_STOP` in `KernelPlan.inputs`.
 FIRST_FEATURE, CELL_COUNT, GROUP_LANE, MARGIN_START, INPUT_STOP = range(5)
-# The fields of `Plan.inputs`. A variable has its center and 1 / scale. A factor's multiplier is its
-# level count, or 0 if it is the first of its group.
+# The fields of `KernelPlan.inputs`. A variable has its center and 1 / scale. A factor's multiplier
+# is its level count, or 0 if it is the first of its group.
 CENTER, MULTIPLIER = range(2)
-# The fields of `Plan.runs`. A run is some consecutive tables with the same `lanes`.
+# The fields of `KernelPlan.runs`. A run is some consecutive tables with the same `lanes`.
 FIRST_TABLE, TABLE_COUNT, FIRST_LANE, SECOND_LANE = range(4)
 
 
-class Plan(NamedTuple):
+class KernelPlan(NamedTuple):
     """The part of a layout that a pass reads."""
 
     inputs: NDArray[np.float64]  # the factors of each group, then the variables
@@ -80,7 +80,7 @@ class Expansion(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class Layout:
-    plan: Plan
+    plan: KernelPlan
     expansion: Expansion
     factor_indices: tuple[int, ...]  # in the order of `plan.inputs`
     variable_indices: tuple[int, ...]
@@ -104,7 +104,7 @@ def choose_cell_limit(row_count: int | None) -> int:
 
 
 def get_layout(design: Design, row_count: int | None) -> Layout:
-    """Plan the passes over a design. Only the factors and variables of its terms are read."""
+    """Lay out the passes over a design. Only the factors and variables of its terms are read."""
     return _create_layout(
         design.terms,
         tuple([len(factor.levels) for factor in design.factors]),
@@ -137,7 +137,7 @@ def _create_layout(
     ]
     inputs += [(scalings[i][0], 1.0 / scalings[i][1]) for i in variable_indices]
     first_code_column = SCORE + lane_count
-    plan = Plan(
+    plan = KernelPlan(
         np.array(inputs, np.float64).reshape(-1, 2),
         _create_records(records, 5),
         np.array(storage.starts, np.intp),
@@ -190,7 +190,7 @@ def _group_terms(
 
 
 def _allocate_margins(groups: list[Group], lane_count: int) -> tuple[list[tuple[int, ...]], int]:
-    """Return the rows of `Plan.groups` and the total size of the margins."""
+    """Return the rows of `KernelPlan.groups` and the total size of the margins."""
     records: list[tuple[int, ...]] = []
     input_count, feature_count, size = 0, lane_count, lane_count**2
     for group in groups:

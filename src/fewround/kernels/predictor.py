@@ -23,8 +23,8 @@ from fewround.kernels.layout import (
     INPUT_STOP,
     MULTIPLIER,
     TABLE_COUNT,
+    KernelPlan,
     Layout,
-    Plan,
     get_layout,
 )
 from fewround.kernels.lowering import BatchLowerer
@@ -103,7 +103,7 @@ def compute_effects(layout: Layout, estimate: FloatArray) -> FloatArray:
 
 @define_kernel
 def _predict_batch(
-    plan: Plan,
+    plan: KernelPlan,
     reader_address: int,
     descriptors: NDArray[np.int64],
     effects: FloatArray,
@@ -131,7 +131,12 @@ def _predict_batch(
 
 @define_inline
 def load_features(
-    plan: Plan, reader_address: int, descriptors: Pointer, start: int, count: int, tile: Pointer
+    plan: KernelPlan,
+    reader_address: int,
+    descriptors: Pointer,
+    start: int,
+    count: int,
+    tile: Pointer,
 ) -> bool:
     """Fill the tile's codes and variables. Return False if a code is outside its group.
 
@@ -156,7 +161,7 @@ def load_features(
 
 
 @define_inline
-def locate_run(plan: Plan, run: int, tile: Pointer, count: int, first_column: int) -> Run:
+def locate_run(plan: KernelPlan, run: int, tile: Pointer, count: int, first_column: int) -> Run:
     """Fill a column of offsets for each table of a run."""
     codes, table_count = get_column(tile, plan.first_code_column), plan.runs[run, TABLE_COUNT]
     for position in range(table_count):
@@ -169,14 +174,14 @@ def locate_run(plan: Plan, run: int, tile: Pointer, count: int, first_column: in
 
 
 @define_inline
-def get_run(plan: Plan, run: int, tile: Pointer, first_column: int) -> Run:
+def get_run(plan: KernelPlan, run: int, tile: Pointer, first_column: int) -> Run:
     starts = advance_pointer(get_pointer(plan.table_starts), plan.runs[run, FIRST_TABLE])
     return plan.runs[run, TABLE_COUNT], starts, get_column(tile, first_column)
 
 
 @define_inline
 def evaluate_predictor(
-    plan: Plan, effects: Pointer, tile: Pointer, count: int, queue: Queue
+    plan: KernelPlan, effects: Pointer, tile: Pointer, count: int, queue: Queue
 ) -> Queue:
     """Fill the tile's predictor, and its offsets in the tables of lanes. Overwrite its score."""
     output, addends = get_column(tile, PREDICTOR), get_column(tile, OFFSET)
@@ -191,6 +196,6 @@ def evaluate_predictor(
 
 
 @define_inline
-def count_predictor_steps(plan: Plan) -> int:
+def count_predictor_steps(plan: KernelPlan) -> int:
     """Return how many steps of its queue `evaluate_predictor` prefetches for a whole tile."""
     return plan.lane_run_count * plan.tile_row_count // LANE_COUNT

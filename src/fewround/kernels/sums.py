@@ -23,7 +23,7 @@ from fewround.kernels.columns import (
 )
 from fewround.kernels.expansion import expand_tables
 from fewround.kernels.intrinsics import Pointer, advance_pointer, call_address, get_pointer
-from fewround.kernels.layout import Layout, Plan, get_layout
+from fewround.kernels.layout import KernelPlan, Layout, get_layout
 from fewround.kernels.losses import (
     ALL_TERMS,
     CONSTANT_PREDICTOR,
@@ -237,7 +237,7 @@ def _start_pass(
 
 @define_kernel
 def _accumulate_batch(
-    plan: Plan, state: _Pass, descriptor_array: NDArray[np.int64], row_count: int
+    plan: KernelPlan, state: _Pass, descriptor_array: NDArray[np.int64], row_count: int
 ) -> bool:
     """Add a batch to `state`. Return False if it has an invalid level index."""
     descriptors, tile = get_pointer(descriptor_array), get_pointer(state.tile)
@@ -286,7 +286,9 @@ def _evaluate_loss(state: _Pass, mode: int, tile: Pointer, count: int, first_tot
 
 
 @define_inline
-def _accumulate_tile(plan: Plan, state: _Pass, tile: Pointer, count: int, queue: Queue) -> None:
+def _accumulate_tile(
+    plan: KernelPlan, state: _Pass, tile: Pointer, count: int, queue: Queue
+) -> None:
     tables, table_size = get_pointer(state.tables), state.tables.shape[1]
     if not state.copy_count:
         accumulate_scores(plan, tile, count, tables, queue)

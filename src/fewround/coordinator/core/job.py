@@ -18,7 +18,7 @@ from fewround.coordinator.core.events import (
 from fewround.coordinator.core.exchange import ExchangeRun
 from fewround.coordinator.core.inventory_scan import InventoryScan
 from fewround.coordinator.core.parts import merge_parts
-from fewround.coordinator.core.planner import Plan, Planner
+from fewround.coordinator.core.planner import AssignmentPlan, AssignmentPlanner
 from fewround.coordinator.core.reasons import (
     describe_pending_scans,
     describe_removed_blocks,
@@ -67,7 +67,7 @@ class JobRun:
             name in locations.inventories for name in registry.list_workers(Liveness.READY)
         )
         self._exchange_count = 0
-        self._plan: Plan | None = None  # the assignment that closed the previous exchange
+        self._plan: AssignmentPlan | None = None  # the assignment that closed the previous exchange
         self._covers_snapshot = True  # of the current exchange
         self._discarded: Counter[Discard] = Counter()
         self._uncommitted_paths: dict[str, list[str]] = {}
@@ -75,7 +75,7 @@ class JobRun:
         self._removed_block_ids: Set[str] = frozenset()  # and known to be on no worker
 
     def start_exchange(
-        self, request: ExchangeRequested, epoch: int, planner: Planner
+        self, request: ExchangeRequested, epoch: int, planner: AssignmentPlanner
     ) -> list[Send]:
         token = Token(epoch, self.job.job_id, self._exchange_count, request.digest)
         self._exchange_count += 1
@@ -244,7 +244,7 @@ class JobRun:
             parts = [(entry.worker, entry.ranges) for entry in accepted] + skipped
             unassigned_rows = coverage.get_uncovered_rows({id(part) for _, part in skipped})
             # Otherwise the tasks stay as they are, since each may have a sample of its rows.
-            self._plan = Plan(
+            self._plan = AssignmentPlan(
                 merge_parts(parts) if exchange.has_releases else parts, unassigned_rows
             )
         self.exchange, self.delay_reason, self._delayed_seconds = None, None, 0.0

@@ -23,7 +23,7 @@ from fewround.coordinator.core.events import (
 )
 from fewround.coordinator.core.inventory_scan import InventoryScan
 from fewround.coordinator.core.job import JobRun
-from fewround.coordinator.core.planner import Planner
+from fewround.coordinator.core.planner import AssignmentPlanner
 from fewround.coordinator.core.worker_registry import WorkerRegistry
 from fewround.protocol.messages import (
     Contribution,
@@ -48,7 +48,7 @@ class Core:
         self.jobs: dict[str, JobRun] = {}
         self._locations: defaultdict[str, BlockLocations] = defaultdict(BlockLocations)
         self._scans: dict[str, InventoryScan] = {}  # those that no job owns, by request id
-        self._planner = Planner(self.registry)
+        self._planner = AssignmentPlanner(self.registry)
         self._scan_ids = itertools.count(1)
 
     def handle_event(self, event: Event) -> list[Instruction]:

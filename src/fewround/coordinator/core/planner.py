@@ -14,13 +14,13 @@ from fewround.protocol.messages import count_rows
 
 
 @dataclass(frozen=True, slots=True)
-class Plan:
+class AssignmentPlan:
     """`parts`, each with its worker, and `unassigned_rows` tile a snapshot."""
 
     parts: list[tuple[str, Part]]
     unassigned_rows: RowSet
 
-    def select_blocks(self, block_ids: frozenset[str]) -> "Plan":
+    def select_blocks(self, block_ids: frozenset[str]) -> "AssignmentPlan":
         """Return the plan that tiles only `block_ids`, with the same worker for each row."""
         parts = [
             (worker, selected)
@@ -29,7 +29,7 @@ class Plan:
         ]
         unassigned_rows = RowSet({})
         unassigned_rows.add(rows for rows in self.unassigned_rows if rows[0] in block_ids)
-        return Plan(parts, unassigned_rows)
+        return AssignmentPlan(parts, unassigned_rows)
 
 
 @dataclass(slots=True)
@@ -40,13 +40,13 @@ class _DatasetSchedule:
     unassigned_rows: RowSet = field(default_factory=lambda: RowSet({}))
 
 
-class Planner:
+class AssignmentPlanner:
     def __init__(self, registry: WorkerRegistry) -> None:
         self.owners: Owners = {}
         self._registry = registry
         self._schedules: dict[str, _DatasetSchedule] = {}  # by dataset
 
-    def create_plan(self, snapshot: Snapshot, locations: BlockLocations) -> Plan:
+    def create_plan(self, snapshot: Snapshot, locations: BlockLocations) -> AssignmentPlan:
         """Assign the rows that have a ready holder."""
         ready = self._registry.list_plannable_workers()
         copies = {name: locations.copies[name] for name in ready if name in locations.copies}
@@ -63,11 +63,11 @@ class Planner:
         if row_count != snapshot.row_count:
             raise AssertionError(f"a plan has {row_count} of {snapshot.row_count} rows")
         self._schedules[snapshot.dataset] = saved
-        return Plan(parts, saved.unassigned_rows)
+        return AssignmentPlan(parts, saved.unassigned_rows)
 
     def create_commit_plan(
         self, snapshot: Snapshot, locations: BlockLocations, holder_index: int | None
-    ) -> Plan:
+    ) -> AssignmentPlan:
         """Assign rows that no worker has cached, and leave the dataset's schedule as it is."""
         ready = set(self._registry.list_workers(Liveness.READY))
         holders, unassigned_rows = {}, RowSet({})
@@ -79,7 +79,7 @@ class Planner:
                     names if holder_index is None else [names[holder_index % len(names)]]
                 )
         parts = [(name, Part(ranges)) for name, ranges in assign_evenly(holders).items()]
-        return Plan(parts, unassigned_rows)
+        return AssignmentPlan(parts, unassigned_rows)
 
     def prepare_plan(self, snapshot: Snapshot, locations: BlockLocations) -> None:
         """Do the next job's work for each block, unless it would move an absent worker's rows."""
