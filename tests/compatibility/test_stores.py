@@ -9,9 +9,9 @@ import pytest
 
 from fewround import Fit
 from fewround.client.errors import CommitRefusedError
+from fewround.store.fenced_store import decode_head
 from fewround.store.records import STORE_FORMAT_VERSION
 from fewround.store.revision_file import RevisionFile
-from fewround.store.term import decode_head
 from tests.support.cluster import run_cluster, run_command
 from tests.support.fixtures import FITS, FORMAT_1, FORMAT_2, get_result_path, read_result
 

@@ -102,7 +102,9 @@ def test_paused_former_leader_can_neither_save_nor_answer(cluster):
         connections.append(connection)
     cluster.resume(former)
     assert [connection.getresponse().status for connection in connections] == [503] * 6
-    wait_until(lambda: "term_ended" in [entry["event"] for entry in read_log(cluster, former)])
+    wait_until(
+        lambda: "leadership_ended" in [entry["event"] for entry in read_log(cluster, former)]
+    )
 
     for name in set(list_names(cluster, "coordinator")) - {former}:
         cluster.kill(name)

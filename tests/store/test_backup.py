@@ -124,10 +124,10 @@ async def test_interrupted_restore_is_not_served_and_can_be_repeated(tmp_path, m
     await create_backup(Site(tmp_path / "source"), backup)
     write = SqliteStore.write
 
-    async def fail_at_last_chunk(store, term, values, *arguments, **keywords):
+    async def fail_at_last_chunk(store, leadership_number, values, *arguments, **keywords):
         if "results/finished/000005" in values:
             raise StoreFullError("full")
-        await write(store, term, values, *arguments, **keywords)
+        await write(store, leadership_number, values, *arguments, **keywords)
 
     with monkeypatch.context() as patch:
         patch.setattr(SqliteStore, "write", fail_at_last_chunk)

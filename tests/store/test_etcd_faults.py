@@ -25,7 +25,8 @@ from tests.support.cluster import run_command, wait_until
 from tests.support.etcd import find_program, run_etcd
 from tests.support.stores import create_status, open_repository, read_entries, run_in_event_loop
 
-# Stops itself while it leads. Its lease renewal cannot end the term, so only etcd can fence it.
+# Stops itself while it leads. Its lease renewal cannot end the leadership, so only etcd can fence
+# it.
 PAUSED_LEADER = """
 import asyncio, os, signal, sys
 from fewround.store.etcd import EtcdStore
@@ -38,7 +39,7 @@ async def main(endpoint, action):
     os.kill(os.getpid(), signal.SIGSTOP)
     try:
         if action == "write":
-            await store.write(store.term, {"key": b"stale"}, use_reserve=True)
+            await store.write(store.leadership_number, {"key": b"stale"}, use_reserve=True)
         else:
             await store.confirm_leadership()
     except LeadershipLostError:
@@ -49,7 +50,7 @@ asyncio.run(main(*sys.argv[1:]))
 """
 
 
-async def finish_job_in_any_term(store, repository, job_id):
+async def finish_job_in_any_leadership(store, repository, job_id):
     """Act as a coordinator does: after a loss of leadership, reload the state and continue."""
     while job_id not in repository.jobs:
         try:
@@ -68,7 +69,7 @@ async def test_paused_former_leader_can_neither_write_nor_confirm(empty_etcd, ac
     try:
         assert os.WIFSTOPPED(os.waitpid(paused.pid, os.WUNTRACED)[1])
         await store.acquire_leadership("successor")
-        await store.write(store.term, {"key": b"current"})
+        await store.write(store.leadership_number, {"key": b"current"})
         paused.send_signal(signal.SIGCONT)
         assert await asyncio.to_thread(paused.wait) == 7
         assert await read_entries(store) == {"key": b"current"}
@@ -93,7 +94,7 @@ async def test_leader_notices_that_its_lease_has_ended(empty_etcd):
         empty_etcd.call_method("lease/revoke", {"ID": entry["kvs"][0]["lease"]})
         await store.wait_for_leadership_loss()
         with pytest.raises(LeadershipLostError):
-            await store.write(store.term, {"key": b"value"})
+            await store.write(store.leadership_number, {"key": b"value"})
 
 
 @run_in_event_loop
@@ -111,8 +112,8 @@ async def test_write_with_a_lost_response_applies_once(empty_etcd, monkeypatch):
     store = EtcdStore(empty_etcd.endpoints)
     async with open_repository(store):
         monkeypatch.setattr(etcd_gateway.EtcdGateway, "_send_request", lose_first_response)
-        await store.write(store.term, {"key": b"first"})
-        await store.write(store.term, {"key": b"second"})
+        await store.write(store.leadership_number, {"key": b"first"})
+        await store.write(store.leadership_number, {"key": b"second"})
         assert len(transactions) == 3
         assert "succeeded" not in empty_etcd.call_method(
             "kv/txn", transactions[0]
@@ -121,7 +122,7 @@ async def test_write_with_a_lost_response_applies_once(empty_etcd, monkeypatch):
 
 
 @run_in_event_loop
-async def test_unknown_outcome_ends_the_term(empty_etcd, monkeypatch):
+async def test_unknown_outcome_ends_the_leadership(empty_etcd, monkeypatch):
     call = etcd_gateway.EtcdGateway.call_method
 
     async def lose_every_response(gateway, method, *arguments):
@@ -145,11 +146,11 @@ async def test_unknown_outcome_ends_the_term(empty_etcd, monkeypatch):
 async def test_pages_come_from_one_point_in_time(create_store):
     store = create_store()
     async with open_repository(store):
-        await store.write(store.term, {f"key/{n}": b"old" for n in range(6)})
+        await store.write(store.leadership_number, {f"key/{n}": b"old" for n in range(6)})
         values = []
         async for page in store.iterate_range("key/", "key0", 2):
             values += [value for _, value in page]
-            await store.write(store.term, {f"key/{n}": b"new" for n in range(8)})
+            await store.write(store.leadership_number, {f"key/{n}": b"new" for n in range(8)})
         assert values == [b"old"] * 6
 
 
@@ -160,15 +161,15 @@ async def test_acknowledged_writes_survive_paused_killed_and_replaced_members(tm
         store = EtcdStore(cluster.endpoints[leader:] + cluster.endpoints[:leader])
         async with open_repository(store) as repository:
             cluster.pause(leader)
-            repository = await finish_job_in_any_term(store, repository, "leader-paused")
+            repository = await finish_job_in_any_leadership(store, repository, "leader-paused")
             cluster.resume(leader)
             cluster.kill(0)
-            repository = await finish_job_in_any_term(store, repository, "member-killed")
+            repository = await finish_job_in_any_leadership(store, repository, "member-killed")
 
             shutil.rmtree(cluster.members[0].data_directory)
             await asyncio.to_thread(replace_first_member, cluster)
             cluster.kill(1)  # a quorum now needs the new member
-            repository = await finish_job_in_any_term(store, repository, "member-replaced")
+            repository = await finish_job_in_any_leadership(store, repository, "member-replaced")
 
             for index in (0, 2):
                 cluster.kill(index)

@@ -36,7 +36,7 @@ async def fill_delete_and_continue(store):
                 await repository.finish_job(create_status(str(number)), create_result(number))
         assert len(repository.jobs) == number >= 8
         assert await read_entries(store, f"results/{number}/") == {}
-    async with open_repository(store) as repository:  # a term can begin in a full store
+    async with open_repository(store) as repository:  # a leadership can begin in a full store
         for deleted in range(3):
             await repository.delete_job(str(deleted))
         await repository.finish_job(create_status(str(number)), create_result(number))

@@ -33,7 +33,7 @@ def create_blocks(numbers, holder="a"):
 
 
 @run_in_event_loop
-async def test_jobs_and_results_survive_into_the_next_term(create_store):
+async def test_jobs_and_results_survive_into_the_next_leadership(create_store):
     async with open_repository(create_store()) as first:
         await first.save_job(create_status("running", "running"), SUBMISSION)
         await first.save_job(create_status("small", "queued"), SUBMISSION)
@@ -200,7 +200,7 @@ async def test_old_copy_is_behind_however_many_writes_follow(tmp_path):
 async def test_later_format_version_is_refused_unchanged(create_store):
     store, head = create_store(), {"head": msgspec.msgpack.encode({"format_version": 4})}
     await store.acquire_leadership("later release")
-    await store.write(store.term, head)
+    await store.write(store.leadership_number, head)
     with pytest.raises(StoreFormatError, match="format version 4"):
         await Repository.open(store)
     assert await read_entries(store) == head
@@ -215,7 +215,7 @@ async def test_corrupt_or_missing_chunk_is_an_error(tmp_path):
             await repository.finish_job(create_status(job_id), LARGE_RESULT)
         key, chunk = next(iter((await read_entries(store, "results/corrupt/")).items()))
         changed = chunk[:5000] + bytes([chunk[5000] ^ 1]) + chunk[5001:]
-        await store.write(store.term, {key: changed}, ["results/truncated/000011"])
+        await store.write(store.leadership_number, {key: changed}, ["results/truncated/000011"])
         for job_id in repository.jobs:
             with pytest.raises(StoreFormatError, match="corrupt"):
                 await repository.load_result(job_id)

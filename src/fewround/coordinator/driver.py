@@ -68,7 +68,7 @@ class Driver:
         self, dataset: str, awaited_workers: frozenset[str] = frozenset()
     ) -> dict[str, Inventory]:
         """Return a fresh inventory of each worker that is not silent."""
-        self._check_term()
+        self._check_leadership()
         request_id = secrets.token_hex(8)
         self._scans[request_id] = asyncio.get_running_loop().create_future()
         scan = self._scans[request_id]
@@ -76,12 +76,14 @@ class Driver:
         return await asyncio.shield(scan)
 
     def abort_scans(self) -> None:
-        """End the waits of HTTP requests, which the end of the term does not cancel."""
+        """End the waits of HTTP requests, which the end of the leadership does not cancel."""
         self._is_aborted = True
         for replies in self._replies.values():
             replies.put_nowait(None)
         while self._scans:
-            self._scans.popitem()[1].set_exception(ApiError("not_leader", "the term has ended"))
+            self._scans.popitem()[1].set_exception(
+                ApiError("not_leader", "the leadership has ended")
+            )
 
     def open_job(self, job: JobOpened) -> None:
         self._replies[job.job_id] = asyncio.Queue()
@@ -101,9 +103,9 @@ class Driver:
         del self._replies[job_id], self.byte_counts[job_id]
 
     async def _receive_instruction(self, job_id: str) -> Any:
-        self._check_term()
+        self._check_leadership()
         instruction = await self._replies[job_id].get()
-        self._check_term()
+        self._check_leadership()
         match instruction:
             case RefuseJob(reason=reason):
                 raise RefusalError(reason.code, reason.message, reason.terms)
@@ -111,9 +113,9 @@ class Driver:
                 raise JobFailedError(error)
         return instruction
 
-    def _check_term(self) -> None:
+    def _check_leadership(self) -> None:
         if self._is_aborted:
-            raise ApiError("not_leader", "the term has ended")
+            raise ApiError("not_leader", "the leadership has ended")
 
     def _count_bytes(self, message: Any, byte_count: int) -> None:
         if not isinstance(message, Heartbeat):

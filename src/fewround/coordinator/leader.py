@@ -1,4 +1,4 @@
-"""One leadership term: its repository, core and jobs, and the check that its store is current."""
+"""One leadership: its repository, core and jobs, and the check that its store is current."""
 
 import asyncio
 import time
@@ -50,7 +50,7 @@ logger = structlog.get_logger()
 
 
 class Access(IntEnum):
-    """What a term may serve. Only a node that saw a later state can reveal an old store."""
+    """What a leadership may serve. Only a node that saw a later state can reveal an old store."""
 
     NONE = auto()
     STATUS = auto()  # every running worker had time to report
@@ -80,7 +80,7 @@ class Leader:
         self.listening_since = listening_since
         self._admitted: dict[str, WorkerConnection] = {}
         self._newer_node: str | None = None  # a node that has seen a later state of the store
-        self._has_later_revision = False  # either the store is old or this term has ended
+        self._has_later_revision = False  # either the store is old or this leadership has ended
         self._access = Access.NONE
         self._is_ended = False
         self._leader_state: LeaderState | None = None
@@ -98,9 +98,9 @@ class Leader:
                 self._is_ended = True
 
     def check_serving(self, access: Access = Access.CURRENT) -> None:
-        """Raise `ApiError` unless this term has `access`."""
+        """Raise `ApiError` unless this leadership has `access`."""
         if self._is_ended:
-            raise ApiError("not_leader", "the term has ended")
+            raise ApiError("not_leader", "the leadership has ended")
         if self._newer_node:
             raise ApiError(
                 "store_behind",
@@ -119,7 +119,7 @@ class Leader:
             raise ApiError("starting", message)
 
     def confirm_store(self) -> None:
-        """Serve everything for the rest of this term, unless a node reports a later revision.
+        """Serve everything for the rest of this leadership, unless a node reports a later revision.
 
         The confirmation is not saved, because an old copy of the store would contain it too.
         """
@@ -224,7 +224,7 @@ class Leader:
             self._tasks.create_task(self._record_later_revision(node))
 
     async def _record_later_revision(self, node: str) -> None:
-        """Stop serving, or end this term if the revision is a later leader's."""
+        """Stop serving, or end this leadership if the revision is a later leader's."""
         await self.repository.confirm_leadership()
         if not self._newer_node:
             logger.error("store_behind", newer_node=node)

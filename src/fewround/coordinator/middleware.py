@@ -44,12 +44,12 @@ def check_token(presented: bytes, tokens: Sequence[str], role: str) -> None:
 
 
 def require_leader(handler: LeaderHandler, access: Access = Access.CURRENT) -> Handler:
-    """Serve a client's request only from a term that is still current after the handler ran."""
+    """Send a response only if the leadership is still current after `handler` has run."""
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
         coordinator = request.app[COORDINATOR]
         check_token(read_authorization(request), coordinator.configuration.client_tokens, "client")
-        await request.read()  # a slow upload must not outlast the term that is chosen next
+        await request.read()  # a slow upload must not outlast the leadership that is chosen next
         leader = coordinator.get_leader(access)
         try:
             return await handler(request, leader)

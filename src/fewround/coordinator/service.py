@@ -1,4 +1,4 @@
-"""A coordinator through its terms as leader and as standby."""
+"""A coordinator through its periods as leader and as standby."""
 
 import asyncio
 import time
@@ -47,13 +47,13 @@ class Coordinator:
         while True:
             try:
                 await self._store.acquire_leadership(self.configuration.name, self._accept_offer)
-                await self._run_term(await Repository.open(self._store))
+                await self._run_leadership(await Repository.open(self._store))
             except* (LeadershipLostError, StoreUnavailableError, StoreFullError) as errors:
-                logger.warning("term_ended", error=repr(errors.exceptions[0]))
+                logger.warning("leadership_ended", error=repr(errors.exceptions[0]))
             await sleep_before_retry(_TERM_RETRY_SECONDS)
 
     def get_leader(self, access: Access = Access.CURRENT) -> Leader:
-        """Return the current term, or raise `ApiError` if this coordinator must not answer."""
+        """Return the current `Leader`, or raise `ApiError` if this coordinator must not answer."""
         if self.leader is None:
             raise ApiError("not_leader", "a standby, or without a connection to the store")
         self.leader.check_serving(access)
@@ -96,12 +96,12 @@ class Coordinator:
         if self.leader:
             self.leader.listening_since = self._listening_since
 
-    async def _run_term(self, repository: Repository) -> None:
+    async def _run_leadership(self, repository: Repository) -> None:
         name = self.configuration.name
         leader = Leader(
             name, repository, self._connections, self._listening_since, self._revision_file
         )
-        logger.info("term_started", epoch=repository.epoch)
+        logger.info("leadership_started", epoch=repository.epoch)
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._watch_leadership())
@@ -111,7 +111,7 @@ class Coordinator:
         finally:
             self.leader = None
             leader.driver.abort_scans()
-            self.close_connections()  # the workers then cancel this term's tasks
+            self.close_connections()  # the workers then cancel this leadership's tasks
 
     async def _watch_leadership(self) -> None:
         await self._store.wait_for_leadership_loss()

@@ -96,5 +96,5 @@ class StoreRevision(Struct, frozen=True):
 
     store_id: str
     created_at: float  # when the store was created or explicitly restored
-    term_id: str  # random for each leadership term
-    revision: int  # increases with every write and every term
+    term_id: str  # random for each leadership
+    revision: int  # increases with every write and every leadership

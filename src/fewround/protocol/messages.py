@@ -54,7 +54,7 @@ class LeaderState(_Message, frozen=True):
 class Scan(_Message, frozen=True):
     """A request to list a dataset's directory."""
 
-    scan_id: int  # increases within a leadership term
+    scan_id: int  # increases within a leadership
     dataset: DatasetName
     known_version: str | None
     job_id: str | None

@@ -9,9 +9,15 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from fewround.files import write_atomically
+from fewround.store.fenced_store import (
+    BLOB_PAGE_SIZE,
+    create_head,
+    decode_head,
+    group_entries,
+    read_head,
+)
 from fewround.store.interface import ConflictError, Store, StoreFormatError, get_prefix_stop
 from fewround.store.records import ALL_PREFIXES, DATASET_PREFIX, HEAD_KEY, JOB_PREFIX, Head
-from fewround.store.term import BLOB_PAGE_SIZE, create_head, decode_head, group_entries, read_head
 
 _MEMBER_SUFFIX = ".entry"  # a ZIP member whose name ends with a slash is a directory
 
@@ -70,7 +76,7 @@ async def restore_backup(store: Store, archive: zipfile.ZipFile, overwrite: bool
         if name != HEAD_KEY + _MEMBER_SUFFIX
     )
     for values in group_entries(entries):
-        await store.write(store.term, values)
+        await store.write(store.leadership_number, values)
     await _write_head(store, head)
     return _count_archived_content(archive)
 
@@ -98,7 +104,7 @@ def _create_restored_head(source: Head, current: Head | None) -> Head:
 
 async def _write_head(store: Store, head: Head, deleted_prefixes: tuple[str, ...] = ()) -> None:
     values = {HEAD_KEY: msgspec.msgpack.encode(head)}
-    await store.write(store.term, values, deleted_prefixes, use_reserve=True)
+    await store.write(store.leadership_number, values, deleted_prefixes, use_reserve=True)
 
 
 def _read_archived_head(archive: zipfile.ZipFile) -> Head:

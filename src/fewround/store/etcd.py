@@ -71,7 +71,7 @@ class EtcdStore:
     """A `Store` in an etcd cluster of its own."""
 
     def __init__(self, endpoints: Sequence[str], tls_context: ssl.SSLContext | None = None) -> None:
-        self.term = 0
+        self.leadership_number = 0
         self._gateway = EtcdGateway(endpoints, tls_context)
         self._space = EtcdSpace(self._gateway)
         self._leadership: _Leadership | None = None
@@ -86,7 +86,7 @@ class EtcdStore:
             except StoreError as error:
                 _logger.warning("store_unavailable", error=str(error))
                 await asyncio.sleep(1)
-        self.term += 1
+        self.leadership_number += 1
         self._space.reset_allowance()
         self._leadership = leadership = _Leadership(fence)
         leadership.tasks += [
@@ -95,17 +95,17 @@ class EtcdStore:
         ]
 
     async def offer_leadership(self, worker_count: int | None) -> None:
-        leadership = self._get_leadership(self.term)
+        leadership = self._get_leadership(self.leadership_number)
         if leadership.fence.offered_worker_count != worker_count:
             leadership.offered_worker_count = worker_count
-            await self.write(self.term, {}, use_reserve=True)
+            await self.write(self.leadership_number, {}, use_reserve=True)
 
     async def wait_for_leadership_loss(self) -> None:
         if self._leadership is not None:
             await self._leadership.ended.wait()
 
     async def confirm_leadership(self) -> None:
-        leadership = self._get_leadership(self.term)
+        leadership = self._get_leadership(self.leadership_number)
         expected = leadership.fence
         stored = await self._read_fence()
         if (
@@ -115,7 +115,7 @@ class EtcdStore:
         ):
             leadership.raise_loss("its lease has expired.")
         if leadership.ended.is_set():
-            leadership.raise_loss("its term ended during the confirmation.")
+            leadership.raise_loss("its leadership ended during the confirmation.")
 
     async def close(self) -> None:
         await self._resign_leadership()
@@ -140,7 +140,7 @@ class EtcdStore:
 
     async def write(
         self,
-        term: int,
+        leadership_number: int,
         values: Mapping[str, bytes],
         deleted_prefixes: Sequence[str] = (),
         *,
@@ -151,11 +151,13 @@ class EtcdStore:
             *({"request_put": {"key": _encode_key(key), "value": values[key]}} for key in values),
         ]
         byte_count = 0 if use_reserve else sum(map(len, values.values()))
-        await asyncio.shield(self._write_in_term(term, operations, byte_count))
+        await asyncio.shield(self._write_in_leadership(leadership_number, operations, byte_count))
 
-    async def _write_in_term(self, term: int, operations: list[Any], byte_count: int) -> None:
-        async with self._get_leadership(term).write_lock:
-            leadership = self._get_leadership(term)
+    async def _write_in_leadership(
+        self, leadership_number: int, operations: list[Any], byte_count: int
+    ) -> None:
+        async with self._get_leadership(leadership_number).write_lock:
+            leadership = self._get_leadership(leadership_number)
             previous = leadership.fence
             fence = replace(
                 previous,
@@ -258,9 +260,15 @@ class EtcdStore:
     async def _read_fence(self) -> _Fence | None:
         return _decode_fence(await self._gateway.call_method("kv/range", {"key": _LEADER_KEY}))
 
-    def _get_leadership(self, term: int) -> _Leadership:
-        if self._leadership is None or self._leadership.ended.is_set() or term != self.term:
-            raise LeadershipLostError(f"Term {term} of this coordinator has ended.")
+    def _get_leadership(self, leadership_number: int) -> _Leadership:
+        if (
+            self._leadership is None
+            or self._leadership.ended.is_set()
+            or leadership_number != self.leadership_number
+        ):
+            raise LeadershipLostError(
+                f"Leadership {leadership_number} of this coordinator has ended."
+            )
         return self._leadership
 
 

@@ -16,7 +16,7 @@ class StoreError(Exception):
 
 
 class LeadershipLostError(StoreError):
-    """The term has ended, or a write's outcome is unknown. All state must be loaded again."""
+    """The leadership has ended, or a write's outcome is unknown. All state must be loaded again."""
 
 
 class StoreFullError(StoreError):
@@ -39,17 +39,17 @@ class Store(Protocol):
     """Ordered ASCII keys with binary values, and at most one writer at a time."""
 
     @property
-    def term(self) -> int:
+    def leadership_number(self) -> int:
         """The number of times that this object has acquired leadership."""
 
     async def acquire_leadership(self, name: str, accept_offer: AcceptOffer | None = None) -> None:
-        """End the current term, if any, and block until this process leads a new one."""
+        """End the current leadership, if any, and block until this process leads a new one."""
 
     async def offer_leadership(self, worker_count: int | None) -> None:
-        """Let a standby end this term if its `accept_offer` agrees. None withdraws the offer."""
+        """Let a standby take over if its `accept_offer` agrees. None withdraws the offer."""
 
     async def wait_for_leadership_loss(self) -> None:
-        """Block until the current term is known to have ended."""
+        """Block until the current leadership is known to have ended."""
 
     async def confirm_leadership(self) -> None:
         """Return only if no other leader has begun before this call."""
@@ -67,16 +67,16 @@ class Store(Protocol):
 
     async def write(
         self,
-        term: int,
+        leadership_number: int,
         values: Mapping[str, bytes],
         deleted_prefixes: Sequence[str] = (),
         *,
         use_reserve: bool = False,
     ) -> None:
-        """Apply the changes atomically and durably, unless `term` has ended.
+        """Apply the changes atomically and durably, if `leadership_number` is still current.
 
         No key in `values` may have one of the `deleted_prefixes`. `use_reserve` admits a small
-        write to a full store, so that a term can begin and jobs can be deleted.
+        write to a full store, so that a leadership can begin and jobs can be deleted.
         """
 
 

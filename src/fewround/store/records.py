@@ -11,7 +11,7 @@ from fewround.protocol.schema import Schema
 STORE_FORMAT_VERSION = 3  # earlier versions lack only fields that have a default
 
 HEAD_KEY = "head"
-TERM_PREFIX = "terms/"  # + term id: the last revision of a term that has ended
+LEADERSHIP_PREFIX = "terms/"  # + `Head.term_id`: the last revision of a leadership that has ended
 JOB_PREFIX = "jobs/"  # + job id/: JobStatus
 DATASET_PREFIX = "datasets/"  # + name: DatasetRecord, without `snapshots`
 SNAPSHOT_PREFIX = "snapshots/"  # + name/sequence/: SnapshotRecord
@@ -24,7 +24,7 @@ CHANGE_PREFIX = "changes/"  # + name/sequence/: BlockChanges
 IDENTITY_PREFIX = "identities/"  # + name/sequence/: the identities added, 16 bytes each
 
 ALL_PREFIXES = (
-    TERM_PREFIX,
+    LEADERSHIP_PREFIX,
     JOB_PREFIX,
     DATASET_PREFIX,
     SNAPSHOT_PREFIX,

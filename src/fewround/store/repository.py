@@ -1,4 +1,4 @@
-"""Datasets, snapshots, jobs and results: the coordinator's durable state for one term."""
+"""Datasets, snapshots, jobs and results: the coordinator's durable state for one leadership."""
 
 import asyncio
 import time
@@ -15,6 +15,7 @@ from fewround.protocol.api import FINAL_STATES, AnySubmission, DatasetCreation, 
 from fewround.protocol.datasets import Snapshot, StoreRevision
 from fewround.protocol.schema import Schema
 from fewround.store.changelog import BlockTable, create_entry, create_snapshot, replay_entries
+from fewround.store.fenced_store import FencedStore, compress_blob
 from fewround.store.identities import IdentitySet, pack_identities
 from fewround.store.interface import ConflictError, Store, StoreFormatError
 from fewround.store.records import (
@@ -32,7 +33,6 @@ from fewround.store.records import (
     format_commit_key,
     format_sequence_key,
 )
-from fewround.store.term import Term, compress_blob
 
 _CACHED_SNAPSHOT_COUNT = 8
 
@@ -68,12 +68,12 @@ class Repository:
 
     def __init__(
         self,
-        term: Term,
+        store: FencedStore,
         datasets: dict[str, DatasetRecord],
         jobs: dict[str, JobStatus],
         commits: dict[str, KeyedCommit],
     ) -> None:
-        self._term = term
+        self._store = store
         self._datasets = datasets
         self._jobs = jobs
         self._commits = commits  # by `format_commit_key`
@@ -85,28 +85,28 @@ class Repository:
 
     @classmethod
     async def open(cls, store: Store) -> Self:
-        """Begin a term. This process must have acquired the leadership of `store`."""
-        term = await Term.begin(store)
+        """Begin a leadership. This process must have acquired the leadership of `store`."""
+        fenced_store = await FencedStore.begin(store)
         datasets, snapshots, jobs, commits = await asyncio.gather(
-            term.read_records(DATASET_PREFIX, DatasetRecord),
-            term.read_records(SNAPSHOT_PREFIX, SnapshotRecord),
-            term.read_records(JOB_PREFIX, JobStatus),
-            term.read_records(COMMIT_PREFIX, KeyedCommit),
+            fenced_store.read_records(DATASET_PREFIX, DatasetRecord),
+            fenced_store.read_records(SNAPSHOT_PREFIX, SnapshotRecord),
+            fenced_store.read_records(JOB_PREFIX, JobStatus),
+            fenced_store.read_records(COMMIT_PREFIX, KeyedCommit),
         )
-        await term.confirm_leadership()  # no other leader wrote between the reads
+        await fenced_store.confirm_leadership()  # no other leader wrote between the reads
         for key, snapshot in snapshots.items():
             datasets[key.partition("/")[0]].snapshots[snapshot.summary.id] = snapshot
         ordered_jobs = sorted(jobs.values(), key=lambda job: job.submitted_at)
         commits = {COMMIT_PREFIX + key: commit for key, commit in commits.items()}
-        return cls(term, datasets, {job.job_id: job for job in ordered_jobs}, commits)
+        return cls(fenced_store, datasets, {job.job_id: job for job in ordered_jobs}, commits)
 
     @property
     def epoch(self) -> int:
-        return self._term.head.epoch
+        return self._store.head.epoch
 
     @property
     def store_revision(self) -> StoreRevision:
-        return self._term.store_revision
+        return self._store.store_revision
 
     @property
     def datasets(self) -> Mapping[str, DatasetRecord]:
@@ -117,12 +117,12 @@ class Repository:
         return self._jobs
 
     def is_behind(self, store_revision: StoreRevision) -> bool:
-        """Return whether `store_revision` is outside this store's history, as a later term's is."""
-        return self._term.is_behind(store_revision)
+        """Return whether `store_revision` is not in this store's history, e.g. a later leader's."""
+        return self._store.is_behind(store_revision)
 
     async def confirm_leadership(self) -> None:
         """Return only if this object's state was current at some time during the call."""
-        await self._term.confirm_leadership()
+        await self._store.confirm_leadership()
 
     @_serialize_write
     async def create_dataset(self, creation: DatasetCreation) -> None:
@@ -170,7 +170,7 @@ class Repository:
         return self._commits.get(format_commit_key(name, idempotency_key))
 
     def get_latest_blocks(self, name: str) -> BlockTable:
-        """Return the latest snapshot's blocks. `load_blocks` must have run in this term."""
+        """Return the latest snapshot's blocks. `load_blocks` must have run in this leadership."""
         return self._blocks[name][1]
 
     async def load_blocks(self, dataset: DatasetRecord) -> BlockTable:
@@ -238,7 +238,7 @@ class Repository:
             commits[format_commit_key(name, idempotency_key)] = commit
         if dataset == expected and blocks == previous and expected.latest_snapshot and not schema:
             if commits:
-                await self._term.write(commits, {})
+                await self._store.write(commits, {})
                 self._commits |= commits
             return expected
         committed_ids = await self._load_identity_set(name)
@@ -265,7 +265,7 @@ class Repository:
             format_sequence_key(prefix, name, sequence): await compress_blob(content)
             for prefix, content in contents.items()
         }
-        await self._term.write(records | commits, blobs)
+        await self._store.write(records | commits, blobs)
         self._commits |= commits
         self._datasets[name] = entry.dataset
         self._blocks[name] = (sequence, blocks)
@@ -308,7 +308,7 @@ class Repository:
         if job_id not in self._jobs:
             raise KeyError(job_id)
         prefixes = (JOB_PREFIX, SUBMISSION_PREFIX, RESULT_PREFIX)
-        await self._term.write({}, {}, [f"{prefix}{job_id}/" for prefix in prefixes])
+        await self._store.write({}, {}, [f"{prefix}{job_id}/" for prefix in prefixes])
         del self._jobs[job_id]
 
     def _is_final(self, job_id: str) -> bool:
@@ -318,23 +318,23 @@ class Repository:
         self, status: JobStatus, blobs: Mapping[str, bytes], *deleted_prefixes: str
     ) -> None:
         status = replace(status, progress=None)
-        await self._term.write({f"{JOB_PREFIX}{status.job_id}/": status}, blobs, deleted_prefixes)
+        await self._store.write({f"{JOB_PREFIX}{status.job_id}/": status}, blobs, deleted_prefixes)
         self._jobs[status.job_id] = status
 
     async def _save_dataset(self, dataset: DatasetRecord) -> None:
-        await self._term.write(_create_dataset_records(dataset), {})
+        await self._store.write(_create_dataset_records(dataset), {})
         self._datasets[dataset.name] = dataset
 
     async def _read_job_blob(self, prefix: str, job_id: str) -> bytes:
         if job_id in self._jobs:
             key = f"{prefix}{job_id}/"
-            if blobs := await self._term.read_blobs(key, key):
+            if blobs := await self._store.read_blobs(key, key):
                 return blobs[0]
             await self.confirm_leadership()  # a later leader may have deleted it
         raise KeyError(job_id)
 
     async def _read_log(self, prefix: str, name: str, first: int, last: int) -> list[bytes]:
-        entries = await self._term.read_blobs(
+        entries = await self._store.read_blobs(
             format_sequence_key(prefix, name, first), format_sequence_key(prefix, name, last)
         )
         if len(entries) != last - first + 1:

@@ -47,7 +47,7 @@ class RevisionFile:
         self._executor = ThreadPoolExecutor(1)  # finishes its queue before the process exits
 
     def record_revision(self, store_revision: StoreRevision) -> bool:
-        """Keep the latest revision. Return False if `store_revision` is an earlier term's."""
+        """Keep the latest revision. Return False if `store_revision` is an earlier leadership's."""
         known = self.latest
         if (
             known

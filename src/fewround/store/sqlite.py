@@ -48,14 +48,14 @@ class SqliteStore:
     """
 
     def __init__(self, directory: Path) -> None:
-        self.term = 0
+        self.leadership_number = 0
         self._path = directory.absolute() / DATABASE_NAME
         self._reserve_path = self._path.with_suffix(".reserve")
         self._connection: sqlite3.Connection | None = None
         self._resources = ExitStack()
         self._connection_lock = asyncio.Lock()
-        self._term_ended = asyncio.Event()
-        self._term_ended.set()
+        self._leadership_ended = asyncio.Event()
+        self._leadership_ended.set()
 
     async def acquire_leadership(self, name: str, accept_offer: AcceptOffer | None = None) -> None:
         await self.close()
@@ -77,21 +77,21 @@ class SqliteStore:
             except sqlite3.DatabaseError as error:
                 raise self._create_corruption_error(error) from error
         self._resources.callback(self._connection.close)
-        self.term += 1
-        self._term_ended = asyncio.Event()
+        self.leadership_number += 1
+        self._leadership_ended = asyncio.Event()
 
     async def offer_leadership(self, worker_count: int | None) -> None:
         """Do nothing: a standby would be on this machine, with the same network."""
 
     async def wait_for_leadership_loss(self) -> None:
-        await self._term_ended.wait()
+        await self._leadership_ended.wait()
 
     async def confirm_leadership(self) -> None:
-        if self._term_ended.is_set():
+        if self._leadership_ended.is_set():
             raise LeadershipLostError(f"This process does not lead the store {self._path}.")
 
     async def close(self) -> None:
-        self._term_ended.set()
+        self._leadership_ended.set()
         async with self._connection_lock:
             self._connection = None
             await asyncio.to_thread(self._resources.pop_all().close)
@@ -115,20 +115,28 @@ class SqliteStore:
 
     async def write(
         self,
-        term: int,
+        leadership_number: int,
         values: Mapping[str, bytes],
         deleted_prefixes: Sequence[str] = (),
         *,
         use_reserve: bool = False,
     ) -> None:
-        await asyncio.shield(self._write_in_term(term, values, deleted_prefixes, use_reserve))
+        await asyncio.shield(
+            self._write_in_leadership(leadership_number, values, deleted_prefixes, use_reserve)
+        )
 
-    async def _write_in_term(
-        self, term: int, values: Mapping[str, bytes], prefixes: Sequence[str], use_reserve: bool
+    async def _write_in_leadership(
+        self,
+        leadership_number: int,
+        values: Mapping[str, bytes],
+        prefixes: Sequence[str],
+        use_reserve: bool,
     ) -> None:
         async with self._connection_lock:
-            if term != self.term or self._term_ended.is_set():
-                raise LeadershipLostError(f"Term {term} of the store {self._path} has ended.")
+            if leadership_number != self.leadership_number or self._leadership_ended.is_set():
+                raise LeadershipLostError(
+                    f"Leadership {leadership_number} of the store {self._path} has ended."
+                )
             try:
                 await asyncio.to_thread(self._write_with_reserve, values, prefixes, use_reserve)
             except (sqlite3.Error, OSError) as error:
@@ -137,7 +145,7 @@ class SqliteStore:
                         f"The disk of the store {self._path} is full. Nothing was written. "
                         "Free disk space, or remove old jobs with `fewround delete JOB`."
                     ) from error
-                self._term_ended.set()
+                self._leadership_ended.set()
                 raise LeadershipLostError(f"A write to {self._path} failed: {error}.") from error
 
     def _write_with_reserve(

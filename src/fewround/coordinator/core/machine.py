@@ -40,7 +40,7 @@ MAXIMUM_RUNNING_JOB_COUNT = 3
 
 
 class Core:
-    """The state of one leadership term. None of it is durable: a new leader repeats the jobs."""
+    """The state of one leadership. None of it is durable: a new leader repeats the jobs."""
 
     def __init__(self, epoch: int) -> None:
         self.epoch = epoch

@@ -57,13 +57,13 @@ class WorkerRegistry:
         return worker.liveness if worker else None
 
     def is_recently_heard(self, name: str) -> bool:
-        """The silence of a worker that has never connected counts from the start of the term."""
+        """For a worker that has never connected, count from the start of this leadership."""
         worker = self._workers.get(name)
         heard_at = worker.last_message_time if worker else self._last_message_times.get(name, 0.0)
         return self.now - heard_at <= BRIEF_SILENCE_SECONDS
 
     def list_known_workers(self) -> set[str]:
-        """Return the workers that have connected in this term."""
+        """Return the workers that have connected in this leadership."""
         return self._workers.keys() | self._last_message_times.keys()
 
     def list_workers(self, *states: Liveness) -> list[str]:

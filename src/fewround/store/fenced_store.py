@@ -1,4 +1,4 @@
-"""One leadership term's access to a store: revisions, and atomic writes of any size."""
+"""One leadership's access to a store: revisions, and atomic writes of any size."""
 
 import asyncio
 import secrets
@@ -21,7 +21,7 @@ from fewround.store.interface import (
     StoreFullError,
     get_prefix_stop,
 )
-from fewround.store.records import HEAD_KEY, STORE_FORMAT_VERSION, TERM_PREFIX, Head
+from fewround.store.records import HEAD_KEY, LEADERSHIP_PREFIX, STORE_FORMAT_VERSION, Head
 
 BLOB_PAGE_SIZE = 64
 _RECORD_PAGE_SIZE = 4096
@@ -31,18 +31,18 @@ _WINDOW_LOG = 27  # 128 MiB: a round's block lists match those of the round befo
 _Record = TypeVar("_Record")
 
 
-class Term:
+class FencedStore:
     """Reads and writes that fail once the leadership under which they began has ended."""
 
     def __init__(self, store: Store, head: Head) -> None:
         self.head = head
         self._store = store
-        self._number = store.term
+        self._number = store.leadership_number
         self._last_revisions: dict[str, int] = {}
 
     @classmethod
     async def begin(cls, store: Store) -> Self:
-        """Record a new term, and delete the blobs of a write that a crash interrupted."""
+        """Record a new leadership, and delete the blobs of a write that a crash interrupted."""
         previous = await read_head(store) or create_head()
         if previous.is_restoring:
             raise StoreFormatError(
@@ -50,13 +50,13 @@ class Term:
             )
         head = replace(previous, term_id=secrets.token_hex(8), epoch=previous.epoch + 1)
         # From now on an earlier release refuses the store, whose new fields it would drop.
-        term = cls(store, replace(head, format_version=STORE_FORMAT_VERSION))
-        ended = {TERM_PREFIX + previous.term_id: msgspec.msgpack.encode(previous.revision)}
-        await term._write_transaction(
+        fenced_store = cls(store, replace(head, format_version=STORE_FORMAT_VERSION))
+        ended = {LEADERSHIP_PREFIX + previous.term_id: msgspec.msgpack.encode(previous.revision)}
+        await fenced_store._write_transaction(
             ended if previous.term_id else {}, previous.staged_prefixes, use_reserve=True
         )
-        term._last_revisions = await term.read_records(TERM_PREFIX, int)
-        return term
+        fenced_store._last_revisions = await fenced_store.read_records(LEADERSHIP_PREFIX, int)
+        return fenced_store
 
     @property
     def store_revision(self) -> StoreRevision:
@@ -73,8 +73,8 @@ class Term:
 
     async def confirm_leadership(self) -> None:
         await self._store.confirm_leadership()
-        if self._store.term != self._number:
-            raise LeadershipLostError(f"The term with epoch {self.head.epoch} has ended.")
+        if self._store.leadership_number != self._number:
+            raise LeadershipLostError(f"The leadership with epoch {self.head.epoch} has ended.")
 
     async def read_records(self, prefix: str, record_type: type[_Record]) -> dict[str, _Record]:
         """Return the records under `prefix`, in key order, by the rest of their keys."""
