@@ -12,10 +12,8 @@ from fewround.cli.output import (
     print_text,
     write_output,
 )
-from fewround.client.documents import Header, decode_header, decode_result
-from fewround.client.review_text import format_evaluation
-from fewround.client.summary import format_fit
-from fewround.protocol.results import EvaluationResult, FitResult
+from fewround.client.documents import Header, decode_header
+from fewround.client.result_text import format_result
 
 
 def print_result(content: bytes, arguments: Namespace) -> int:
@@ -35,16 +33,7 @@ def print_result(content: bytes, arguments: Namespace) -> int:
         print_notice(describe_unsuccessful_job(header))
         return EXIT_REFUSED if header.status == "refused" else EXIT_FAILURE
     if not arguments.json:
-        if header.kind == "fit":
-            print_text(format_fit(decode_result(content, FitResult)))
-        elif header.kind == "evaluate":
-            print_text(format_evaluation(decode_result(content, EvaluationResult)))
-        elif header.kind in ("describe", "terms"):
-            from fewround.client.selection_text import format_selection_result
-
-            print_text(format_selection_result(header.kind, content))
-        else:
-            print_json(json.loads(content))
+        print_text(format_result(header.kind, content))
     return 0
 
 

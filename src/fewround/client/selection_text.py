@@ -1,6 +1,5 @@
 """The text forms of a description and of term tests."""
 
-from fewround.client.documents import decode_result
 from fewround.client.text import escape_text, format_count, format_table, format_value
 from fewround.protocol.selection_results import (
     Cell,
@@ -15,12 +14,6 @@ _CELL_COLUMNS = {
     "response": ("Response", ",.1f"),
     "rate": ("Rate", "#.4g"),
 }
-
-
-def format_selection_result(kind: str, content: bytes) -> str:
-    if kind == "describe":
-        return format_description(decode_result(content, DescriptionResult))
-    return format_terms(decode_result(content, TermsResult))
 
 
 def format_description(description: DescriptionResult) -> str:

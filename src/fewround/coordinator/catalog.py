@@ -5,13 +5,9 @@ import msgspec
 from fewround.coordinator.documents import insert_blocks
 from fewround.coordinator.errors import ApiError
 from fewround.errors import abbreviate_names, suggest_match
-from fewround.protocol.api import (
-    AnySubmission,
-    EvaluationSubmission,
-    JobStatus,
-    list_fit_references,
-)
+from fewround.protocol.api import AnySubmission, JobStatus
 from fewround.protocol.datasets import Block, Snapshot
+from fewround.protocol.job_kinds import JOB_KINDS, list_fit_references
 from fewround.protocol.results import FitResult
 from fewround.protocol.saved_fits import SavedFit, extract_saved_fit
 from fewround.store.records import DatasetRecord
@@ -55,14 +51,6 @@ async def load_fits(repository: Repository, submission: AnySubmission) -> dict[s
     }
 
 
-async def embed_fits(repository: Repository, submission: AnySubmission) -> AnySubmission:
-    """Replace job ids by their fits, so that those jobs may be deleted while this one runs."""
-    fields: dict[str, SavedFit | None] = {**await load_fits(repository, submission)}
-    if isinstance(submission, EvaluationSubmission):
-        fields["job_id"] = None
-    return msgspec.structs.replace(submission, **fields)
-
-
 async def list_new_blocks(
     repository: Repository, previous: SavedFit, snapshot: Snapshot
 ) -> list[Block] | None:
@@ -76,7 +64,7 @@ async def list_new_blocks(
 
 async def _load_fit(repository: Repository, job_id: str) -> SavedFit:
     job = get_job(repository, job_id)
-    if (job.result_kind, job.status) != ("fit", "complete"):
+    if (JOB_KINDS[job.kind].result_type, job.status) != (FitResult, "complete"):
         message = f"Job {job_id} is a {job.status} {job.kind} job; a complete fit is required."
         raise ApiError("conflict", message)
     content = await _load_stored_result(repository, job_id)

@@ -19,19 +19,13 @@ from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError, JobFailedError
 from fewround.coordinator.execution import Execution
 from fewround.coordinator.levels_cache import LevelsCache
-from fewround.coordinator.programs import create_program
 from fewround.errors import Reason, RefusalError
 from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
-from fewround.protocol.api import (
-    FINAL_STATES,
-    AnySubmission,
-    FitSubmission,
-    JobStatus,
-    RefitSubmission,
-)
+from fewround.programs.jobs import create_program
+from fewround.protocol.api import FINAL_STATES, AnySubmission, JobStatus
 from fewround.protocol.datasets import Snapshot
+from fewround.protocol.job_kinds import embed_fits, get_formula, get_job_kind
 from fewround.protocol.results import encode_json
-from fewround.protocol.saved_fits import SavedFit
 from fewround.protocol.submission_digests import compute_submission_digest
 from fewround.store.interface import (
     ConflictError,
@@ -42,6 +36,7 @@ from fewround.store.interface import (
 from fewround.store.repository import Repository
 
 _FULL_STORE_RETRY_SECONDS = 1.0
+_MAXIMUM_STATUS_FORMULA_LENGTH = 1000
 _UNSUCCESSFUL_STATES = FINAL_STATES - {"complete"}
 
 logger = structlog.get_logger()
@@ -103,8 +98,10 @@ class JobService:
             )
             if earlier := self._find_equivalent_job(status):
                 return self.get_status(earlier.job_id)
-            submission = await catalog.embed_fits(self._repository, submission)
-            status = replace(status, formula=_get_formula(submission))
+            fits = await catalog.load_fits(self._repository, submission)
+            submission = embed_fits(submission, fits)
+            if (formula := get_formula(submission)) is not None:
+                status = replace(status, formula=formula[:_MAXIMUM_STATUS_FORMULA_LENGTH])
             if len(self.active) >= MAXIMUM_UNFINISHED_JOB_COUNT:
                 raise ApiError(
                     "too_many_jobs",
@@ -221,7 +218,8 @@ class JobService:
             raise RefusalError("uncommitted_changes", message, [status.dataset])
         snapshot = await repository.load_snapshot(status.dataset, status.snapshot)
         fits, new_blocks = await catalog.load_fits(repository, submission), None
-        if previous := fits.get("fit" if isinstance(submission, RefitSubmission) else "previous"):
+        kind = get_job_kind(submission)
+        if kind.previous_field and (previous := fits.get(kind.previous_field)):
             new_blocks = await catalog.list_new_blocks(repository, previous, snapshot)
         await repository.load_blocks(repository.datasets[status.dataset])
         job = JobOpened(
@@ -236,8 +234,7 @@ class JobService:
         )
         members = set(repository.datasets[status.dataset].members)
         program = create_program(submission, fits, new_blocks)
-        # Another kind of job may have no other exchange with which to cover its rows.
-        levels = self._levels if isinstance(submission, FitSubmission) else LevelsCache()
+        levels = self._levels if kind.uses_cached_levels else LevelsCache()
         return Execution(self._driver, job, program, members, levels)
 
     def _get_latest_commit(self, dataset: str) -> LatestCommit:
@@ -271,15 +268,10 @@ class JobService:
             logger.info("job_finished", job_id=status.job_id, status=status.status, code=code)
 
 
-def _get_formula(submission: AnySubmission) -> str | None:
-    owner = submission.fit if isinstance(submission, RefitSubmission) else submission
-    return owner.model.formula[:1000] if isinstance(owner, FitSubmission | SavedFit) else None
-
-
 def _create_status(submission: AnySubmission, snapshot_id: str) -> JobStatus:
     return JobStatus(
         job_id=secrets.token_hex(8),
-        kind=str(submission.__struct_config__.tag),
+        kind=get_job_kind(submission).name,
         dataset=submission.dataset,
         snapshot=snapshot_id,
         status="queued",

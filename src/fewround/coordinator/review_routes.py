@@ -12,6 +12,7 @@ from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Leader
 from fewround.coordinator.middleware import create_json_response, require_leader
 from fewround.errors import RefusalError
+from fewround.protocol.job_kinds import JOB_KINDS
 from fewround.protocol.results import (
     EvaluationResult,
     FitResult,
@@ -92,7 +93,7 @@ async def _load_pair(request: web.Request, leader: Leader) -> list[FitResult]:
 
 async def _load_result(leader: Leader, job_id: str, result_type: type[ResultType]) -> ResultType:
     job, kind = catalog.get_job(leader.repository, job_id), result_type.__struct_config__.tag
-    if (job.result_kind, job.status) != (kind, "complete"):
+    if (JOB_KINDS[job.kind].result_type, job.status) != (result_type, "complete"):
         message = f"Job {job_id} is a {job.status} {job.kind} job, not a complete {kind} job."
         raise ApiError("conflict", message)
     return msgspec.json.decode(await leader.jobs.load_result(job_id), type=result_type)

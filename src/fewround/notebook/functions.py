@@ -8,18 +8,22 @@ import msgspec
 from fewround.client.client import encode_request
 from fewround.client.fit import Fit
 from fewround.client.frames import Description, Evaluation, TermTests
-from fewround.client.submissions import check_setting_names, create_fit_submission, list_strings
+from fewround.client.submissions import (
+    check_setting_names,
+    create_description,
+    create_evaluation,
+    create_fit_submission,
+    create_term_tests,
+)
 from fewround.errors import RefusalError
 from fewround.notebook.execution import run_on_frame
 from fewround.notebook.frame_rows import Frame
-from fewround.programs.fit import fit_model
-from fewround.programs.review.description import describe_dataset
-from fewround.programs.review.metrics import evaluate_fit
-from fewround.programs.selection.term_tests import compute_term_changes
-from fewround.protocol.api import DescriptionSubmission, FitSubmission
-from fewround.protocol.results import convert_to_document, encode_json
-from fewround.protocol.saved_fits import extract_saved_fit
+from fewround.programs.jobs import create_program
+from fewround.protocol.api import AnySubmission
+from fewround.protocol.job_kinds import list_fit_references
+from fewround.protocol.results import Result, convert_to_document, encode_json
 
+_DATASET = "frame"
 _CLUSTER_OPTIONS = frozenset(
     {"snapshot", "priority", "idempotency_key", "delay_timeout"}
     | {"previous", "max_rate_change", "max_delivery_ratio"}
@@ -39,16 +43,7 @@ def fit(frame: Any, formula: str, **options: Any) -> Fit:
     check_setting_names(options)
     if names := sorted(_CLUSTER_OPTIONS.intersection(options)):
         raise TypeError(f"fit() of a frame has no setting {names[0]!r}, which needs a cluster")
-    try:
-        request = encode_request(create_fit_submission("frame", formula, **options))
-        submission = msgspec.json.decode(request, type=FitSubmission)
-    except msgspec.ValidationError as error:
-        raise RefusalError("invalid_model", str(error)) from None
-    start, design_from = submission.start, submission.design_from
-    if isinstance(start, str) or isinstance(design_from, str):
-        raise TypeError("without a cluster, start and design_from must be Fit objects, not job ids")
-    program = fit_model(submission.model, submission.options, start, design_from)
-    return Fit(encode_json(run_on_frame(program, Frame(frame))))
+    return Fit(encode_json(_run_job(create_fit_submission(_DATASET, formula, **options), frame)))
 
 
 def evaluate(
@@ -64,9 +59,8 @@ def evaluate(
 
     The arguments and the result are those of `Client.evaluate`.
     """
-    factor = extract_saved_fit(severity.result) if severity else None
-    program = evaluate_fit(extract_saved_fit(fit.result), where, list_strings(by), holdout, factor)
-    return Evaluation(convert_to_document(run_on_frame(program, Frame(frame))))
+    request = create_evaluation(fit.result, where, by, holdout=holdout, severity=severity)
+    return Evaluation(convert_to_document(_run_job(request, frame)))
 
 
 def describe(
@@ -82,17 +76,9 @@ def describe(
 
     >>> fewround.describe(policies, "region", response="claims", exposure="years").tables["region"]
     """
-    submission = DescriptionSubmission(
-        dataset="frame",
-        by=tuple(list_strings(by)),
-        response=response,
-        exposure=exposure,
-        weights=weights,
-        where=where,
-    )
-    return Description(
-        convert_to_document(run_on_frame(describe_dataset(submission), Frame(frame)))
-    )
+    roles = {"response": response, "exposure": exposure, "weights": weights, "where": where}
+    request = create_description(_DATASET, by, **roles)
+    return Description(convert_to_document(_run_job(request, frame)))
 
 
 def terms(fit: Fit, frame: Any, add: str | Iterable[str] = ()) -> TermTests:
@@ -100,5 +86,18 @@ def terms(fit: Fit, frame: Any, add: str | Iterable[str] = ()) -> TermTests:
 
     >>> fewround.terms(model, policies, add=["C(fuel)", "C(region):log(age)"]).terms
     """
-    program = compute_term_changes(extract_saved_fit(fit.result), list_strings(add))
-    return TermTests(convert_to_document(run_on_frame(program, Frame(frame))))
+    return TermTests(convert_to_document(_run_job(create_term_tests(fit.result, add), frame)))
+
+
+def _run_job(request: object, frame: Any) -> Result:
+    """Validate the `request` that `Client` would send, and run its program on `frame`."""
+    try:
+        submission: AnySubmission = msgspec.json.decode(encode_request(request), type=AnySubmission)
+    except msgspec.ValidationError as error:
+        raise RefusalError("invalid_model", str(error)) from None
+    fits = {}
+    for name, reference in list_fit_references(submission).items():
+        if isinstance(reference, str):
+            raise TypeError(f"without a cluster, {name} must be a Fit object, not a job id")
+        fits[name] = reference
+    return run_on_frame(create_program(submission, fits, None), Frame(frame))

@@ -93,18 +93,6 @@ AnySubmission = (
 )
 
 
-def list_fit_references(submission: AnySubmission) -> dict[str, FitReference]:
-    """Return the earlier fits that the job reads, by the field that can hold a `SavedFit`."""
-    references: dict[str, FitReference | None] = {}
-    if isinstance(submission, FitSubmission):
-        references = {x: getattr(submission, x) for x in ("start", "design_from", "previous")}
-    elif isinstance(submission, RefitSubmission | TermsSubmission):
-        references = {"fit": submission.fit}
-    elif isinstance(submission, EvaluationSubmission):
-        references = {"fit": submission.fit or submission.job_id, "severity": submission.severity}
-    return {name: reference for name, reference in references.items() if reference is not None}
-
-
 class Progress(Struct, frozen=True):
     phase: str  # the name of the current exchange
     round_count: int  # rounds started
@@ -129,10 +117,6 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     progress: Progress | None = None
     reason: Reason | None = None  # of a delayed or refused job; the result has it in full
     error: str | None = None  # of a failed job
-
-    @property
-    def result_kind(self) -> str:
-        return "fit" if self.kind == "refit" else self.kind
 
 
 class DatasetCreation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -4,7 +4,8 @@ import msgspec
 import xxhash
 from msgspec import Struct, structs
 
-from fewround.protocol.api import AnySubmission, EvaluationSubmission
+from fewround.protocol.api import AnySubmission
+from fewround.protocol.job_kinds import get_job_kind, list_fit_references
 from fewround.protocol.saved_fits import SavedFit
 
 # Stores of format version 1 have digests that include these fields even at their defaults. Any
@@ -19,9 +20,10 @@ _FORMAT_1_FIELDS = frozenset(
 def compute_submission_digest(submission: AnySubmission) -> str:
     # Scheduling settings may differ between retries of one request.
     request = structs.replace(submission, priority=0, delay_timeout=0.0)
-    if isinstance(request, EvaluationSubmission) and request.fit:
-        request = structs.replace(request, job_id=request.fit.job_id, fit=None)
-    fields = {"kind": request.__struct_config__.tag, **_select_fields(request)}
+    kind = get_job_kind(request)
+    if kind.fit_id_field and isinstance(fit := list_fit_references(request)["fit"], SavedFit):
+        request = structs.replace(request, fit=None, **{kind.fit_id_field: fit.job_id})
+    fields = {"kind": kind.name, **_select_fields(request)}
     return xxhash.xxh3_64_hexdigest(msgspec.json.encode(fields))
 
 

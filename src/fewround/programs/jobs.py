@@ -1,6 +1,7 @@
-"""The statistical program of each kind of job."""
+"""The program of each submission type of `JOB_KINDS`, on a cluster or on a frame."""
 
 from collections.abc import Mapping, Sequence
+from typing import assert_never
 
 from fewround.programs.fit import fit_model
 from fewround.programs.inference.recomputation import recompute_fit
@@ -15,6 +16,7 @@ from fewround.protocol.api import (
     EvaluationSubmission,
     FitSubmission,
     LimitedSubmission,
+    RecomputationSubmission,
     RefitSubmission,
     TermsSubmission,
 )
@@ -27,22 +29,25 @@ def create_program(
     submission: AnySubmission, fits: Mapping[str, SavedFit], new_blocks: Sequence[Block] | None
 ) -> Program:
     """`fits` has each fit of `list_fit_references`. `new_blocks` refer to the previous fit."""
-    if isinstance(submission, FitSubmission):
-        start, design_from = fits.get("start"), fits.get("design_from")
-        program = fit_model(submission.model, submission.options, start, design_from)
-        if "previous" not in fits:
-            return program
-        return compare_fit(program, fits["previous"], new_blocks, _get_bounds(submission))
-    if isinstance(submission, RefitSubmission):
-        return refit_model(fits["fit"], new_blocks, _get_bounds(submission))
-    if isinstance(submission, EvaluationSubmission):
-        where, by, holdout = submission.where, submission.by, submission.holdout
-        return evaluate_fit(fits["fit"], where, by, holdout, fits.get("severity"))
-    if isinstance(submission, DescriptionSubmission):
-        return describe_dataset(submission)
-    if isinstance(submission, TermsSubmission):
-        return compute_term_changes(fits["fit"], submission.add)
-    return recompute_fit(submission.fit)
+    match submission:
+        case FitSubmission():
+            start, design_from = fits.get("start"), fits.get("design_from")
+            program = fit_model(submission.model, submission.options, start, design_from)
+            if "previous" not in fits:
+                return program
+            return compare_fit(program, fits["previous"], new_blocks, _get_bounds(submission))
+        case RefitSubmission():
+            return refit_model(fits["fit"], new_blocks, _get_bounds(submission))
+        case EvaluationSubmission(where=where, by=by, holdout=holdout):
+            return evaluate_fit(fits["fit"], where, by, holdout, fits.get("severity"))
+        case RecomputationSubmission():
+            return recompute_fit(submission.fit)
+        case DescriptionSubmission():
+            return describe_dataset(submission)
+        case TermsSubmission():
+            return compute_term_changes(fits["fit"], submission.add)
+        case _:
+            assert_never(submission)
 
 
 def _get_bounds(submission: LimitedSubmission) -> Bounds:
