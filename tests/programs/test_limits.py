@@ -9,7 +9,7 @@ import pytest
 
 from fewround import Fit
 from fewround.programs.fit import fit_model
-from fewround.programs.refit.changes import Bounds
+from fewround.programs.refit.changes import NO_BOUNDS, Bounds
 from fewround.programs.refit.delivery_ratio import compute_usual_ratio
 from fewround.programs.refit.refit import compare_fit, refit_model
 from fewround.protocol.datasets import Block
@@ -239,6 +239,34 @@ def test_another_model_is_limited_against_the_previous_fit():
     assert limit["value"] == pytest.approx(compute_rms_change(previous, document, rows))
     assert [item["term"] for item in limit["terms"]] == ["age", "log(density)"]
     assert document["changes"]["previous_job_id"] == "local"
+
+
+@PATHS
+@pytest.mark.parametrize("has_zero_exposure", [False, True])
+def test_fit_of_an_earlier_release_is_reviewed_on_the_same_rows(settings, has_zero_exposure):
+    """Before 0.4.0, a design had no multipliers, and no type for a numeric column."""
+    previous, new = fit_claims(**settings), create_policies(1500, seed=1)
+    if has_zero_exposure:
+        new.loc[:99, ["exposure", "claims"]] = 0
+    else:
+        new = new.astype({"density": str})
+    expected = run_night(previous, {"new": new})
+    previous = copy.deepcopy(previous)
+    for name in ("multipliers", "column_types"):
+        del previous["design"]["roles"][name]
+    actual = run_night(previous, {"new": new})
+    assert not actual["changes"]["exceeds_max_rate_change"]
+    for name, limit in get_limits(expected).items():
+        assert get_limits(actual)[name] == pytest.approx(limit)
+
+
+def test_model_with_other_zero_weights_is_reviewed_on_its_own_rows():
+    old = OLD.assign(weight=OLD.policy % 3)
+    model = {"formula": f"claims ~ {TERMS}", "exposure": "exposure", "weights": "weight"}
+    previous = fit_claims()
+    document = run_night(previous, {}, NO_BOUNDS, model, old)
+    before, after = (old.weight @ Fit(item).predict(old) for item in (previous, document))
+    assert document["changes"]["rate_change"] == pytest.approx(after / before - 1, abs=1e-5)
 
 
 def test_previous_fit_that_cannot_score_the_rows_breaks_every_limit():

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from fewround.model.design.column_types import add_column_types
 from fewround.model.design.design import Design, get_coefficient_transform
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.strata import find_intercept
@@ -122,14 +123,18 @@ def describe_changes(
 
 
 def _load_models(previous: SavedFit, fit: FitResult) -> tuple[FittedModel, FittedModel]:
-    """Both models get the rows, the response and the weights of `fit`."""
+    """Both models get the rows, the response and the weights of `fit`.
+
+    A column without a type in `previous`, as before release 0.4.0, gets its type in `fit`.
+    """
     earlier, current = (
         FittedModel(design, convert_to_working(design, coefficients))
         for design, coefficients in (load_model(previous), load_model(fit))
     )
-    shared = {x: getattr(current.design.roles, x) for x in ("response", "weights", "where")}
-    design = replace(earlier.design, roles=replace(earlier.design.roles, **shared))
-    return replace(earlier, design=design), current
+    source = current.design.roles
+    shared = {x: getattr(source, x) for x in ("response", "weights", "where", "multipliers")}
+    roles = add_column_types(replace(earlier.design.roles, **shared), dict(source.column_types))
+    return replace(earlier, design=replace(earlier.design, roles=roles)), current
 
 
 def _score_rows(model: FittedModel) -> Steps[Totals]:
