@@ -11,7 +11,9 @@ from fewround.model.formula.parser import Component
 from fewround.programs.binding.column_statistics import LabelSummary
 from fewround.protocol.aggregate import Label
 
-_NUMBER = re.compile(r"(?:(?<!\w)-)?\d+(?:\.\d+)?")
+_NUMBER = re.compile(r"(?:(?<!\w)-)?(?:\d+(?:\.\d+)?|\binf\b)", re.IGNORECASE)
+_THOUSANDS = re.compile(r"(?<![\d.])[1-9]\d{0,2}\.\d{3}(?!\d)")  # 1.500 may mean 1500
+_COUNTER = re.compile(r"(\d+|[A-Za-z])(?:$|[.:)_](?!\d)| - (?!\d))")  # as in '1. low' or 'a: low\'
 _LEADING_YEAR = re.compile(r"(19|20|21)\d\d\D")
 _RANGE_SYNTAX = re.compile(r"[-\u2013+<>=\u2264\u2265()\[\]\s]|\bto\b")
 
@@ -56,17 +58,43 @@ def _sort_labels(
         return list(ordered)
     message = (
         f"The labels of {name} have no evident order: {abbreviate_names(map(repr, labels))}."
-        " List them in order with C(..., levels=[...])."
+        " List them in order with C(..., levels=[...]), or use an ordered categorical."
     )
     raise RefusalError("invalid_model", message, [name])
 
 
 def _sort_texts(texts: list[str]) -> list[str] | None:
-    """Sort single letters, or labels that differ only in a number, range or year-first date."""
-    if len(texts) == 1 or any(
-        all(re.fullmatch(letter, text) for text in texts) for letter in ("[A-Z]", "[a-z]")
-    ):
-        return sorted(texts)
+    if len(texts) == 1:
+        return texts
+    if ordered := _sort_by_counter(texts):
+        return ordered
+    grouped = {_THOUSANDS.sub(lambda x: x[0].replace(".", ""), text): text for text in texts}
+    ordered = _sort_by_numbers(texts)
+    is_ambiguous = ordered != [grouped[text] for text in _sort_by_numbers(list(grouped)) or ()]
+    return None if is_ambiguous else ordered
+
+
+def _sort_by_counter(texts: list[str]) -> list[str] | None:
+    """Sort labels that are, or begin with, distinct numbers or letters.
+
+    Letters that are far apart, such as L, M and H, are initials and have no order.
+    """
+    counters = [match[1] for text in texts if (match := _COUNTER.match(text))]
+    if all(map(str.isdecimal, counters)):
+        keys = list(map(int, counters))
+    elif all(map(str.isalpha, counters)):
+        keys = list(map(ord, counters))
+        if max(keys) - min(keys) + 1 >= 2 * len(keys):
+            return None
+    else:
+        return None
+    if len(set(keys)) < len(texts):
+        return None
+    return [text for _, text in sorted(zip(keys, texts, strict=True))]
+
+
+def _sort_by_numbers(texts: list[str]) -> list[str] | None:
+    """Sort labels that differ only in a number, a range or a year-first date."""
     by_numbers = {tuple(map(float, _NUMBER.findall(text))): text for text in texts}
     templates = {_RANGE_SYNTAX.sub("", _NUMBER.sub(" ", text)) for text in texts}
     if len(templates) > 1 or len(by_numbers) < len(texts) or () in by_numbers:
