@@ -250,6 +250,8 @@ def test_pure_premium_scores_a_later_period_in_both_models():
         ("C(month)", "month", [12, 2], 1),
         ("month", "month", ["Nov", "Dec"], "Jna"),
         ("C(zone)", "zone", [1, 2], 3),
+        ("C(development_month)", "development_month", [22, 23], 999),
+        ("C(waiting_period)", "waiting_period", [30, 90], 180),
     ],
 )
 def test_other_unknown_labels_are_not_scored(term, column, levels, label):

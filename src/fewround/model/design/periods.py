@@ -15,6 +15,8 @@ from fewround.protocol.aggregate import Label
 _PERIOD = re.compile(r"(19|20|21)\d\d(\d{1,2}|\d{4}|([-_/. ]?[QHMW]|[-_/.])\d.*)?", re.IGNORECASE)
 _PERIOD_WORDS = frozenset({"year", "quarter", "month", "week", "date", "period"})
 _CYCLE_LENGTHS = {"quarter": 4, "month": 12, "week": 53}
+# How far a running number may exceed the largest fitted one. More is a code, such as 999.
+_MINIMUM_HORIZON = 12
 _WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
 _TOKEN = re.compile(r"[0-9]+|[^\W\d_]+")
 _YEAR = re.compile(r"((?:19|20|21)\d\d)(\d{1,2}|\d{4})?")
@@ -77,6 +79,10 @@ def map_later_periods(factor: Factor, labels: Sequence[Label]) -> dict[Label, in
         if key is None or key in keys or bool(key[0]) != bool(keys[0][0]):
             return False
         if cycle_length and not 1 <= key[1] <= cycle_length:
+            return False
+        if not (cycle_length or key[0]) and key[1] > max(keys)[1] + max(
+            len(keys), _MINIMUM_HORIZON
+        ):
             return False
         default = max(keys) if cycle_length else None
         return max((other for other in keys if other < key), default=default) == latest
