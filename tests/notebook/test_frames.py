@@ -91,8 +91,14 @@ def test_dir_and_help_show_the_interface():
     [
         (pd.Categorical(POLICIES.policy % 3, [2, 0, 1]), ["0", "1"]),
         (pd.cut(POLICIES.policy % 12, [-1, 1, 9, 11]), ["(1, 9]", "(9, 11]"]),
+        (
+            pd.Categorical.from_codes(
+                POLICIES.policy % 3, pd.period_range("2030-11", "2031-01", freq="M")
+            ),
+            ["2030-12", "2031-01"],
+        ),
     ],
-    ids=["integers", "intervals"],
+    ids=["integers", "intervals", "periods"],
 )
 def test_categorical_is_a_factor_whatever_its_name_and_labels(values, labels):
     frame = POLICIES.copy()

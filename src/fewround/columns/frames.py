@@ -71,9 +71,9 @@ def _is_single_row(frame: Any) -> bool:
 
 def _convert_series(series: Any) -> pa.Array:
     if isinstance(series.dtype, pd.CategoricalDtype) and isinstance(
-        series.cat.categories, pd.IntervalIndex
+        series.cat.categories, pd.IntervalIndex | pd.PeriodIndex
     ):
-        series = series.cat.rename_categories(str)  # the bands of `pandas.cut`
+        series = series.cat.rename_categories(str)  # Arrow has only their bounds or ordinals
     try:
         return pa.array(series, from_pandas=True)
     except pa.ArrowException as error:
