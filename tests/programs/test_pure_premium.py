@@ -59,6 +59,8 @@ def evaluate_last_year(frequency, severity, frame=ROWS):
         ("amount ~ cover + offset(log(claims))", {}),
         ("amount ~ cover", {"offset": "shift"}),
         ("amount ~ cover", {"offset": "shift", "weights": "claims"}),
+        ("amount ~ cover + offset(log(index))", {"offset": "shift", "weights": "claims"}),
+        ("amount ~ cover + offset(log(index)) + offset(log(claims))", {}),
     ],
 )
 def test_totals_are_those_of_the_selected_rows(formula, options, where):

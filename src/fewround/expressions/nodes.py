@@ -28,6 +28,12 @@ def create_product(operands: Iterable[Expression]) -> Expression:
     return reduce(lambda left, right: Expression("multiply", (left, right)), operands)
 
 
+def list_summands(expression: Expression) -> list[Expression]:
+    if expression.operator != "add":
+        return [expression]
+    return [summand for argument in expression.arguments for summand in list_summands(argument)]
+
+
 def list_columns(*expressions: Expression) -> list[str]:
     """Return the names of the columns that `expressions` read, without duplicates."""
     names = []

@@ -1,12 +1,19 @@
 """A frequency model times a severity model, as one model of the claim amount."""
 
+from functools import partial, reduce
 from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression, create_constant, create_product, list_columns
+from fewround.expressions.nodes import (
+    Expression,
+    create_constant,
+    create_product,
+    list_columns,
+    list_summands,
+)
 from fewround.model.design.column_types import add_column_types, copy_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles
 from fewround.model.design.selection import ColumnPlan
@@ -132,17 +139,24 @@ def _add_severity_roles(roles: Roles, severity: Roles, count: Input) -> Roles:
 
 
 def _convert_count_offset(severity: Roles, selection: Roles, count: Input) -> Steps[Roles]:
-    """Return `severity` with an offset of log(claim count) as its exposure, whatever its name."""
+    """Turn a summand of the offset that equals log(claim count) into the exposure."""
     if severity.offset is None or severity.exposure:
         return severity
     own_count = severity.weights or count
     logarithm = _create_call("log", own_count.expression)
-    error = _create_call("abs", _create_call("subtract", severity.offset.expression, logarithm))
     has_claim = _create_call("fillna", _create_call("greater", own_count.expression, 0), False)
-    (errors,) = yield from _find_ranges(selection, _create_call("where", has_claim, error, 0))
-    if errors and errors.maximum < _OFFSET_ROUNDING:
-        return replace(severity, exposure=own_count, offset=None)
-    if errors and severity.weights is None:
+    summands = list_summands(severity.offset.expression)
+    differences = (_create_call("abs", _create_call("subtract", x, logarithm)) for x in summands)
+    errors = yield from _find_ranges(
+        selection, *(_create_call("where", has_claim, x, 0) for x in differences)
+    )
+    for index, error in enumerate(errors):
+        if error and error.maximum < _OFFSET_ROUNDING:
+            others = summands[:index] + summands[index + 1 :]
+            total = reduce(partial(_create_call, "add"), others) if others else None
+            offset = total and Input(severity.offset.name, total)
+            return replace(severity, exposure=own_count, offset=offset)
+    if any(errors) and severity.weights is None:
         message = (
             f"The severity model's offset {severity.offset.name} may contain the observed claim"
             " count, since the model has no other. Give it the claim count as exposure or weights,"
