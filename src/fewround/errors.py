@@ -1,6 +1,7 @@
 """Refusals: the stated reasons for which a job returns no answer."""
 
 import difflib
+import unicodedata
 from collections.abc import Iterable
 from typing import Literal
 
@@ -62,3 +63,23 @@ def abbreviate_names(names: Iterable[str], limit: int = 10) -> str:
     listed = list(names)
     suffix = f" and {len(listed) - limit} more" if len(listed) > limit else ""
     return ", ".join(listed[:limit]) + suffix
+
+
+def describe_lookalike(labels: Iterable[object], levels: Iterable[object]) -> str:
+    """Return a sentence if one of the unknown `labels` prints like one of `levels`, or else ""."""
+    by_appearance = {_fold_text(level): level for level in levels if isinstance(level, str)}
+    for label in labels:
+        if isinstance(label, str) and (level := by_appearance.get(_fold_text(label))) is not None:
+            is_equivalent = len({unicodedata.normalize("NFC", x) for x in (label, level)}) == 1
+            cause = (
+                "Unicode normalization: one has composed accents (NFC), and one decomposed (NFD)"
+                if is_equivalent
+                else "spaces or invisible characters, such as a no-break space"
+            )
+            return f" The label {label!a} differs from the level {level!a} only in {cause}."
+    return ""
+
+
+def _fold_text(text: str) -> str:
+    visible = "".join(x for x in text if unicodedata.category(x) != "Cf")
+    return " ".join(unicodedata.normalize("NFC", visible).split())

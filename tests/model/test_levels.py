@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from fewround.columns.operations import get_values
 from fewround.errors import RefusalError
@@ -192,6 +193,9 @@ def test_fallback_does_not_absorb_another_type():
     numbers = create_table(x=[1, 2])
     assert "has the type text" in score_table(design, numbers)[1][0].problem
     assert "has the type text" in str(get_refusal("y ~ C(x, fallback='1')", numbers, frozen=design))
+    untyped = replace(design, roles=replace(design.roles, column_types=()))  # as before 0.4.0
+    assert "are text" in score_table(untyped, numbers)[1][0].problem
+    assert "are text" in str(get_refusal("y ~ C(x, fallback='1')", numbers, frozen=untyped))
 
 
 def test_scoring_names_an_unknown_level_and_needs_no_response():

@@ -115,6 +115,34 @@ def test_predict_names_the_problem(policies, frequency, change, text):
         frequency.predict(change(policies[:3]))
 
 
+@pytest.mark.parametrize(
+    ("level", "label", "cause"),
+    [
+        ("C\xf4te d'Or", "Co\u0302te d'Or", "Unicode normalization"),
+        ("Co\u0302te d'Or", "C\xf4te d'Or", "Unicode normalization"),
+        ("C\xf4te d'Or", "C\xf4te\xa0d'Or", "spaces or invisible characters"),
+        ("Jura", "\ufeffJura ", "spaces or invisible characters"),
+    ],
+)
+def test_label_that_prints_like_a_level_is_refused_with_the_cause(policies, level, label, cause):
+    fit = Fit(fit_locally(policies.replace({"area": {"A": level}}), "claims ~ area"))
+    with pytest.raises(RefusalError) as raised:
+        fit.predict(pd.DataFrame({"area": ["B", "Z", label]}))
+    assert f"{label!a} differs from the level {level!a} only in {cause}" in str(raised.value)
+    with pytest.raises(RefusalError, match=r"no level 'Z'\. Correct"):
+        fit.predict({"area": "Z"})
+
+
+def test_prediction_does_not_depend_on_the_other_rows(policies):
+    """Many rows share tables by a column's distinct values, and span several chunks."""
+    formula = "claims ~ bs(age, df=5) * fuel + poly(power, 2) * area + age:power + log(density)"
+    fit = Fit(fit_locally(policies, formula, exposure="exposure"))
+    rows = pd.concat([policies] * 3, ignore_index=True)
+    predictions = fit.predict(rows)
+    for index in (0, 2**14 - 1, 2**14, len(rows) - 1):
+        assert fit.predict(rows.iloc[index]).item() == pytest.approx(predictions[index], rel=1e-12)
+
+
 def test_predict_accepts_one_row(policies, frequency):
     expected = frequency.predict(policies[:1]).tolist()
     assert frequency.predict(policies.iloc[0]).tolist() == expected

@@ -1,18 +1,20 @@
 """Rows of a saved fit's design matrix: the source of predictions, relativities and the base."""
 
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 from scipy.sparse import csr_array
 
 from fewround.columns.operations import get_float_values, get_values
+from fewround.columns.row_loops import gather_entries
 from fewround.model.design.design import Design, EncodedBatch, Term, find_parameter_indices
 from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.rows import Column
 
 NO_LEVEL = -1  # a level index at which every term of its factor is zero
-_MATRIX_ROW_COUNT = 2**13  # keeps the matrix in the processor's cache
+_CHUNK_ROW_COUNT = 2**14  # keeps the temporary arrays in the processor's cache
 
 
 def create_design_matrix(
@@ -44,24 +46,74 @@ def create_design_matrix(
     )
 
 
-def compute_predictor(design: Design, estimate: FloatArray, batch: EncodedBatch) -> FloatArray:
-    """Return x'estimate + offset + log(exposure), where `estimate` has working parameters."""
-    levels = [get_values(column) for column in batch.factors]
-    values = [get_float_values(column) for column in batch.variables]
-    predictor = np.empty(batch.row_count)
-    for start in range(0, batch.row_count, _MATRIX_ROW_COUNT):
-        rows = slice(start, start + _MATRIX_ROW_COUNT)
-        matrix = create_design_matrix(
-            design,
-            design.terms,
-            len(predictor[rows]),
-            {index: column[rows] for index, column in enumerate(levels)},
-            {i: (values[i][rows] - x.center) / x.scale for i, x in enumerate(design.variables)},
-        )
-        predictor[rows] = matrix @ estimate
+def tabulate_term(design: Design, term: Term) -> csr_array:
+    """Return the row of each cell of `term`, in row-major order, per unit of its variable."""
+    shape = [len(design.factors[index].levels) for index in term.factor_indices]
+    cell_count = len(term.parameter_indices)
+    levels = np.indices(shape).reshape(len(shape), cell_count)
+    level_indices = dict(zip(term.factor_indices, levels, strict=True))
+    values = {} if term.variable_index is None else {term.variable_index: 1.0}
+    return create_design_matrix(design, [term], cell_count, level_indices, values)
+
+
+def compute_predictor(
+    design: Design, effects: Sequence[FloatArray], batch: EncodedBatch
+) -> FloatArray:
+    """Return the sum of the terms + offset + log(exposure).
+
+    `effects` has, for each term, the product of `tabulate_term` and the working parameters.
+    """
+    predictor, lookups = np.zeros(batch.row_count), _merge_tables(design, effects, batch)
+    for start in range(0, batch.row_count, _CHUNK_ROW_COUNT):
+        rows = slice(start, start + _CHUNK_ROW_COUNT)
+        levels = [_get_chunk(column, rows).astype(np.intp) for column in batch.factors]
+        for table, factor_indices, codes, variable_index in lookups:
+            indices = [levels[index] for index in factor_indices]
+            indices += [] if codes is None else [codes[rows].astype(np.intp)]
+            cells = indices[0] if indices else 0
+            for size, values in zip(table.shape[1:], indices[1:], strict=True):
+                cells = cells * size + values
+            summands = table.take(cells)
+            if variable_index is not None:
+                values = _get_chunk(batch.variables[variable_index], rows)
+                center = design.variables[variable_index].center
+                summands = summands * np.subtract(values, center, dtype=float)
+            predictor[rows] += summands
     if batch.offset is not None:
         predictor += get_values(batch.offset)
     if batch.exposure is not None:
         with np.errstate(divide="ignore"):
             predictor += np.log(get_float_values(batch.exposure))
     return predictor
+
+
+class _Lookup(NamedTuple):
+    table: FloatArray  # an axis for each factor, and one for `codes`
+    factor_indices: tuple[int, ...]
+    codes: NDArray[Any] | None  # each row's index in the dictionaries of merged variables
+    variable_index: int | None  # of a variable that multiplies the entry after centring
+
+
+def _merge_tables(
+    design: Design, effects: Sequence[FloatArray], batch: EncodedBatch
+) -> list[_Lookup]:
+    """Terms of one dictionary-encoded column, such as a spline's, become one table."""
+    lookups: dict[object, _Lookup] = {}
+    for term, table in zip(design.terms, effects, strict=True):
+        table = table.reshape([len(design.factors[i].levels) for i in term.factor_indices])
+        codes, index = None, term.variable_index
+        if index is not None:
+            variable, column = design.variables[index], batch.variables[index]
+            table, entries = np.asarray(table / variable.scale), column.dictionary
+            if entries is not None and table.size * len(entries) <= batch.row_count:
+                table = np.multiply.outer(table, np.subtract(entries, variable.center, dtype=float))
+                codes, index = column.values, None
+        key = (term.factor_indices, table.shape, id(codes), index)
+        table = table + lookups[key].table if key in lookups else table
+        lookups[key] = _Lookup(table, term.factor_indices, codes, index)
+    return list(lookups.values())
+
+
+def _get_chunk(column: Column, rows: slice) -> NDArray[Any]:
+    values = column.values[rows]
+    return values if column.dictionary is None else gather_entries(column.dictionary, values)

@@ -8,13 +8,16 @@ from dataclasses import dataclass
 from functools import lru_cache
 from typing import Any
 
+import numpy as np
+
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression
+from fewround.expressions.nodes import Expression, list_summands
 from fewround.model.design.design import Design, Factor, Term, Variable, has_basis_column
 from fewround.model.design.periods import find_latest_period
 from fewround.model.design.saved import load_model
-from fewround.protocol.aggregate import Label
+from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import EvaluationResult, FitResult
+from fewround.results.design_matrix import tabulate_term
 from fewround.results.effects import NULL, Effect, FittedModel, has_fitted_rows
 
 Document = dict[str, Any]
@@ -44,7 +47,8 @@ class RatingTable:
 
 def list_rating_tables(fit: FitResult) -> list[RatingTable]:
     """Return a table for each of the design's terms, in order, and then those of the offset."""
-    design, _ = load_model(fit)
+    design, coefficients = load_model(fit)
+    errors = np.array([entry.standard_error or 0.0 for entry in fit.coefficients])
     tables = []
     for term in design.terms:
         factors = [design.factors[index] for index in term.factor_indices]
@@ -52,15 +56,15 @@ def list_rating_tables(fit: FitResult) -> list[RatingTable]:
         definitions = [*_define_polynomials(variable), *_define_splines(design, variable)]
         is_polynomial = has_basis_column(design, term)
         cells = []
-        unit = _choose_unit(fit, term) if variable and not is_polynomial else 1.0
+        rows = tabulate_term(design, term)
+        unit = _choose_unit(rows @ coefficients) if variable and not is_polynomial else 1.0
+        effects = np.column_stack([rows @ coefficients, rows @ errors]) * unit
         indices = itertools.product(*(range(len(factor.levels)) for factor in factors))
-        for level_indices, index in zip(indices, term.parameter_indices, strict=True):
+        for level_indices, index, (estimate, error) in zip(
+            indices, term.parameter_indices, effects.tolist(), strict=True
+        ):
             pairs = list(zip(factors, level_indices, strict=True))
-            effect, notes = Effect(0.0, None), ["reference"]
-            if index >= 0:
-                entry, notes = fit.coefficients[index], []
-                error = entry.standard_error
-                effect = Effect(entry.estimate * unit, error and error * unit)
+            effect, notes = Effect(estimate, error or None), ["reference"] * (index < 0)
             notes += [note for pair in pairs for note in _describe_level(*pair, len(pairs) > 1)]
             levels = tuple(factor.levels[level_index] for factor, level_index in pairs)
             cells.append(Cell(levels, effect, "; ".join(notes + definitions)))
@@ -162,9 +166,9 @@ def _tabulate_axes(model: FittedModel, names: tuple[str, ...], terms: list[Term]
     return RatingTable(":".join(names) or "Intercept", names, None, cells)
 
 
-def _choose_unit(fit: FitResult, term: Term) -> float:
+def _choose_unit(estimates: FloatArray) -> float:
     """Return a power of ten of the term's variable for which the relativities are representable."""
-    largest = max(abs(fit.coefficients[i].estimate) for i in term.parameter_indices if i >= 0)
+    largest = np.abs(estimates).max()
     return 1.0 if largest <= _LARGEST_UNSCALED_ESTIMATE else 10.0 ** -math.ceil(math.log10(largest))
 
 
@@ -199,16 +203,10 @@ def _list_offset_tables(design: Design) -> list[RatingTable]:
     offset = design.roles.offset
     if offset is None:
         return []
-    tables = [_tabulate_lookup(summand) for summand in _list_summands(offset.expression)]
+    tables = [_tabulate_lookup(summand) for summand in list_summands(offset.expression)]
     if None in tables:
         return [RatingTable("offset", (), offset.name, [Cell((), Effect(1.0, None), "fixed")])]
     return [table for table in tables if table]
-
-
-def _list_summands(expression: Expression) -> list[Expression]:
-    if expression.operator != "add":
-        return [expression]
-    return [summand for argument in expression.arguments for summand in _list_summands(argument)]
 
 
 def _tabulate_lookup(summand: Expression) -> RatingTable | None:

@@ -1,4 +1,4 @@
-"""Predictions from a saved fit for local rows, with the workers' encoding and kernel."""
+"""Predictions from a saved fit for local rows, with the workers' encoding."""
 
 from collections import Counter
 from collections.abc import Iterator
@@ -23,7 +23,7 @@ from fewround.model.families.families import get_family
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import FitResult
 from fewround.protocol.rows import Batch, Column
-from fewround.results.design_matrix import compute_predictor
+from fewround.results.design_matrix import compute_predictor, tabulate_term
 from fewround.results.extrapolation import ExtrapolationCounter
 from fewround.storage.partitions import Partitions, create_partition_column
 
@@ -34,7 +34,8 @@ class Scorer:
     def __init__(self, fit: FitResult) -> None:
         design, coefficients = load_model(fit)
         self._design = create_scoring_design(design)
-        self._estimate = convert_to_working(design, coefficients)
+        estimate = convert_to_working(design, coefficients)
+        self._effects = [tabulate_term(design, term) @ estimate for term in design.terms]
         self.fallback_row_counts = Counter(  # of all the tables so far
             {factor.name: 0 for factor in design.factors if factor.fallback_index is not None}
         )
@@ -66,8 +67,8 @@ class Scorer:
                     f"For a rate per unit of exposure, add {exposure.name!r} with the value 1."
                 )
             raise RefusalError(errors[0].code, "\n".join(lines), [error.column for error in errors])
-        predictor = compute_predictor(self._design, self._estimate, batch)
         with np.errstate(over="ignore", invalid="ignore"):
+            predictor = compute_predictor(self._design, self._effects, batch)
             means = np.asarray(get_family(self._design.specification).compute_mean(predictor))
         self.extrapolation.add_batch(batch)
         self._check_finite(means)

@@ -15,7 +15,7 @@ from fewround.columns.operations import (
     index_column,
     is_entirely_null,
 )
-from fewround.errors import abbreviate_names
+from fewround.errors import abbreviate_names, describe_lookalike
 from fewround.model.design.deferred_columns import DeferredColumns
 from fewround.model.design.design import Design, EncodedBatch, Factor, Input
 from fewround.model.design.periods import has_declared_fallback, map_later_periods
@@ -157,9 +157,10 @@ class _FactorEncoder:
     def _report_unknown(self, selection: Selection, column: Column, indices: Sequence[int]) -> None:
         if row_count := count_rows(column, np.array(indices) < 0):
             is_known = dict(zip(get_entries(column), np.array(indices) >= 0, strict=True))
-            unknown = [repr(label) for label in get_used_entries(column) if not is_known[label]]
+            unknown = [label for label in get_used_entries(column) if not is_known[label]]
             problem = (
-                f"{self._factor.name} has no level {abbreviate_names(unknown)}. Correct the data,"
+                f"{self._factor.name} has no level {abbreviate_names(map(repr, unknown))}."
+                f"{describe_lookalike(unknown, self._factor.levels)} Correct the data,"
                 " or fit a model that names a fallback level with C(..., fallback='label')."
             )
             selection.add_error("invalid_value", self._factor.name, problem, row_count)
