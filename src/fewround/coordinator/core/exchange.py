@@ -21,6 +21,7 @@ from fewround.coordinator.core.scheduler import Candidate, Schedule
 from fewround.coordinator.core.stragglers import (
     MINIMUM_REMAINING_SECONDS,
     Assignment,
+    TaskState,
     choose_offers,
     is_hedge_faster,
     is_overdue,
@@ -82,7 +83,8 @@ class ExchangeRun:
         self._exclusions: dict[tuple[str, str | None], float] = {}
         self._failure_counts: Counter[str] = Counter()
         self._has_hedges = False
-        self._repeated_task_count = 0  # the other tasks' times include decoding
+        # Only tasks with a lower index measure speed; the others also decode.
+        self._repeated_task_count = 0
         self._reply_bytes = 8 * request.reply_shape[0]
         self._held_sums: list[FloatArray] = []
         # The registry version that the tasks reflect; None once they must be scheduled again.
@@ -210,7 +212,7 @@ class ExchangeRun:
         return (
             self._has_quorum_rows()
             and self._scheduled_version == self._registry.version
-            and all(entry.is_slow or entry.is_hedged for entry in self.outstanding.values())
+            and all(entry.state is not TaskState.RUNNING for entry in self.outstanding.values())
         )
 
     def cancel_tasks(self, indices: Iterable[int]) -> list[Send]:
@@ -236,7 +238,7 @@ class ExchangeRun:
                     continue
                 self._transfer_budget -= entry.part.row_count
                 self._scheduled_version = None
-            entry.is_slow = True
+            entry.mark_slow()
 
     def _request_releases(self, seconds_per_row: float, busy_workers: Set[str]) -> list[Send]:
         """Offer the last ranges of the longest tasks to holders that have no task of any job."""
@@ -334,11 +336,12 @@ class ExchangeRun:
         unhedged_parts: dict[int, Part] = {}  # by id
         running: set[tuple[str, str]] = set()  # workers and blocks of the hedged tasks
         for entry in self.outstanding.values():
-            entry.is_hedged = entry.worker not in ready or (
+            needs_hedge = entry.worker not in ready or (
                 entry.is_slow
                 and not self._has_quorum_rows()
                 and self._has_other_holders(entry, ready)
             )
+            entry.update_hedge(needs_hedge)
             if entry.is_hedged:
                 running.update((entry.worker, block_id) for block_id, _, _ in entry.part)
             else:

@@ -7,17 +7,27 @@ the cluster is busy, and then a replica is no faster.
 import math
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from enum import Enum, auto
 
 from fewround.coordinator.core.parts import Part
 from fewround.protocol.messages import RowRange, Task, TaskProgress
 
-_DECODING_SECONDS_PER_ROW = 80e-9  # with the pass; a replica rarely has the rows cached
+_DECODING_SECONDS_PER_ROW = 80e-9  # includes the pass; a replica rarely has the rows cached
 # A whole task is hedged only after this factor times the usual time, plus the slack.
 _SLOW_FACTOR = 2.0
 _SLOW_SLACK_SECONDS = 0.5
 _TRANSFER_SECONDS = 0.03  # of the messages that move rows to another worker
-MINIMUM_REMAINING_SECONDS = 0.12  # a shorter remainder is not worth them
+MINIMUM_REMAINING_SECONDS = 0.12  # a shorter remainder does not repay `_TRANSFER_SECONDS`
 _MINIMUM_RANGE_ROWS = 100_000  # smaller files are cached in groups, which a transfer would break
+
+
+class TaskState(Enum):
+    """A task that has become slow stays slow. A hedge lasts only while its cause holds."""
+
+    RUNNING = auto()
+    SLOW = auto()  # overdue, but not hedged: a quorum is in, or a range has no other ready holder
+    HEDGED_LATE = auto()  # its worker is not ready, so other holders also get its rows
+    HEDGED_SLOW = auto()  # overdue, and other holders also get its rows
 
 
 @dataclass(slots=True)
@@ -29,12 +39,29 @@ class Assignment:
     part: Part  # the task's rows, without those that the worker has released
     assigned_at: float
     sent_at: float
-    is_slow: bool = False
-    is_hedged: bool = False  # its rows are offered to other holders
+    state: TaskState = TaskState.RUNNING
     progress: TaskProgress | None = None
     reported_at: float = 0.0
     stalled_since: float = 0.0  # the value of `progress.seconds` when its row count last grew
-    offers: dict[RowRange, str] = field(default_factory=dict)  # await a release, for that worker
+    # The recipient of each range in an unanswered `ReleaseRequest`.
+    offers: dict[RowRange, str] = field(default_factory=dict)
+
+    @property
+    def is_slow(self) -> bool:
+        return self.state in (TaskState.SLOW, TaskState.HEDGED_SLOW)
+
+    @property
+    def is_hedged(self) -> bool:
+        return self.state in (TaskState.HEDGED_LATE, TaskState.HEDGED_SLOW)
+
+    def mark_slow(self) -> None:
+        self.state = TaskState.HEDGED_SLOW if self.is_hedged else TaskState.SLOW
+
+    def update_hedge(self, is_needed: bool) -> None:
+        if self.is_slow:
+            self.state = TaskState.HEDGED_SLOW if is_needed else TaskState.SLOW
+        else:
+            self.state = TaskState.HEDGED_LATE if is_needed else TaskState.RUNNING
 
     def record_progress(self, progress: TaskProgress, now: float) -> None:
         if progress.row_count > (self.progress.row_count if self.progress else 0):
