@@ -13,7 +13,8 @@ from fewround.protocol.datasets import Inventory
 async def run_commit(leader: Leader, name: str, request: CommitRequest) -> CommitOutcome:
     """Wait for briefly silent workers only if the commit would be refused without them."""
     async with leader.commit_locks[name]:
-        await leader.repository.confirm_leadership()  # the wait for the lock may have been long
+        # The leadership may have ended during the wait for `commit_locks`.
+        await leader.repository.confirm_leadership()
         inventories = await leader.driver.scan_dataset(name)
         outcome = await _commit_inventories(leader, name, request, inventories)
         if outcome.status == "refused" and (absent := _list_absent(leader, name, inventories)):
@@ -45,7 +46,8 @@ async def _commit_inventories(
         leader.check_serving()
         return comparison
 
-    locations = leader.driver.core.get_locations(name)  # also has the scans of fits
+    # Includes the inventories that jobs have scanned.
+    locations = leader.driver.core.get_locations(name)
     absent = locations.inventories.keys() - inventories.keys() - locations.retired_workers
     await record_members(leader.repository, name, {w: locations.inventories[w] for w in absent})
     return await commit_dataset(leader.repository, name, request, inventories, compare_rows)

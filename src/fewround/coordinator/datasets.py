@@ -97,7 +97,7 @@ async def record_members(
         or any(get_file_identity(file) not in committed_ids for file in inventories[worker].files)
     }
     if workers:
-        with suppress(StoreFullError):  # no commit can be saved either
+        with suppress(StoreFullError):  # a full store also rejects every commit
             await repository.add_members(name, workers)
 
 
@@ -114,7 +114,7 @@ async def _find_rollback(repository: Repository, difference: Difference) -> list
 
 
 def _compute_request_digest(request: CommitRequest) -> str:
-    """A retry may find another parent, or a commit of a release without `column_types`."""
+    """Omit `parent`, which a retry may change, and empty `column_types`, which 0.3.0 lacks."""
     fields = asdict(replace(request, parent=None, dry_run=False))
     if not request.column_types:
         del fields["column_types"]
@@ -151,7 +151,7 @@ def _create_repeated_outcome(name: str, earlier: SnapshotRecord) -> CommitOutcom
 
 
 def _check_reused_key(difference: Difference, earlier: SnapshotRecord) -> CommitOutcome:
-    """The caller knows the key's snapshot, so new files may be a correction of that delivery."""
+    """Repeat the outcome of `earlier`, unless `difference` adds files, which may correct it."""
     if not difference.added:
         return _create_repeated_outcome(difference.dataset.name, earlier)
     paths = [difference.blocks[key].path for key in difference.added]

@@ -53,8 +53,8 @@ class Access(IntEnum):
     """What a leadership may serve. Only a node that saw a later state can reveal an old store."""
 
     NONE = auto()
-    STATUS = auto()  # every running worker had time to report
-    CURRENT = auto()  # and a worker or an operator has confirmed the store: everything
+    STATUS = auto()  # only the status: every running worker has had time to report its revision
+    CURRENT = auto()  # all requests: a worker or an operator has also confirmed the store
 
 
 class Leader:
@@ -160,7 +160,7 @@ class Leader:
 
         async def prepare_plan() -> None:
             await asyncio.sleep(_PREPARATION_DELAY_SECONDS)
-            if not self.jobs.active:  # they would wait for it
+            if not self.jobs.active:  # active jobs would wait for this computation
                 snapshot = await self.repository.load_snapshot(dataset, snapshot_id)
                 self.driver.handle_event(SnapshotCommitted(snapshot))
                 _ = snapshot.block_columns  # cached for the job's result

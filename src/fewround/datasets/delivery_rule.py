@@ -26,9 +26,9 @@ _TEMPORARY_PATH = re.compile(
 
 
 def check_finished_delivery(difference: Difference) -> Iterator[Obstacle]:
-    """No writer is at work, every worker has answered, and every copy has arrived."""
+    """Yield obstacles for unfinished files, unanswered scans and missing replicas."""
     replicas = difference.replicas
-    # A row count cannot show that a restatement has finished, but the hashes of all files do.
+    # Temporary files are accepted only if --files lists every file with its hash.
     files = difference.request.files
     if not (files and difference.is_list_exact and all(files.values())) and (
         temporary_files := [(*file, "") for file in _list_temporary_files(difference)]
@@ -87,7 +87,10 @@ def _check_workers(difference: Difference) -> Iterator[Obstacle]:
 
 
 def _check_partial_deletions(difference: Difference) -> Iterator[Obstacle]:
-    """A rewrite that changes its rows leaves only this trace if its deletion misses a copy."""
+    """Yield obstacles for blocks that were deleted from only some of their holders.
+
+    If a rewrite has changed the rows, no other rule detects the remaining copy.
+    """
     blocks, members = difference.replicas.blocks, set(difference.dataset.members)
     replaced = {
         difference.find_successor(difference.previous[key].get_locations()): key
@@ -107,8 +110,9 @@ def _check_partial_deletions(difference: Difference) -> Iterator[Obstacle]:
         if lost_holders and difference.matches_remove(key):
             removals.append(key)
         elif (
-            len(new_holders & members) < len(lost_holders)  # it has not moved
-            and len(blocks[key].holders) == 1  # it has not just lost a spare copy
+            # The block has not moved to other members.
+            len(new_holders & members) < len(lost_holders)
+            and len(blocks[key].holders) == 1  # only one copy remains
             and any((name, dirname(previous.path)) in grown_directories for name in lost_holders)
         ):
             rewrites.add(key)
@@ -127,7 +131,8 @@ def _check_partial_deletions(difference: Difference) -> Iterator[Obstacle]:
             rewrites.add(key)
     if removals:
         yield create_deletion_obstacle(difference, "incomplete_removal", removals)
-    if rewrites and difference.request.expect_rows is None:  # the total's obstacle names them
+    # Otherwise the --expect-rows obstacle lists them.
+    if rewrites and difference.request.expect_rows is None:
         yield create_deletion_obstacle(difference, "incomplete_rewrite", sorted(rewrites))
 
 

@@ -140,7 +140,7 @@ class Difference:
             path, current = path if path in paths else paths[0], set(block.get_locations())
         else:  # held only as pieces, or under a name that --files leaves out
             current = set((previous or block).get_locations())
-        # Explicit locations also keep a block that has only pieces from counting as unchanged.
+        # Non-empty `locations` also keeps a block that is held only as pieces out of `unchanged`.
         locations = () if paths and current == {path} else tuple(sorted(current))
         if previous is None:
             return msgspec.structs.replace(block, path=path, locations=locations)
@@ -207,7 +207,7 @@ def _select_listed_blocks(difference: Difference, files: Mapping[str, str | None
     for key in difference.selected:
         for name in difference.replicas.list_names(key) & files.keys():
             listed[name].add(key)
-    # A committed name without a file stands for its block, if held under an unlisted name.
+    # A listed path without a file selects the block committed at it, if that has another path.
     absent = {name for name, keys in listed.items() if not keys} - difference.tombstoned_names
     for key in difference.selected - difference.added - set().union(*listed.values()):
         for name in absent.intersection(list_committed_names(difference.previous[key])):

@@ -46,7 +46,8 @@ def find_compactions(
 ) -> BlockPairs:
     """Find new files with exactly the rows of kept ones, even where every row is a common value.
 
-    Digests add up. The inputs are searched among neighbours by size, path or modification time.
+    A merged file's digest is the sum of its inputs' digests. Inputs are searched among files that
+    are adjacent by size, path or modification time.
     """
     is_new = set(new_ids).__contains__
     directories = {dirname(blocks[key].path) for key in new_ids}

@@ -16,9 +16,9 @@ from fewround.store.changelog import BlockTable
 FALSE_REFUSAL_PROBABILITY = 1e-6  # of each test
 REQUIRED_EVIDENCE = -math.log(FALSE_REFUSAL_PROBABILITY)  # as a log likelihood ratio
 
-_MAXIMUM_MATCH_COUNT = 2**20  # the commonest values are left out to stay below it
+_MAXIMUM_MATCH_COUNT = 2**20  # the commonest hashes are omitted to stay below this count
 _REFERENCE_BLOCK_COUNT = 64
-_RECURRING_BLOCK_SHARE = 0.1  # if this share of the files overlap, overlaps are part of the data
+_RECURRING_BLOCK_SHARE = 0.1  # overlaps are accepted if this share of the files has one
 
 Indices = NDArray[np.int64]
 

@@ -17,12 +17,12 @@ from fewround.store.records import HeldBlock
 
 
 def check_stated_loss(difference: Difference) -> Iterator[Obstacle]:
-    """Rows are lost, rolled back or left out only if the request states the result."""
+    """Yield obstacles for lost or omitted rows, unless --expect-rows or --files allows them."""
     yield from _check_dropped_blocks(difference)
     yield from _check_replacements(difference)
     if not difference.is_result_stated:
         yield from _check_omitted_files(difference)
-    elif not difference.row_count:  # a failed export states this result too
+    elif not difference.row_count:  # a failed export would also pass --expect-rows 0
         lost = (key for key in difference.dropped if not difference.matches_remove(key))
         blocks = (difference.previous[key] for key in lost)
         yield from report_blocks("no_rows", (block for block in blocks if block.row_count))

@@ -46,7 +46,7 @@ def add_options(obstacle: Obstacle, difference: Difference) -> Obstacle:
     intent, options = _REMEDIES.get(obstacle.code, ("", ()))
     request = difference.request
     if request.expect_rows not in (None, difference.row_count) or difference.unmatched_entries:
-        # The workers lack the stated result. Advice to state another would hide that.
+        # --expect-rows or --files does not match the files, so do not suggest other values.
         options = tuple(each for each in options if each in (Option.REMOVE, Option.REINSTATE))
     if not options:
         return obstacle

@@ -30,15 +30,19 @@ from fewround.errors import abbreviate_names
 from fewround.protocol.commit import Obstacle
 from fewround.store.changelog import BlockTable
 
-_MINIMUM_MATCH_COUNT = 3  # fewer can be collisions of the hash function
+_MINIMUM_MATCH_COUNT = 3  # fewer shared hashes can be collisions
 _MAXIMUM_TESTED_COPIES = 4  # rows with more copies are common values, and carry little evidence
 _MAXIMUM_EXPANDED_ENTRIES = 8  # of one hash in the committed index
-_COPIED_SHARE = 0.97  # of a file's rows; a rewrite may have corrected the others
-_RECURRING_SHARE = 0.75  # of all rows, if the dataset is two periods of one portfolio
-_DOUBLED_SHARE = 0.9  # of a file's distinct rows, if it has been written twice into itself
-_RARE_SHARE = 0.01  # of all rows; if fewer are in two files, a small file's are not by chance
-_MINIMUM_CONTAINED_SIZE = 100  # entries; fewer can all be in one other file by chance
-_MINIMUM_REFERENCE_SIZE = 1000  # committed entries that show that rows are distinct
+_COPIED_SHARE = 0.97  # a file is a copy if other files have this share of its rows
+# If this share of all rows is in several files, they may be periods of one portfolio.
+_RECURRING_SHARE = 0.75
+_DOUBLED_SHARE = 0.9  # a file has its content twice if this share of its distinct rows repeats
+# If a lower share of all rows is in two files, a small file's matches are not chance.
+_RARE_SHARE = 0.01
+# A file with fewer index entries can have all of them in another file by chance.
+_MINIMUM_CONTAINED_SIZE = 100
+# The committed index entries needed to conclude that rows are distinct.
+_MINIMUM_REFERENCE_SIZE = 1000
 
 Counts = NDArray[np.int64]
 Partners = defaultdict[str, set[str]]  # by new block, the blocks that have some of its rows
@@ -51,7 +55,7 @@ class _Matches:
     new: SampleIndex
     committed: SampleIndex
     value_indices: Counts  # of each entry of `new`
-    new_row_counts: Counts  # by value, like the next two
+    new_row_counts: Counts  # this and the next two arrays are indexed by value
     row_counts: Counts
     block_counts: Counts
     kept_values: Counts  # with `kept_blocks`, the entries of `committed` that have a value
@@ -175,7 +179,7 @@ def _are_collisions_negligible(first: SampleIndex, second: SampleIndex) -> bool:
 def _select_copies(
     matches: _Matches, pairs: list[tuple[str, str]], is_unique: bool
 ) -> list[tuple[str, str]]:
-    """Without an identifier, runs of equal rows can be the same policies in another period."""
+    """Return the `pairs` that are copies, and not the same policies in another period."""
     new, committed = matches.new, matches.committed
     sizes, shared_counts = matches.sizes, matches.shared_counts
     all_sizes, all_counts = matches.all_sizes, matches.count_entries(matches.block_counts > 1)
@@ -187,7 +191,7 @@ def _select_copies(
     elif all_counts.sum() >= _RECURRING_SHARE * all_sizes.sum() and (
         np.mean(all_counts == all_sizes) < 1 - _DOUBLED_SHARE
     ):
-        return []  # nearly every file has rows of its own, as a second period has
+        return []  # nearly every file has unshared rows, so the files are periods, not copies
     if is_unique:
         return pairs
     block_ids = new.block_ids + committed.block_ids
@@ -292,7 +296,8 @@ def _test_blocks(matches: _Matches, has_key: bool, is_unique: bool) -> NDArray[n
         # A chance repeat would as well lie within one new file, or among the committed ones.
         other_share = (committed_size**2 + np.square(sizes, dtype=float).sum()) / total_size**2
         evidence = -match_count * math.log1p(-min(other_share, 1 - 1e-9))
-        delivery_evidence = max(delivery_evidence, 1.5 * evidence)  # a probability of 1e-4
+        # With 1.5, `REQUIRED_EVIDENCE` is a probability of 1e-4.
+        delivery_evidence = max(delivery_evidence, 1.5 * evidence)
     is_repeated = block_evidence > REQUIRED_EVIDENCE + math.log(block_count)
     if delivery_evidence > REQUIRED_EVIDENCE:
         is_repeated |= 2 * shared_counts * sizes.sum() >= sizes * shared_counts.sum()
@@ -318,7 +323,7 @@ def _measure_excess(matches: _Matches) -> tuple[NDArray[np.float64], float]:
         table[:, 0] = value_count - table.sum(axis=1)
         evidence, expected = measure_underdispersion(table)
         block_evidence = np.maximum(block_evidence, evidence[:-1])
-        # With many blocks, each expects too few repeats within itself, but their total does not.
+        # With many blocks, the expected repeats within each are too few to test, so test the sum.
         total, expected_total = table[:-1, 2:].sum(), expected[:-1, 2:].sum() / 2
         if total < expected_total:
             deficit = expected_total - total + total * math.log(max(total, 1) / expected_total)
@@ -328,7 +333,7 @@ def _measure_excess(matches: _Matches) -> tuple[NDArray[np.float64], float]:
 
 
 def _list_partners(matches: _Matches, is_repeated: NDArray[np.bool_]) -> BlockPairs:
-    """Yield the blocks that have a notable part of the rows that each repeated block shares."""
+    """Pair each block that `is_repeated` with the blocks that have many of its shared rows."""
     if not is_repeated.any():
         return
     block_ids = matches.new.block_ids + matches.committed.block_ids

@@ -23,7 +23,7 @@ def find_obstacles(difference: Difference) -> list[Obstacle]:
 
 
 def check_order(difference: Difference) -> Iterator[Obstacle]:
-    """A delayed or repeated commit never undoes a later one."""
+    """Yield obstacles if a delayed or repeated request would undo a later commit."""
     parent, latest = difference.request.parent, difference.dataset.latest_snapshot
     if parent not in (None, latest or "none") and (
         changes := {*difference.added, *difference.dropped, *_list_renamed(difference)}
@@ -50,7 +50,7 @@ def check_order(difference: Difference) -> Iterator[Obstacle]:
 
 
 def check_rollback(difference: Difference, earlier: Snapshot) -> Iterator[Obstacle]:
-    """A list of an `earlier` snapshot's files is outdated, even if the later ones are now lost."""
+    """Yield obstacles if the next snapshot would equal `earlier`, and so drop later files."""
     if {(block.path, block.id) for block in earlier.blocks} == {
         (block.path, block.id) for block in difference.blocks.values()
     }:
@@ -67,7 +67,7 @@ def list_unconfirmed_removals(difference: Difference) -> list[HeldBlock]:
 
 
 def check_repeated_files(difference: Difference) -> Iterator[Obstacle]:
-    """No file is a copy of another, or stays beside its own replacement."""
+    """Yield obstacles for files that copy another, or that stay beside their replacement."""
     blocks = difference.replicas.blocks
     new_blocks = (blocks[key] for key in difference.added)
     yield from report_blocks(

@@ -59,7 +59,7 @@ class Scan(_Message, frozen=True):
     known_version: str | None
     job_id: str | None
     needs_first_inventory: bool = False
-    leader_state: LeaderState | None = None  # saves a message
+    leader_state: LeaderState | None = None  # replaces a separate `LeaderState` message
 
 
 class Task(_Message, frozen=True):

@@ -52,7 +52,7 @@ class _Fence(Struct, frozen=True):
 class _Leadership:
     def __init__(self, fence: _Fence) -> None:
         self.fence = fence
-        self.offered_worker_count: int | None = None  # for the next fence
+        self.offered_worker_count: int | None = None  # written with the next `fence`
         self.ended = asyncio.Event()
         self.write_lock = asyncio.Lock()
         self.tasks: list[asyncio.Task[None]] = []
@@ -220,7 +220,8 @@ class EtcdStore:
         fence = _Fence(name, self._lease)
         if not await self._apply_transaction(previous, fence, []):
             return None
-        if previous:  # it is fenced already; its next renewal tells it so
+        # The previous leader is fenced; revoking its lease makes its next renewal fail.
+        if previous:
             await self._revoke_lease(previous.lease)
         return fence
 
@@ -229,7 +230,8 @@ class EtcdStore:
         accepted = None
         while fence := await self._read_fence():
             worker_count = fence.offered_worker_count
-            if (fence.lease, worker_count) == accepted:  # the offer outlasted the decision
+            # The offer is unchanged since `accept_offer` returned.
+            if (fence.lease, worker_count) == accepted:
                 return fence
             if worker_count is not None and accept_offer and await accept_offer(worker_count):
                 accepted = (fence.lease, worker_count)

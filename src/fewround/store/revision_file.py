@@ -26,7 +26,7 @@ def _encode_revision(store_revision: StoreRevision) -> bytes:
 
 
 def _decode_revision(content: bytes) -> StoreRevision:
-    """One changed digit would make the leader take its store for an old one, and stop serving."""
+    """Verify the checksum: a corrupt `revision` could make a current store appear outdated."""
     store_revision = msgspec.json.decode(content, type=StoreRevision)
     expected = _compute_checksum(store_revision)
     if msgspec.json.decode(content).get("checksum", expected) != expected:  # 0.2.0 wrote none
@@ -40,7 +40,8 @@ class RevisionFile:
         try:
             if path.exists():
                 self.latest = _decode_revision(path.read_bytes())
-        except (OSError, msgspec.DecodeError, UnicodeError) as error:  # like an empty disk
+        # `latest` stays unset, as without the file.
+        except (OSError, msgspec.DecodeError, UnicodeError) as error:
             logger.warning("revision_not_loaded", path=str(path), error=str(error))
         self._saved_revision = self.latest
         self._path = path

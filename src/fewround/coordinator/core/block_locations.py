@@ -18,9 +18,11 @@ class BlockLocations:
         self.versions: dict[str, str] = {}
         self.copies: dict[str, Copies] = {}  # by worker; replaced, never modified
         self.dropped_ids: set[str] = set()  # blocks whose last copy has left an inventory
-        self.retired_workers: set[str] = set()  # and without a scan since
+        # Workers whose entry in `inventories` predates their retirement.
+        self.retired_workers: set[str] = set()
         self.rescanned_at = 0.0  # one rescan serves all the delayed jobs of the dataset
-        self._covering_snapshots: dict[str, str] = {}  # by worker, one that has all of its files
+        # By worker, the id of a snapshot that has all of its files.
+        self._covering_snapshots: dict[str, str] = {}
         self._scan_ids: dict[str, int] = {}
         self._whole: dict[str, tuple[str, ...]] = {}
         self._pieces: dict[str, list[tuple[str, int, int]]] = {}

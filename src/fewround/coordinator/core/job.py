@@ -72,7 +72,8 @@ class JobRun:
         self._discarded: Counter[Discard] = Counter()
         self._uncommitted_paths: dict[str, list[str]] = {}
         self._removal_check = RemovalCheck(job.snapshot, scan, registry, locations)
-        self._removed_block_ids: Set[str] = frozenset()  # and known to be on no worker
+        # Removed by a later commit, and on no worker.
+        self._removed_block_ids: Set[str] = frozenset()
 
     def start_exchange(
         self, request: ExchangeRequested, epoch: int, planner: AssignmentPlanner
@@ -137,7 +138,7 @@ class JobRun:
         instructions = self.scan.check_timeouts()
         if self.exchange:
             instructions += self.exchange.check_timeouts(busy_workers)
-        was_delayed = self.delay_reason is not None  # else the delay began within this tick
+        was_delayed = self.delay_reason is not None  # False if a delay begins within this tick
         self._update_delay_reason()
         self._is_delay_over = False
         if self.delay_reason:
@@ -197,7 +198,10 @@ class JobRun:
         return [] if was_started else [StartProgram(self.job.job_id)]
 
     def _has_commit_lost_rows(self) -> bool:
-        """A commit does not wait for a file. Its other tasks get some time to find more of them."""
+        """Return whether a commit's exchange must fail for rows without a holder.
+
+        Outstanding tasks get `SILENT_SECONDS` to report more unreadable files.
+        """
         if not (self.job.is_commit and self.exchange):
             return False
         if self.exchange.outstanding and self._delayed_seconds < SILENT_SECONDS:
@@ -243,7 +247,7 @@ class JobRun:
             self._registry.record_speeds(exchange.rows_per_second)
             parts = [(entry.worker, entry.ranges) for entry in accepted] + skipped
             unassigned_rows = coverage.get_uncovered_rows({id(part) for _, part in skipped})
-            # Otherwise the tasks stay as they are, since each may have a sample of its rows.
+            # Parts merge only after a release, since a worker keeps the pilot's sample by part.
             self._plan = AssignmentPlan(
                 merge_parts(parts) if exchange.has_releases else parts, unassigned_rows
             )

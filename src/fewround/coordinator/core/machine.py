@@ -47,14 +47,15 @@ class Core:
         self.registry = WorkerRegistry()
         self.jobs: dict[str, JobRun] = {}
         self._locations: defaultdict[str, BlockLocations] = defaultdict(BlockLocations)
-        self._scans: dict[str, InventoryScan] = {}  # those that no job owns, by request id
+        self._scans: dict[str, InventoryScan] = {}  # by request id, the scans that belong to no job
         self._planner = AssignmentPlanner(self.registry)
         self._scan_ids = itertools.count(1)
 
     def handle_event(self, event: Event) -> list[Instruction]:
         instructions: list[Instruction] = []
         match event:
-            case MessageReceived(worker, Heartbeat(tasks, is_warming_up)):  # no job can proceed
+            # A heartbeat advances no job.
+            case MessageReceived(worker, Heartbeat(tasks, is_warming_up)):
                 self.registry.record_message(worker)
                 self.registry.record_warm_up(worker, is_warming_up)
                 for progress in tasks:
@@ -90,7 +91,7 @@ class Core:
                 self.jobs[event.job_id] = JobRun(
                     event, scan, self.registry, self._locations[dataset]
                 )
-                if not event.is_commit:  # which has just scanned the dataset
+                if not event.is_commit:  # a commit has just scanned the dataset
                     instructions += scan.request_all_scans()
             case ExchangeRequested() if event.job_id in self.jobs:
                 run = self.jobs[event.job_id]

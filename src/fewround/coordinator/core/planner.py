@@ -82,7 +82,7 @@ class AssignmentPlanner:
         return AssignmentPlan(parts, unassigned_rows)
 
     def prepare_plan(self, snapshot: Snapshot, locations: BlockLocations) -> None:
-        """Do the next job's work for each block, unless it would move an absent worker's rows."""
+        """Compute the plan for `snapshot` in advance, unless a worker with copies is not ready."""
         if locations.copies.keys() <= set(self._registry.list_plannable_workers()):
             for name, part in self.create_plan(snapshot, locations).parts:
                 part.pack_ranges(locations.inventories[name], locations.versions[name])
@@ -90,7 +90,7 @@ class AssignmentPlanner:
                 locations.has_only_blocks_of(name, snapshot)
 
     def prune_owners(self, dropped_ids: set[str]) -> None:
-        """Empty `dropped_ids` once it is large enough to pay for a pass over the owners."""
+        """Take `dropped_ids` out of `owners` and clear it, once it has a quarter of that size."""
         if 4 * len(dropped_ids) > len(self.owners):
             self.owners = {
                 key: owner for key, owner in self.owners.items() if key[0] not in dropped_ids

@@ -31,7 +31,8 @@ class RemovalCheck:
         self._commit: LatestCommit | None = None
         self._block_ids: set[str] = set()  # removed, and with rows that have no holder
         self._first_scan_id = 0  # of the scans that were requested after `_block_ids` last grew
-        self._scanned_workers: set[str] = set()  # by those scans, on their present connection
+        # Those that answered a scan from `_first_scan_id` on, on their current connection.
+        self._scanned_workers: set[str] = set()
 
     def record_scan(self, worker: str, reply: ScanReply) -> None:
         if reply.dataset == self._snapshot.dataset and reply.scan_id >= self._first_scan_id:
