@@ -24,13 +24,12 @@ from fewround.passes.pilot.local_fits import PilotRequest
 from fewround.passes.pilot.settings import Settings
 from fewround.passes.row_cache import RowCache
 from fewround.programs.binding.binding import bind_design
-from fewround.programs.fit import create_sample_solver
 from fewround.programs.newton.accuracy import MAXIMUM_LOG_ERROR
 from fewround.programs.newton.certificate import certify_step
-from fewround.programs.newton.context import create_fit_context
-from fewround.programs.newton.initial_estimate import compute_initial_estimate
-from fewround.programs.pilot.pilot import solve_pairs
-from fewround.programs.pilot.sampling_interval import choose_sampling, choose_score_share
+from fewround.programs.pilot.initial_estimate import compute_initial_estimate
+from fewround.programs.pilot.local_fits import solve_pairs
+from fewround.programs.pilot.sampling_interval import RoundForecast, choose_sampling
+from fewround.programs.pilot.summary import bind_objective
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, unpack_result
 from fewround.protocol.rows import Column
 from fewround.protocol.specification import FitOptions, ModelSpecification
@@ -116,27 +115,30 @@ def simulate_worker(index):
     return rows.compute(shared["request"]).sums, response_sums
 
 
-def compute_bounds(simulation, context, request, replies):
+def compute_bounds(simulation, objective, request, replies):
     """Return the drift bound of the simulated fit, then those of resampled workers."""
     no_claims = Column("integer", np.zeros(FILE_ROW_COUNT, np.uint8))
     batches = [replace(batch, response=no_claims) for batch in simulation.batches]
-    policies = compute_sums(context.design, context.family, simulation.truth, batches)
-    count, constant = len(replies), context.bounds.constant
+    policies = compute_sums(objective.design, objective.family, simulation.truth, batches)
+    count, constant = len(replies), objective.bounds.constant
     hessian, decomposition = count * policies.hessian, Decomposition(count * policies.hessian)
     pilot_sums, response_sums = map(np.array, zip(*replies, strict=True))
-    solver = create_sample_solver(context)
 
     def compute_step(worker_weights):
         sums = unpack_result(Aggregate(sums=worker_weights @ pilot_sums), request.create_result())
         gradient = worker_weights @ response_sums + count * policies.gradient
-        pilot = solve_pairs(solver, request.initial_estimate, sums.pairs[1]).estimate
+        pilot = solve_pairs(objective, request.initial_estimate, sums.pairs[1]).estimate
         step = simulation.truth + decomposition.solve(gradient) - pilot
         # A round moves its sums to the best intercept first.
         return step - constant * (constant @ hessian @ step) / (constant @ hessian @ constant)
 
     def compute_bound(step):
         certificate = certify_step(
-            context.bounds, context.family.curvature_rate, hessian, decomposition.inverse_root, step
+            objective.bounds,
+            objective.family.curvature_rate,
+            hessian,
+            decomposition.inverse_root,
+            step,
         )
         if certificate is None or certificate.log_weight_change / 2 > MAXIMUM_LOG_ERROR:
             return np.inf
@@ -159,21 +161,19 @@ def main():
     simulation = Simulation(arguments.workers, arguments.files)
     settings = Settings(sampling_interval=arguments.interval)
     sampling = choose_sampling(settings, arguments.workers * simulation.row_count)
-    context = drive_program(
-        create_fit_context(simulation.design, sampling), simulation.compute_summary
+    objective, summary, _ = drive_program(
+        bind_objective(simulation.design, sampling), simulation.compute_summary
     )
-    initial_estimate = compute_initial_estimate(
-        context.design, context.family, context.bounds, context.summary
-    )
-    share = choose_score_share(context, initial_estimate, TOLERANCE)
+    initial_estimate = compute_initial_estimate(objective, summary)
+    share = RoundForecast(objective, summary, TOLERANCE).choose_score_share(initial_estimate)
     print(f"interval {sampling.interval}; share of the rows in a partial score {share:.3f}")
     request = PilotRequest(
-        context.design, sampling, settings, initial_estimate, context.event_information
+        objective.design, sampling, settings, initial_estimate, objective.event_information
     )
     shared.update(simulation=simulation, request=request)
     with multiprocessing.get_context("fork").Pool(arguments.processes) as pool:
         replies = pool.map(simulate_worker, range(arguments.workers))
-    bounds = compute_bounds(simulation, context, request, replies)
+    bounds = compute_bounds(simulation, objective, request, replies)
     median, tail = np.quantile(bounds[1:], [0.5, 0.99], method="nearest")
     print(f"bound after one round {bounds[0]:.4f}; resampled: median {median:.4f}, 99% {tail:.4f}")
     print(f"one round is enough in {(bounds[1:] <= TOLERANCE).mean():.1%} of {OUTCOME_COUNT} fits")

@@ -75,7 +75,10 @@ def run_program(program, source):
     # A cluster answers the exchange "types" from the snapshot's schema, without reading a row.
     exchanges = [exchange for exchange in exchanges if exchange.name != "types"]
     all_ids = [block_id for block_id, _, _ in source.ranges]
-    reads = [item.details.get("read_blocks", item.block_ids or all_ids) for item in exchanges]
+    reads = [
+        item.details.read_blocks if item.request.is_stored else item.block_ids or all_ids
+        for item in exchanges
+    ]
     return result, [block_id for block_ids in reads for block_id in block_ids]
 
 

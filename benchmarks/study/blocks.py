@@ -9,10 +9,9 @@ import numpy as np
 from fewround.columns.operations import get_values
 from fewround.kernels.selection import select_rows
 from fewround.passes.execution import run_request
-from fewround.passes.newton.round import RoundRequest
-from fewround.passes.newton.sample_sums import SampleSumsRequest
+from fewround.passes.newton.sums import SumsRequest
 from fewround.passes.pilot.local_fits import PilotRequest
-from fewround.passes.pilot.sampling import RowTotals, Sample, Sampler, SampleRequest, Subsample
+from fewround.passes.pilot.sampling import RowTotals, Sample, Sampler, Subsample
 from fewround.passes.row_cache import RowCache, get_encoding_key
 from fewround.protocol.aggregate import merge_aggregates, pack_result, unpack_result
 from fewround.protocol.codec import encode_value
@@ -89,7 +88,7 @@ class CellBlock(RowBlock):
         return Sample(subsamples, totals)
 
     def compute(self, request):
-        if not isinstance(request, SampleRequest):
+        if not getattr(request, "sampling", None):
             return super().compute(request)
         key = (get_encoding_key(request.design), request.sampling)
         if key != self.sample_key:
@@ -100,7 +99,7 @@ class CellBlock(RowBlock):
             scale = self.sampled_row_count / max(result.sample_row_count, 1)
             result.sample_row_count *= scale
             result.evaluated_row_count *= scale
-        elif isinstance(request, SampleSumsRequest):
+        elif isinstance(request, SumsRequest):
             result.sample_row_count = self.sampled_row_count
         return pack_result(result)
 
@@ -136,7 +135,7 @@ class Driver:
             block.sample_key = None
 
     def _compute_replies(self, request, cost):
-        if isinstance(request, SampleRequest):
+        if getattr(request, "sampling", None):
             for block in self.blocks:
                 block.read_row_count = 0
             replies = [block.compute(request) for block in self.blocks]
@@ -144,7 +143,7 @@ class Driver:
             cost.read_count += read_row_count / self.pooled.row_count
             return replies
         cost.read_count += 1
-        if not isinstance(request, RoundRequest):
+        if not isinstance(request, SumsRequest):
             return [self.pooled.compute(request)]
         key = encode_value(request)
         if key not in self._round_replies:

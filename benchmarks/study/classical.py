@@ -22,17 +22,17 @@ class Averages:
     failure_rates: list[float]  # fits without a unique finite unpenalised estimate
 
 
-def compute_averages(context, initial_estimate, blocks):
+def compute_averages(objective, sampling, initial_estimate, blocks):
     """Fit all rows of every block, its halves and its quarters, and extrapolate coefficients."""
     # A pooled row count of 1 lifts the memory limit of the sample, so that it has every row.
-    sampling = structs.replace(context.sampling, interval=1, subsample_count=4, pooled_row_count=1)
+    sampling = structs.replace(sampling, interval=1, subsample_count=4, pooled_row_count=1)
     fitter = LocalFitter(
-        context.design,
-        context.family,
-        context.bounds,
+        objective.design,
+        objective.family,
+        objective.bounds,
         initial_estimate,
         LOCAL_SETTINGS,
-        context.event_information,
+        objective.event_information,
         lambda: None,
     )
     row_count = sum(block.row_count for block in blocks)
@@ -42,8 +42,10 @@ def compute_averages(context, initial_estimate, blocks):
         np.zeros(3),
     )
     for block in blocks:
-        subsamples = block.draw_sample(context.design, sampling).subsamples
-        level_counts = np.array([count_level_rows(context, subsample) for subsample in subsamples])
+        subsamples = block.draw_sample(objective.design, sampling).subsamples
+        level_counts = np.array(
+            [count_level_rows(objective, subsample) for subsample in subsamples]
+        )
         tree = fitter.fit_tree(subsamples, fitter.evaluate_subsamples(subsamples, initial_estimate))
         for depth, fits in enumerate(tree):
             share = block.row_count / row_count / len(fits)
@@ -66,11 +68,11 @@ def complete_fit(fitter, fit, depth):
     return fit.estimate + (np.linalg.solve(hessian, gradient) if fit.is_converged else 0.0)
 
 
-def count_level_rows(context, subsample):
+def count_level_rows(objective, subsample):
     """Return the number of rows with a claim in each level."""
-    is_indicator = context.bounds.is_indicator
+    is_indicator = objective.bounds.is_indicator
     if subsample is None:
         return np.zeros(is_indicator.sum())
-    is_claim = 1.0 * find_response_classes(context.family, subsample.batch)[0]
-    sums = compute_cross_products(context.design, subsample.batch, subsample.intervals, is_claim)
-    return context.bounds.sum_cells(sums.gradient)[is_indicator]
+    is_claim = 1.0 * find_response_classes(objective.family, subsample.batch)[0]
+    sums = compute_cross_products(objective.design, subsample.batch, subsample.intervals, is_claim)
+    return objective.bounds.sum_cells(sums.gradient)[is_indicator]

@@ -13,15 +13,13 @@ from benchmarks.study.datasets import create_dataset
 from benchmarks.study.reference import fit_reference, has_finite_estimate
 from fewround.errors import RefusalError
 from fewround.passes.pilot.settings import Settings
-from fewround.programs.fit import find_pilot
-from fewround.programs.newton.context import create_fit_context
-from fewround.programs.newton.initial_estimate import (
-    compute_initial_estimate,
-    compute_null_intercept,
-)
 from fewround.programs.newton.rounds import run_rounds
-from fewround.programs.pilot.pilot import adapt_settings
+from fewround.programs.pilot.initial_estimate import (
+    compute_initial_estimate,
+)
+from fewround.programs.pilot.pilot import adapt_settings, find_pilot
 from fewround.programs.pilot.sampling_interval import choose_sampling
+from fewround.programs.pilot.summary import bind_objective
 
 DEFAULTS = Settings()
 TOLERANCES = (0.1, 0.01)
@@ -55,45 +53,49 @@ class Replicate:
         self.dataset, self.driver = dataset, dataset.driver
         self.summary_cost = Cost()
         defaults = adapt_settings(DEFAULTS, dataset.design, None)
-        self.context = self.create_fit_context(defaults, self.summary_cost)
-        self.initial_estimate = compute_initial_estimate(
-            self.context.design, self.context.family, self.context.bounds, self.context.summary
-        )
-        self.default_pilot = self.run_pilot(self.context, defaults, self.get_summary_cost())
-        program = run_rounds(self.context, self.default_pilot[1], TIGHTEST_TOLERANCE)
+        self.objective, self.summary, self.doubts = self.bind_objective(defaults, self.summary_cost)
+        self.initial_estimate = compute_initial_estimate(self.objective, self.summary)
+        self.default_pilot = self.run_pilot(self.summary, defaults, self.get_summary_cost())
+        program = run_rounds(self.objective, self.default_pilot[1], TIGHTEST_TOLERANCE, self.doubts)
         start = self.driver.run_program(program).rounds[-1].coefficients
         self.pooled, self.errors = fit_reference(
-            dataset, start, self.context.has_estimated_dispersion
+            dataset, start, self.objective.has_estimated_dispersion
         )
 
     def get_summary_cost(self):
         return copy.deepcopy(self.summary_cost)
 
-    def create_fit_context(self, settings, cost):
+    def bind_objective(self, settings, cost):
         self.driver.discard_samples()
         sampling = choose_sampling(settings, self.driver.pooled.row_count)
-        return self.driver.run_program(create_fit_context(self.dataset.design, sampling), cost)
+        return self.driver.run_program(bind_objective(self.dataset.design, sampling), cost)
 
-    def run_pilot(self, context, settings, cost):
-        program = find_pilot(context, settings, min(TOLERANCES))
-        estimate, manifest = self.driver.run_program(program, cost)
-        local_pass_count = manifest["evaluated_row_count"] / self.driver.pooled.row_count
+    def run_pilot(self, summary, settings, cost):
+        pilot = self.driver.run_program(find_pilot(self.objective, summary, settings), cost)
+        local_pass_count = pilot.entry.evaluated_row_count / self.driver.pooled.row_count
         names = ("pairs", "sampling_interval", "local_fit_count", "unconverged_fit_count")
-        details = {"local_pass_count": local_pass_count} | {key: manifest.get(key) for key in names}
-        return context, estimate, cost, details
+        details = {key: getattr(pilot.entry, key) for key in names}
+        return (
+            self.objective,
+            pilot.estimate,
+            cost,
+            {"local_pass_count": local_pass_count} | details,
+        )
 
     @cached_property
     def averages(self):
-        return compute_averages(self.context, self.initial_estimate, self.driver.blocks)
+        return compute_averages(
+            self.objective, self.summary.sampling, self.initial_estimate, self.driver.blocks
+        )
 
     def create_pilot(self, name):
-        """Return the context, the pilot estimate, its cost and the details to record."""
-        context, cost = self.context, self.get_summary_cost()
+        """Return the objective, the pilot estimate, its cost and the details to record."""
+        objective, cost = self.objective, self.get_summary_cost()
         if name == "default":
             return self.default_pilot
         if name in PRODUCT_PILOTS:
             cost, settings = Cost(), PRODUCT_PILOTS[name]
-            return self.run_pilot(self.create_fit_context(settings, cost), settings, cost)
+            return self.run_pilot(self.bind_objective(settings, cost)[1], settings, cost)
         if name in AVERAGES:
             order = AVERAGES.index(name)
             cost.exchange_counts["pilot"] += 1
@@ -102,20 +104,15 @@ class Replicate:
                 "local_pass_count": self.averages.pass_counts[order],
                 "failure_rate": self.averages.failure_rates[order],
             }
-            return context, self.averages.estimates[order], cost, details
+            return objective, self.averages.estimates[order], cost, details
         if name == "anchor":
-            return context, self.initial_estimate, cost, {}
+            return objective, self.initial_estimate, cost, {}
         if name == "intercept":
-            return (
-                context,
-                context.bounds.constant * compute_null_intercept(context.family, context.summary),
-                cost,
-                {},
-            )
+            return objective, objective.compute_null_estimate(), cost, {}
         assert name == "last night"
-        program = run_rounds(context, self.default_pilot[1], min(TOLERANCES))
+        program = run_rounds(objective, self.default_pilot[1], min(TOLERANCES))
         earlier = self.dataset.last_night.run_program(program).rounds[-1].coefficients
-        return context, np.linalg.solve(context.transform, earlier), cost, {}
+        return objective, np.linalg.solve(objective.transform, earlier), cost, {}
 
     def measure_drift(self, coefficients):
         return float(np.abs((coefficients - self.pooled) / self.errors).max())
@@ -129,15 +126,17 @@ class Replicate:
 
     def measure_pilot(self, name):
         try:
-            context, estimate, cost, details = self.create_pilot(name)
+            objective, estimate, cost, details = self.create_pilot(name)
         except RefusalError as error:  # last night's rows may have no finite estimate
             return {"pilot_refusal": error.reason.code}
-        coefficients = context.transform @ estimate
+        coefficients = objective.transform @ estimate
         record = details | {"drifts": [self.measure_drift(coefficients)]}
         record["errors"] = self.measure_errors(coefficients)
         try:
             coarse, fine, tight = (
-                self.driver.run_program(run_rounds(context, estimate, tolerance), round_cost)
+                self.driver.run_program(
+                    run_rounds(objective, estimate, tolerance, self.doubts), round_cost
+                )
                 for tolerance, round_cost in zip(
                     (*TOLERANCES, TIGHTEST_TOLERANCE), (None, cost, None), strict=True
                 )

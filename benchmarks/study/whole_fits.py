@@ -31,7 +31,7 @@ OPTIONS = FitOptions()
 def measure_fit(setting, replicate):
     with threadpool_limits(1):
         dataset, cost = create_dataset(setting, replicate), Cost()
-        bound = BoundDesign(dataset.design, len(dataset.table), 0, [])
+        bound = BoundDesign(dataset.design, len(dataset.table), 0, len(dataset.table), [])
         start_time = time.process_time()
         result = dataset.driver.run_program(fit_design(bound, OPTIONS), cost)
         seconds = time.process_time() - start_time
@@ -46,8 +46,8 @@ def measure_fit(setting, replicate):
         "family": "poisson" if setting.family == "poisson" else "others",
         "read_count": sum(counts[name] for name in READING_EXCHANGES),
         "sample_exchange_count": counts["pilot"] + counts["refinement"],
-        "is_hessian_sampled": pilot["score_share"] > 0,
-        "pilot_drift": np.abs((pilot["estimate"] - pooled) / errors).max(),
+        "is_hessian_sampled": pilot.score_share > 0,
+        "pilot_drift": np.abs((pilot.estimate - pooled) / errors).max(),
         "drift": np.abs((estimates - pooled) / errors).max(),
         "seconds": seconds,
     }

@@ -96,7 +96,7 @@ def test_later_fits_keep_the_knots(cluster):
     matrix = specification.get_model_matrix(pooled.assign(age=pooled["age"].clip(upper=89)))
     for later in (
         cluster.client.refit(first),
-        cluster.client.fit("nightly", FORMULA, start=first, **model),
+        cluster.client.fit("nightly", FORMULA, start=first, design_from=first, **model),
         cluster.client.fit("nightly", FORMULA, design_from=first, **model),
     ):
         assert later.result.design["splines"] == first.result.design["splines"]
@@ -108,3 +108,5 @@ def test_later_fits_keep_the_knots(cluster):
     new = cluster.client.fit("nightly", FORMULA, **model)
     assert new.result.design["splines"]["driver"]["knots"][-1] == 101
     assert first.compare(new)["coefficients"]
+    started = cluster.client.fit("nightly", FORMULA, start=first, **model)
+    assert started.result.design["splines"] == new.result.design["splines"]

@@ -13,7 +13,8 @@ from fewround.errors import RefusalError
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.kernels.sums import compute_sums
 from fewround.model.design.design import EncodedBatch
-from fewround.model.families.families import FAMILIES_BY_NAME, get_family
+from fewround.model.families.families import FAMILIES_BY_NAME
+from fewround.model.formula.parser import check_specification
 from fewround.protocol.rows import Column
 from fewround.protocol.specification import ModelSpecification
 from tests.support.batches import FAMILY_OPTIONS, create_design, create_family, draw_response
@@ -141,5 +142,5 @@ def test_domain(name, valid_responses):
 )
 def test_invalid_family_options_are_refused(options, message):
     with pytest.raises(RefusalError, match=message) as raised:
-        get_family(ModelSpecification(formula="y ~ 1", **options))
+        check_specification(ModelSpecification(formula="y ~ 1", **options))
     assert raised.value.reason.code == "invalid_model"

@@ -7,12 +7,15 @@ import pytest
 
 from fewround.kernels.predictor import compute_predictor
 from fewround.model.matrices import Decomposition
+from fewround.passes.newton.sums import Query
 from fewround.passes.pilot.settings import Settings
+from fewround.programs.newton.accuracy import assess_step
 from fewround.programs.newton.certificate import certify_step
-from fewround.programs.newton.context import create_fit_context
 from fewround.programs.newton.newton_step import compute_newton_step
-from fewround.programs.newton.round_sums import correct_intercept, evaluate_estimate
+from fewround.programs.newton.round_sums import correct_intercept
 from fewround.programs.pilot.sampling_interval import choose_sampling
+from fewround.programs.pilot.summary import bind_objective
+from fewround.programs.selection.submodels import run_queries
 from tests.support.designs import bind_tables, encode_tables
 from tests.support.oracle import fit_dense
 from tests.support.portfolios import FAMILY_FIELDS, FORMULA, create_frame
@@ -21,22 +24,24 @@ from tests.support.rows import create_source, run_program
 FORMULAS = [FORMULA, "y ~ C(a) * C(b) + C(b):x", "y ~ 0 + x + z", "y ~ 0 + C(a)", "y ~ 1"]
 
 
-def create_context(frame, formula, family, **fields):
+def create_objective(frame, formula, family, **fields):
     design = bind_tables(formula, frame, family=family, **FAMILY_FIELDS[family], **fields).design
     sources = [create_source(frame)]
-    program = create_fit_context(design, choose_sampling(Settings(), len(frame)))
-    return run_program(program, sources), sources
+    program = bind_objective(design, choose_sampling(Settings(), len(frame)))
+    return run_program(program, sources)[0], sources
 
 
-def evaluate_sums(context, sources, estimate):
-    return run_program(evaluate_estimate(context, estimate, 0.0), sources)[0]
+def evaluate_sums(objective, sources, estimate):
+    return run_program(
+        run_queries("round", objective.design, [Query(estimate)]), sources
+    ).list_sums()[0]
 
 
 @pytest.mark.parametrize("formula", FORMULAS)
 @pytest.mark.parametrize("family", FAMILY_FIELDS)
 def test_bounds_cover_true_errors_from_perturbed_points(family, formula):
     frame, fields = create_frame(family, 2500, seed=1), {"weights": "w", "offset": "o"}
-    context, sources = create_context(frame, formula, family, **fields)
+    objective, sources = create_objective(frame, formula, family, **fields)
     expected = fit_dense(frame, formula, family, **FAMILY_FIELDS[family], **fields)
     generator = np.random.default_rng(0)
     root, certified_count = np.linalg.cholesky(expected.covariance), 0
@@ -45,14 +50,14 @@ def test_bounds_cover_true_errors_from_perturbed_points(family, formula):
         move = root @ generator.normal(size=len(root))
         if index % 2:
             move = expected.standard_errors * (np.arange(len(root)) == index // 2 % len(root))
-        start = np.linalg.solve(context.transform, expected.estimates + size * move)
-        sums = evaluate_sums(context, sources, start)
-        sums = correct_intercept(context, sums) if index % 3 else sums
-        solution = compute_newton_step(context, sums).solution
+        start = np.linalg.solve(objective.transform, expected.estimates + size * move)
+        sums = evaluate_sums(objective, sources, start)
+        sums = correct_intercept(objective, sums) if index % 3 else sums
+        solution = assess_step(compute_newton_step(objective, sums))
         if solution is None:
             continue
         certified_count += 1
-        errors = context.transform @ solution.estimate - expected.estimates
+        errors = objective.transform @ solution.estimate - expected.estimates
         assert np.abs(errors / expected.standard_errors).max() <= solution.drift_bound
         ratios = np.sqrt(solution.covariance.diagonal()) / expected.standard_errors
         assert np.abs(np.log(ratios)).max() <= solution.log_standard_error_bound + 1e-8
@@ -64,20 +69,20 @@ def test_bounds_cover_true_errors_from_perturbed_points(family, formula):
 def test_level_wise_score_bound_is_valid_and_tighter(formula):
     frame = create_frame("poisson", 30_000)
     frame = frame[(frame.a != 4) | (frame.index < 1500)]  # a level with about 30 rows
-    context, sources = create_context(frame, formula, "poisson")
-    optimum = np.linalg.solve(context.transform, fit_dense(frame, formula).estimates)
+    objective, sources = create_objective(frame, formula, "poisson")
+    optimum = np.linalg.solve(objective.transform, fit_dense(frame, formula).estimates)
     generator, ratios = np.random.default_rng(0), []
-    root = Decomposition(evaluate_sums(context, sources, optimum).hessian).inverse_root
+    root = Decomposition(evaluate_sums(objective, sources, optimum).hessian).inverse_root
     for _ in range(20):
         start = optimum + root @ generator.normal(0, 0.1, len(root))
-        sums = evaluate_sums(context, sources, start)
+        sums = evaluate_sums(objective, sources, start)
         decomposition = Decomposition(sums.hessian)
         step, local_root = decomposition.solve(sums.gradient), decomposition.inverse_root
         level_wise, plain = (
-            certify_step(context.bounds, 1.0, sums.hessian, local_root, step, is_level_wise=flag)
+            certify_step(objective.bounds, 1.0, sums.hessian, local_root, step, is_level_wise=flag)
             for flag in (True, False)
         )
-        score = evaluate_sums(context, sources, start + step).gradient
+        score = evaluate_sums(objective, sources, start + step).gradient
         assert np.linalg.norm(score @ local_root) <= level_wise.score_norm <= plain.score_norm
         ratios.append(level_wise.score_norm / plain.score_norm)
     assert min(ratios) < 0.8  # it gains when the rare level has the largest step
@@ -89,17 +94,17 @@ def test_certificate_is_invariant_to_the_unit_of_the_predictor(rate, is_level_wi
     """The loss f(rate * predictor) has that curvature rate, and is the same model."""
     frame = create_frame("poisson", 30_000)
     frame = frame[(frame.a != 4) | (frame.index < 1500)]
-    context, sources = create_context(frame, FORMULA, "poisson")
-    start = np.linalg.solve(context.transform, fit_dense(frame, FORMULA).estimates)
+    objective, sources = create_objective(frame, FORMULA, "poisson")
+    start = np.linalg.solve(objective.transform, fit_dense(frame, FORMULA).estimates)
     start[4] += 0.05
-    sums = evaluate_sums(context, sources, start)
+    sums = evaluate_sums(objective, sources, start)
 
     def certify_scaled(rate):
         hessian = rate**2 * sums.hessian
         decomposition = Decomposition(hessian)
         step, root = decomposition.solve(rate * sums.gradient), decomposition.inverse_root
         return astuple(
-            certify_step(context.bounds, rate, hessian, root, step, is_level_wise=is_level_wise)
+            certify_step(objective.bounds, rate, hessian, root, step, is_level_wise=is_level_wise)
         )
 
     assert certify_scaled(rate) == pytest.approx(certify_scaled(1.0), rel=1e-9)
@@ -108,22 +113,22 @@ def test_certificate_is_invariant_to_the_unit_of_the_predictor(rate, is_level_wi
 @pytest.mark.parametrize("formula", [*FORMULAS, "y ~ x * z + I(x ** 3) + C(a):C(b)"])
 def test_predictor_bounds_cover_every_row(formula):
     frame = create_frame("gaussian", 2000)
-    context, _ = create_context(frame, formula, "gaussian")
-    (batch,) = encode_tables(context.design, frame)
-    for parameters in np.random.default_rng(0).normal(size=(20, len(context.transform))):
-        predictors = compute_predictor(context.design, parameters, batch)
-        assert predictors.max() <= context.bounds.bound_above(parameters) + 1e-9
-        assert np.abs(predictors).max() <= context.bounds.bound_magnitude(parameters) + 1e-9
+    objective, _ = create_objective(frame, formula, "gaussian")
+    (batch,) = encode_tables(objective.design, frame)
+    for parameters in np.random.default_rng(0).normal(size=(20, len(objective.transform))):
+        predictors = compute_predictor(objective.design, parameters, batch)
+        assert predictors.max() <= objective.bounds.bound_above(parameters) + 1e-9
+        assert np.abs(predictors).max() <= objective.bounds.bound_magnitude(parameters) + 1e-9
 
 
 @pytest.mark.parametrize("family", ["poisson", "gamma", "tweedie"])
 def test_intercept_correction_equals_a_pass_at_the_shifted_point(family):
-    context, sources = create_context(create_frame(family), FORMULA, family, weights="w")
-    start = np.random.default_rng(0).normal(0.3, 0.2, len(context.transform))
+    objective, sources = create_objective(create_frame(family), FORMULA, family, weights="w")
+    start = np.random.default_rng(0).normal(0.3, 0.2, len(objective.transform))
 
-    shifted = correct_intercept(context, evaluate_sums(context, sources, start))
+    shifted = correct_intercept(objective, evaluate_sums(objective, sources, start))
 
-    expected = evaluate_sums(context, sources, shifted.estimate)
+    expected = evaluate_sums(objective, sources, shifted.estimate)
     assert abs(shifted.estimate[0] - start[0]) > 0.1
     assert expected.gradient[0] == pytest.approx(0, abs=1e-7)
     for field in ("gradient", "hessian", "expected_hessian", "deviance", "pearson"):

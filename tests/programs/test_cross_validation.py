@@ -90,7 +90,8 @@ def test_a_round_of_scores_certifies_short_steps():
         formula=f"claims ~ {TERMS}", exposure="exposure", folds=5, fold_by="fold"
     )
     fit = run_program(fit_model(model, FitOptions(tolerance=1e-3)), split_frame(frame), exchanges)
-    first, second = (item.request.score_count for item in exchanges if item.name == "folds")
+    requests = [item.request for item in exchanges if item.name == "folds"]
+    first, second = (sum(not query.has_hessian for query in x.queries) for x in requests)
     assert first == 0 < second
     for fold, entry in enumerate(fit["cross_validation"]["folds"]):
         separate = fit_locally(

@@ -4,12 +4,12 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fewround.passes.newton.partial_score import RUN_DISTANCE, PartialScoreRequest
-from fewround.passes.newton.score import ScoreRequest
+from fewround.passes.newton.sums import Query, Run, SumsRequest
 from fewround.passes.pilot.drawn_rows import SEGMENT_COUNT, list_segment_ranges
 from fewround.passes.pilot.settings import Settings
 from fewround.passes.row_cache import RowCache
 from fewround.programs.fit import fit_model
+from fewround.programs.pilot.partial_score import RUN_DISTANCE
 from fewround.programs.pilot.sampling_interval import choose_sampling
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.specification import FitOptions, ModelSpecification
@@ -63,10 +63,11 @@ def test_runs_estimate_the_score_and_count_the_claims_exactly(formula, fields):
 
     def compute_scores(intercept, run_length):
         estimate = np.append(intercept, np.zeros(size - 1))
-        request = PartialScoreRequest(design, sampling, estimate, run_length)
+        row_sets = (Run(0, run_length), Run(RUN_DISTANCE, run_length), (0,))
+        queries = tuple(Query(estimate, rows, has_hessian=False) for rows in row_sets)
         source.cache = RowCache()
-        exact = compute_result(ScoreRequest(design, sampling, estimate), source).gradient
-        return compute_result(request, source).gradients, exact
+        *runs, exact = compute_result(SumsRequest(design, sampling, queries), source).queries
+        return np.array([run.gradient for run in runs]), exact.gradient
 
     gradients, exact = compute_scores(-3.0, RUN_DISTANCE)
     assert gradients.mean(axis=0) == pytest.approx(exact)

@@ -5,14 +5,13 @@ import pandas as pd
 import pytest
 
 from fewround.columns.row_loops import find_true_indices, gather_entries
-from fewround.passes.newton.score import ScoreRequest
 from fewround.passes.pilot.settings import Settings
 from fewround.passes.row_cache import RowCache
 from fewround.programs.fit import fit_model
-from fewround.programs.newton.context import create_fit_context
 from fewround.programs.newton.rounds import run_rounds
-from fewround.programs.newton.score_round import run_score_round
+from fewround.programs.newton.sampled_steps import run_score_round
 from fewround.programs.pilot.sampling_interval import choose_sampling
+from fewround.programs.pilot.summary import bind_objective
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.support.designs import bind_tables
 from tests.support.oracle import fit_dense
@@ -57,12 +56,19 @@ def fit_claims(frame, exchanges):
     return run_program(fit_model(specification, FitOptions(), settings=SPARSE), sources, exchanges)
 
 
-def create_sampled_context(family):
+def create_sampled_objective(family):
     frame = create_frame(family, 20_000)
     design = bind_tables(FORMULA, frame, family=family, **FAMILY_FIELDS[family]).design
     sources = [create_source(block) for block in split_rows(frame, [1, 2])]
-    context = run_program(create_fit_context(design, choose_sampling(SPARSE, len(frame))), sources)
-    return context, sources, fit_dense(frame, FORMULA, family, **FAMILY_FIELDS[family])
+    objective, summary, _ = run_program(
+        bind_objective(design, choose_sampling(SPARSE, len(frame))), sources
+    )
+    return (
+        objective,
+        summary.sampling,
+        sources,
+        fit_dense(frame, FORMULA, family, **FAMILY_FIELDS[family]),
+    )
 
 
 @pytest.mark.parametrize("share", [0, 0.005, 0.5, 1])
@@ -100,12 +106,13 @@ def test_sorted_or_numerous_levels_do_not_enlarge_the_sample(shares):
 
 
 def test_fit_with_a_sampled_first_hessian_is_certified_in_two_rounds(monkeypatch):
-    monkeypatch.setattr("fewround.programs.pilot.partial_score._MAXIMUM_SHARE", 0)
+    monkeypatch.setattr("fewround.programs.pilot.partial_score._MAXIMUM_SCORE_SHARE", 0)
     frame, exchanges = create_claims([2, 600, 398]), []
     result = fit_claims(frame, exchanges)
     check_against_oracle(result, fit_dense(frame, CLAIMS_FORMULA))
     assert result["manifest"]["pilot"]["is_first_hessian_sampled"]
-    assert [type(exchange.request) for exchange in exchanges].count(ScoreRequest) == 1
+    rounds = [exchange.request for exchange in exchanges if exchange.name == "round"]
+    assert [request.queries[0].has_hessian for request in rounds] == [False, True]
     assert get_round_count(result) == [exchange.name for exchange in exchanges].count("round") == 2
     assert result["manifest"]["diagnostics"]["round_drift_bounds"][0] is None
 
@@ -117,13 +124,13 @@ def test_first_hessian_is_exact_if_the_sample_has_few_rows_per_level():
 
 @pytest.mark.parametrize("family", FAMILY_FIELDS)
 def test_score_round_approaches_the_estimate_with_or_without_the_sample(family):
-    context, sources, expected = create_sampled_context(family)
+    objective, sampling, sources, expected = create_sampled_objective(family)
     root = np.linalg.cholesky(expected.covariance)
-    start = np.linalg.solve(context.transform, expected.estimates + root.sum(axis=1))
+    start = np.linalg.solve(objective.transform, expected.estimates + root.sum(axis=1))
 
     def measure_remaining_share():
-        estimate = run_program(run_score_round(context, context.sampling, start), sources)
-        errors = np.linalg.solve(root, context.transform @ estimate - expected.estimates)
+        estimate = run_program(run_score_round(objective, sampling, start), sources)
+        errors = np.linalg.solve(root, objective.transform @ estimate - expected.estimates)
         return np.sqrt(np.mean(errors**2))
 
     cached_share, shares = measure_remaining_share(), []
@@ -138,10 +145,12 @@ def test_score_round_approaches_the_estimate_with_or_without_the_sample(family):
 
 
 def test_rounds_recover_from_a_score_round_that_overflows():
-    context, sources, expected = create_sampled_context("poisson")
-    start = 800.0 * context.bounds.constant
-    convergence = run_program(run_rounds(context, start, 0.01, context.sampling), sources)
-    errors = context.transform @ convergence.solution.estimate - expected.estimates
+    objective, sampling, sources, expected = create_sampled_objective("poisson")
+    start = 800.0 * objective.bounds.constant
+    convergence = run_program(
+        run_rounds(objective, start, 0.01, hessian_sampling=sampling), sources
+    )
+    errors = objective.transform @ convergence.solution.estimate - expected.estimates
     assert np.abs(errors / expected.standard_errors).max() <= 0.01
 
 

@@ -60,9 +60,10 @@ class Site:
         self.document = complete_document(run_program(program, sources, exchanges))
         self._known_ids = set(self.blocks)
         self._check_result()
-        names = [exchange.details.get("name", exchange.name) for exchange in exchanges]
+        names = [exchange.details.name or exchange.name for exchange in exchanges]
         reads = [
-            item.details.get("read_blocks", item.block_ids or self.blocks) for item in exchanges
+            item.details.read_blocks if item.request.is_stored else item.block_ids or self.blocks
+            for item in exchanges
         ]
         return Night(self.document, names, set().union(*reads))
 

@@ -14,11 +14,12 @@ from benchmarks.study.reference import has_finite_estimate
 from benchmarks.study.replicates import Replicate, run_replicate
 from benchmarks.study.runner import read_records
 from benchmarks.study.tables import create_frame, list_violations
-from fewround.passes.newton.round import RoundRequest
+from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.passes.pilot.settings import Settings
 from fewround.programs.fit import fit_model
-from fewround.programs.newton.context import create_fit_context
 from fewround.programs.pilot.sampling_interval import choose_sampling
+from fewround.programs.pilot.summary import bind_objective
+from fewround.protocol.aggregate import pack_result, unpack_result
 from fewround.protocol.specification import FitOptions
 from tests.support.rows import create_source, run_program
 
@@ -41,10 +42,10 @@ def test_quick_mode_keeps_every_promise_and_writes_its_output(tmp_path):
 
 def test_default_pilot_of_the_study_is_that_of_a_fit():
     dataset = create_dataset(SMALL_SETTING, 0)
-    context, estimate, _, _ = Replicate(dataset).default_pilot
+    objective, estimate, _, _ = Replicate(dataset).default_pilot
     source = create_source(dataset.table)
     result = run_program(fit_model(dataset.design.specification, FitOptions()), [source])
-    assert context.transform @ estimate == pytest.approx(result["manifest"]["pilot"]["estimate"])
+    assert objective.transform @ estimate == pytest.approx(result["manifest"]["pilot"]["estimate"])
 
 
 def test_compressed_form_has_the_sums_and_the_sample_of_its_rows():
@@ -54,14 +55,15 @@ def test_compressed_form_has_the_sums_and_the_sample_of_its_rows():
     indices = np.random.default_rng(0).permutation(np.repeat(range(rows.row_count), frequencies))
     blocks = RowBlock(rows, indices), CellBlock(rows, frequencies, seed=0)
 
-    request = RoundRequest(design, np.linspace(-0.2, 0.2, len(design.parameter_names)), 0.0)
-    expected, actual = (block.compute(request).sums for block in blocks)
+    estimate = np.linspace(-0.2, 0.2, len(design.parameter_names))
+    request = SumsRequest(design, None, (Query(estimate, null_intercept=0.0),))
+    results = [unpack_result(block.compute(request), request.create_result()) for block in blocks]
+    expected, actual = (pack_result(result.queries).sums for result in results)
     assert actual == pytest.approx(expected, rel=1e-9, abs=1e-6)
 
     sampling = choose_sampling(Settings(sampling_interval=8), len(indices))
     expected, actual = (
-        Driver(block, [block]).run_program(create_fit_context(design, sampling)).summary
-        for block in blocks
+        Driver(block, [block]).run_program(bind_objective(design, sampling))[1] for block in blocks
     )
     assert actual.informative_row_count == expected.informative_row_count
     assert actual.class_grams[0] == pytest.approx(expected.class_grams[0], abs=1e-6)

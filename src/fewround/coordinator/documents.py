@@ -41,7 +41,7 @@ class ExchangeRecord:
     @property
     def name(self) -> str:
         """A program may rename an exchange once it has the replies."""
-        return str(self.exchange.details.get("name", self.exchange.name))
+        return self.exchange.details.name or self.exchange.name
 
 
 def describe_exchanges(
@@ -65,7 +65,7 @@ def describe_exchanges(
             "token": str(record.result.token),
             "worker_seconds": round(sum(worker_seconds), 4),
             "longest_worker_seconds": round(max(worker_seconds, default=0.0), 4),
-            **record.exchange.details,
+            **msgspec.to_builtins(record.exchange.details),
         }
         if "read_blocks" in fields:  # a program knows blocks only by their ids
             block_ids = snapshot.block_indices.keys() & fields["read_blocks"]

@@ -15,7 +15,6 @@ from fewround.coordinator.levels_cache import LevelsCache
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.passes.binding.levels import LevelsRequest
-from fewround.passes.stored_results import BlockRequest
 from fewround.programs.execution import complete_result, resume_program
 from fewround.protocol.aggregate import NO_SUMS, Aggregate, merge_aggregates, pack_result
 from fewround.protocol.api import JobStatus, Progress
@@ -134,7 +133,7 @@ class Execution:
                 f"the limit is {_MAXIMUM_TASK_REQUEST_BYTES:,}. Use fewer levels or shorter labels."
             )
             raise RefusalError("limit_exceeded", message)
-        estimate = exchange.details.get("estimate", ())
+        estimate = exchange.details.estimate or ()
         estimate_digest = compute_estimate_digest(snapshot.dataset, snapshot.id, estimate)
         result = await self._driver.run_exchange(
             ExchangeRequested(
@@ -144,7 +143,7 @@ class Execution:
                 reply_shape=pack_result(exchange.request.create_result()).shape,
                 accepts_quorum=exchange.accepts_quorum,
                 block_ids=exchange.block_ids,
-                measures_speed=not isinstance(exchange.request, BlockRequest),
+                measures_speed=not exchange.request.is_stored,
             )
         )
         seconds = time.perf_counter() - start_time

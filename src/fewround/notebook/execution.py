@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
+import msgspec
 import numpy as np
 from threadpoolctl import threadpool_limits
 
@@ -82,7 +83,7 @@ def _sum_row_hashes(column_names: Sequence[str], part: FramePart) -> Counter[str
 def _describe_exchange(
     exchange: Exchange, token_prefix: str, seconds: float, frame: Frame
 ) -> ExchangeEntry:
-    digest = compute_estimate_digest(_DATASET, _SNAPSHOT_ID, exchange.details.get("estimate", ()))
+    digest = compute_estimate_digest(_DATASET, _SNAPSHOT_ID, exchange.details.estimate or ())
     token = f"{token_prefix}/{digest}"
     entry_type: Any = RoundEntry if exchange.name == ROUND_NAME else ExchangeEntry
     entry: ExchangeEntry = entry_type(
@@ -92,6 +93,6 @@ def _describe_exchange(
         row_count=frame.row_count,
         token=token,
         contributions=[Coverage(_WORKER, token, [0], [])],
-        **exchange.details,
+        **msgspec.to_builtins(exchange.details),
     )
     return entry

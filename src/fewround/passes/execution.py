@@ -63,13 +63,13 @@ def _read_encoded_rows(
     request: DesignRequest[Any], source: RowSource, cache: RowCache
 ) -> Aggregate:
     result, design = request.create_result(), request.design
-    if not isinstance(request, SampleRequest):
+    if not isinstance(request, SampleRequest) or request.sampling is None:
         # Only a heavy-tailed fit reads its sample again after a pass without one.
         if cache.sample and not list_heavy_variables(design):
             cache.discard_sample()
-        with request.accumulate(result, source.row_count) as add_batch:
-            for _, batch in cache.iterate_encoded_batches(source, design):
-                add_batch(batch)
+        with request.accumulate_seeded(result, source.row_count) as add_seeded_batch:
+            for seed, batch in cache.iterate_encoded_batches(source, design):
+                add_seeded_batch(batch, seed)
         return pack_result(result)
     if request.reads_all_rows:
         with request.accumulate_seeded(result, source.row_count) as add_seeded_batch:

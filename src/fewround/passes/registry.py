@@ -1,5 +1,6 @@
 """Every computation that a worker accepts, and the protocol version derived from them."""
 
+import functools
 from contextlib import suppress
 from typing import Any
 
@@ -19,14 +20,9 @@ from fewround.passes.inference.dense_sums import DenseSumsRequest
 from fewround.passes.inference.likelihood import LikelihoodRequest
 from fewround.passes.inference.score_products import RandomInformationRequest, ScoreProductsRequest
 from fewround.passes.newton.diagnosis import DiagnosisRequest
-from fewround.passes.newton.partial_score import PartialScoreRequest
-from fewround.passes.newton.round import RoundRequest
-from fewround.passes.newton.sample_sums import SampleSumsRequest
-from fewround.passes.newton.score import ScoreRequest
 from fewround.passes.newton.separation import SeparationRequest
 from fewround.passes.newton.shape import ShapeRequest
-from fewround.passes.newton.shared_rounds import SharedRoundsRequest
-from fewround.passes.newton.slopes import SlopesRequest
+from fewround.passes.newton.sums import SumsRequest
 from fewround.passes.pilot.local_fits import PilotRequest
 from fewround.passes.pilot.summary import SummaryRequest
 from fewround.passes.refit.rate_changes import (
@@ -41,6 +37,7 @@ from fewround.passes.review.metrics import ColumnRangeRequest, EvaluationRequest
 from fewround.passes.row_hashes import HashRequest
 from fewround.passes.selection.fold_keys import FoldKeysRequest
 from fewround.protocol.codec import create_decoder
+from fewround.protocol.exchange import Request
 from fewround.protocol.messages import CoordinatorMessage, WorkerMessage
 
 AnyRequest = (
@@ -61,25 +58,20 @@ AnyRequest = (
     | LevelsRequest
     | LikelihoodRequest
     | MomentsRequest
-    | PartialScoreRequest
     | PilotRequest
     | RateChangeRequest
     | RandomInformationRequest
-    | RoundRequest
-    | SampleSumsRequest
     | SchemaRequest
     | ScoreProductsRequest
     | ScoreRangeRequest
-    | ScoreRequest
     | SeparationRequest
     | ShapeRequest
-    | SharedRoundsRequest
     | SketchProductRequest
     | SketchRequest
-    | SlopesRequest
     | StoredBindingRequest
     | StoredRoundRequest
     | SummaryRequest
+    | SumsRequest
     | TablesRequest
     | WindowCountsRequest
 )
@@ -92,24 +84,17 @@ def compute_protocol_version(*types: Any) -> str:
 
 
 PROTOCOL_VERSION = compute_protocol_version(CoordinatorMessage, WorkerMessage, AnyRequest)
-decode_request = create_decoder(AnyRequest).decode
+_decode_request = functools.lru_cache(maxsize=4)(create_decoder(AnyRequest).decode)
 
 
-class _RequestTag(msgspec.Struct):
-    type: str
+def decode_request(encoded: msgspec.Raw) -> Request[Any]:
+    """A task's request is decoded once, although several parts of a worker read it."""
+    request: Request[Any] = _decode_request(bytes(encoded))
+    return request
 
 
-def read_request_type(encoded: msgspec.Raw) -> str:
-    """Return the class name of a request, without decoding its fields."""
+def inspect_request(encoded: msgspec.Raw) -> Request[Any]:
+    """Return the request or, if it is malformed, one with the default properties."""
     with suppress(msgspec.DecodeError):  # its task reports that
-        return msgspec.msgpack.decode(encoded, type=_RequestTag).type
-    return ""
-
-
-def is_block_request(encoded: msgspec.Raw) -> bool:
-    names = (StoredBindingRequest.__name__, StoredRoundRequest.__name__)
-    return read_request_type(encoded) in names
-
-
-def is_hash_request(encoded: msgspec.Raw) -> bool:
-    return read_request_type(encoded) == HashRequest.__name__
+        return decode_request(encoded)
+    return Request()

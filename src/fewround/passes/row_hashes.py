@@ -44,6 +44,14 @@ class HashRequest(ColumnRequest[HashResult], frozen=True):
     probes: tuple[Hash, ...] = ()  # hashes to look for in all rows, sampled or not
     reads_files: bool = True  # False asks only for the samples that the worker has saved
 
+    @property
+    def is_divisible(self) -> bool:
+        return True
+
+    @property
+    def uses_column_cache(self) -> bool:
+        return False  # it reads every column, and those that no model uses must evict none
+
     def create_result(self) -> HashResult:
         return HashResult()
 

@@ -47,6 +47,10 @@ class ReadRows:
 class BlockRequest(Request[Result], Generic[Result, Entry], frozen=True):
     """A pass that computes an entry for each row range, and combines the entries."""
 
+    @property
+    def is_stored(self) -> bool:
+        return True
+
     def get_entry_type(self) -> type[Entry]:
         raise NotImplementedError
 

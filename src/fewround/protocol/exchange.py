@@ -5,14 +5,14 @@ of a request exactly once. It returns the result of its job or raises `RefusalEr
 If a result has data errors, the coordinator refuses the job and does not resume the program.
 """
 
-from collections.abc import Generator, Mapping
+from collections.abc import Generator
 from dataclasses import dataclass, field
-from typing import Any, Generic
+from typing import Any, Generic, Protocol
 
 from msgspec import Struct
 
 from fewround.protocol import results
-from fewround.protocol.aggregate import Aggregate, Result, unpack_result
+from fewround.protocol.aggregate import Aggregate, Label, Result, unpack_result
 
 ROUND_NAME = "round"  # of the exchanges that are listed under `manifest.rounds`
 
@@ -24,6 +24,37 @@ class Request(Struct, Generic[Result], frozen=True, tag=True):
         """Return the result of no rows, whose arrays have the shapes of every other result."""
         raise NotImplementedError
 
+    @property
+    def is_divisible(self) -> bool:
+        """Whether a worker may run a long task in steps, and release the steps that remain.
+
+        The pass must have a small result, and keep nothing for the next pass over the same task.
+        """
+        return False
+
+    @property
+    def is_warming(self) -> bool:
+        """Whether it reads every column of a model, so that repeating it fills the column cache."""
+        return False
+
+    @property
+    def is_stored(self) -> bool:
+        """Whether workers keep a result for each block, and read only the blocks without one."""
+        return False
+
+    @property
+    def uses_column_cache(self) -> bool:
+        return True
+
+
+class ExchangeDetails(Struct, omit_defaults=True):
+    """Fields of an exchange's manifest entry. A program may set them after it has the replies."""
+
+    estimate: list[float] | None = None  # of a round, as coefficients
+    name: str | None = None  # replaces that of the exchange
+    read_blocks: set[Label] | None = None  # the ids of the blocks that had no stored result
+    read_row_count: int | None = None
+
 
 @dataclass(frozen=True, slots=True)
 class Exchange:
@@ -32,7 +63,7 @@ class Exchange:
     name: str  # the phase that users see
     request: Request[Any]
     accepts_quorum: bool = False  # True lets the exchange close without the rows of late workers
-    details: Mapping[str, Any] = field(default_factory=dict)  # JSON fields of its manifest entry
+    details: ExchangeDetails = field(default_factory=ExchangeDetails)
     block_ids: frozenset[str] | None = None  # the snapshot's blocks to cover; None covers all
 
 
@@ -46,3 +77,9 @@ def run_exchange(name: str, request: Request[Result], **options: Any) -> Steps[R
     """Return the result of `request` over all rows. `options` are fields of `Exchange`."""
     aggregate = yield Exchange(name, request, **options)
     return unpack_result(aggregate, request.create_result())
+
+
+class ExchangeRunner(Protocol):
+    """`run_exchange`, or a function that gets the same result from stored results."""
+
+    def __call__(self, name: str, request: Request[Result]) -> Steps[Result]: ...

@@ -44,7 +44,7 @@ class Coverage(Record):
 
 
 class ExchangeEntry(Record, kw_only=True):
-    """Each key of `Exchange.details` needs a field here."""
+    """Each field of `ExchangeDetails` needs a field here."""
 
     name: str
     seconds: float
@@ -125,11 +125,37 @@ class RefitEntry(Record, kw_only=True):
     basis: SavedBasis | None = None
 
 
+class PilotEntry(Record, kw_only=True):
+    """A fit has the settings and the counters of its `method`. No program reads them."""
+
+    method: str
+    order: int | None
+    estimate: list[float] = []
+    start: str | None = None
+    has_local_fits: bool | None = None
+    ridge: float | None = None
+    decrement_limit: float | None = None
+    pass_limit: int | None = None
+    sampling_interval: int | None = None
+    minimum_sample_row_count: int | None = None
+    compares_anchor: bool | None = None
+    negligible_anchor_bias: float | None = None
+    refinement_limit: int | None = None
+    pairs: str | None = None
+    sample_row_count: int | None = None
+    evaluated_row_count: int | None = None
+    local_fit_count: int | None = None
+    unconverged_fit_count: int | None = None
+    refinement_count: int | None = None
+    score_share: float | None = None
+    is_first_hessian_sampled: bool | None = None
+
+
 class FitManifest(Manifest, kw_only=True):
     rounds: Annotated[list[RoundEntry], Meta(min_length=1)]
     diagnostics: FitDiagnostics
     excluded_row_count: Count
-    pilot: dict[str, Any]  # the estimator's settings and counters, which vary between releases
+    pilot: PilotEntry
     refit: RefitEntry | None = None
 
 

@@ -15,7 +15,7 @@ import psutil
 import structlog
 from msgspec.structs import replace
 
-from fewround.passes.registry import is_block_request, is_hash_request
+from fewround.passes.registry import inspect_request
 from fewround.passes.stored_results import split_ranges
 from fewround.protocol.aggregate import merge_aggregates
 from fewround.protocol.messages import Contribution, Task, TaskFailure
@@ -115,7 +115,7 @@ class EnginePool:
         self._generation = scanner.generation
 
     def balance_task(self, task: Task) -> None:
-        if not is_hash_request(task.request):
+        if inspect_request(task.request).uses_column_cache:
             self._get_assignment(task.dataset).balance_ranges(task.ranges)
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
@@ -158,14 +158,14 @@ class EnginePool:
 
     def _divide_task(self, task: Task) -> dict[int, Iterator[Ranges]]:
         """Return the parts of each child that has any."""
-        if is_hash_request(task.request):  # nothing is cached, so a free child takes the next part
+        if not inspect_request(task.request).uses_column_cache:  # a free child takes the next part
             list_boundaries = partial(self._list_boundaries, task.dataset)
             group_count = _HASH_GROUPS_PER_CHILD * len(self._children)
             groups = iter(group_segments(task.ranges, group_count, list_boundaries))
             first_groups = zip(range(len(self._children)), groups, strict=False)
             return {index: chain([group], groups) for index, group in first_groups}
         parts = self._get_assignment(task.dataset).divide_ranges(task.ranges)
-        if is_block_request(task.request):
+        if inspect_request(task.request).is_stored:
             parts = align_parts(parts, split_ranges(task.ranges))
         return {
             index: iter([part])

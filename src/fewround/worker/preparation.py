@@ -12,7 +12,7 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
-from fewround.passes.registry import decode_request, is_block_request
+from fewround.passes.registry import decode_request, inspect_request
 from fewround.passes.stored_results import BlockRequest, split_ranges
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import RowRange, Task
@@ -34,7 +34,7 @@ class Preparation:
         self._finished: asyncio.Queue[list[Task]] = asyncio.Queue()
 
     def record_task(self, task: Task) -> None:
-        if is_block_request(task.request):
+        if inspect_request(task.request).is_stored:
             self._tasks.setdefault(task.token.job_id, []).append(replace(task, ranges=()))
 
     def retain_jobs(self, job_ids: Set[str]) -> None:

@@ -16,7 +16,7 @@ from typing import Any
 import structlog
 
 from fewround.passes.execution import run_request
-from fewround.passes.registry import decode_request, is_hash_request
+from fewround.passes.registry import decode_request, inspect_request
 from fewround.passes.row_cache import RowCache
 from fewround.passes.row_hashes import HashRequest
 from fewround.passes.shared_cache import SharedCache
@@ -197,5 +197,6 @@ class TaskRunner:
 
 
 def _uses_column_cache(task: Task) -> bool:
-    """A commit reads every column, and those that no model uses must evict none."""
-    return task.token.job_id != PREPARATION_JOB_ID and not is_hash_request(task.request)
+    return (
+        task.token.job_id != PREPARATION_JOB_ID and inspect_request(task.request).uses_column_cache
+    )

@@ -11,7 +11,8 @@ import aiohttp
 from msgspec.structs import replace
 
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
-from fewround.passes.registry import is_hash_request
+from fewround.passes.registry import inspect_request
+from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.aggregate import Aggregate, DataError
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileProblem, Inventory
@@ -141,7 +142,11 @@ class Session:
     async def _run_task(self, task: Task) -> None:
         worker = self._worker
         worker.preparation.record_task(task)
-        service = worker.samples if is_hash_request(task.request) else worker.tasks
+        service = (
+            worker.samples
+            if isinstance(inspect_request(task.request), HashRequest)
+            else worker.tasks
+        )
         await self._send_message(await service.run_task(task))
 
     async def _run_scan(self, scan: Scan) -> None:

@@ -12,11 +12,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from fewround.passes.binding.levels import LevelsRequest
-from fewround.passes.inference.dense_sums import DenseSumsRequest
-from fewround.passes.newton.round import RoundRequest
-from fewround.passes.pilot.summary import SummaryRequest
-from fewround.passes.registry import read_request_type
+from fewround.passes.registry import inspect_request
 from fewround.protocol.aggregate import merge_aggregates
 from fewround.protocol.messages import (
     Contribution,
@@ -32,9 +28,6 @@ from fewround.protocol.messages import (
 from fewround.worker.engine import Engine
 from fewround.worker.warm_up import WarmUp
 
-# These take long, have small results, and keep nothing for the next pass over the same task.
-_DIVISIBLE_REQUESTS = {kind.__name__ for kind in (DenseSumsRequest, LevelsRequest, RoundRequest)}
-_WARMING_REQUESTS = {LevelsRequest.__name__, SummaryRequest.__name__}  # they read every column
 _MINIMUM_STEP_ROWS_PER_CORE = 2_000_000  # a step's fixed cost is about 3% of a round over these
 _MINIMUM_STEP_COUNT = 4
 _STEP_SHARE = 1 / 7  # of the rows that remain
@@ -78,14 +71,14 @@ class TaskService:
         self._accounted_at = 0.0
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
-        request_type = read_request_type(task.request)
+        request = inspect_request(task.request)
         key, running = (task.token, task.index), _RunningTask(task, deque())
         is_long = count_rows(task.ranges) >= _MINIMUM_STEP_COUNT * self._minimum_step_rows
         self._on_task(task)
         self._account_time()
         self._running[key], is_whole = running, False
         try:
-            if is_long and request_type in _DIVISIBLE_REQUESTS:
+            if is_long and request.is_divisible:
                 running.pending.extend(task.ranges)
                 reply = await self._run_steps(running)
             else:
@@ -96,7 +89,7 @@ class TaskService:
             self._account_time()
             if self._running.get(key) is running:  # a new session may have repeated the task
                 del self._running[key]
-            if request_type in _WARMING_REQUESTS and task.token.exchange_index == 0:
+            if request.is_warming and task.token.exchange_index == 0:
                 self.warm_up.record_task(task, is_whole)
 
     def describe_progress(self) -> tuple[TaskProgress, ...]:

@@ -103,6 +103,9 @@ class Penalty:
         pairs = zip(self.groups, strengths, strict=True)
         return replace(self, groups=tuple(replace(group, strength=float(x)) for group, x in pairs))
 
+    def fix_strengths(self) -> "Penalty":
+        return replace(self, groups=tuple(replace(x, is_estimated=False) for x in self.groups))
+
     def replace_transform(self, transform: FloatArray) -> "Penalty":
         """Return the same penalty of the coefficients, for other working parameters."""
         matrix, inverse = _relate_coordinates(self.differences, self.is_restricted, transform)
@@ -111,6 +114,7 @@ class Penalty:
     def compute_value(self, estimate: FloatArray) -> float:
         """Return the penalty of working parameters that meet the constraints."""
         point = self.to_coordinates @ estimate
+        point *= np.abs(point) > 1e-13 * np.abs(point).max()  # an unbounded alpha needs exact zeros
         return float(point @ self.matrix @ point / 2 + self.lasso_weights @ np.abs(point))
 
     def compute_slope(self, origin: FloatArray, step: FloatArray, length: float) -> float:

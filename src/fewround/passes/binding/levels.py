@@ -83,6 +83,14 @@ class LevelsRequest(ColumnRequest[LevelsResult], frozen=True):
     roles: Roles
     probes: tuple[Probe, ...]
 
+    @property
+    def is_divisible(self) -> bool:
+        return True
+
+    @property
+    def is_warming(self) -> bool:
+        return True
+
     def create_result(self) -> LevelsResult:
         return LevelsResult(tuple(ProbeSummary() for _ in self.probes))
 

@@ -71,6 +71,10 @@ class DenseSumsRequest(DesignRequest[DenseSums], frozen=True):
 
     estimate: FloatArray
 
+    @property
+    def is_divisible(self) -> bool:
+        return True
+
     def create_result(self) -> DenseSums:
         size = len(self.estimate)
         specification = self.design.specification

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import ClassVar
 
 import numpy as np
 from scipy.linalg.lapack import dposv, dpotrs
@@ -13,7 +12,7 @@ from fewround.model.design.predictor_bounds import PredictorBounds, create_predi
 from fewround.model.families.families import Family, get_family
 from fewround.model.matrices import get_triangle_shape, pack_triangle
 from fewround.passes.encoded_rows import are_finite
-from fewround.passes.pilot.sampling import Sample, SampleRequest, Subsample
+from fewround.passes.pilot.sampling import Sample, SampleRequest, Sampling, Subsample
 from fewround.passes.pilot.settings import Settings
 from fewround.protocol.aggregate import FloatArray
 
@@ -144,10 +143,10 @@ class PilotResult:
 
 
 class PilotRequest(SampleRequest[PilotResult], frozen=True):
+    sampling: Sampling
     settings: Settings
     initial_estimate: FloatArray
     event_information: float
-    reads_all_rows: ClassVar[bool] = False
 
     def create_result(self) -> PilotResult:
         size = len(self.initial_estimate)

@@ -5,9 +5,8 @@ The sample only selects the starting point of the rounds, so it never affects th
 
 import math
 from collections.abc import Callable, Hashable
-from contextlib import AbstractContextManager
 from dataclasses import dataclass, replace
-from typing import Any, ClassVar, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -70,15 +69,12 @@ class Sample:
 class SampleRequest(DesignRequest[Result], frozen=True):
     """A pass with a final step on a sample of its rows, which is drawn once for a job."""
 
-    sampling: Sampling
-    # False skips `accumulate_seeded`, so that no row is read if the sample is cached.
-    reads_all_rows: ClassVar[bool] = False
+    sampling: Sampling | None  # None omits that step
 
-    def accumulate_seeded(
-        self, result: Result, row_count: int
-    ) -> AbstractContextManager[Callable[[EncodedBatch, int], None]]:
-        """As `accumulate`, but the function also takes the seed of the batch's sample."""
-        raise NotImplementedError
+    @property
+    def reads_all_rows(self) -> bool:
+        """False skips `accumulate_seeded`, so that no row is read if the sample is cached."""
+        return False
 
     def add_sample(
         self, result: Result, sample: Sample, check_interrupt: Callable[[], None]

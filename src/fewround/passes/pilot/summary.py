@@ -19,6 +19,7 @@ from fewround.passes.encoded_rows import (
 from fewround.passes.pilot.sampling import (
     Sample,
     SampleRequest,
+    Sampling,
     Subsample,
 )
 from fewround.protocol.aggregate import FloatArray, Range
@@ -48,7 +49,12 @@ class SummaryResult:
 
 
 class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
+    sampling: Sampling
     offset_center: float = 0.0
+
+    @property
+    def is_warming(self) -> bool:
+        return True
 
     def create_result(self) -> SummaryResult:
         size = len(self.design.parameter_names)

@@ -33,14 +33,12 @@ def fit_bases(
     numeric: Sequence[Component],
     statistics: ColumnStatistics,
     frozen: Design | None,
-    start: Design | None,
 ) -> Steps[tuple[Design, dict[str, Basis]]]:
     """Return `design` with its polynomials and splines, and the basis of each operand.
 
-    `frozen` supplies both kinds. `start` supplies only knots: a polynomial's span is the same for
-    any rows.
+    Those that `frozen` has stay as they are.
     """
-    known = [spline for item in (frozen, start) if item for spline in item.splines.values()]
+    known = list(frozen.splines.values()) if frozen else []
     polynomials = yield from _fit_polynomials(design, numeric, statistics, frozen)
     splines = yield from _fit_splines(design, numeric, statistics, known)
     design = replace(design, polynomials=polynomials, splines=splines)

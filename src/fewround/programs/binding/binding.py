@@ -22,9 +22,13 @@ from fewround.model.formula.parser import (
     parse_model,
     parse_where,
 )
-from fewround.passes.binding.levels import Probe
+from fewround.passes.binding.levels import LevelsRequest, Probe
 from fewround.programs.binding.bases import Basis, fit_bases, list_spline_arguments
-from fewround.programs.binding.column_statistics import ColumnStatistics, summarize_inputs
+from fewround.programs.binding.column_statistics import (
+    ColumnStatistics,
+    create_levels_request,
+    summarize_inputs,
+)
 from fewround.programs.binding.levels import (
     check_known_labels,
     check_label_types,
@@ -37,7 +41,7 @@ from fewround.programs.binding.variables import (
     factorize_expression,
     plan_variables,
 )
-from fewround.protocol.exchange import Steps
+from fewround.protocol.exchange import ExchangeRunner, Steps, run_exchange
 from fewround.protocol.results import MergedLevel
 from fewround.protocol.specification import ModelSpecification
 
@@ -65,8 +69,8 @@ def bind_design(
     specification: ModelSpecification,
     frozen: Design | None = None,
     follows_data: bool = False,
-    start: Design | None = None,
     pending_periods: Sequence[MergedLevel] = (),
+    run: ExchangeRunner = run_exchange,
 ) -> Steps[BoundDesign]:
     """Validate the selected rows and fix the state of every term, or take it from `frozen`.
 
@@ -74,17 +78,17 @@ def bind_design(
     `pending_periods` are merged although their factors name no fallback.
     The exchange "levels" always runs. "level_totals" follows for a fallback or `most_exposure`,
     "moments" for an orthogonal polynomial, and "ranges" for products and powers of numbers,
-    and for an offset beside an exposure. "knots" finds the quantiles of splines that neither
-    `frozen` nor `start` has.
+    and for an offset beside an exposure. "knots" finds the quantiles of splines that `frozen`
+    lacks. `run` runs the exchanges that a frozen design still needs.
     """
     model = parse_model(specification)
     operands = yield from bind_operands(
-        specification, model, frozen, follows_data, start, pending_periods
+        specification, model, frozen, follows_data, pending_periods, run
     )
     coded_terms, parameter_names, plans = code_operands(model.terms, operands)
     design, statistics = operands.design, operands.statistics
     design = replace(design, parameter_names=tuple(parameter_names))
-    design = yield from _add_terms(design, coded_terms, plans, statistics)
+    design = yield from _add_terms(design, coded_terms, plans, statistics, run)
     return _create_bound_design(design, statistics, operands.merged_levels)
 
 
@@ -93,19 +97,14 @@ def bind_operands(
     model: ParsedModel,
     frozen: Design | None,
     follows_data: bool = False,
-    start: Design | None = None,
     pending_periods: Sequence[MergedLevel] = (),
+    run: ExchangeRunner = run_exchange,
 ) -> Steps[BoundOperands]:
     """Run the part of `bind_design` that does not depend on how terms combine the operands."""
     components = {component.name: component for component in model.list_components()}
-    roles = copy_column_types(model.roles, frozen.roles) if frozen else model.roles
-    probes = _list_probes(model.list_components())
-    probes += [  # they only check that the column exists
-        Probe(Input(f"-{name}", Expression("isnull", (create_column(name),))), "number")
-        for name in model.removed_columns
-    ]
-    statistics = yield from summarize_inputs(specification, roles, probes)
-    yield from _check_offset_values(specification, statistics.roles)
+    roles, probes = _list_inputs(model, frozen)
+    statistics = yield from summarize_inputs(specification, roles, probes, run=run)
+    yield from _check_offset_values(specification, statistics.roles, run)
     design = Design(
         specification=specification,
         factors=(),
@@ -124,18 +123,35 @@ def bind_operands(
         for name, summary in statistics.factors.items()
     )
     factors, merged_levels = yield from choose_levels(
-        replace(design, factors=observed), components, frozen, follows_data, pending_periods
+        replace(design, factors=observed), components, frozen, follows_data, pending_periods, run
     )
     factors = tuple(
         order_monotonic_levels(x, components[x.name], statistics.factors[x.name], bool(frozen))
         for x in factors
     )
-    design, bases = yield from fit_bases(design, numeric, statistics, frozen, start)
+    design, bases = yield from fit_bases(design, numeric, statistics, frozen)
     for basis in bases.values():
         statistics.numbers.update(basis.summaries)
     if frozen and follows_data:
         _keep_shifts(statistics, frozen)
     return BoundOperands(replace(design, factors=factors), bases, statistics, merged_levels)
+
+
+def create_validation_request(
+    specification: ModelSpecification, frozen: Design
+) -> Steps[LevelsRequest]:
+    """Return the request with which `bind_design` validates the rows."""
+    roles, probes = _list_inputs(parse_model(specification), frozen)
+    return (yield from create_levels_request(specification, roles, probes))[0]
+
+
+def _list_inputs(model: ParsedModel, frozen: Design | None) -> tuple[Roles, list[Probe]]:
+    probes = _list_probes(model.list_components())
+    probes += [  # they only check that the column exists
+        Probe(Input(f"-{name}", Expression("isnull", (create_column(name),))), "number")
+        for name in model.removed_columns
+    ]
+    return copy_column_types(model.roles, frozen.roles) if frozen else model.roles, probes
 
 
 def code_operands(
@@ -240,7 +256,9 @@ def _list_probes(components: Sequence[Component]) -> list[Probe]:
     return probes
 
 
-def _check_offset_values(specification: ModelSpecification, roles: Roles) -> Steps[None]:
+def _check_offset_values(
+    specification: ModelSpecification, roles: Roles, run: ExchangeRunner
+) -> Steps[None]:
     """Refuse an offset column that holds log(exposure), which its name does not show."""
     if roles.exposure is None or roles.offset is None:
         return
@@ -249,7 +267,7 @@ def _check_offset_values(specification: ModelSpecification, roles: Roles) -> Ste
     expressions = [logarithm, difference]
     probes = [Probe(Input(roles.offset.name, item), "number") for item in expressions]
     selection = create_selection_roles(roles)
-    numbers = (yield from summarize_inputs(specification, selection, probes, "ranges")).numbers
+    numbers = (yield from summarize_inputs(specification, selection, probes, "ranges", run)).numbers
     size, error = (max(-numbers[x].minimum, numbers[x].maximum) for x in expressions)
     if error < _OFFSET_ROUNDING * size:
         raise create_repeated_exposure_refusal(roles.exposure, roles.offset)
@@ -285,6 +303,7 @@ def _add_terms(
     coded_terms: Sequence[CodedTerm],
     plans: Sequence[VariablePlan | None],
     statistics: ColumnStatistics,
+    run: ExchangeRunner,
 ) -> Steps[Design]:
     if not coded_terms:
         raise RefusalError("invalid_model", "The model has no parameters. Add an intercept.")
@@ -296,7 +315,9 @@ def _add_terms(
         roles = create_selection_roles(design.roles)
         numbers = (
             numbers
-            | (yield from summarize_inputs(design.specification, roles, probes, "ranges")).numbers
+            | (
+                yield from summarize_inputs(design.specification, roles, probes, "ranges", run)
+            ).numbers
         )
     terms = tuple(
         Term(

@@ -13,7 +13,8 @@ from fewround.model.design.selection import MAXIMUM_MAGNITUDE, ColumnPlan
 from fewround.passes.binding.levels import LevelsRequest, Probe, ProbeSummary, resolve_roles
 from fewround.programs.binding.column_types import bind_column_types
 from fewround.protocol.aggregate import Label
-from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.exchange import ExchangeRunner, Steps, run_exchange
+from fewround.protocol.schema import Schema
 from fewround.protocol.specification import ModelSpecification
 
 
@@ -58,10 +59,10 @@ class ColumnStatistics:
     factors: dict[str, LabelSummary]  # by the probe's name
 
 
-def summarize_inputs(
-    specification: ModelSpecification, roles: Roles, probes: Sequence[Probe], name: str = "levels"
-) -> Steps[ColumnStatistics]:
-    """Validate the selected rows and summarize `probes`."""
+def create_levels_request(
+    specification: ModelSpecification, roles: Roles, probes: Sequence[Probe]
+) -> Steps[tuple[LevelsRequest, Schema]]:
+    """Return the request with the types of its columns, and the definitions of those columns."""
     names = ColumnPlan(roles, [probe.input.expression for probe in probes]).names
     roles, schema = yield from bind_column_types(roles, names)
     factor_columns = {create_column(key) for key, item in roles.column_types if item.is_factor}
@@ -71,7 +72,20 @@ def summarize_inputs(
         else x
         for x in probes
     ]
-    result = yield from run_exchange(name, LevelsRequest(specification, roles, tuple(probes)))
+    return LevelsRequest(specification, roles, tuple(probes)), schema
+
+
+def summarize_inputs(
+    specification: ModelSpecification,
+    roles: Roles,
+    probes: Sequence[Probe],
+    name: str = "levels",
+    run: ExchangeRunner = run_exchange,
+) -> Steps[ColumnStatistics]:
+    """Validate the selected rows and summarize `probes`."""
+    request, schema = yield from create_levels_request(specification, roles, probes)
+    roles, probes = request.roles, request.probes
+    result = yield from run(name, request)
     if partial_names := sorted(map(str, result.present_columns & result.absent_columns)):
         message = (
             f"Column {abbreviate_names(map(repr, partial_names))} is in some blocks but not in"

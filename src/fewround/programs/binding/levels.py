@@ -20,7 +20,7 @@ from fewround.passes.binding.levels import (
 from fewround.programs.binding.column_statistics import LabelSummary, summarize_inputs
 from fewround.programs.binding.refit_levels import follow_levels
 from fewround.protocol.aggregate import FloatArray, Label
-from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.exchange import ExchangeRunner, Steps, run_exchange
 from fewround.protocol.results import MergedLevel
 
 
@@ -57,6 +57,7 @@ def choose_levels(
     frozen: Design | None,
     follows_data: bool,
     pending_periods: Sequence[MergedLevel] = (),
+    run: ExchangeRunner = run_exchange,
 ) -> Steps[tuple[tuple[Factor, ...], list[MergedLevel]]]:
     """Return the final factors of `observed`, and a record of each level merged into a fallback."""
     counted = tuple(
@@ -68,7 +69,7 @@ def choose_levels(
     totals: dict[str, FloatArray] = {}
     if counted:
         request = LevelTotalsRequest(replace(observed, factors=counted))
-        arrays = yield from run_exchange("level_totals", request)
+        arrays = yield from run("level_totals", request)
         totals = {factor.name: array for factor, array in zip(counted, arrays, strict=True)}
     merges_claim_free = get_family(observed.specification).lower_boundary == 0
     factors, merged_levels = [], []

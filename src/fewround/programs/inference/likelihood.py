@@ -9,7 +9,7 @@ from fewround.model.families import dispersion_grid as grid
 from fewround.passes.encoded_rows import create_null_design
 from fewround.passes.inference.likelihood import LikelihoodRequest, LikelihoodResult
 from fewround.programs.newton.accuracy import Solution
-from fewround.programs.newton.context import FitContext
+from fewround.programs.newton.objective import Objective
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
 
@@ -25,33 +25,35 @@ class GoodnessOfFit:
     actual_over_expected: float | None = None  # None if the expected total is not positive
 
 
-def assess_fit(context: FitContext, solution: Solution) -> Steps[GoodnessOfFit]:
+def assess_fit(objective: Objective, solution: Solution) -> Steps[GoodnessOfFit]:
     """A family with a canonical link and no dispersion parameter needs no exchange."""
-    family = context.family
+    family = objective.family
     # The score equation of the intercept makes the totals equal under a canonical link.
-    is_balanced = family.is_canonical and context.has_free_constant
+    is_balanced = family.is_canonical and objective.has_free_constant
     estimate = None
     if not is_balanced:  # the rounds may have moved the centres of `solution.estimate`
-        estimate = np.asarray(np.linalg.solve(context.transform, solution.coefficients), np.float64)
-    indices = _choose_grid(context, solution)
+        estimate = np.asarray(
+            np.linalg.solve(objective.transform, solution.coefficients), np.float64
+        )
+    indices = _choose_grid(objective, solution)
     sums = None
     if indices or not is_balanced:
-        sums = yield from _run_pass(context, indices, estimate)
+        sums = yield from _run_pass(objective, indices, estimate)
     ratio = 1.0 if is_balanced else None
     if sums is not None and sums.expected > 0:
         ratio = sums.actual / sums.expected
     figures = GoodnessOfFit()
     if not family.has_dispersion_parameter:
-        value = context.summary.saturated_log_likelihood - solution.deviance / 2
+        value = objective.totals.saturated_log_likelihood - solution.deviance / 2
         figures = GoodnessOfFit(value, solution.deviance_error_bound / 2, 1.0)
     elif sums is not None and indices:
-        figures = yield from _maximize_likelihood(context, solution, indices, sums)
+        figures = yield from _maximize_likelihood(objective, solution, indices, sums)
     return replace(figures, actual_over_expected=ratio)
 
 
-def _choose_grid(context: FitContext, solution: Solution) -> range:
+def _choose_grid(objective: Objective, solution: Solution) -> range:
     """Center the grid on the saddlepoint estimate: the deviance per row that has a density."""
-    family = context.family
+    family = objective.family
     if not family.has_dispersion_parameter:
         return range(0)
     if family.has_fixed_dispersion:
@@ -59,38 +61,38 @@ def _choose_grid(context: FitContext, solution: Solution) -> range:
     if solution.is_exact_fit or not solution.deviance > 0:
         return range(0)
     spacing = grid.get_grid_spacing(family)
-    center = round(math.log(solution.deviance / max(context.summary.class_counts[0], 1)) / spacing)
+    center = round(math.log(solution.deviance / max(objective.totals.class_counts[0], 1)) / spacing)
     radius = math.ceil(_SEARCH_RADIUS / spacing)
     return range(center - radius, center + radius + 1)
 
 
 def _run_pass(
-    context: FitContext, indices: range, estimate: FloatArray | None
+    objective: Objective, indices: range, estimate: FloatArray | None
 ) -> Steps[LikelihoodResult]:
-    design = create_null_design(context.design) if estimate is None else context.design
+    design = create_null_design(objective.design) if estimate is None else objective.design
     request = LikelihoodRequest(design, indices.start, len(indices), estimate)
     return (yield from run_exchange("likelihood", request))
 
 
 def _maximize_likelihood(
-    context: FitContext, solution: Solution, indices: range, sums: LikelihoodResult
+    objective: Objective, solution: Solution, indices: range, sums: LikelihoodResult
 ) -> Steps[GoodnessOfFit]:
     """Move the grid until the maximum over the dispersion is inside it."""
-    spacing, margin = grid.get_grid_spacing(context.family), grid.POINT_COUNT // 2
+    spacing, margin = grid.get_grid_spacing(objective.family), grid.POINT_COUNT // 2
     for _ in range(_EXCHANGE_LIMIT):
         if sums.overflow_count:
             break
         dispersions = np.exp(spacing * np.array(indices))
         values = sums.saturated_log_likelihoods - solution.deviance / (2 * dispersions)
         best = int(values.argmax())
-        if context.family.has_fixed_dispersion:
+        if objective.family.has_fixed_dispersion:
             offset, value, error = 0.0, float(values[best]), 0.0
         elif margin < best < len(indices) - margin - 1:
             offset, value, error = grid.interpolate_maximum(values, best)
         else:
             shift = (len(indices) - 4 * margin) * (1 if best > margin else -1)
             indices = range(indices.start + shift, indices.stop + shift)
-            sums = yield from _run_pass(context, indices, None)
+            sums = yield from _run_pass(objective, indices, None)
             continue
         dispersion = math.exp(spacing * (indices[best] + offset))
         error += sums.interpolation_errors[best] + solution.deviance_error_bound / (2 * dispersion)

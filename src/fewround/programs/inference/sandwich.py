@@ -13,7 +13,7 @@ from fewround.model.design.selection import create_selection_roles
 from fewround.model.matrices import Decomposition, unpack_triangle
 from fewround.passes.binding.levels import Probe
 from fewround.passes.inference.score_products import RandomInformationRequest, ScoreProductsRequest
-from fewround.passes.newton.round import RoundRequest
+from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.programs.binding.column_statistics import summarize_inputs
 from fewround.programs.inference.cluster_sketch import (
     Covariance,
@@ -22,7 +22,7 @@ from fewround.programs.inference.cluster_sketch import (
     sketch_covariance,
 )
 from fewround.programs.newton.accuracy import Solution
-from fewround.programs.newton.context import FitContext
+from fewround.programs.newton.objective import Objective
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.results import TermTest
@@ -63,14 +63,15 @@ def check_cluster_column(design: Design) -> Steps[Design]:
     return structs.replace(design, roles=copy_column_types(design.roles, statistics.roles))
 
 
-def compute_covariance(context: FitContext, solution: Solution) -> Steps[Covariance]:
+def compute_covariance(objective: Objective, solution: Solution) -> Steps[Covariance]:
     """Return the covariance that the model asks for. The model-based one needs no exchange."""
-    design, transform, estimate = context.design, context.transform, solution.estimate
+    design, transform, estimate = objective.design, objective.transform, solution.estimate
     if design.specification.covariance != "robust" or solution.is_exact_fit:
         return Covariance(solution.covariance)
     decomposition = solution.decomposition
-    if solution.log_standard_error_bound > _MAXIMUM_LOG_ERROR or not context.family.is_canonical:
-        sums = yield from run_exchange("information", RoundRequest(design, estimate, None))
+    if solution.log_standard_error_bound > _MAXIMUM_LOG_ERROR or not objective.family.is_canonical:
+        request = SumsRequest(design, None, (Query(estimate),))
+        (sums,) = (yield from run_exchange("information", request)).queries
         decomposition = Decomposition(unpack_triangle(sums.hessians[-1]))
     inverse = transform @ decomposition.inverse_root @ decomposition.inverse_root.T
     name, errors, cluster_count = design.specification.cluster, None, None
@@ -81,9 +82,9 @@ def compute_covariance(context: FitContext, solution: Solution) -> Steps[Covaria
         if (cluster_count := (yield from count_clusters(design))) == 1:
             message = f"The cluster column {name!r} has one value. Choose a column that has many."
             raise RefusalError("invalid_model", message, [name])
-        arguments = (design, estimate, inverse, context.summary.informative_row_count)
+        arguments = (design, estimate, inverse, objective.totals.observation_count)
         matrix, errors = yield from sketch_covariance(*arguments, is_dense=False)
-    is_kept = yield from _find_measured_coefficients(context, solution, matrix)
+    is_kept = yield from _find_measured_coefficients(objective, solution, matrix)
     error = None if errors is None else float(errors.max(where=is_kept, initial=0.0))
     if error and (error > _MAXIMUM_SKETCH_ERROR or (matrix.diagonal()[is_kept] < 0).any()):
         message = (
@@ -96,7 +97,7 @@ def compute_covariance(context: FitContext, solution: Solution) -> Steps[Covaria
 
 
 def _find_measured_coefficients(
-    context: FitContext, solution: Solution, sandwich: FloatArray
+    objective: Objective, solution: Solution, sandwich: FloatArray
 ) -> Steps[NDArray[np.bool_]]:
     """Return which coefficients depend on no direction that changes one cluster's predictors alone.
 
@@ -108,14 +109,14 @@ def _find_measured_coefficients(
     ratio = np.linalg.eigvalsh(root.T @ sandwich @ root)[0]
     if ratio > _SUSPECT_VARIANCE_RATIO + solution.drift_bound**2:
         return np.ones(len(sandwich), np.bool_)
-    request = RandomInformationRequest(context.design, solution.estimate)
+    request = RandomInformationRequest(objective.design, solution.estimate)
     information, *weighted = map(unpack_triangle, (yield from run_exchange("leverage", request)))
     decomposition = Decomposition(information)
     root = decomposition.inverse_root
     first, second = (root.T @ matrix @ root for matrix in weighted)
     residuals, directions = np.linalg.eigh(second - first @ first)
     rounding_error = max(1e-13 * decomposition.condition_bound, 1e-9)
-    variances = np.square(context.transform @ root @ directions)
+    variances = np.square(objective.transform @ root @ directions)
     unmeasured = variances[:, residuals < rounding_error].sum(axis=1)
     return np.asarray(unmeasured < _MAXIMUM_UNMEASURED_SHARE * variances.sum(axis=1))
 

@@ -5,10 +5,12 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fewround.model.families.families import Family
 from fewround.model.matrices import Decomposition
 from fewround.programs.newton.certificate import Certificate
-from fewround.programs.newton.penalized_step import PenalizedStep
+from fewround.programs.newton.credibility_dispersion import estimate_credibility_dispersion
+from fewround.programs.newton.driver import Iteration, Verdict
+from fewround.programs.newton.newton_step import NewtonStep
+from fewround.programs.newton.penalized_step import PenalizedStep, SubspaceDecomposition
 from fewround.programs.newton.round_sums import RoundSums
 from fewround.protocol.aggregate import FloatArray
 
@@ -54,22 +56,29 @@ def get_deviance_tolerance(deviance: float, dispersion: float) -> float:
     return _RELATIVE_DEVIANCE_ERROR * deviance + _ABSOLUTE_DEVIANCE_ERROR * min(dispersion, 1.0)
 
 
-def assess_step(
-    family: Family,
-    transform: FloatArray,
-    sums: RoundSums,
-    decomposition: Decomposition,
-    step: FloatArray,
-    certificate: Certificate,
-    dispersion_degrees_of_freedom: float | None,
-    expected_decomposition: Decomposition | None = None,
-) -> Solution:
-    """Return the result of the certified `step` from `sums.estimate`.
+class AccuracyRule:
+    """The stop rule of a fit. It keeps the solution of the last step."""
 
-    `transform` maps working parameters to coefficients, and `decomposition` is that of
-    `sums.hessian`. `dispersion_degrees_of_freedom` is None if the dispersion is fixed at 1.
-    With a penalty, `decomposition` and `expected_decomposition` include its curvature.
-    """
+    def __init__(self, tolerance: float) -> None:
+        self.tolerance = tolerance
+        self.solution: Solution | None = None
+
+    @property
+    def drift_bound(self) -> float | None:
+        bound = self.solution.drift_bound if self.solution else math.inf
+        return None if math.isinf(bound) else bound
+
+    def __call__(self, iteration: Iteration, step: NewtonStep) -> Verdict:
+        self.solution = solution = assess_step(step)
+        return Verdict(bool(solution and solution.is_accurate(self.tolerance)), self.drift_bound)
+
+
+def assess_step(newton: NewtonStep) -> Solution | None:
+    """Return the result of a step, or None if it has no certificate."""
+    if (certificate := newton.certificate) is None:
+        return None
+    objective, sums, step, penalized = newton.objective, newton.sums, newton.step, newton.penalized
+    family, transform, decomposition = objective.family, objective.transform, newton.decomposition
     root = decomposition.inverse_root
     is_quadratic = family.curvature_rate == 0
     score_change = sums.hessian @ step
@@ -90,8 +99,9 @@ def assess_step(
     pearson = deviance if is_quadratic else max(sums.pearson, 0.0)
 
     dispersion, log_error = 1.0, change / 2
-    if dispersion_degrees_of_freedom is not None:
-        dispersion = pearson / dispersion_degrees_of_freedom
+    if objective.has_estimated_dispersion:
+        parameter_count = float(penalized.degrees_of_freedom.sum()) if penalized else len(step)
+        dispersion = pearson / max(objective.totals.observation_count - parameter_count, 1e-9)
         if is_quadratic:
             residual_error = deviance_error / math.sqrt(pearson) if pearson else math.inf
         else:
@@ -100,10 +110,7 @@ def assess_step(
 
     observed_root = expected_root = transform @ root
     if not family.is_canonical:
-        expected_root = (
-            expected_decomposition or Decomposition(sums.expected_hessian)
-        ).inverse_root
-        expected_root = transform @ expected_root
+        expected_root = transform @ _decompose_expected_information(newton).inverse_root
     # The certificate is in units of the observed information at unit dispersion.
     observed, expected = (np.linalg.norm(x, axis=1) for x in (observed_root, expected_root))
     ratio = (observed / np.where(expected > 0, expected, 1.0)).max()
@@ -112,12 +119,15 @@ def assess_step(
         scale = math.exp(log_error) * float(ratio) / math.sqrt(dispersion)
         drift_bound = scale * (certificate.distance + rounding) + _DRIFT_ROUNDING
     is_exact_fit = (
-        dispersion_degrees_of_freedom is not None
+        objective.has_estimated_dispersion
         and math.sqrt(max(sums.pearson, 0.0)) <= _EXACT_FIT_RESIDUAL * resolution
     )
+    credibility_dispersion = None
+    if penalized and penalized.penalty.has_estimated_strength:
+        credibility_dispersion = estimate_credibility_dispersion(objective, sums, penalized)
     return Solution(
-        estimate=sums.estimate + step,
-        coefficients=transform @ (sums.estimate + step),
+        estimate=newton.estimate,
+        coefficients=newton.compute_coefficients(),
         covariance=dispersion * (expected_root @ expected_root.T),
         deviance=deviance,
         pearson=pearson,
@@ -127,7 +137,19 @@ def assess_step(
         log_standard_error_bound=0.0 if is_exact_fit else log_error,
         deviance_error_bound=deviance_error,
         is_exact_fit=is_exact_fit,
+        penalized=penalized,
+        credibility_dispersion=credibility_dispersion,
     )
+
+
+def _decompose_expected_information(newton: NewtonStep) -> Decomposition:
+    """With a penalty, it includes the penalty's curvature, as `newton.decomposition` does."""
+    information, observed = newton.sums.expected_hessian, newton.decomposition
+    if newton.penalized is None or not isinstance(observed, SubspaceDecomposition):
+        return Decomposition(information)
+    penalty = newton.penalized.penalty
+    information = penalty.to_parameters.T @ information @ penalty.to_parameters
+    return SubspaceDecomposition(penalty, information, observed.is_included)
 
 
 def _compute_resolution(curvature_rate: float, sums: RoundSums) -> float:

@@ -13,7 +13,7 @@ import numpy as np
 from fewround.model.families import dispersion_grid as grid
 from fewround.passes.encoded_rows import create_null_design
 from fewround.passes.inference.likelihood import LikelihoodRequest
-from fewround.programs.newton.context import FitContext
+from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.penalized_step import PenalizedStep
 from fewround.programs.newton.round_sums import RoundSums
 from fewround.programs.newton.steps import get_variance_power
@@ -27,71 +27,75 @@ _SIGNIFICANCE = 2.0  # in standard errors of the Pearson dispersion
 _MAXIMUM_LOG_CORRECTION = 3.0
 
 
-def has_dispersion_feedback(context: FitContext) -> bool:
+def has_dispersion_feedback(objective: Objective) -> bool:
     """Return whether estimated strengths depend on a Pearson dispersion that depends on them.
 
     With a heavy-tailed response they can have several fixed points, so such a fit takes no start.
     """
-    has_strength = context.penalty is not None and context.penalty.has_estimated_strength
-    return has_strength and context.has_estimated_dispersion and context.family.curvature_rate > 0
+    has_strength = objective.penalty is not None and objective.penalty.has_estimated_strength
+    return (
+        has_strength and objective.has_estimated_dispersion and objective.family.curvature_rate > 0
+    )
 
 
-def add_saturated_likelihoods(context: FitContext) -> Steps[FitContext]:
+def add_saturated_likelihoods(objective: Objective) -> Steps[Objective]:
     """Run one exchange if the fit estimates a strength and a gamma or Tweedie dispersion."""
-    if not (has_dispersion_feedback(context) and context.family.has_dispersion_parameter):
-        return context
-    indices = _list_grid_indices(context)
+    if not (has_dispersion_feedback(objective) and objective.family.has_dispersion_parameter):
+        return objective
+    indices = _list_grid_indices(objective)
     request = LikelihoodRequest(
-        create_null_design(context.design), indices.start, len(indices), None
+        create_null_design(objective.design), indices.start, len(indices), None
     )
     sums = yield from run_exchange("likelihood", request)
     values = None if sums.overflow_count else sums.saturated_log_likelihoods
-    return replace(context, saturated_log_likelihoods=values)
+    return replace(objective, totals=replace(objective.totals, saturated_log_likelihoods=values))
 
 
 def estimate_credibility_dispersion(
-    context: FitContext, sums: RoundSums, step: PenalizedStep
+    objective: Objective, sums: RoundSums, step: PenalizedStep
 ) -> float:
     """Return the dispersion for the strengths of `step`, which starts from `sums`."""
-    if not context.has_estimated_dispersion:
+    if not objective.has_estimated_dispersion:
         return 1.0
-    row_count = context.summary.informative_row_count
+    if sums.is_sampled:  # before a round, the information of one event is the best estimate
+        return objective.event_information
+    row_count = objective.totals.observation_count
     degrees_of_freedom = float(step.degrees_of_freedom.sum())
     residual_count = max(row_count - degrees_of_freedom, 1.0)
     deviance = sums.deviance - step.deviance_decrease
-    if not context.family.curvature_rate:
+    if not objective.family.curvature_rate:
         return deviance / residual_count
-    power = get_variance_power(context.family) or 1.0
-    information = context.event_information * context.event_count
+    power = get_variance_power(objective.family) or 1.0
+    information = objective.event_information * objective.totals.event_count
     pearson = sums.pearson / residual_count
     # The Pearson statistic's posterior mean exceeds its value at the mode by about this factor.
     predictor_variance = pearson * degrees_of_freedom / information
     pearson *= math.exp(min(power**2 * predictor_variance / 2, _MAXIMUM_LOG_CORRECTION))
-    if context.saturated_log_likelihoods is None:
+    if objective.totals.saturated_log_likelihoods is None:
         # Quasi-likelihood. The second term is near 1 for sparse counts, and 0 for dense responses.
-        sparsity = context.event_information * (1 - context.event_count / row_count)
+        sparsity = objective.event_information * (1 - objective.totals.event_count / row_count)
         return max(pearson, min(sparsity, 1.0))
-    reml = _maximize_reml(context, context.saturated_log_likelihoods, step, deviance)
+    reml = _maximize_reml(objective, objective.totals.saturated_log_likelihoods, step, deviance)
     relative_variance = power * (2 * power - 1) * reml / information + 2 / row_count
     return max(reml, pearson * math.exp(-_SIGNIFICANCE * math.sqrt(relative_variance)))
 
 
-def _list_grid_indices(context: FitContext) -> range:
-    center, spacing = math.log(context.event_information), grid.get_grid_spacing(context.family)
+def _list_grid_indices(objective: Objective) -> range:
+    center, spacing = math.log(objective.event_information), grid.get_grid_spacing(objective.family)
     return range(*(round((center + offset) / spacing) for offset in _LOG_DISPERSION_RANGE))
 
 
 def _maximize_reml(
-    context: FitContext, saturated: FloatArray, step: PenalizedStep, deviance: float
+    objective: Objective, saturated: FloatArray, step: PenalizedStep, deviance: float
 ) -> float:
     """Return the dispersion that maximizes the marginal likelihood at the strengths of `step`."""
-    matrix, spacing = step.penalty.matrix, grid.get_grid_spacing(context.family)
+    matrix, spacing = step.penalty.matrix, grid.get_grid_spacing(objective.family)
     penalized_deviance = max(deviance + float(step.point @ matrix @ step.point), 0.0)
     free_count = np.count_nonzero(step.is_active & (matrix.diagonal() == 0))
-    logs = spacing * np.array(_list_grid_indices(context))
+    logs = spacing * np.array(_list_grid_indices(objective))
     values = saturated + (free_count * logs - penalized_deviance * np.exp(-logs)) / 2
     best, margin = int(values.argmax()), grid.POINT_COUNT // 2
     if best <= margin:
-        return penalized_deviance / max(context.event_count - int(free_count), 1.0)
+        return penalized_deviance / max(objective.totals.event_count - int(free_count), 1.0)
     offset = grid.interpolate_maximum(values, best)[0] if best < len(logs) - margin - 1 else 0.0
     return math.exp(logs[best] + spacing * offset)

@@ -8,9 +8,8 @@ import math
 
 import numpy as np
 
-from fewround.model.design.design import Design
-from fewround.model.design.penalty import Penalty
-from fewround.passes.newton.slopes import SlopesRequest
+from fewround.passes.newton.sums import Query, QueryResult, SumsRequest
+from fewround.programs.newton.newton_step import NewtonStep
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
 
@@ -24,20 +23,15 @@ _EXCHANGE_LIMIT = 16
 _REMAINING_SLOPE = 0.25
 
 
-def search_line(
-    design: Design,
-    origin: FloatArray,
-    step: FloatArray,
-    initial_slope: float,
-    change: float,
-    penalty: Penalty | None,
-) -> Steps[float]:
-    """Return a multiple of the Newton `step` from `origin` that lowers the deviance.
+def search_line(newton: NewtonStep) -> Steps[float]:
+    """Return a multiple of a Newton step that lowers the deviance.
 
-    A slope is the score times `step`, and `initial_slope` is that at `origin`. `change` bounds the
-    change of any row's log information under the whole step. With a penalty, slopes include it, and
-    the step is not extended, since it may end at a kink or a constraint.
+    A slope is the score times the step. With a penalty, slopes include it, and the step is not
+    extended, since it may end at a kink or a constraint.
     """
+    design, penalty = newton.objective.design, newton.objective.penalty
+    origin, step = newton.sums.estimate, newton.step
+    initial_slope, change = newton.decrease, newton.bound_change()
     if change <= SAFE_CHANGE:
         return 1.0
     # The minimum is between `lower` and `upper`.
@@ -45,8 +39,9 @@ def search_line(
     upper, upper_slope = math.inf, -math.inf
     lengths = np.array([length for length in _INITIAL_LENGTHS if penalty is None or length <= 1])
     for _ in range(_EXCHANGE_LIMIT):
-        request = SlopesRequest(design, origin, step, lengths)
-        slopes = (yield from run_exchange("line_search", request)).slopes
+        queries = tuple(Query(origin + length * step, has_hessian=False) for length in lengths)
+        sums = yield from run_exchange("line_search", SumsRequest(design, None, queries))
+        slopes = np.array([_compute_slope(result, step) for result in sums.queries])
         if penalty is not None:
             slopes = slopes - [penalty.compute_slope(origin, step, length) for length in lengths]
         for length, slope in zip(lengths.tolist(), slopes.tolist(), strict=True):
@@ -64,3 +59,10 @@ def search_line(
                 return lower
         lengths = np.geomspace(lower, upper, _REFINEMENT_LENGTH_COUNT + 2)[1:-1]
     return lower
+
+
+def _compute_slope(result: QueryResult, step: FloatArray) -> float:
+    """A point whose sums overflow is beyond the minimum of the deviance."""
+    with np.errstate(all="ignore"):
+        slope = float(result.gradient @ step)
+    return slope if math.isfinite(slope) and not result.overflow_count else -math.inf

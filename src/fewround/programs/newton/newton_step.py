@@ -1,4 +1,4 @@
-"""The step that a round's sums give, and its certification."""
+"""The step that a round's sums give, and its certificate: plain, in a subspace or penalized."""
 
 import math
 from dataclasses import dataclass, replace
@@ -8,35 +8,37 @@ import numpy as np
 
 from fewround.model.design.penalty import Penalty
 from fewround.model.matrices import Decomposition
-from fewround.programs.newton.accuracy import Solution, assess_step
-from fewround.programs.newton.context import FitContext
+from fewround.programs.newton.certificate import Certificate, certify_score
 from fewround.programs.newton.credibility import record_strength_changes, solve_with_credibility
 from fewround.programs.newton.credibility_dispersion import estimate_credibility_dispersion
 from fewround.programs.newton.curvature import certify_within_range
+from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.penalized_step import (
     PenalizedStep,
-    SubspaceDecomposition,
     certify_penalized_step,
     create_quadratic_model,
 )
-from fewround.programs.newton.round_sums import RoundSums
+from fewround.programs.newton.round_sums import RoundSums, Score
+from fewround.programs.newton.steps import adjust_penalized_step, adjust_step
 from fewround.protocol.aggregate import FloatArray
+
+_MAXIMUM_CORRECTED_CHANGE = 50.0
 
 
 @dataclass(frozen=True, slots=True)
 class NewtonStep:
-    context: FitContext  # its design has the working parameters of the other fields
+    """The minimum of the quadratic model of `sums`."""
+
+    objective: Objective  # with any credibility that `sums` estimate
     sums: RoundSums
-    decomposition: Decomposition  # of `sums.hessian`
     step: FloatArray  # from `sums.estimate`
-    solution: Solution | None  # None if the step has no certificate
+    decomposition: Decomposition  # of the information in the free directions, with any penalty's
+    certificate: Certificate | None = None
     penalized: PenalizedStep | None = None
 
     @property
-    def drift_bound(self) -> float | None:
-        if self.solution is None or math.isinf(self.solution.drift_bound):
-            return None
-        return self.solution.drift_bound
+    def estimate(self) -> FloatArray:
+        return self.sums.estimate + self.step
 
     @property
     def decrease(self) -> float:
@@ -48,59 +50,93 @@ class NewtonStep:
             return self.penalized.initial_slope
         return float(self.sums.gradient @ self.step)
 
+    def compute_squared_length(self) -> float:
+        return max(float(self.step @ self.sums.hessian @ self.step), 0.0)
 
-def compute_newton_step(context: FitContext, sums: RoundSums) -> NewtonStep:
-    """Minimize the quadratic model of the deviance, and bound the errors of the result."""
-    if context.penalty is not None:
-        return _compute_penalized_step(context, context.penalty, sums)
-    family, decomposition = context.family, Decomposition(sums.hessian)
-    step = decomposition.solve(sums.gradient)
-    certificate = certify_within_range(
-        family, context.bounds, sums.estimate, sums.hessian, decomposition.inverse_root, step
-    )
-    if certificate is None or not decomposition.is_well_conditioned:
-        return NewtonStep(context, sums, decomposition, step, None)
-    degrees_of_freedom = (
-        context.residual_degrees_of_freedom if context.has_estimated_dispersion else None
-    )
-    solution = assess_step(
-        family, context.transform, sums, decomposition, step, certificate, degrees_of_freedom
-    )
-    return NewtonStep(context, sums, decomposition, step, solution)
+    def bound_change(self) -> float:
+        return self.objective.bound_change(self.step)
+
+    def compute_coefficients(self) -> FloatArray:
+        """Return the user's coefficients at `estimate`, with a penalty's exact zeros and ties."""
+        transform = self.objective.transform
+        if self.penalized is None:
+            return transform @ self.estimate
+        return self.penalized.penalty.compute_coefficients(transform, self.penalized.point)
+
+    def compute_trial_estimate(self) -> FloatArray:
+        """Return the estimate of the next round, if this step is not the last."""
+        objective, sums = self.objective, self.sums
+        if objective.subspace is not None:  # an adjustment would leave the subspace
+            return self.estimate
+        adjust = adjust_step if objective.penalty is None else adjust_penalized_step
+        estimate = sums.estimate + adjust(objective, sums.hessian, self.step)
+        is_finite = np.isfinite(estimate).all()
+        return objective.project_estimate(estimate) if is_finite else sums.estimate
+
+    def predict_deviance(self, sums: RoundSums) -> tuple[float, float]:
+        """Return the deviance of the rows of `sums` at the exact estimate, and an error bound.
+
+        They may be other rows than those of `self.sums`, within the same predictor bounds.
+        """
+        assert self.certificate is not None
+        step, root = self.estimate - sums.estimate, self.decomposition.inverse_root
+        distance, score_change = self.certificate.distance, sums.hessian @ step
+        deviance = sums.deviance - float((2 * sums.gradient - score_change) @ step)
+        # The remaining distance to the exact estimate, in the norm of `sums.hessian`.
+        remainder = distance * math.sqrt(np.linalg.norm(root.T @ sums.hessian @ root))
+        length = math.sqrt(max(float(step @ score_change), 0.0)) + remainder
+        change = self.certificate.log_weight_change
+        error = 2 * distance * float(np.linalg.norm((sums.gradient - score_change) @ root))
+        return max(deviance, 0.0), error + remainder**2 + length**2 * change * math.exp(change) / 3
 
 
-def _compute_penalized_step(context: FitContext, penalty: Penalty, sums: RoundSums) -> NewtonStep:
-    """The step's context has the credibility that `sums` estimate."""
-    family, row_count = context.family, context.summary.informative_row_count
-    estimate_dispersion = partial(estimate_credibility_dispersion, context, sums)
+def compute_newton_step(objective: Objective, sums: RoundSums) -> NewtonStep:
+    """With a subspace, the certificate is valid only if that contains `sums.estimate`."""
+    if objective.penalty is not None:
+        return _compute_penalized_step(objective, objective.penalty, sums)
+    hessian, basis = sums.hessian, objective.subspace
+    if basis is None:
+        decomposition = Decomposition(hessian)
+        step = decomposition.solve(sums.gradient)
+    else:
+        shift = objective.project_estimate(sums.estimate) - sums.estimate
+        decomposition = Decomposition(basis.T @ hessian @ basis if basis.size else np.ones((1, 1)))
+        decomposition.inverse_root = basis @ decomposition.inverse_root[: basis.shape[1]]
+        step = shift + decomposition.solve(sums.gradient - hessian @ shift)
+    certificate = None
+    if decomposition.is_well_conditioned and not sums.is_sampled:
+        arguments = (sums.estimate, hessian, decomposition.inverse_root, step)
+        certificate = certify_within_range(objective.family, objective.bounds, *arguments)
+    return NewtonStep(objective, sums, step, decomposition, certificate)
+
+
+def _compute_penalized_step(objective: Objective, penalty: Penalty, sums: RoundSums) -> NewtonStep:
+    estimate_dispersion = partial(estimate_credibility_dispersion, objective, sums)
     model = create_quadratic_model(penalty, sums.estimate, sums.gradient, sums.hessian)
     step = solve_with_credibility(penalty, model, estimate_dispersion)
     if step is None:
-        return NewtonStep(
-            context, sums, Decomposition(sums.hessian), np.zeros(len(model.score)), None
-        )
-    context = replace(context, penalty=record_strength_changes(penalty, step.penalty))
-    certificate, decomposition = certify_penalized_step(family, context.bounds, sums.hessian, step)
-    if certificate is None:
-        return NewtonStep(context, sums, decomposition, step.step, None, step)
-    degrees_of_freedom = expected = None
-    if context.has_estimated_dispersion:
-        degrees_of_freedom = max(row_count - float(step.degrees_of_freedom.sum()), 1e-9)
-    if not family.is_canonical:
-        information = penalty.to_parameters.T @ sums.expected_hessian @ penalty.to_parameters
-        expected = SubspaceDecomposition(step.penalty, information, decomposition.is_included)
-    solution = assess_step(
-        family,
-        context.transform,
-        sums,
-        decomposition,
-        step.step,
-        certificate,
-        degrees_of_freedom,
-        expected,
-    )
-    coefficients = step.penalty.compute_coefficients(context.transform, step.point)
-    solution = replace(solution, coefficients=coefficients, penalized=step)
+        return NewtonStep(objective, sums, np.zeros(len(model.score)), Decomposition(sums.hessian))
+    if sums.is_sampled:
+        objective = replace(objective, penalty=step.penalty)
+        return NewtonStep(objective, sums, step.step, step.decomposition, None, step)
     if penalty.has_estimated_strength:
-        solution = replace(solution, credibility_dispersion=estimate_dispersion(step))
-    return NewtonStep(context, sums, decomposition, step.step, solution, step)
+        objective = replace(objective, penalty=record_strength_changes(penalty, step.penalty))
+    family, bounds = objective.family, objective.bounds
+    certificate, decomposition = certify_penalized_step(family, bounds, sums.hessian, step)
+    return NewtonStep(objective, sums, step.step, decomposition, certificate, step)
+
+
+def correct_step(step: NewtonStep, score: Score) -> NewtonStep:
+    """Return an unpenalized `step`, corrected by the exact `score` at its end and its own Hessian.
+
+    Along the correction each row's information is within a factor exp(`change`) of that in the
+    Hessian, so the remaining score is at most the correction's norm times exp(`change`) - 1.
+    """
+    objective, root = step.objective, step.decomposition.inverse_root
+    correction, certificate = step.decomposition.solve(score.gradient), None
+    change = max(map(objective.bound_change, (step.step, correction, step.step + correction)))
+    if change < _MAXIMUM_CORRECTED_CHANGE:
+        score_norm = float(np.linalg.norm(score.gradient @ root)) * math.expm1(change)
+        rate = objective.family.curvature_rate
+        certificate = certify_score(objective.bounds, rate, root, change, score_norm)
+    return replace(step, step=step.step + correction, certificate=certificate)

@@ -1,16 +1,15 @@
-"""A round: the sums over all rows at one estimate."""
+"""Pooled sums at one estimate, and their exact change under a shift of all predictors."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from fewround.model.matrices import unpack_triangle
-from fewround.passes.newton.round import RoundRequest, RoundResult
-from fewround.programs.newton.context import FitContext
+from fewround.passes.newton.sums import QueryResult
+from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.steps import get_variance_power, solve_shift
 from fewround.protocol.aggregate import FloatArray
-from fewround.protocol.exchange import ROUND_NAME, Steps, run_exchange
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,40 +24,33 @@ class RoundSums:
     pearson: float
     # The largest terms of which `deviance` and `pearson` are differences; it sets their precision.
     magnitude: float
+    is_sampled: bool = False  # True if they are estimates, which give no certificate
 
 
 @dataclass(frozen=True, slots=True)
-class NullSums:
-    """Pooled sums of the model with the offset and an intercept alone."""
+class Score:
+    """The exact gradient at the end of an iteration's last step, without the other sums."""
 
-    intercept: float
-    gradient: float
-    hessian: float
-    deviance: float
+    gradient: FloatArray
 
 
-def evaluate_estimate(
-    context: FitContext, estimate: FloatArray, null_intercept: float | None
-) -> Steps[tuple[RoundSums | None, NullSums | None]]:
-    """Run one round. The evaluation is None if a sum overflows at `estimate`."""
-    request = RoundRequest(context.design, estimate, null_intercept)
-    details = {"estimate": (context.transform @ estimate).tolist()}
-    sums = yield from run_exchange(ROUND_NAME, request, details=details)
-    null = None
-    if null_intercept is not None:
-        null = NullSums(null_intercept, *sums.null_sums)
-    return convert_round(estimate, sums), null
-
-
-def convert_round(estimate: FloatArray, result: RoundResult) -> RoundSums | None:
+def convert_sums(
+    estimate: FloatArray, result: QueryResult, is_sampled: bool = False
+) -> RoundSums | None:
     """Return None if a sum overflows at `estimate`."""
     if result.overflow_count:
         return None
     matrices = [unpack_triangle(triangle) for triangle in result.hessians]
-    deviance, pearson = result.deviance, result.pearson
-    return RoundSums(
-        estimate, result.gradient, matrices[0], matrices[-1], deviance, pearson, deviance
-    )
+    scalars = result.deviance, result.pearson, result.deviance
+    return RoundSums(estimate, result.gradient, matrices[0], matrices[-1], *scalars, is_sampled)
+
+
+def add_sums(first: RoundSums | None, second: RoundSums | None) -> RoundSums | None:
+    """Return the sums of disjoint rows at one estimate, or None if one part overflows."""
+    if first is None or second is None:
+        return None
+    names = ("gradient", "hessian", "expected_hessian", "deviance", "pearson", "magnitude")
+    return replace(first, **{name: getattr(first, name) + getattr(second, name) for name in names})
 
 
 def compute_deviance_change(upper: float, lower: float, power: float, shift: float) -> float:
@@ -73,13 +65,15 @@ def compute_deviance_change(upper: float, lower: float, power: float, shift: flo
     return 2 * (lower * integrate(2 - power) - upper * integrate(1 - power))
 
 
-def correct_intercept(context: FitContext, sums: RoundSums) -> RoundSums:
+def correct_intercept(objective: Objective, sums: RoundSums | None) -> RoundSums | None:
     """Return the exact sums after the best shift of all predictors, without another pass.
 
     For a power variance, every sum is a combination of terms that the shift multiplies by a
-    constant. Other families are returned unchanged.
+    constant. The sums of another family, or of a model without such a shift, stay as they are.
     """
-    power, constant = get_variance_power(context.family), context.bounds.constant
+    if sums is None or not objective.has_free_constant:
+        return sums
+    power, constant = get_variance_power(objective.family), objective.bounds.constant
     lowers = sums.expected_hessian @ constant
     uppers = sums.gradient + lowers
     upper, lower = float(uppers @ constant), float(lowers @ constant)

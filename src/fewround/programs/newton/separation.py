@@ -7,10 +7,10 @@ import numpy as np
 
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.model.design.design import Design
-from fewround.model.design.penalty import Penalty
 from fewround.model.design.predictor_bounds import PredictorBounds
 from fewround.model.matrices import ALIASING_CONDITION, unpack_triangle
 from fewround.passes.newton.separation import SeparationRequest
+from fewround.programs.newton.objective import Objective
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
 
@@ -19,19 +19,14 @@ _EXCHANGE_LIMIT = 5
 _NEGLIGIBLE_COMPONENT = 1e-6
 
 
-def check_separation(
-    design: Design,
-    bounds: PredictorBounds,
-    direction: FloatArray,
-    margin: float,
-    penalty: Penalty | None,
-) -> Steps[None]:
+def check_separation(objective: Objective, direction: FloatArray, margin: float) -> Steps[None]:
     """Refuse the fit if `direction`, or a projection of it, separates the rows.
 
     Rows that `direction` does not move toward their response by `margin` are presumed not to be
     separated, so the next candidate is the projection that leaves their predictors unchanged.
-    A direction that raises `penalty` or violates its constraints does not separate.
+    A direction that raises the penalty or violates its constraints does not separate.
     """
+    design, bounds, penalty = objective.design, objective.bounds, objective.penalty
     gram = np.zeros((len(direction),) * 2)
     for _ in range(_EXCHANGE_LIMIT):
         if penalty is not None and not (direction := penalty.project_direction(direction)).any():

@@ -12,8 +12,9 @@ from msgspec import structs
 from fewround.errors import RefusalError
 from fewround.model.families.families import get_family
 from fewround.passes.newton.shape import ShapeRequest
-from fewround.programs.newton.context import FitContext
-from fewround.programs.newton.rounds import Convergence, RoundOutcome, run_rounds
+from fewround.programs.newton.driver import RoundOutcome
+from fewround.programs.newton.objective import Objective
+from fewround.programs.newton.rounds import Convergence, Doubts, run_rounds
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.results import ShapeEstimate
@@ -27,50 +28,55 @@ _MAXIMUM_SHAPE = 1e4
 
 
 def estimate_shape(
-    context: FitContext, estimate: FloatArray, tolerance: float
+    objective: Objective, estimate: FloatArray, tolerance: float, doubts: Doubts
 ) -> Steps[tuple[Convergence, ShapeEstimate]]:
-    """Iterate from `estimate` and the shape of `context`. The result's design has the shape."""
-    if not context.has_events:
+    """Iterate from `estimate` and the shape of `objective`. The result's design has the shape."""
+    if not objective.totals.has_events:
         message = "Every response is 0, so the shape has no estimate. Give the shape as a number."
         raise RefusalError("not_converged", message, ["shape"])
     rounds: list[RoundOutcome] = []
     convergence = None
     for _ in range(_ALTERNATION_LIMIT):
-        shape = context.family.parameter
-        context, result = yield from _maximize_likelihood(
-            context, estimate, tolerance, is_first=convergence is None
+        shape = objective.family.parameter
+        objective, result = yield from _maximize_likelihood(
+            objective, estimate, tolerance, is_first=convergence is None
         )
-        if convergence is not None and context.family.parameter == shape:
+        if convergence is not None and objective.family.parameter == shape:
             if result is None:
                 message = (
                     "The responses vary no more than Poisson counts, so the likelihood has no"
                     " maximum at a finite shape. Use the poisson family."
                 )
                 raise RefusalError("not_converged", message, ["shape"])
-            return replace(convergence, context=context, rounds=rounds), result
-        convergence = yield from run_rounds(context, estimate, tolerance)
-        context, estimate = convergence.context, convergence.solution.estimate
+            return replace(convergence, objective=objective, rounds=rounds), result
+        convergence = yield from run_rounds(objective, estimate, tolerance, doubts)
+        objective, estimate = convergence.objective, convergence.solution.estimate
         rounds += convergence.rounds
-    raise _create_refusal(context.family.parameter)
+    raise _create_refusal(objective.family.parameter)
 
 
 def _maximize_likelihood(
-    context: FitContext, estimate: FloatArray, tolerance: float, *, is_first: bool
-) -> Steps[tuple[FitContext, ShapeEstimate | None]]:
+    objective: Objective, estimate: FloatArray, tolerance: float, *, is_first: bool
+) -> Steps[tuple[Objective, ShapeEstimate | None]]:
     """Take Newton steps in log(shape) at fixed means. None means that the shape is at its limit."""
-    shape, limit = context.family.parameter, _MAXIMUM_SHAPE * max(context.mean_response, 1.0)
+    shape, limit = (
+        objective.family.parameter,
+        _MAXIMUM_SHAPE * max(objective.totals.mean_response, 1.0),
+    )
     lower, upper = 0.0, math.inf  # the slope is positive at `lower` and negative at `upper`
     for index in range(_STEP_COUNT_LIMIT):
-        specification = structs.replace(context.design.specification, shape=shape)
-        design = structs.replace(context.design, specification=specification)
+        specification = structs.replace(objective.design.specification, shape=shape)
+        design = structs.replace(objective.design, specification=specification)
         request = ShapeRequest(design, estimate, with_moments=is_first and index == 0)
         sums = yield from run_exchange("shape", request)
-        summary = replace(context.summary, saturated_log_likelihood=sums.saturated_log_likelihood)
-        context = replace(context, design=design, family=get_family(specification), summary=summary)
+        totals = replace(objective.totals, saturated_log_likelihood=sums.saturated_log_likelihood)
+        objective = replace(
+            objective, design=design, family=get_family(specification), totals=totals
+        )
         slope = shape * sums.slope
         information = -(shape * shape * sums.curvature + slope)
         if shape >= limit and slope > 0:
-            return context, None
+            return objective, None
         step = math.copysign(_STEP_LIMIT, slope)
         # Where the likelihood is not concave in log(shape), it is nearly quadratic in 1 / shape.
         if information <= 0 < information - slope:
@@ -80,7 +86,7 @@ def _maximize_likelihood(
             drift = abs(slope) / math.sqrt(information)
             if drift <= tolerance and abs(step) <= tolerance and sums.curvature < 0:
                 error = 1 / math.sqrt(-sums.curvature)
-                return context, ShapeEstimate(standard_error=error, estimated_drift=drift)
+                return objective, ShapeEstimate(standard_error=error, estimated_drift=drift)
         if sums.excess_total > 0:
             moment_step = math.log(sums.mean_total / sums.excess_total / shape)
             # One outlying mean makes the moment estimate 1, which is also the initial shape.

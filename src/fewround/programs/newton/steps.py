@@ -7,9 +7,9 @@ import math
 
 import numpy as np
 
-from fewround.model.design.penalty import Penalty
 from fewround.model.design.predictor_bounds import PredictorBounds
 from fewround.model.families.families import Family
+from fewround.programs.newton.objective import Objective
 from fewround.protocol.aggregate import FloatArray
 
 # Limits on the change of the predictor: the exact shift of a cell, and the root mean square.
@@ -38,20 +38,15 @@ def solve_shift(newton_shift: FloatArray, lower_share: float) -> FloatArray:
     return np.asarray(np.log1p(upper) - np.log1p(lower))
 
 
-def adjust_step(
-    family: Family,
-    mean_response: float,
-    bounds: PredictorBounds,
-    hessian: FloatArray,
-    step: FloatArray,
-) -> FloatArray:
+def adjust_step(objective: Objective, hessian: FloatArray, step: FloatArray) -> FloatArray:
     """Return a Newton step corrected for the curvature in each cell, and limited in size."""
+    family, bounds = objective.family, objective.bounds
     column_weights = hessian @ bounds.constant
     total = float(column_weights @ bounds.constant if bounds.has_constant else hessian.max())
     if family.curvature_rate == 0 or not total > 0:
         return step
     # The shift of all rows comes first. It scales the information, and so the rest of the step.
-    lower_share, exact_limit = _get_shift_model(family, mean_response)
+    lower_share, exact_limit = _get_shift_model(family, objective.totals.mean_response)
     newton_shift = float(np.clip(column_weights @ step / total, -exact_limit, exact_limit))
     shift = float(solve_shift(np.array(newton_shift), lower_share))
     growth = max(1 + (1 - lower_share) * newton_shift, _MINIMUM_RATIO) * math.exp(
@@ -67,20 +62,12 @@ def adjust_step(
 
 
 def adjust_penalized_step(
-    family: Family,
-    mean_response: float,
-    bounds: PredictorBounds,
-    penalty: Penalty,
-    hessian: FloatArray,
-    estimate: FloatArray,
-    step: FloatArray,
+    objective: Objective, hessian: FloatArray, step: FloatArray
 ) -> FloatArray:
-    """Return the next estimate. Only a long step is adjusted, since that ignores the penalty."""
-    change = family.curvature_rate * bounds.bound_magnitude(step)
-    if change > _PLAIN_CHANGE:
-        step = step * min(_LARGEST_CHANGE / change, 1.0)
-        step = adjust_step(family, mean_response, bounds, hessian, step)
-    return penalty.project_estimate(estimate + step)
+    """Only a long step is adjusted, since `adjust_step` ignores the penalty."""
+    if (change := objective.bound_change(step)) > _PLAIN_CHANGE:
+        return adjust_step(objective, hessian, step * min(_LARGEST_CHANGE / change, 1.0))
+    return step
 
 
 def _get_shift_model(family: Family, mean: float) -> tuple[float, float]:

@@ -1,42 +1,41 @@
-"""The pilot: the solution of the workers' pooled linear models of the score."""
+"""The estimate of a fit's first round, from local fits or from the pooled sample."""
 
-import functools
 import math
-from collections.abc import Sequence
-from dataclasses import dataclass
-from typing import Any, Literal
+from dataclasses import dataclass, replace
+from typing import Literal
 
+import numpy as np
 from msgspec import structs
 
 from fewround.model.design.design import Design
-from fewround.model.matrices import unpack_triangle
-from fewround.passes.pilot.local_fits import PairSums, PilotRequest
+from fewround.model.design.penalty import Penalty
 from fewround.passes.pilot.sampling import Sampling
 from fewround.passes.pilot.settings import Settings
 from fewround.passes.pilot.tails import list_heavy_variables
-from fewround.programs.newton.refinement import BIAS_LIMIT, SampleSolver, refine_estimate
+from fewround.programs.newton.objective import Objective
+from fewround.programs.newton.penalized_step import create_quadratic_model, solve_penalized_step
+from fewround.programs.pilot.initial_estimate import compute_initial_estimate
+from fewround.programs.pilot.local_fits import run_local_fits
+from fewround.programs.pilot.sample_steps import BIAS_LIMIT, refine_estimate
+from fewround.programs.pilot.summary import Summary
 from fewround.protocol.aggregate import FloatArray
-from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.exchange import Steps
+from fewround.protocol.results import PilotEntry
 
-# A sample of at most this share of the rows is sparse: a refinement on it is worth an exchange.
-_SPARSE_SAMPLE_SHARE = 0.125
-
-Pairs = Literal["extrapolated", "anchor"]
-
-
-@dataclass(frozen=True, slots=True)
-class PairSolution:
-    estimate: FloatArray
-    # See `SampleSolver.estimate_bias`. For local fits it is large when the workers' rows follow
-    # different models.
-    bias: float
+_PENALIZED_STEP_COUNT_LIMIT = 6
+# In events: the ridge that keeps the initial penalized coefficients finite under a lasso.
+_INITIAL_RIDGE = 1.0
 
 
 @dataclass(frozen=True, slots=True)
 class Pilot:
+    objective: Objective  # with any credibility that the sample estimates
     estimate: FloatArray
-    is_biased: bool
-    entry: dict[str, Any]  # fields of `manifest.pilot`
+    entry: PilotEntry  # for the manifest
+    is_unbiased: bool = False  # whether sampling causes nearly all of its error
+    # The arguments of `run_rounds`.
+    hessian_sampling: Sampling | None = None
+    tail_sampling: Sampling | None = None
 
 
 def adapt_settings(settings: Settings, design: Design, order: Literal[0, 1, 2] | None) -> Settings:
@@ -50,83 +49,62 @@ def adapt_settings(settings: Settings, design: Design, order: Literal[0, 1, 2] |
     return settings
 
 
-def run_pilot(
-    solver: SampleSolver,
-    design: Design,
-    sampling: Sampling,
-    settings: Settings,
-    initial_estimate: FloatArray,
-    informative_row_count: int,
-) -> Steps[Pilot]:
+def find_pilot(objective: Objective, summary: Summary, settings: Settings) -> Steps[Pilot]:
     """Run the local fits, then Newton steps on the pooled sample while they can save a round."""
+    if objective.penalty is not None:
+        return (yield from _find_penalized_pilot(objective, objective.penalty, summary))
+    sampling, tail_sampling = summary.sampling, None
+    estimate, bias = compute_initial_estimate(objective, summary), math.inf
     names = ["refinement"] * settings.refinement_limit
-    if not settings.has_local_fits:
-        steps = yield from refine_estimate(
-            solver, design, sampling, initial_estimate, ["pilot", *names]
-        )
-        entry: dict[str, Any] = {
-            "method": "pooled_sample",
-            "order": None,
-            "sample_row_count": steps.sample_row_count,
-            "evaluated_row_count": steps.evaluated_row_count,
-            "refinement_count": steps.exchange_count - 1,
-        }
-        return Pilot(steps.estimate, steps.bias >= BIAS_LIMIT, entry)
+    entry = PilotEntry(method="pooled_sample", **structs.asdict(settings))
+    if settings.has_local_fits:
+        local = yield from run_local_fits(objective, sampling, settings, estimate)
+        estimate, bias = local.estimate, local.bias
+        names = names if local.is_sparse and bias >= BIAS_LIMIT else []
+        entry.method, entry.pairs = "local_fits", local.pairs
+        entry.sample_row_count = local.sums.sample_row_count
+        entry.evaluated_row_count = local.sums.evaluated_row_count
+        entry.local_fit_count = local.sums.fit_count
+        entry.unconverged_fit_count = local.sums.unconverged_fit_count
+    else:
+        names, entry.order = ["pilot", *names], None
+        tail_sampling = sampling if sampling.interval > 1 else None
+    steps = yield from refine_estimate(objective, sampling, estimate, names)
+    entry.sampling_interval = sampling.interval
+    entry.sample_row_count = entry.sample_row_count or steps.sample_row_count
+    entry.evaluated_row_count = (entry.evaluated_row_count or 0) + steps.evaluated_row_count
+    entry.refinement_count = names[: steps.exchange_count].count("refinement")
+    entry.score_share, entry.is_first_hessian_sampled = 0.0, False
+    is_unbiased = min(bias, steps.bias) < BIAS_LIMIT
+    return Pilot(objective, steps.estimate, entry, is_unbiased, tail_sampling=tail_sampling)
 
-    request = PilotRequest(design, sampling, settings, initial_estimate, solver.event_information)
-    local = yield from run_exchange("pilot", request, accepts_quorum=True)
-    is_sparse = local.sample_row_count <= _SPARSE_SAMPLE_SHARE * informative_row_count
-    pairs, solution = _select_pairs(solver, settings, initial_estimate, local.pairs, is_sparse)
-    is_refined = is_sparse and solution.bias >= BIAS_LIMIT
+
+def _find_penalized_pilot(objective: Objective, penalty: Penalty, summary: Summary) -> Steps[Pilot]:
+    """Local fits would move toward the unpenalized estimate, which may be distant or infinite."""
+    start = _compute_shrunk_estimate(objective, penalty, summary)
+    names = ["pilot", *["refinement"] * (_PENALIZED_STEP_COUNT_LIMIT - 1)]
+    is_quadratic = objective.family.curvature_rate == 0
     steps = yield from refine_estimate(
-        solver, design, sampling, solution.estimate, names if is_refined else []
+        objective, summary.sampling, start, [] if is_quadratic else names
     )
-    entry = {
-        "method": "local_fits",
-        "pairs": pairs,
-        "sample_row_count": local.sample_row_count,
-        "evaluated_row_count": local.evaluated_row_count + steps.evaluated_row_count,
-        "local_fit_count": local.fit_count,
-        "unconverged_fit_count": local.unconverged_fit_count,
-        "refinement_count": steps.exchange_count,
-    }
-    return Pilot(steps.estimate, min(solution.bias, steps.bias) >= BIAS_LIMIT, entry)
+    entry = PilotEntry(
+        method="penalized_sample",
+        order=None,
+        sampling_interval=summary.sampling.interval,
+        sample_row_count=steps.sample_row_count,
+        refinement_count=max(steps.exchange_count - 1, 0),
+    )
+    return Pilot(steps.objective, steps.estimate, entry)
 
 
-def _select_pairs(
-    solver: SampleSolver,
-    settings: Settings,
-    initial_estimate: FloatArray,
-    sums: Sequence[PairSums],
-    is_sparse: bool,
-) -> tuple[Pairs, PairSolution]:
-    """Solve the extrapolated pairs, unless those at `initial_estimate` give the better pilot.
-
-    Extrapolation leaves noise of about 0.4 standard errors even where it leaves no bias. That
-    matters only on a dense sample, since a sparse one adds more noise to either pilot.
-    """
-    solve_initial = functools.cache(lambda: solve_pairs(solver, initial_estimate, sums[0]))
-    prefers_initial = settings.compares_anchor and not is_sparse
-    if prefers_initial and solve_initial().bias < settings.negligible_anchor_bias:
-        return "anchor", solve_initial()
-    extrapolated = solve_pairs(solver, initial_estimate, sums[1])
-    is_biased = extrapolated.bias >= (BIAS_LIMIT if settings.compares_anchor else math.inf)
-    if is_biased and solve_initial().bias < extrapolated.bias:
-        return "anchor", solve_initial()
-    return "extrapolated", extrapolated
-
-
-def solve_pairs(solver: SampleSolver, initial_estimate: FloatArray, sums: PairSums) -> PairSolution:
-    """Solve Σ (g - H (θ - estimate)) = 0.
-
-    The result is `initial_estimate`, with an infinite bias, unless Σ H is positive definite.
-    """
-    hessian = unpack_triangle(sums.hessian)
-    decomposition = solver.decompose_hessian(hessian)
-    if math.isinf(decomposition.condition_bound):
-        return PairSolution(initial_estimate, math.inf)
-    # The information-weighted mean of the local estimates, then a Newton step from there.
-    step = solver.adjust_step(hessian, decomposition.solve(sums.gradient))
-    displacement = decomposition.solve(sums.moment) + step
-    spread = sums.spread + float(displacement @ (hessian @ displacement - 2 * sums.moment))
-    return PairSolution(initial_estimate + displacement, solver.estimate_bias(spread))
+def _compute_shrunk_estimate(
+    objective: Objective, penalty: Penalty, summary: Summary
+) -> FloatArray:
+    """Return the penalized minimum of a quadratic that is centred on a finite initial estimate."""
+    # The information at the null model is about `scale` times the cross products.
+    scale = objective.event_information * objective.totals.event_count / summary.weight_total
+    ridge = np.diag(penalty.is_restricted * (_INITIAL_RIDGE * objective.event_information / scale))
+    estimate = compute_initial_estimate(objective, replace(summary, gram=summary.gram + ridge))
+    model = create_quadratic_model(penalty, estimate, np.zeros(len(estimate)), scale * summary.gram)
+    step = solve_penalized_step(penalty, model)
+    return penalty.project_estimate(estimate) if step is None else estimate + step.step

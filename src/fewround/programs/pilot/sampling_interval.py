@@ -1,14 +1,17 @@
 """The choice of cheapest sample and score for the rounds that they save."""
 
 import math
+from dataclasses import dataclass
 
 import numpy as np
 
+from fewround.model.design.predictor_bounds import PredictorBounds
 from fewround.passes.pilot.sampling import Sampling, compute_whole_event_share
 from fewround.passes.pilot.settings import Settings
 from fewround.programs.newton.accuracy import MAXIMUM_LOG_ERROR
 from fewround.programs.newton.certificate import certify_step
-from fewround.programs.newton.context import FitContext
+from fewround.programs.newton.objective import Objective
+from fewround.programs.pilot.summary import Summary
 from fewround.protocol.aggregate import FloatArray
 
 # Drawing and fitting a sample costs about this many passes over it, so a sample denser than one
@@ -54,68 +57,80 @@ def _choose_initial_interval(row_count: int) -> int:
     return min(max(row_count // _TWO_ROUND_SAMPLE_ROW_COUNT, 1), _MAXIMUM_INTERVAL)
 
 
-def choose_score_share(context: FitContext, estimate: FloatArray, tolerance: float) -> float:
-    """Return the share of the rows whose score should correct the pilot's `estimate`.
+@dataclass(frozen=True, slots=True)
+class RoundForecast:
+    """Predicts from the summary which steps let a round earn a certificate."""
 
-    That step uses the sample's Hessian, and lets the next round earn a certificate. The share is 0
-    if the round is expected to earn one without it, or not to earn one even with it.
-    """
-    summary, bounds, interval = context.summary, context.bounds, context.sampling.interval
-    if interval < _BREAK_EVEN_INTERVAL or not _is_predictable(context) or not bounds.has_constant:
-        return 0.0
-    errors = _SamplingErrors(context, interval, _INFORMATION_SPREAD)
-    steps = (errors.draw_first_step(_PILOT_VARIANCE) for _ in range(_DRAW_COUNT))
-    if all(predict_certificate(context, step, tolerance) for step in steps):
-        return 0.0
-    scores = summary.gram @ estimate / summary.weight_total
-    predictor_variance = float(estimate @ scores - (bounds.constant @ scores) ** 2)
-    spread = _INFORMATION_SPREAD * math.exp(min(predictor_variance, 20.0))
-    errors = _SamplingErrors(context, interval, spread)
-    steps = (_HESSIAN_ERROR_MARGIN * errors.draw_second_step() for _ in range(_DRAW_COUNT))
-    if not all(predict_certificate(context, step, tolerance) for step in steps):
-        return 0.0
-    steps = (errors.draw_sampled_step(_TRIAL_VARIANCE) for _ in range(_DRAW_COUNT))
-    scale = min(_compute_largest_scale(context, step, tolerance) for step in steps)
-    variance = _TRIAL_VARIANCE * (scale / _PARTIAL_ERROR_MARGIN) ** 2
-    # One in k rows gives the step the variance (k - 1) * row_variance, in squared standard errors.
-    event_share = min(summary.class_counts) / summary.informative_row_count
-    has_whole_events = event_share < _SAFETY_FACTOR * compute_whole_event_share(context.sampling)
-    row_variance = min(spread * event_share, 1.0) if has_whole_events else 1.0
-    return row_variance / (row_variance + variance)
+    objective: Objective
+    summary: Summary
+    tolerance: float
 
+    def choose_score_share(self, estimate: FloatArray) -> float:
+        """Return the share of the rows whose score should correct the pilot's `estimate`.
 
-def _is_predictable(context: FitContext) -> bool:
-    return context.family.curvature_rate != 0 and context.event_decomposition.is_well_conditioned
+        That step uses the sample's Hessian, and lets the next round earn a certificate. The share
+        is 0 if the round is expected to earn one without it, or not to earn one even with it.
+        """
+        summary, bounds, interval = (
+            self.summary,
+            self.objective.bounds,
+            self.summary.sampling.interval,
+        )
+        is_curved = self.objective.family.curvature_rate != 0
+        is_predictable = is_curved and summary.event_decomposition.is_well_conditioned
+        if interval < _BREAK_EVEN_INTERVAL or not is_predictable or not bounds.has_constant:
+            return 0.0
+        errors = _SamplingErrors(bounds, summary, _INFORMATION_SPREAD)
+        steps = (errors.draw_first_step(_PILOT_VARIANCE) for _ in range(_DRAW_COUNT))
+        if all(self.predict_certificate(step) for step in steps):
+            return 0.0
+        scores = summary.gram @ estimate / summary.weight_total
+        predictor_variance = float(estimate @ scores - (bounds.constant @ scores) ** 2)
+        spread = _INFORMATION_SPREAD * math.exp(min(predictor_variance, 20.0))
+        errors = _SamplingErrors(bounds, summary, spread)
+        steps = (_HESSIAN_ERROR_MARGIN * errors.draw_second_step() for _ in range(_DRAW_COUNT))
+        if not all(self.predict_certificate(step) for step in steps):
+            return 0.0
+        steps = (errors.draw_sampled_step(_TRIAL_VARIANCE) for _ in range(_DRAW_COUNT))
+        scale = min(self._compute_largest_scale(step) for step in steps)
+        variance = _TRIAL_VARIANCE * (scale / _PARTIAL_ERROR_MARGIN) ** 2
+        # One in k rows gives the step the variance (k - 1) * row_variance, in squared errors.
+        event_share = min(summary.class_counts) / summary.informative_row_count
+        has_whole_events = event_share < _SAFETY_FACTOR * compute_whole_event_share(
+            self.summary.sampling
+        )
+        row_variance = min(spread * event_share, 1.0) if has_whole_events else 1.0
+        return row_variance / (row_variance + variance)
 
+    def predict_certificate(self, step: FloatArray) -> bool:
+        """Return whether a round that takes `step` is expected to be the last."""
+        return self._compute_largest_scale(step) >= 1
 
-def predict_certificate(context: FitContext, step: FloatArray, tolerance: float) -> bool:
-    """Return whether a round that takes `step` is expected to be the last."""
-    return _compute_largest_scale(context, step, tolerance) >= 1
+    def _compute_largest_scale(self, step: FloatArray) -> float:
+        """Estimate the largest multiple of `step` that earns a certificate.
 
-
-def _compute_largest_scale(context: FitContext, step: FloatArray, tolerance: float) -> float:
-    """Estimate the largest multiple of `step` that earns a certificate.
-
-    The events' cross products stand for the information.
-    """
-    bounds, curvature_rate = context.bounds, context.family.curvature_rate
-    root = context.event_decomposition.inverse_root
-    certificate = certify_step(bounds, curvature_rate, context.summary.event_gram, root, step)
-    if certificate is None:
-        return 0.0
-    excess = max(
-        math.sqrt(certificate.distance / (_SAFETY_FACTOR * tolerance)),
-        certificate.log_weight_change / (2 * MAXIMUM_LOG_ERROR),
-    )
-    return 1 / excess if excess else math.inf
+        The events' cross products stand for the information.
+        """
+        bounds, curvature_rate = self.objective.bounds, self.objective.family.curvature_rate
+        root = self.summary.event_decomposition.inverse_root
+        certificate = certify_step(bounds, curvature_rate, self.summary.event_gram, root, step)
+        if certificate is None:
+            return 0.0
+        excess = max(
+            math.sqrt(certificate.distance / (_SAFETY_FACTOR * self.tolerance)),
+            certificate.log_weight_change / (2 * MAXIMUM_LOG_ERROR),
+        )
+        return 1 / excess if excess else math.inf
 
 
 class _SamplingErrors:
-    """Random Newton steps with the distribution that a sample at `interval` should cause."""
+    """Random Newton steps with the distribution that the summary's sample should cause."""
 
-    def __init__(self, context: FitContext, interval: int, information_spread: float) -> None:
-        summary, bounds = context.summary, context.bounds
-        self._context = context
+    def __init__(
+        self, bounds: PredictorBounds, summary: Summary, information_spread: float
+    ) -> None:
+        interval = summary.sampling.interval
+        self._bounds, self._summary = bounds, summary
         self._generator = np.random.default_rng(0)
         event_share = min(summary.class_counts) / summary.informative_row_count
         self._score_variance = (interval - 1) * min(information_spread * event_share, 1.0)
@@ -138,7 +153,7 @@ class _SamplingErrors:
         A cell's own error is its first step times the relative error of its information. That
         product has a long tail, which few draws would miss, so only its sign is random.
         """
-        bounds, gram = self._context.bounds, self._context.summary.event_gram
+        bounds, gram = self._bounds, self._summary.event_gram
         event_counts = np.maximum(bounds.sum_cells(gram @ bounds.constant), 1.0)
         variance = (_LARGEST_PILOT_VARIANCE + self._score_variance) * self._total_variance
         deviations = np.sqrt(variance / (event_counts * self._cell_shares))
@@ -148,11 +163,11 @@ class _SamplingErrors:
         return step + bounds.combine_cells(bounds.center_cells(cell_errors, self._cell_shares))
 
     def _draw_step(self, variance: float) -> FloatArray:
-        root = self._context.event_decomposition.inverse_root
+        root = self._summary.event_decomposition.inverse_root
         return root @ self._generator.normal(0.0, math.sqrt(max(variance, 0.0)), len(root))
 
     def draw_sampled_step(self, variance: float) -> FloatArray:
         step = self._draw_step(variance)
-        bounds = self._context.bounds
+        bounds = self._bounds
         shifts = bounds.center_cells(bounds.gather_cells(step), self._cell_shares)
         return step + bounds.combine_cells(shifts * (self._cell_scales - 1))

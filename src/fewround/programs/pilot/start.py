@@ -4,6 +4,7 @@ import itertools
 import math
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.polynomial import Polynomial
 
 from fewround.errors import RefusalError
@@ -44,6 +45,7 @@ def convert_start(design: Design, start: SavedFit) -> FloatArray:
     starts at the earlier fit's fallback or reference level, and a new term at zero.
     """
     earlier, earlier_coefficients = load_model(start)
+    earlier = _move_knots(earlier, design)
     size = len(design.parameter_names)
     levels = np.tile([factor.reference_index for factor in design.factors], (size, 1))
     bases = _get_polynomial_bases(earlier) | _get_polynomial_bases(design)
@@ -71,6 +73,21 @@ def convert_start(design: Design, start: SavedFit) -> FloatArray:
     norms = np.linalg.norm(rows, axis=0)
     coefficients[is_free] = np.linalg.lstsq(rows / norms, predictors)[0] / norms
     return convert_to_working(design, coefficients)
+
+
+def _move_knots(earlier: Design, design: Design) -> Design:
+    """Return `earlier` with the spline columns of `design`, whose knots follow the present rows."""
+    splines = {(spline.argument, spline.options): spline for spline in design.splines.values()}
+    columns: dict[Expression, Expression] = {}
+    for old in earlier.splines.values():
+        if (new := splines.get((old.argument, old.options))) and len(new.knots) == len(old.knots):
+            columns.update(zip(old.columns, new.columns, strict=True))
+
+    def convert_power(power: Power) -> Power:
+        return replace(power, expression=columns.get(power.expression, power.expression))
+
+    variables = (replace(x, powers=tuple(map(convert_power, x.powers))) for x in earlier.variables)
+    return replace(earlier, variables=tuple(variables))
 
 
 def _get_polynomial_bases(design: Design) -> _Bases:

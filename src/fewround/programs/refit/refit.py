@@ -31,15 +31,14 @@ def refit_model(
     design = load_model(previous)[0]
     frozen = restore_levels(design, previous.approved_levels)
     start = _add_defaults(previous, design)
-    binding = bind_design(previous.model, frozen, follows_data=True)
     fit = basis = totals = inverse_root = None
     if supports_stored_sums(replace(design, specification=previous.model)):
         stored = StoredRefit(previous, start, new_blocks)
-        bound = yield from stored.bind_design(binding)
+        bound = yield from stored.bind_design(frozen)
         fit = yield from stored.fit_design(bound)
         basis, totals, inverse_root = stored.basis, stored.totals, stored.inverse_root
     else:
-        bound = yield from binding
+        bound = yield from bind_design(previous.model, frozen, follows_data=True)
     if fit is None:
         if pending := (yield from find_pending_periods(bound.design, design)):
             bound = yield from bind_design(previous.model, frozen, True, pending_periods=pending)

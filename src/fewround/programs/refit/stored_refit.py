@@ -1,77 +1,46 @@
-"""The rounds of a refit that workers answer from stored sums (see docs/method.md).
-
-A round is broadcast at the estimate of the basis, apart from the intercept and the effects of
-strata, and the usual certificate decides. A round that fails it is followed by one with other
-effects, which reads no row, or by one at a new basis, which reads all of them.
-"""
+"""A refit whose binding and rounds workers answer from stored results (see docs/method.md)."""
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
-from typing import Any
+from functools import partial
+from typing import cast
 
-import numpy as np
 from msgspec import structs
 
 from fewround.model.design.design import Design, get_coefficient_transform
 from fewround.model.design.predictor_bounds import create_predictor_bounds
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.strata import CoreMapping, SumsBasis, load_basis, map_design
-from fewround.model.families.families import get_family
-from fewround.model.matrices import Decomposition, unpack_triangle
 from fewround.passes.binding.levels import LevelsRequest, LevelTotalsRequest
 from fewround.passes.pilot.settings import Settings
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.passes.refit.stored_round import (
     PreviousFit,
     StoredRoundRequest,
-    StoredRoundResult,
     hash_block_ids,
 )
 from fewround.passes.refit.stratum_sums import (
     ACTUAL,
-    INFORMATIVE_ROWS,
-    NULL_MODEL,
-    SATURATED_LOG_LIKELIHOOD,
 )
 from fewround.passes.stored_results import ReadRows
-from fewround.programs.binding.binding import BoundDesign, bind_design
+from fewround.programs.binding.binding import BoundDesign, bind_design, create_validation_request
 from fewround.programs.fit import describe_fit
-from fewround.programs.newton.context import FitContext
-from fewround.programs.newton.newton_step import NewtonStep, compute_newton_step
-from fewround.programs.newton.null_model import NullFit, complete_null_fit, update_null_fit
-from fewround.programs.newton.round_sums import NullSums, RoundSums, correct_intercept
-from fewround.programs.newton.rounds import Convergence, RoundOutcome
-from fewround.programs.newton.steps import adjust_step
-from fewround.programs.newton.summary import Summary, summarize_rows
+from fewround.programs.newton.rounds import Convergence
 from fewround.programs.pilot.sampling_interval import choose_sampling
 from fewround.programs.pilot.start import convert_start
+from fewround.programs.pilot.summary import summarize_rows
 from fewround.programs.refit.changes import PreviousTotals
 from fewround.programs.refit.stored_basis import create_basis, keep_scalings, supports_stored_sums
-from fewround.protocol.aggregate import Aggregate, FloatArray, pack_result
+from fewround.programs.refit.stored_rounds import StoredRound, run_stored_rounds
+from fewround.protocol.aggregate import FloatArray, Result
 from fewround.protocol.datasets import Block
-from fewround.protocol.exchange import ROUND_NAME, Steps, run_exchange
-from fewround.protocol.results import FitResult
+from fewround.protocol.exchange import ROUND_NAME, ExchangeDetails, Request, Steps, run_exchange
+from fewround.protocol.results import FitResult, PilotEntry
 from fewround.protocol.saved_fits import SavedFit
 
-_MAXIMUM_ROUND_COUNT = 16
-_MAXIMUM_BASIS_COUNT = 4  # new ones in a refit; the general path has a line search
-# Above this change of a predictor, the effects of strata are solved before anything is predicted.
-_LARGE_SHIFT = 0.05
-_MAXIMUM_SMALL_SHIFT_COUNT = 2
 # The previous fit's totals are expanded to second order, which then errs by less than 0.004%.
 _MAXIMUM_EXPANSION = 0.06
 _MAXIMUM_LISTED_BLOCK_COUNT = 2048  # every worker receives 8 bytes for each new block
-_CLAIM_FREE_RATIO = 1e-9  # of actual to expected
-
-
-@dataclass(frozen=True, slots=True)
-class _Round:
-    design: Design
-    request: StoredRoundRequest
-    estimate: FloatArray
-    result: StoredRoundResult
-    details: dict[str, Any]  # its manifest entry
 
 
 class StoredRefit:
@@ -89,95 +58,57 @@ class StoredRefit:
         self._loaded = previous.basis and load_basis(self._design, previous.basis)
         is_listed = new_blocks is not None and len(new_blocks) <= _MAXIMUM_LISTED_BLOCK_COUNT
         self._new_ids = [block.id for block in new_blocks or ()] if is_listed else None
-        self._rounds: list[_Round] = []
-        self._column_types = Aggregate()  # the reply to the first exchange of a binding
+        self._rounds: list[StoredRound] = []
 
-    def bind_design(self, binding: Steps[BoundDesign]) -> Steps[BoundDesign]:
-        """Answer the exchanges of `binding` from stored results. The validation joins a round."""
-        self._column_types = yield next(binding)
+    def bind_design(self, frozen: Design) -> Steps[BoundDesign]:
+        """Bind the model from stored results. With a saved basis, the validation joins a round."""
         if self._loaded:
             basis, mapping = self._loaded
             estimate = mapping.project_estimate(basis, self._estimate)
             yield from self._run_round(self._design, basis, mapping, estimate)
-        exchange, is_first = binding.send(self._column_types), True
-        while True:
-            request = exchange.request
-            if self._rounds and request == self._rounds[0].request.validation:
-                aggregate = pack_result(self._rounds[0].result.validation)
-            elif not is_first and isinstance(request, LevelsRequest | LevelTotalsRequest):
-                details: dict[str, Any] = {}
-                stored = StoredBindingRequest(request)
-                reply = yield from run_exchange(exchange.name, stored, details=details)
-                _record_reads(details, reply.read)
-                aggregate = pack_result(reply.result)
-            else:
-                aggregate = yield exchange
-            try:
-                exchange, is_first = binding.send(aggregate), False
-            except StopIteration as stop:
-                bound: BoundDesign = stop.value
-                return bound
+        model = self._previous.model
+        return (yield from bind_design(model, frozen, follows_data=True, run=self._run_binding))
+
+    def _run_binding(self, name: str, request: Request[Result]) -> Steps[Result]:
+        """Only a round stores the validation, since that of tonight's basis has another key."""
+        if self._rounds and request == self._rounds[0].request.validation:
+            return cast(Result, self._rounds[0].result.validation)
+        if name == "levels":
+            return (yield from run_exchange(name, request))
+        assert isinstance(request, LevelsRequest | LevelTotalsRequest)
+        details = ExchangeDetails()
+        reply = yield from run_exchange(name, StoredBindingRequest(request), details=details)
+        _record_reads(details, reply.read)
+        return cast(Result, reply.result)
 
     def fit_design(self, bound: BoundDesign) -> Steps[FitResult | None]:
         """Return None if the fit needs the general path."""
         design, fit = keep_scalings(bound.design, self._design), None
-        counted: list[_Round] = []
+        counted: list[StoredRound] = []
         if supports_stored_sums(design) and (
             convergence := (yield from self._run_rounds(design, bound.observation_count))
         ):
             counted = self._rounds[-len(convergence.rounds) :]
-            pilot = {"method": "start", "order": None, "start": self._start.job_id}
-            pilot["estimate"] = counted[0].details["estimate"]
+            pilot = PilotEntry(method="start", order=None, start=self._start.job_id)
+            pilot.estimate = counted[0].details.estimate or []
             fit = yield from describe_fit(bound, convergence, pilot, self._previous.options)
             self.basis = counted[-1].request.basis
             self.inverse_root = convergence.solution.decomposition.inverse_root
         for entry in self._rounds[: len(self._rounds) - len(counted)]:
-            entry.details["name"] = "stored_sums"  # its design is not that of the result
-            del entry.details["estimate"]
+            # Its design is not that of the result.
+            entry.details.name, entry.details.estimate = "stored_sums", None
         self.totals = self._get_totals(design)
         return fit
 
     def _run_rounds(self, design: Design, row_count: int) -> Steps[Convergence | None]:
-        tolerance = self._previous.options.tolerance
         if (first := (yield from self._start_rounds(design, row_count))) is None:
             return None
-        basis, mapping, entry = first
-        outcomes: list[RoundOutcome] = []
-        basis_count = small_shift_count = 0
-        while not entry.result.failure_count:
-            context = _create_context(design, entry.result, row_count)
-            sums = _convert_sums(entry, mapping)
-            if _has_no_estimate(context, sums, entry.result):
-                break
-            newton = compute_newton_step(context, correct_intercept(context, sums))
-            if not newton.decomposition.is_well_conditioned:
-                break
-            null_sums = NullSums(basis.null_intercept, *entry.result.totals[NULL_MODEL:].tolist())
-            null_fit = update_null_fit(context, NullFit(0.0, math.inf, False), null_sums)
-            if newton.solution is not None and newton.solution.is_accurate(tolerance):
-                outcomes.append(RoundOutcome(newton.solution.coefficients, newton.drift_bound))
-                null_fit = yield from complete_null_fit(context, null_fit)
-                return Convergence(context, newton.solution, null_fit.deviance, outcomes)
-            sums = newton.sums
-            step = adjust_step(context.family, 1.0, context.bounds, sums.hessian, newton.step)
-            target = sums.estimate + step
-            outcomes.append(RoundOutcome(context.transform @ target, newton.drift_bound))
-            estimate = mapping.project_estimate(basis, target, newton.decomposition.inverse_root)
-            if context.bounds.bound_magnitude(estimate - sums.estimate) <= _LARGE_SHIFT:
-                small_shift_count += 1
-                if small_shift_count > _MAXIMUM_SMALL_SHIFT_COUNT or not _would_certify(
-                    newton, estimate, target, tolerance
-                ):
-                    basis, mapping = create_basis(design, target, sums.hessian, null_fit.intercept)
-                    estimate, basis_count, small_shift_count = target, basis_count + 1, 0
-            if basis_count > _MAXIMUM_BASIS_COUNT or len(outcomes) == _MAXIMUM_ROUND_COUNT:
-                break
-            entry = yield from self._run_round(design, basis, mapping, estimate)
-        return None
+        run_round, tolerance = partial(self._run_round, design), self._previous.options.tolerance
+        return (yield from run_stored_rounds(design, *first, run_round, tolerance))
 
     def _start_rounds(
         self, design: Design, row_count: int
-    ) -> Steps[tuple[SumsBasis, CoreMapping, _Round] | None]:
+    ) -> Steps[tuple[SumsBasis, CoreMapping, StoredRound] | None]:
         """Return the first round for `design`, which may be the one that validated the rows."""
         loaded = self._previous.basis and load_basis(design, self._previous.basis)
         if loaded and self._loaded and loaded[0].design == self._loaded[0].design:
@@ -198,18 +129,15 @@ class StoredRefit:
 
     def _run_round(
         self, design: Design, basis: SumsBasis, mapping: CoreMapping, estimate: FloatArray
-    ) -> Steps[_Round]:
-        binding = bind_design(design.specification, basis.design)
-        next(binding)
-        validation = binding.send(self._column_types).request
-        assert isinstance(validation, LevelsRequest)
+    ) -> Steps[StoredRound]:
+        validation = yield from create_validation_request(design.specification, basis.design)
         previous = None if self._rounds else self._describe_previous_fit(basis)
         effects = mapping.compute_effects(basis, estimate)
         request = StoredRoundRequest(validation, basis, effects, previous)
-        details = {"estimate": (get_coefficient_transform(design) @ estimate).tolist()}
+        details = ExchangeDetails((get_coefficient_transform(design) @ estimate).tolist())
         result = yield from run_exchange(ROUND_NAME, request, details=details)
         _record_reads(details, result.read)
-        self._rounds.append(_Round(design, request, estimate, result, details))
+        self._rounds.append(StoredRound(request, estimate, result, details))
         return self._rounds[-1]
 
     def _describe_previous_fit(self, basis: SumsBasis) -> PreviousFit | None:
@@ -238,8 +166,8 @@ class StoredRefit:
         return PreviousTotals((float(result.totals[ACTUAL]), result.previous_expected), new)
 
 
-def _record_reads(details: dict[str, Any], read: ReadRows) -> None:
-    details.update(read_blocks=read.block_ids, read_row_count=read.row_count)
+def _record_reads(details: ExchangeDetails, read: ReadRows) -> None:
+    details.read_blocks, details.read_row_count = read.block_ids, read.row_count
 
 
 def _has_same_columns(core: Design, basis: SumsBasis) -> bool:
@@ -249,63 +177,3 @@ def _has_same_columns(core: Design, basis: SumsBasis) -> bool:
         for new, old in zip(core.factors, basis.design.factors, strict=False)
     )
     return structs.replace(core, factors=factors) == basis.design
-
-
-def _create_context(design: Design, result: StoredRoundResult, row_count: int) -> FitContext:
-    """Return a context without a sample, which only pilots and line searches need."""
-    size, count = len(design.parameter_names), round(result.totals[INFORMATIVE_ROWS])
-    vector, matrix = np.zeros(size), np.zeros((size, size))
-    summary = Summary(
-        informative_row_count=count,
-        exact_weight_total=count,
-        saturated_log_likelihood=float(result.totals[SATURATED_LOG_LIKELIHOOD]),
-        offset_center=0.0,
-        gram=matrix,
-        response_sums=vector,
-        offset_sums=vector,
-        interval_sums=vector,
-        weight_total=0.0,
-        response_total=0.0,
-        offset_total=0.0,
-        prior_weight_total=0.0,
-        class_grams=(matrix,),
-        class_counts=(0.0,),
-    )
-    return FitContext(
-        design,
-        get_family(design.specification),
-        create_predictor_bounds(design),
-        get_coefficient_transform(design),
-        choose_sampling(Settings(), row_count),
-        summary,
-        Decomposition(np.eye(size)),
-        is_diagnosis_deferred=False,
-    )
-
-
-def _convert_sums(entry: _Round, mapping: CoreMapping) -> RoundSums:
-    result, matrix = entry.result, mapping.matrix
-    half = matrix.T @ unpack_triangle(result.hessian) @ matrix / 2
-    hessian, gradient = half + half.T, result.gradient @ matrix
-    scalars = result.deviance, result.pearson, result.magnitude
-    return RoundSums(entry.estimate, gradient, hessian, hessian, *scalars)
-
-
-def _has_no_estimate(context: FitContext, sums: RoundSums, result: StoredRoundResult) -> bool:
-    """Return whether a level has no claim or the rows are too few. The general path says which."""
-    bounds = context.bounds
-    expected = bounds.sum_cells(sums.hessian @ bounds.constant)
-    actual = expected + bounds.sum_cells(sums.gradient)
-    is_claim_free = (actual < _CLAIM_FREE_RATIO * expected) & (bounds.cell_parameters >= 0)
-    has_residuals = context.residual_degrees_of_freedom > 0
-    return bool(is_claim_free.any()) or not (result.totals[ACTUAL] > 0 and has_residuals)
-
-
-def _would_certify(
-    newton: NewtonStep, estimate: FloatArray, target: FloatArray, tolerance: float
-) -> bool:
-    """Predict from the quadratic model whether a round at `estimate` would end the refit."""
-    sums = newton.sums
-    predicted = replace(sums, estimate=estimate, gradient=sums.hessian @ (target - estimate))
-    solution = compute_newton_step(newton.context, predicted).solution
-    return solution is not None and solution.is_accurate(tolerance)

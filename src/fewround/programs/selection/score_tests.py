@@ -13,9 +13,10 @@ from fewround.model.formula.combinations import Feature, check_combination
 from fewround.model.formula.consistency import check_response_is_not_predictor
 from fewround.model.formula.parser import FormulaTerm, ParsedModel, parse_model
 from fewround.model.matrices import Decomposition
+from fewround.passes.newton.sums import Query
 from fewround.programs.binding.binding import BoundOperands, bind_operands, code_operands
 from fewround.programs.binding.variables import VariablePlan
-from fewround.programs.selection.submodels import run_shared_rounds
+from fewround.programs.selection.submodels import run_queries
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
 from fewround.protocol.specification import ModelSpecification
@@ -121,7 +122,7 @@ def compute_scores(
     for group in _group_candidates(design, candidates):
         extended = _extend_design(design, group)
         point = np.pad(estimate, (0, len(extended.parameter_names) - size))
-        (sums,) = (yield from run_shared_rounds("scores", extended, [point])).rounds
+        (sums,) = (yield from run_queries("scores", extended, [Query(point)])).list_sums()
         if sums is None:
             message = "The sums of an added term overflow. Cap its columns with clip()."
             raise RefusalError("invalid_value", message, [item.name for item in group])

@@ -1,5 +1,6 @@
 """The program of `terms`, and the exact deviance test of dropping each term of a fit."""
 
+import dataclasses
 from collections.abc import Mapping, Sequence
 from functools import partial
 
@@ -15,19 +16,13 @@ from fewround.model.formula.combinations import Feature, check_combination, find
 from fewround.model.formula.parser import parse_model
 from fewround.passes.pilot.settings import Settings
 from fewround.programs.binding.binding import rebind_design
-from fewround.programs.newton.context import FitContext, create_fit_context
-from fewround.programs.newton.initial_estimate import compute_null_intercept
-from fewround.programs.newton.round_sums import RoundSums, correct_intercept
+from fewround.programs.newton.driver import Iteration, State, Verdict, run_newton
+from fewround.programs.newton.newton_step import NewtonStep, compute_newton_step
+from fewround.programs.newton.objective import Objective
 from fewround.programs.pilot.sampling_interval import choose_sampling
+from fewround.programs.pilot.summary import bind_objective
 from fewround.programs.selection.score_tests import bind_candidates, compute_scores
-from fewround.programs.selection.submodels import (
-    ROUND_LIMIT,
-    Descent,
-    SubmodelStep,
-    create_descent,
-    run_shared_rounds,
-    solve_in_subspace,
-)
+from fewround.programs.selection.submodels import ROUND_LIMIT, SubmodelSource
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Program, Steps
 from fewround.protocol.results import Manifest, create_manifest
@@ -56,23 +51,23 @@ def compute_term_changes(fit: SavedFit, additions: Sequence[str]) -> Program:
     )
     design = replace(bound.design, specification=fitted.specification)
     sampling = choose_sampling(Settings(), bound.observation_count)
-    context = yield from create_fit_context(design, sampling)
+    objective, _, _ = yield from bind_objective(design, sampling)
     describe_change = partial(_describe_change, not find_conflict(features | Feature.DEVIANCE_TEST))
     untested: list[str] = []
     if candidates:
         scores = yield from compute_scores(design, estimate, candidates)
-        dispersion = _estimate_dispersion(context, scores.pearson)
+        dispersion = _estimate_dispersion(objective, scores.pearson)
         if not scores.own_decrease <= _STATIONARY_DECREASE * dispersion:
-            estimate = (yield from _refine_estimate(context, estimate)).estimate
+            estimate = (yield from _refine_estimate(objective, estimate)).estimate
             scores = yield from compute_scores(design, estimate, candidates)
-            dispersion = _estimate_dispersion(context, scores.pearson)
+            dispersion = _estimate_dispersion(objective, scores.pearson)
         changes = [describe_change(*item, None, dispersion) for item in scores.tests]
     else:
-        full = yield from _refine_estimate(context, estimate)
-        dispersion = _estimate_dispersion(context, full.sums.pearson)
+        full = yield from _refine_estimate(objective, estimate)
+        dispersion = _estimate_dispersion(objective, full.sums.pearson)
         indices, untested = _list_droppable_terms(design)
-        bases = {name: _find_subspace(context.transform, item) for name, item in indices.items()}
-        steps = yield from _fit_subspaces(context, full, bases, dispersion)
+        bases = {name: _find_subspace(objective.transform, item) for name, item in indices.items()}
+        steps = yield from _fit_subspaces(objective, full, bases, dispersion)
         full_deviance, full_error = full.predict_deviance(full.sums)
         changes = []
         for name in bases:
@@ -91,8 +86,10 @@ def compute_term_changes(fit: SavedFit, additions: Sequence[str]) -> Program:
     )
 
 
-def _estimate_dispersion(context: FitContext, pearson: float) -> float:
-    return pearson / context.residual_degrees_of_freedom if context.has_estimated_dispersion else 1
+def _estimate_dispersion(objective: Objective, pearson: float) -> float:
+    return (
+        pearson / objective.residual_degrees_of_freedom if objective.has_estimated_dispersion else 1
+    )
 
 
 def _describe_change(
@@ -136,58 +133,44 @@ def _find_subspace(transform: FloatArray, indices: Sequence[int]) -> FloatArray:
     return np.hstack([identity[:, ~is_involved], coupled])
 
 
-def _solve_with_shift(context: FitContext, basis: FloatArray, sums: RoundSums) -> SubmodelStep:
-    """Dropping a strong term moves the mean predictor, and that part needs no further round."""
-    constant = context.bounds.constant
-    if np.allclose(basis @ (constant @ basis), constant):
-        sums = correct_intercept(context, sums)
-    return solve_in_subspace(context, basis, sums)
-
-
-def _refine_estimate(context: FitContext, estimate: FloatArray) -> Steps[SubmodelStep]:
+def _refine_estimate(objective: Objective, estimate: FloatArray) -> Steps[NewtonStep]:
     """Return the full model's step. It takes one round, unless the rows are not the fit's."""
-    descent = create_descent(context, None, estimate)
-    for _ in range(ROUND_LIMIT):
-        (sums,) = (yield from run_shared_rounds("model", context.design, [descent.estimate])).rounds
-        if step := descent.add_sums(sums):
-            dispersion = _estimate_dispersion(context, step.sums.pearson)
-            decrease = step.compute_squared_length()
-            limit = _STATIONARY_DECREASE * dispersion + _SUM_ROUNDING * step.sums.deviance
-            if step.certificate and decrease <= limit:
-                return step
+
+    def assess_step(iteration: Iteration, step: NewtonStep) -> Verdict:
+        dispersion = _estimate_dispersion(objective, step.sums.pearson)
+        limit = _STATIONARY_DECREASE * dispersion + _SUM_ROUNDING * step.sums.deviance
+        return Verdict(step.certificate is not None and step.compute_squared_length() <= limit)
+
+    iteration = Iteration(objective, estimate)
+    yield from run_newton(SubmodelSource("model"), [iteration], assess_step, ROUND_LIMIT)
+    if iteration.state is State.CONVERGED and iteration.step is not None:
+        return iteration.step
     message = "The model has no certified estimate on these rows. Fit it to this snapshot first."
     raise RefusalError("not_converged", message)
 
 
 def _fit_subspaces(
-    context: FitContext, full: SubmodelStep, bases: Mapping[str, FloatArray], dispersion: float
-) -> Steps[dict[str, SubmodelStep]]:
+    objective: Objective, full: NewtonStep, bases: Mapping[str, FloatArray], dispersion: float
+) -> Steps[dict[str, NewtonStep]]:
     """Start each submodel from the full model's quadratic, and iterate all in shared passes."""
-    pending: dict[str, Descent] = {}
-    steps: dict[str, SubmodelStep] = {}
-    null_estimate = context.bounds.constant * compute_null_intercept(
-        context.family, context.summary
-    )
+
+    def assess_step(iteration: Iteration, step: NewtonStep) -> Verdict:
+        if step.certificate is None:
+            return Verdict(False)
+        deviance, error = step.predict_deviance(step.sums)
+        change = abs(deviance - full.sums.deviance)
+        return Verdict(error <= _ABSOLUTE_ERROR * dispersion + _RELATIVE_ERROR * change)
+
+    iterations, limit = {}, _START_DEVIANCE_RATIO * full.sums.deviance
     for name, basis in bases.items():
-        solve = partial(_solve_with_shift, context, basis)
-        pending[name] = Descent(context, solve, solve(full.sums).estimate)
-    for round_index in range(ROUND_LIMIT):
-        if not pending:
-            return steps
-        estimates = [descent.estimate for descent in pending.values()]
-        shared = yield from run_shared_rounds("terms", context.design, estimates)
-        for (name, descent), sums in zip(list(pending.items()), shared.rounds, strict=True):
-            is_poor = sums is None or sums.deviance > _START_DEVIANCE_RATIO * full.sums.deviance
-            if is_poor and not round_index and context.family.curvature_rate:
-                descent.estimate = bases[name] @ (null_estimate @ bases[name])
-            elif (step := descent.add_sums(sums)) and step.certificate:
-                deviance, error = step.predict_deviance(step.sums)
-                change = abs(deviance - full.sums.deviance)
-                if error <= _ABSOLUTE_ERROR * dispersion + _RELATIVE_ERROR * change:
-                    steps[name] = step
-                    del pending[name]
-    message = (
-        f"The model without {abbreviate_names(pending)} has no certificate after {ROUND_LIMIT}"
-        " rounds. Cap outlying numeric columns with clip() or take their logarithm."
-    )
-    raise RefusalError("not_converged", message, pending)
+        submodel = dataclasses.replace(objective, subspace=basis)
+        start = compute_newton_step(submodel, full.sums).estimate
+        iterations[name] = Iteration(submodel, start, deviance_limit=limit)
+    yield from run_newton(SubmodelSource("terms"), [*iterations.values()], assess_step, ROUND_LIMIT)
+    if names := [name for name, item in iterations.items() if item.state is State.FAILED]:
+        message = (
+            f"The model without {abbreviate_names(names)} has no certified estimate. Cap outlying"
+            " numeric columns with clip() or take their logarithm."
+        )
+        raise RefusalError("not_converged", message, names)
+    return {name: item.step for name, item in iterations.items() if item.step}

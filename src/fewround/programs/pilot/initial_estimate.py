@@ -11,29 +11,23 @@ from fewround.model.design.predictor_bounds import PredictorBounds
 from fewround.model.families.families import Family
 from fewround.model.families.links import LINKS
 from fewround.model.matrices import Decomposition
-from fewround.programs.newton.summary import Summary
+from fewround.programs.newton.objective import Objective
+from fewround.programs.pilot.summary import Summary
 from fewround.protocol.aggregate import FloatArray
 
 # The most that the numeric columns of the estimate may add to a predictor, outliers included.
 _VARIABLE_LIMIT = 20.0
 
 
-def compute_null_intercept(family: Family, summary: Summary) -> float:
-    """Estimate the intercept of the model that has the offset and no other term."""
-    predictor = family.apply_link(_compute_mean(family, summary))
-    return float(predictor - summary.offset_total / summary.weight_total - summary.offset_center)
-
-
-def compute_initial_estimate(
-    design: Design, family: Family, bounds: PredictorBounds, summary: Summary
-) -> FloatArray:
+def compute_initial_estimate(objective: Objective, summary: Summary) -> FloatArray:
     """Regress each cell's marginal effect, and the linearised response, on the main effects."""
+    design, family, bounds = objective.design, objective.family, objective.bounds
     gram, total = summary.gram, summary.weight_total
     if family.link == "identity":
         return Decomposition(gram).solve(summary.response_sums - summary.offset_sums)
     if not bounds.has_constant:
         return np.zeros(len(bounds.constant))
-    mean, column_weights = _compute_mean(family, summary), gram @ bounds.constant
+    mean, column_weights = summary.compute_mean(family), gram @ bounds.constant
     slope = LINKS[family.link].compute_slope(mean)
     targets = (summary.response_sums - mean * column_weights) / slope
     cell_weights = np.maximum(bounds.sum_cells(column_weights), 0.0)
@@ -51,15 +45,7 @@ def compute_initial_estimate(
     if family.link == "log":
         # log E[exp(x'θ)] is half the variance of a normal predictor whose mean is zero.
         estimate -= bounds.constant * (estimate @ gram @ estimate / (2 * total))
-    return estimate + bounds.constant * compute_null_intercept(family, summary)
-
-
-def _compute_mean(family: Family, summary: Summary) -> float:
-    """Return the weighted mean response per unit of base, strictly inside its domain."""
-    mean = summary.response_total / summary.weight_total
-    if family.link == "identity":
-        return mean
-    return float(np.clip(mean, 1e-300, family.maximum * (1 - 1e-15)))
+    return estimate + bounds.constant * objective.totals.null_intercept
 
 
 def _compute_cell_effects(
@@ -70,7 +56,7 @@ def _compute_cell_effects(
     event_counts = np.maximum(np.min(counts, axis=0), 0.0)
     with np.errstate(all="ignore"):
         means = bounds.sum_cells(summary.response_sums) / cell_weights
-        effects = family.apply_link(means) - family.apply_link(_compute_mean(family, summary))
+        effects = family.apply_link(means) - family.apply_link(summary.compute_mean(family))
     return np.asarray(
         np.where(np.isfinite(effects), effects, 0.0) * event_counts / (event_counts + 0.5)
     )

@@ -1,0 +1,172 @@
+"""The one Newton iteration. Fits, pilots, refits, folds and term tests differ in three parameters.
+
+    source of sums   a `SumsSource`: all rows, the sample, stored sums or folds
+    step             plain, in a subspace or penalized, as the `Objective` says
+    stop rule        a `StopRule`, which assesses each step
+
+Several iterations can run together, so that their rounds share passes over the rows.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from typing import Generic, NamedTuple, TypeVar
+
+from fewround.programs.newton.line_search import SAFE_CHANGE
+from fewround.programs.newton.newton_step import NewtonStep, compute_newton_step, correct_step
+from fewround.programs.newton.objective import Objective
+from fewround.programs.newton.round_sums import RoundSums, Score
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps
+
+_BACKTRACKING_FACTOR = 0.25
+# A round is slow if it leaves more than this share of the predicted decrease of the deviance.
+_SLOW_DECREASE_RATIO = 0.1
+# In events: a predicted decrease below which the estimate has stopped changing, and one below
+# which the score is rounding error.
+_STATIONARY_DECREASE = 1e-3
+_ROUNDING_DECREASE = 1e-22
+_STALLED_ROUND_LIMIT = 8  # consecutive ones
+
+
+class State(Enum):
+    RUNNING = auto()
+    CONVERGED = auto()
+    FAILED = auto()
+
+
+class Verdict(NamedTuple):
+    is_final: bool
+    drift_bound: float | None = None  # for the round's `RoundOutcome`
+
+
+@dataclass(frozen=True, slots=True)
+class RoundOutcome:
+    coefficients: FloatArray  # after the round's step
+    drift_bound: float | None  # None if the step has no certificate
+
+
+@dataclass(slots=True, eq=False)
+class Iteration:
+    objective: Objective
+    estimate: FloatArray  # at which the next sums are requested
+    # Sums with a higher deviance than this are an overshoot. Before the first step, they make
+    # the null model replace the start.
+    deviance_limit: float = math.inf
+    state: State = State.RUNNING
+    step: NewtonStep | None = None  # of the last round that was no overshoot
+    rounds: list[RoundOutcome] = field(default_factory=list)
+    is_searched: bool = False  # whether a line search proved that `estimate` is no overshoot
+    stalled_count: int = 0
+
+
+IterationType = TypeVar("IterationType", bound=Iteration)
+StopRule = Callable[[IterationType, NewtonStep], Verdict]
+
+
+class SumsSource(Generic[IterationType]):
+    has_line_search = False
+
+    def compute_sums(
+        self, iterations: Sequence[IterationType]
+    ) -> Steps[Sequence[RoundSums | Score | None]]:
+        """Return the sums at each `estimate`, or at a nearby one that is cheaper or better.
+
+        None stands for an overflow. A source that cannot serve an iteration sets it to FAILED.
+        """
+        raise NotImplementedError
+
+    def search_line(self, step: NewtonStep) -> Steps[FloatArray]:
+        """Return an estimate along `step` that lowers the objective, if `has_line_search`."""
+        raise NotImplementedError
+
+
+def run_newton(
+    source: SumsSource[IterationType],
+    iterations: Sequence[IterationType],
+    stop_rule: StopRule[IterationType],
+    round_limit: int,
+) -> Steps[None]:
+    """Advance `iterations` until each has converged or failed."""
+    while pending := [item for item in iterations if item.state is State.RUNNING]:
+        all_sums = yield from source.compute_sums(pending)
+        for iteration, sums in zip(pending, all_sums, strict=True):
+            if iteration.state is not State.RUNNING:
+                continue
+            drift_bound = None
+            if sums is None or _is_overshoot(iteration, sums):
+                yield from _retreat(source, iteration)
+            else:
+                drift_bound = yield from _advance(source, iteration, sums, stop_rule)
+            coefficients = iteration.objective.transform @ iteration.estimate
+            iteration.rounds.append(RoundOutcome(coefficients, drift_bound))
+            is_stalled = iteration.stalled_count >= _STALLED_ROUND_LIMIT
+            is_exhausted = is_stalled or len(iteration.rounds) >= round_limit
+            if is_exhausted and iteration.state is State.RUNNING:
+                iteration.state = State.FAILED
+
+
+def _is_overshoot(iteration: Iteration, sums: RoundSums | Score) -> bool:
+    """A short step lowers the objective, even where rounding makes the deviance rise."""
+    if iteration.is_searched or isinstance(sums, Score):
+        return False
+    objective, origin, limit = iteration.objective, _get_origin(iteration), iteration.deviance_limit
+    if iteration.step is not None and (penalty := objective.penalty) is not None:
+        limit += 2 * (penalty.compute_value(origin) - penalty.compute_value(sums.estimate))
+    return sums.deviance > limit and objective.bound_change(sums.estimate - origin) > SAFE_CHANGE
+
+
+def _get_origin(iteration: Iteration) -> FloatArray:
+    """Return the estimate of the last step's sums, or else that of the null model."""
+    objective, step = iteration.objective, iteration.step
+    if step is None:
+        return objective.compute_null_estimate()
+    return objective.convert_estimate(step.objective, step.sums.estimate)
+
+
+def _retreat(source: SumsSource[IterationType], iteration: Iteration) -> Steps[None]:
+    origin, step = _get_origin(iteration), iteration.step
+    if step is None:
+        iteration.estimate, iteration.is_searched = origin, True
+    elif source.has_line_search and not iteration.is_searched:
+        iteration.objective, iteration.is_searched = step.objective, True
+        iteration.estimate = yield from source.search_line(step)
+    else:
+        iteration.estimate = origin + _BACKTRACKING_FACTOR * (iteration.estimate - origin)
+
+
+def _advance(
+    source: SumsSource[IterationType],
+    iteration: IterationType,
+    sums: RoundSums | Score,
+    stop_rule: StopRule[IterationType],
+) -> Steps[float | None]:
+    """Take the step of `sums`, and return its drift bound."""
+    previous = iteration.step
+    if isinstance(sums, Score):
+        assert previous is not None
+        step = correct_step(previous, sums)
+    else:
+        step = compute_newton_step(iteration.objective, sums)
+    iteration.objective, iteration.step = step.objective, step
+    iteration.deviance_limit = step.sums.deviance * (1 + 1e-10)
+    is_slow = previous is not None and step.decrease >= _SLOW_DECREASE_RATIO * previous.decrease
+    iteration.is_searched = is_slow and source.has_line_search
+    verdict = stop_rule(iteration, step)
+    if verdict.is_final:
+        iteration.estimate, iteration.state = step.estimate, State.CONVERGED
+    elif iteration.is_searched:
+        iteration.estimate = yield from source.search_line(step)
+    else:
+        iteration.estimate = step.compute_trial_estimate()
+    iteration.stalled_count = iteration.stalled_count + 1 if _is_stalled(step) else 0
+    return verdict.drift_bound
+
+
+def _is_stalled(step: NewtonStep) -> bool:
+    """Return whether only rounding or conditioning can be what prevents an accurate solution."""
+    decrease = step.decrease / step.objective.event_information
+    if step.certificate is None and step.decomposition.is_well_conditioned:
+        return decrease < _ROUNDING_DECREASE
+    return step.objective.family.curvature_rate == 0 or decrease < _STATIONARY_DECREASE
