@@ -16,7 +16,8 @@ import xxhash
 from msgspec.structs import replace
 
 from fewround.node import limit_library_threads
-from fewround.passes.registry import PROTOCOL_VERSION, decode_request, is_hash_request
+from fewround.passes.registry import PROTOCOL_VERSION, decode_request
+from fewround.passes.row_hashes import HashRequest
 from fewround.protocol import messages
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import encode_value
@@ -109,7 +110,9 @@ class EmulatedWorker:
                     scan_id, dataset, job_id, time.time(), version, inventory
                 )
                 await self.send_message(self.deltas.pack_reply(reply))
-            case messages.Task(token, index, ranges=ranges) if is_hash_request(message.request):
+            case messages.Task(token, index, ranges=ranges) if isinstance(
+                decode_request(message.request), HashRequest
+            ):
                 maximum_hash = decode_request(message.request).maximum_hash
                 samples = [(rows, create_sample(rows, maximum_hash)) for rows in ranges]
                 row_count, aggregate = messages.count_rows(ranges), Aggregate(samples=samples)

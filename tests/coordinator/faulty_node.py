@@ -15,7 +15,8 @@ from pathlib import Path
 from fewround.cluster import launcher
 from fewround.cluster.state import LocalNode, load_cluster
 from fewround.coordinator.execution import Execution
-from fewround.passes.registry import is_hash_request
+from fewround.passes.registry import decode_request
+from fewround.passes.row_hashes import HashRequest
 from fewround.store.sqlite import SqliteStore
 from fewround.worker import service
 from fewround.worker.runner import TaskRunner
@@ -43,7 +44,7 @@ async def record_and_run_exchange(execution, exchange):
 
 
 def read_exchange_name(task):
-    if is_hash_request(task.request):
+    if isinstance(decode_request(task.request), HashRequest):
         return "hashes"
     return get_names_path(task.token.job_id).read_text().splitlines()[task.token.exchange_index]
 
