@@ -1,9 +1,11 @@
-"""Atomic, durable replacement of a file."""
+"""Atomic replacement of a file."""
 
 import os
 from collections.abc import Callable
 from pathlib import Path
 from typing import BinaryIO
+
+TEMPORARY_NAME = ".fewround-{}.tmp"
 
 
 def write_atomically(path: str | os.PathLike[str], content: bytes, mode: int = 0o666) -> None:
@@ -20,18 +22,27 @@ def stream_atomically(
     target = Path(os.path.realpath(path))
     if target.exists():
         mode &= target.stat().st_mode
-    temporary = target.parent / f".fewround-{os.urandom(8).hex()}.tmp"
+
+    def write_and_sync(file: BinaryIO) -> None:
+        write_content(file)
+        file.flush()
+        os.fsync(file.fileno())
+
+    replace_file(target, write_and_sync, mode)
+    sync_directory(target.parent)
+
+
+def replace_file(path: str | Path, write_content: Callable[[BinaryIO], object], mode: int) -> None:
+    """Write a temporary file and rename it to `path`. Nothing is synced."""
+    temporary = Path(os.path.split(path)[0], TEMPORARY_NAME.format(os.urandom(8).hex()))
     descriptor = os.open(temporary, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
     try:
         with os.fdopen(descriptor, "wb") as file:
             write_content(file)
-            file.flush()
-            os.fsync(descriptor)
-        temporary.replace(target)
+        temporary.replace(path)
     except BaseException:
         temporary.unlink()
         raise
-    sync_directory(target.parent)
 
 
 def sync_directory(directory: str | os.PathLike[str]) -> None:

@@ -26,7 +26,7 @@ from numba.core.compiler import CompileResult
 from numba.core.registry import cpu_target
 from numba.extending import register_jitable
 
-from fewround.files import write_atomically
+from fewround.cache_files import read_cache_file, write_cache_file
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
@@ -40,7 +40,6 @@ _INLINED_SOURCES = (
     "model/families/families.py",
     "model/families/row_math.py",
 )
-_CHECKSUM_BYTES = 16
 
 
 def read_compiled_sources() -> dict[str, bytes]:
@@ -69,19 +68,15 @@ def get_cache_directory() -> Path:
 
 def read_cache_entry(name: str) -> bytes | None:
     """Return None if the entry is missing, unreadable or damaged."""
-    with suppress(OSError):
-        stored = (get_cache_directory() / name).read_bytes()
-        if stored[:_CHECKSUM_BYTES] == xxhash.xxh3_128_digest(stored[_CHECKSUM_BYTES:]):
-            return stored[_CHECKSUM_BYTES:]
-    return None
+    payload = read_cache_file(get_cache_directory() / name, name)
+    return None if payload is None else bytes(payload)
 
 
 def write_cache_entry(name: str, content: bytes) -> bool:
-    """Return whether the entry was written."""
+    """Return whether the entry was written. It has no data, so other users may read it."""
     with suppress(OSError):
         get_cache_directory().mkdir(parents=True, exist_ok=True)
-        write_atomically(get_cache_directory() / name, xxhash.xxh3_128_digest(content) + content)
-        return True
+        return write_cache_file(get_cache_directory() / name, name, content, 0o666)
     return False
 
 

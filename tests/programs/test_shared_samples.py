@@ -57,7 +57,7 @@ def test_sample_does_not_depend_on_earlier_jobs(frame, capacity_bytes):
     shared = SharedCache(capacity_bytes)
     for model in [*MODELS, *reversed(MODELS)]:
         assert load_sample(frame, shared, *model)[0] == load_sample(frame, None, *model)[0]
-        assert 0 < shared.used_bytes <= capacity_bytes
+        assert 0 < shared.used_size <= capacity_bytes
 
 
 def test_part_of_a_batch_does_not_take_the_entries_of_the_whole(frame):

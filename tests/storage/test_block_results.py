@@ -6,6 +6,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from fewround.cache_files import HEADER_BYTES
 from fewround.storage import block_results
 from fewround.storage.block_results import BlockResults
 
@@ -39,7 +40,7 @@ def test_entry_of_rows_that_are_not_held_is_not_returned(tmp_path):
 def test_abandoned_temporary_file_is_removed(tmp_path):
     open_results(tmp_path).save_entry(ROWS, b"sums")
     (entry,) = list_files(tmp_path)
-    abandoned, current = entry.with_name("a.tmp"), entry.with_name("b.tmp")
+    abandoned, current = entry.with_name(".fewround-a.tmp"), entry.with_name(".fewround-b.tmp")
     abandoned.touch()
     current.touch()
     os.utime(abandoned, (0, 0))
@@ -51,12 +52,15 @@ def test_store_stays_within_its_capacity_and_keeps_the_recently_used(tmp_path, m
     monkeypatch.setattr(block_results, "_CAPACITY_BYTES", 10_000)
     for key in range(8):
         results = open_results(tmp_path, bytes([key]))
-        saved = [results.save_entry((f"{n}", 0, 1), bytes(992)) for n in range(8 if key else 2)]
+        saved = [
+            results.save_entry((f"{n}", 0, 1), bytes(1000 - HEADER_BYTES))
+            for n in range(8 if key else 2)
+        ]
         assert saved == [n < 5 for n in range(len(saved))]
         assert sum(path.stat().st_size for path in list_files(tmp_path)) <= 10_000
         for directory in tmp_path.iterdir():
             os.utime(directory, (0, directory.stat().st_mtime - 10))
-        assert open_results(tmp_path, b"\0").load_entry(("0", 0, 1)) == bytes(992)
+        assert open_results(tmp_path, b"\0").load_entry(("0", 0, 1)) == bytes(1000 - HEADER_BYTES)
 
 
 def test_nothing_is_saved_on_a_nearly_full_disk(tmp_path, monkeypatch):
@@ -70,12 +74,11 @@ def test_failed_write_leaves_the_earlier_entry_and_no_other_file(tmp_path, monke
     open_results(tmp_path).save_entry(ROWS, b"sums")
     files = list_files(tmp_path)
 
-    def write_partly(path, content):
-        path.write_text("torn")
+    def fail_renaming(path, target):
         raise OSError(errno.ENOSPC, "No space left on device")
 
-    monkeypatch.setattr(Path, "write_bytes", write_partly)
-    assert not open_results(tmp_path).save_entry(ROWS, b"sums")
+    monkeypatch.setattr(Path, "replace", fail_renaming)
+    assert not open_results(tmp_path).save_entry(ROWS, b"other")
     assert (list_files(tmp_path), open_results(tmp_path).load_entry(ROWS)) == (files, b"sums")
 
 

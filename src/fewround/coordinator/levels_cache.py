@@ -3,13 +3,13 @@
 A snapshot is immutable, so a formula whose inputs have all been validated needs no exchange.
 """
 
-from collections import OrderedDict
 from collections.abc import Sequence
 from dataclasses import replace
 
 from msgspec import structs
 
 from fewround.expressions.nodes import list_columns
+from fewround.lru import LruCache
 from fewround.model.design.column_types import list_column_types
 from fewround.model.design.selection import ColumnPlan, restrict_column_types
 from fewround.model.families.families import get_family
@@ -25,15 +25,13 @@ class LevelsCache:
     """Each entry is the result of a request with the same roles, and with one probe or none."""
 
     def __init__(self) -> None:
-        self._entries: OrderedDict[bytes, LevelsResult] = OrderedDict()
+        self._entries = LruCache[bytes, LevelsResult](_MAXIMUM_ENTRY_COUNT)
 
     def find_reply(self, snapshot: Snapshot, request: LevelsRequest) -> Aggregate | None:
         keys = _list_keys(snapshot, request)
-        if not all(key in self._entries for key in keys):
+        entries = [entry for key in keys if (entry := self._entries.get_value(key))]
+        if len(entries) < len(keys):
             return None
-        for key in keys:
-            self._entries.move_to_end(key)
-        entries = [self._entries[key] for key in keys]
         result = replace(
             entries[0],
             probes=tuple(probe for entry in entries for probe in entry.probes),
@@ -51,10 +49,7 @@ class LevelsCache:
         for probe, summary in zip(request.probes, result.probes, strict=True):
             entries.append(_create_entry(result, (summary,), list_columns(probe.input.expression)))
         for key, entry in zip(_list_keys(snapshot, request), entries, strict=True):
-            self._entries[key] = entry
-            self._entries.move_to_end(key)
-        while len(self._entries) > _MAXIMUM_ENTRY_COUNT:
-            self._entries.popitem(last=False)
+            self._entries.put_value(key, entry)
 
 
 def _list_keys(snapshot: Snapshot, request: LevelsRequest) -> list[bytes]:

@@ -3,8 +3,6 @@
 Every value is a function of its key, so a job that finds none computes the same ones.
 """
 
-import threading
-from collections import OrderedDict
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from typing import Any, TypeVar
@@ -12,6 +10,7 @@ from typing import Any, TypeVar
 import numpy as np
 import xxhash
 
+from fewround.lru import LruCache
 from fewround.model.design.design import EncodedBatch
 from fewround.protocol.codec import encode_value
 
@@ -31,32 +30,11 @@ def compute_key(*values: Any) -> bytes:
     return xxhash.xxh3_128_digest(encode_value(values))
 
 
-class SharedCache:
-    """Thread-safe; evicts the least recently used values, which are arrays, numbers or tuples."""
+class SharedCache(LruCache[Hashable, Any]):
+    """Its values are arrays, numbers or tuples of them."""
 
     def __init__(self, capacity_bytes: int = DEFAULT_CAPACITY_BYTES) -> None:
-        self.capacity_bytes = capacity_bytes
-        self.used_bytes = 0
-        self._lock = threading.Lock()
-        self._entries: OrderedDict[Hashable, tuple[Any, int]] = OrderedDict()  # with their sizes
-
-    def get_value(self, key: Hashable) -> Any:
-        """Return None if `key` is not cached."""
-        with self._lock:
-            if (entry := self._entries.get(key)) is None:
-                return None
-            self._entries.move_to_end(key)
-            return entry[0]
-
-    def put_value(self, key: Hashable, value: Any) -> None:
-        byte_count = _count_bytes(value) + _ENTRY_OVERHEAD_BYTES
-        with self._lock:
-            if key in self._entries or byte_count > self.capacity_bytes:
-                return
-            self._entries[key] = value, byte_count
-            self.used_bytes += byte_count
-            while self.used_bytes > self.capacity_bytes:
-                self.used_bytes -= self._entries.popitem(last=False)[1][1]
+        super().__init__(capacity_bytes, lambda value: _count_bytes(value) + _ENTRY_OVERHEAD_BYTES)
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,8 +1,6 @@
 """Results of passes over single blocks, on the worker's disk. Any of them may be lost.
 
-A directory has the results of one request, and a file that of one row range. A file appears by
-renaming, so several processes may share the store. Nothing is flushed: after a power loss the
-checksum, which also covers the request and the range, turns a torn file into a miss.
+A directory has the results of one request, and a cache file that of one row range.
 """
 
 import functools
@@ -18,15 +16,19 @@ import pyarrow as pa
 import xxhash
 
 import fewround
+from fewround.cache_files import (
+    HEADER_BYTES,
+    PRIVATE_DIRECTORY_MODE,
+    read_cache_file,
+    remove_abandoned_files,
+    write_cache_file,
+)
 from fewround.protocol.datasets import RowRange
 
 _CAPACITY_BYTES = 2**30
 _MAXIMUM_DIRECTORY_COUNT = 64
 _MINIMUM_FREE_BYTES = 2**28  # the rest of the disk is for deliveries and other state
-_CHECKSUM_BYTES = 8
 _MAXIMUM_PREFETCH_BYTES = 2**27  # at a worker's start
-_ABANDONED_SECONDS = 3600.0  # of a temporary file
-_TEMPORARY_SUFFIX = ".tmp"
 
 
 @functools.cache
@@ -49,7 +51,7 @@ class BlockResults:
         self._name = xxhash.xxh3_128_hexdigest(compute_code_version() + key)
         self._directory = root / self._name
         self._is_held = is_held
-        self._free_bytes: int | None = None  # of the capacity, once measured
+        self._free_bytes: int | None = None  # None until the first `save_entry`
         with suppress(OSError):
             os.utime(self._directory)  # eviction starts with the least recently used
 
@@ -62,58 +64,41 @@ class BlockResults:
 
     def load_entry(self, row_range: RowRange) -> memoryview | None:
         """Return None if the entry is absent or damaged, or if its rows are no longer held."""
-        try:
-            with open(self._get_path(row_range), "rb", buffering=0) as file:  # noqa: PTH123
-                stored = memoryview(file.readall())
-        except OSError:
-            return None
-        content = stored[_CHECKSUM_BYTES:]
-        is_intact = stored[:_CHECKSUM_BYTES] == self._compute_checksum(row_range, content)
-        return content if is_intact and self._is_held(row_range) else None
+        content = read_cache_file(self._get_path(row_range), self._get_key(row_range))
+        return content if content is not None and self._is_held(row_range) else None
 
     def save_entry(self, row_range: RowRange, content: bytes) -> bool:
         """Return False if the store or the disk is full, or the write fails."""
-        path = self._get_path(row_range)
-        temporary = Path(f"{path}.{os.urandom(8).hex()}{_TEMPORARY_SUFFIX}")
-        try:
+        with suppress(OSError):
             if self._free_bytes is None:
-                self._free_bytes = self._make_room()
-            self._free_bytes -= len(content)
-            if self._free_bytes < 0 or shutil.disk_usage(self._root).free < _MINIMUM_FREE_BYTES:
-                return False
-            temporary.write_bytes(self._compute_checksum(row_range, content) + content)
-            temporary.replace(path)
-        except OSError:
-            with suppress(OSError):
-                temporary.unlink()
-            return False
-        return True
+                self._free_bytes = self._reserve_capacity()
+            self._free_bytes -= HEADER_BYTES + len(content)
+            if self._free_bytes >= 0 and shutil.disk_usage(self._root).free >= _MINIMUM_FREE_BYTES:
+                return write_cache_file(
+                    self._get_path(row_range), self._get_key(row_range), content
+                )
+        return False
 
     def remove_unheld_entries(self) -> None:
         """Only a process whose `is_held` knows all of the worker's files may call this."""
+        remove_abandoned_files(self._directory)
         for path in self._directory.glob("*"):
             with suppress(OSError, ValueError):
-                if path.suffix == _TEMPORARY_SUFFIX:
-                    is_obsolete = _get_age(path) > _ABANDONED_SECONDS
-                else:
-                    name, start, stop = path.name.split("-")
-                    block_id = bytes.fromhex(name).decode()
-                    is_obsolete = not self._is_held((block_id, int(start), int(stop)))
-                if is_obsolete:
+                name, start, stop = path.name.split("-")
+                if not self._is_held((bytes.fromhex(name).decode(), int(start), int(stop))):
                     path.unlink()
 
     def _get_path(self, row_range: RowRange) -> str:
         block_id, start, stop = row_range  # a Path would cost more than reading the entry
         return f"{self._directory}/{block_id.encode().hex()}-{start}-{stop}"
 
-    def _compute_checksum(self, row_range: RowRange, content: bytes | memoryview) -> bytes:
-        seed = xxhash.xxh3_64_intdigest(f"{self._name}{tuple(row_range)}".encode())
-        return xxhash.xxh3_64_digest(content, seed)
+    def _get_key(self, row_range: RowRange) -> str:
+        return f"{self._name}{tuple(row_range)}"
 
-    def _make_room(self) -> int:
-        """Leave half of the capacity to this request, and return how much of that is free."""
+    def _reserve_capacity(self) -> int:
+        """Return how many of this request's `_CAPACITY_BYTES // 2` bytes are free."""
         with suppress(FileExistsError):
-            self._directory.mkdir(parents=True)
+            self._directory.mkdir(PRIVATE_DIRECTORY_MODE, parents=True)
             self._evict_directories()
         return _CAPACITY_BYTES // 2 - _measure_directory(self._directory)
 

@@ -1,12 +1,13 @@
 """The bounded in-memory cache of decoded columns."""
 
+import itertools
 import threading
 import time
-from collections import OrderedDict
 from collections.abc import Set
 from dataclasses import dataclass
 
 from fewround.columns.construction import count_column_bytes
+from fewround.lru import LruCache
 from fewround.protocol.rows import Column
 from fewround.resources import read_memory_limit
 
@@ -15,15 +16,15 @@ CacheKey = tuple[str, int, int, str] | tuple[str, str, str]
 
 _ENTRY_OVERHEAD_BYTES = 1024  # the Python objects of an entry
 _MAXIMUM_REJECTED_KEYS = 200_000
-_WORKING_SET_SECONDS = 600.0  # a column that no job has read for so long may yield to any other
-_WORKING_MEMORY_BYTES = 2**30  # what a worker may use beside the cache
+_WORKING_SET_SECONDS = 600.0  # a borrowed column may evict one that is unused for this long
+_WORKING_MEMORY_BYTES = 2**30  # a worker's memory apart from this cache
 
 
 @dataclass(slots=True)
 class _Entry:
     column: Column
     byte_count: int
-    used_at: int
+    used_at: int  # a value of `ColumnCache._clock`
     use_time: float  # monotonic seconds
 
 
@@ -39,14 +40,17 @@ class ColumnCache:
 
     def __init__(self, capacity_bytes: int) -> None:
         self.capacity_bytes = capacity_bytes
-        self.used_bytes = 0
         self._lock = threading.Lock()
-        self._clock = 0
-        self._entries: OrderedDict[CacheKey, _Entry] = OrderedDict()  # least recently used first
-        self._rejected_at: OrderedDict[int, int] = OrderedDict()  # by the hash of the key
+        self._clock = itertools.count(1)
+        self._entries = LruCache[CacheKey, _Entry](capacity_bytes, lambda entry: entry.byte_count)
+        self._rejected_at = LruCache[int, int](_MAXIMUM_REJECTED_KEYS)  # by the hash of the key
         self._active_block_ids: Set[str] | None = None  # None counts every block as active
         self._borrowed_block_ids: set[str] = set()
-        self._inactive_keys: list[CacheKey] | None = None  # the next to evict last, once listed
+        self._inactive_keys: list[CacheKey] | None = None  # evicted from the end; None if outdated
+
+    @property
+    def used_bytes(self) -> int:
+        return self._entries.used_size
 
     def __contains__(self, key: CacheKey) -> bool:
         return key in self._entries
@@ -61,60 +65,57 @@ class ColumnCache:
             self._borrowed_block_ids |= borrowed_ids
 
     def get_column(self, key: CacheKey) -> Column | None:
-        with self._lock:
-            entry = self._entries.get(key)
-            if entry is None:
-                return None
-            self._clock += 1
-            entry.used_at, entry.use_time = self._clock, time.monotonic()
-            self._entries.move_to_end(key)
-            return entry.column
+        if (entry := self._entries.get_value(key)) is None:
+            return None
+        entry.used_at, entry.use_time = next(self._clock), time.monotonic()
+        return entry.column
 
     def put_column(self, key: CacheKey, column: Column) -> None:
         byte_count = count_column_bytes(column) + _ENTRY_OVERHEAD_BYTES
         with self._lock:
             if key in self._entries or byte_count > self.capacity_bytes:
                 return
-            self._clock += 1
-            is_borrowed = key[0] in self._borrowed_block_ids
-            if self._evict_entries(byte_count, self._rejected_at.pop(hash(key), 0), is_borrowed):
-                self._entries[key] = _Entry(column, byte_count, self._clock, time.monotonic())
-                self.used_bytes += byte_count
-                return
-            self._rejected_at[hash(key)] = self._clock
-            if len(self._rejected_at) > _MAXIMUM_REJECTED_KEYS:
-                self._rejected_at.popitem(last=False)
+            now, rejected_at = next(self._clock), self._rejected_at.get_value(hash(key))
+            if self._evict_entries(
+                byte_count, rejected_at or 0, key[0] in self._borrowed_block_ids
+            ):
+                self._entries.put_value(key, _Entry(column, byte_count, now, time.monotonic()))
+                self._rejected_at.remove_value(hash(key))
+            else:
+                self._rejected_at.put_value(hash(key), now)
 
     def retain_blocks(self, block_ids: set[str]) -> None:
         with self._lock:
             self._borrowed_block_ids &= block_ids
-            for key in [key for key in self._entries if key[0] not in block_ids]:
-                self.used_bytes -= self._entries.pop(key).byte_count
+            for key in self._entries.list_keys():
+                if key[0] not in block_ids:
+                    self._entries.remove_value(key)
 
     def list_block_ids(self) -> set[str]:
         with self._lock:
-            return {key[0] for key in self._entries} - self._borrowed_block_ids
+            return {key[0] for key in self._entries.list_keys()} - self._borrowed_block_ids
 
     def _evict_entries(self, byte_count: int, unused_since: int, is_borrowed: bool) -> bool:
         """Free `byte_count` bytes of inactive entries or those last used before `unused_since`."""
         while self.used_bytes + byte_count > self.capacity_bytes:
             if self._inactive_keys is None:
                 self._inactive_keys = self._list_inactive_keys()
-            key = self._inactive_keys[-1] if self._inactive_keys else next(iter(self._entries))
-            if (entry := self._entries.get(key)) and key[0] not in self._borrowed_block_ids:
+            key = self._inactive_keys[-1] if self._inactive_keys else self._entries.list_keys(1)[0]
+            entry = self._entries.get_value(key, counts_as_use=False)  # None if it was removed
+            if entry and key[0] not in self._borrowed_block_ids:
                 if is_borrowed and time.monotonic() - entry.use_time < _WORKING_SET_SECONDS:
                     return False
                 if not self._inactive_keys and entry.used_at > unused_since:
                     return False
             del self._inactive_keys[-1:]
-            if entry := self._entries.pop(key, None):  # its block may have been removed
-                self.used_bytes -= entry.byte_count
+            self._entries.remove_value(key)
         return True
 
     def _list_inactive_keys(self) -> list[CacheKey]:
         if self._active_block_ids is None:
             return []
-        keys = [key for key in reversed(self._entries) if key[0] not in self._active_block_ids]
+        keys = [key for key in self._entries.list_keys() if key[0] not in self._active_block_ids]
+        keys.reverse()
         return sorted(keys, key=lambda key: key[0] in self._borrowed_block_ids)
 
 

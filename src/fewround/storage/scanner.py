@@ -10,15 +10,15 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.protocol.datasets import DatasetName, FileEntry, FileProblem, Inventory
 from fewround.resources import count_usable_cores
 from fewround.storage.checksums import FileChangedError, Signature, get_signature
 from fewround.storage.directories import Listing, describe_read_error, list_files
 from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recent
-from fewround.storage.state_files import load_state, save_state
 
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
-_RECORD_FORMAT = 3  # seeds the checksum of saved records, so that other formats are ignored
+_RECORD_FORMAT = "records 3"  # must change with `_Record` and `BlockFile`
 
 
 class _Record(Struct, frozen=True, array_like=True, gc=False):
@@ -107,12 +107,12 @@ class Scanner:
 
     def _load_records(self, dataset: str) -> dict[str, _Record]:
         path = self._records_directory / dataset
-        return load_state(path, dict[str, _Record], _RECORD_FORMAT) or {}
+        return load_cached_value(path, _RECORD_FORMAT, dict[str, _Record]) or {}
 
     def _save_records(self, dataset: str, records: dict[str, _Record]) -> None:
         """Save the readable files. A torn or failed write only makes a restart hash them again."""
         readable = {path: record for path, record in records.items() if record.file}
-        save_state(self._records_directory / dataset, readable, _RECORD_FORMAT)
+        save_cached_value(self._records_directory / dataset, _RECORD_FORMAT, readable)
 
 
 def scan_directory(directory: Path) -> Inventory:

@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from fewround.errors import suggest_match
+from fewround.lru import LruCache
 from fewround.protocol.api import FINAL_STATES, AnySubmission, DatasetCreation, JobStatus
 from fewround.protocol.datasets import Snapshot, StoreRevision
 from fewround.protocol.schema import Schema
@@ -81,7 +82,7 @@ class Repository:
         self._cache_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._blocks: dict[str, tuple[int, BlockTable]] = {}  # with their sequence
         self._committed_ids: dict[str, IdentitySet] = {}
-        self._snapshots: dict[tuple[str, str], Snapshot] = {}  # least recently used first
+        self._snapshots = LruCache[tuple[str, str], Snapshot](_CACHED_SNAPSHOT_COUNT)
 
     @classmethod
     async def open(cls, store: Store) -> Self:
@@ -190,7 +191,7 @@ class Repository:
         record = dataset.snapshots[snapshot_id]
         key = (name, snapshot_id)
         async with self._cache_locks[SNAPSHOT_PREFIX + name]:
-            snapshot = self._snapshots.pop(key, None)
+            snapshot = self._snapshots.get_value(key)
             if snapshot is None:
                 blocks = await (
                     self.load_blocks(dataset)
@@ -199,9 +200,7 @@ class Repository:
                 )
                 snapshot = create_snapshot(name, snapshot_id, blocks)
                 snapshot = replace(snapshot, schema=dataset.get_schema(snapshot_id))
-            self._snapshots[key] = snapshot
-            if len(self._snapshots) > _CACHED_SNAPSHOT_COUNT:
-                del self._snapshots[next(iter(self._snapshots))]
+                self._snapshots.put_value(key, snapshot)
             return snapshot
 
     async def load_committed_ids(self, name: str) -> Set[str]:

@@ -4,14 +4,15 @@ from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from itertools import pairwise
 
+from fewround.lru import LruCache
 from fewround.protocol.messages import RowRange, count_rows
 
 Ranges = tuple[RowRange, ...]
 _Interval = tuple[int, int, int | None]  # start, stop and the index of the child, if there is one
 
-_MINIMUM_PART_ROW_COUNT = 250_000  # a child's fixed cost for a task equals that of fewer rows
-_DECODING_COST = 8  # of a row, in passes over it
-_TOLERANCE = 32  # a part may differ from an equal share by one in this many rows
+_MINIMUM_PART_ROW_COUNT = 250_000  # for fewer rows, a task's fixed cost in a child dominates
+_DECODING_COST = 8  # the time to decode a row, divided by that of one pass over it
+_TOLERANCE = 32  # a part may differ from an equal `share` by `share // _TOLERANCE` rows
 _SAVED_DIVISION_COUNT = 64
 _STRIPE_ROW_COUNT = 1_000_000
 
@@ -19,8 +20,8 @@ _STRIPE_ROW_COUNT = 1_000_000
 class RowAssignment:
     """Divides the tasks of one dataset.
 
-    New rows go to the children that have the fewest of their task. Assigned rows move only once
-    unequal parts have cost as much time as decoding those rows again will.
+    Unassigned rows go to the children with the fewest rows of the task. Assigned rows move once
+    `_excess_row_count` reaches `_DECODING_COST` times the number of rows that would move.
     """
 
     def __init__(self, child_count: int, list_boundaries: Callable[[str], Sequence[int]]) -> None:
@@ -29,15 +30,15 @@ class RowAssignment:
         self._list_boundaries = list_boundaries
         self._intervals: dict[str, list[_Interval]] = {}  # by block id, sorted and disjoint
         self._row_counts = [0] * child_count  # of `_intervals`
-        self._excess_row_count = 0  # of each task's largest part, summed since rows last moved
-        self._divisions: dict[Ranges, list[Ranges]] = {}
+        self._excess_row_count = 0  # largest part minus equal share, summed since the last move
+        self._divisions = LruCache[Ranges, list[Ranges]](_SAVED_DIVISION_COUNT)
 
     def divide_ranges(self, ranges: Ranges) -> list[Ranges]:
         """Return the part of each child, which may be empty."""
-        return self._divisions.get(ranges) or self._create_division(ranges)
+        return self._divisions.get_value(ranges) or self._create_division(ranges)
 
     def balance_ranges(self, ranges: Ranges) -> None:
-        """Assign the rows of a whole task, and charge its imbalance."""
+        """Assign a whole task's `ranges`, and add their imbalance to `_excess_row_count`."""
         parts = self.divide_ranges(ranges)
         row_counts = list(map(count_rows, parts))
         share = self._compute_share(sum(row_counts))
@@ -66,10 +67,9 @@ class RowAssignment:
             row_counts = [count_rows(part) for part in parts.values()]
             self._assign_rows(new_ranges, row_counts, self._compute_share(count_rows(ranges)))
             parts = self._group_ranges(ranges)
-        if len(self._divisions) == _SAVED_DIVISION_COUNT:
-            del self._divisions[next(iter(self._divisions))]
-        self._divisions[ranges] = [tuple(parts[child]) for child in range(self._child_count)]
-        return self._divisions[ranges]
+        division = [tuple(parts[child]) for child in range(self._child_count)]
+        self._divisions.put_value(ranges, division)
+        return division
 
     def _group_ranges(self, ranges: Ranges) -> dict[int | None, list[RowRange]]:
         parts: dict[int | None, list[RowRange]] = {c: [] for c in (*range(self._child_count), None)}
@@ -79,12 +79,12 @@ class RowAssignment:
         return parts
 
     def _assign_rows(self, ranges: list[RowRange], row_counts: list[int], share: int) -> None:
-        """Fill the children, which have `row_counts` rows of the task, up to one level."""
+        """Assign `ranges` so that the children's `row_counts` for the task become about equal."""
         remaining = count_rows(ranges)
         children = sorted(
             range(self._child_count), key=lambda child: (row_counts[child], self._row_counts[child])
         )
-        # A small task uses only as many children as it has shares.
+        # A small task uses one child for each `share` rows.
         del children[-(-(remaining + sum(row_counts)) // share) :]
         total = remaining + sum(row_counts[child] for child in children)
         while row_counts[children[-1]] * len(children) >= total:
@@ -125,7 +125,7 @@ class RowAssignment:
         return remainder
 
     def _cut_stripes(self, rows: RowRange) -> Iterator[RowRange]:
-        """Each stripe of a block reads its footer again, so a child gets about one."""
+        """Cut about one stripe for each child, since every stripe parses the footer again."""
         block_id, start, stop = rows
         size = max((stop - start) // self._child_count, _STRIPE_ROW_COUNT)
         while 2 * (stop - start) > 3 * size:
@@ -162,7 +162,7 @@ class RowAssignment:
                 self._row_counts[owner or 0] += sign * (high - low)
         if new:
             self._intervals[block_id] = new
-        self._divisions.clear()
+        self._divisions.clear_values()
 
 
 def group_segments(

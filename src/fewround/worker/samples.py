@@ -9,6 +9,7 @@ from threading import Lock
 from msgspec import Struct
 from msgspec.structs import replace
 
+from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.passes.registry import decode_request
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.aggregate import Aggregate
@@ -21,10 +22,9 @@ from fewround.protocol.samples import (
     merge_samples,
 )
 from fewround.storage.scanner import Scanner
-from fewround.storage.state_files import load_state, save_state
 from fewround.worker.tasks import TaskService
 
-_SAMPLE_FORMAT = 5  # must change with the hash of a row
+_SAMPLE_FORMAT = "samples 5"  # must change with the hash of a row
 
 
 class _SavedSamples(Struct, array_like=True):
@@ -80,11 +80,11 @@ class SampleService:
                 for rows, sample in samples.items()
                 if self._scanner.find_files(dataset, rows[0])
             }
-            save_state(self._directory / dataset, self._saved[dataset], _SAMPLE_FORMAT)
+            save_cached_value(self._directory / dataset, _SAMPLE_FORMAT, self._saved[dataset])
 
     def _load_samples(self, dataset: str, settings: HashSettings) -> dict[RowRange, RowSample]:
-        saved = self._saved.get(dataset) or load_state(
-            self._directory / dataset, _SavedSamples, _SAMPLE_FORMAT
+        saved = self._saved.get(dataset) or load_cached_value(
+            self._directory / dataset, _SAMPLE_FORMAT, _SavedSamples
         )
         if saved is None or not saved.settings.is_compatible(settings):
             saved = _SavedSamples(settings, {})

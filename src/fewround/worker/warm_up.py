@@ -2,14 +2,12 @@
 
 import asyncio
 import math
-from contextlib import suppress
 from pathlib import Path
 
-import msgspec
 from msgspec.structs import replace
 
+from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.passes.registry import PROTOCOL_VERSION
-from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.messages import Task, Token, count_rows
 from fewround.storage.scanner import Scanner
 from fewround.worker.engine import Engine
@@ -20,8 +18,6 @@ _IDLE_RANK = (2**31, math.inf)  # below every job
 _TOKEN = Token(0, "warm-up", 0, "")
 _CACHED_BYTES_PER_ROW = 32  # of a typical model; rows that exceed the cache are not worth decoding
 _MINIMUM_ROW_COUNT = 4_000_000  # fewer are decoded in a fraction of a second
-
-_decode_record = create_decoder(tuple[str, Task]).decode
 
 
 class WarmUp:
@@ -37,11 +33,9 @@ class WarmUp:
 
     def resume(self) -> None:
         """Start on the task that the previous process saved, if it is still usable."""
-        with suppress(OSError, ValueError, msgspec.DecodeError):
-            version, task = _decode_record(self._path.read_bytes())
-            if version == PROTOCOL_VERSION:
-                self._start_task(task)
-                self._first_call = self._call
+        if task := load_cached_value(self._path, PROTOCOL_VERSION, Task):
+            self._start_task(task)
+            self._first_call = self._call
 
     @property
     def is_resuming(self) -> bool:
@@ -54,15 +48,13 @@ class WarmUp:
         if not _MINIMUM_ROW_COUNT <= count_rows(ranges) <= self.cache_row_count:
             return
         task = Task(_TOKEN, 0, (0, 0.0), task.dataset, ranges, task.request)
-        asyncio.get_running_loop().run_in_executor(None, self._save_task, task)
+        asyncio.get_running_loop().run_in_executor(
+            None, save_cached_value, self._path, PROTOCOL_VERSION, task
+        )
         if self._call:
             self._call.cancel()
         if not is_whole:
             self._start_task(task)
-
-    def _save_task(self, task: Task) -> None:
-        with suppress(OSError):  # it is only a hint, so it is neither atomic nor synced
-            self._path.write_bytes(encode_value((PROTOCOL_VERSION, task)))
 
     def _start_task(self, task: Task) -> None:
         ranges = tuple(

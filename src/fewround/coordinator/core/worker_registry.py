@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
+from fewround.lru import LruCache
 from fewround.protocol.messages import BUSY_HEARTBEAT_SECONDS, IDLE_HEARTBEAT_SECONDS
 
 LATE_SECONDS = 3 * BUSY_HEARTBEAT_SECONDS
@@ -28,7 +29,9 @@ class _Worker:
     last_message_time: float
     liveness: Liveness = Liveness.READY
     is_warming_up: bool = False
-    borrowed_block_ids: dict[str, None] = field(default_factory=dict)  # the latest ones
+    borrowed_block_ids: LruCache[str, None] = field(
+        default_factory=lambda: LruCache(_BORROWED_BLOCK_COUNT)
+    )
 
 
 class WorkerRegistry:
@@ -97,11 +100,8 @@ class WorkerRegistry:
             self._set_liveness(worker, Liveness.LATE)
 
     def record_borrowed_blocks(self, name: str, block_ids: Iterable[str]) -> None:
-        known = self._workers[name].borrowed_block_ids
         for block_id in block_ids:
-            known[block_id] = known.pop(block_id, None)
-            if len(known) > _BORROWED_BLOCK_COUNT:
-                del known[next(iter(known))]
+            self._workers[name].borrowed_block_ids.put_value(block_id, None)
 
     def has_borrowed_block(self, name: str, block_id: str) -> bool:
         """Return whether the worker probably has the block's columns cached."""
