@@ -53,11 +53,19 @@ term. The page and `--per-value` both read that decomposition.
 Working out the decomposition showed one more fault: `isnull(x)` was part of the curve of `x`, on which
 it is zero, so its coefficient was in no chart and no per-value table. Null is now a value of the axis.
 
-`predict` takes its rows from the same `create_design_matrix`, and no longer from the workers' kernel.
-That costs time: `Fit.predict` of 678,013 rows went from 0.022 to 0.044 s with 24 parameters, and from
-0.043 to 0.15 s with 104. The command took 1.6 to 1.9 s against 1.3 to 2.5 s, on a busy machine. A
-coordinate matrix, which needs no transposition, was no faster. The other direction, the kernel in the
-report, would compile on the leader and cannot express "no level".
+`predict` and the default `tables` take each term's table from the same `create_design_matrix`, and
+`predict` no longer uses the workers' kernel. The other direction, the kernel in the report, would
+compile on the leader and cannot express "no level".
+
+| `Fit.predict` of 678,013 rows | Against the kernel of 0.3.0 |
+|---|---|
+| A sparse matrix of all rows; a coordinate matrix was no faster | 2 to 3.4 times slower |
+| A table for each term, looked up in chunks of 2¹⁴ rows | Up to 1.8 times slower: each column of a spline was expanded to rows |
+| The same, with the terms of one dictionary-encoded column added into one table | Equal within the noise, and up to 12% slower with many factors |
+
+The last row is from four models, five alternating runs each, on a machine with a load of 40. Medians of
+CPU time were 84, 67, 21 and 24 ms, against 75, 65, 20 and 25; the worst runs were 94, 75, 22 and 30,
+against 89, 75, 22 and 32.
 
 A curve by 298 zones had 75 charts on one scale, which a sparse zone stretched from 1e-96 to 1e54. It
 now has four, each on its own scale, and the page went from 2.1 MB to 0.6 MB.

@@ -66,14 +66,14 @@ def compute_predictor(
     predictor, lookups = np.zeros(batch.row_count), _merge_tables(design, effects, batch)
     for start in range(0, batch.row_count, _CHUNK_ROW_COUNT):
         rows = slice(start, start + _CHUNK_ROW_COUNT)
-        levels = [_get_chunk(column, rows).astype(np.intp) for column in batch.factors]
+        levels = [_get_chunk(column, rows) for column in batch.factors]
         for table, factor_indices, codes, variable_index in lookups:
             indices = [levels[index] for index in factor_indices]
-            indices += [] if codes is None else [codes[rows].astype(np.intp)]
-            cells = indices[0] if indices else 0
+            indices += [] if codes is None else [codes[rows]]
+            cells = indices[0] if indices else np.zeros(1, np.uint8)
             for size, values in zip(table.shape[1:], indices[1:], strict=True):
-                cells = cells * size + values
-            summands = table.take(cells)
+                cells = np.multiply(cells, size, dtype=np.intp) + values
+            summands = gather_entries(table.ravel(), cells)
             if variable_index is not None:
                 values = _get_chunk(batch.variables[variable_index], rows)
                 center = design.variables[variable_index].center
