@@ -27,8 +27,8 @@ from fewround.protocol.datasets import RowRange
 
 _CAPACITY_BYTES = 2**30
 _MAXIMUM_DIRECTORY_COUNT = 64
-_MINIMUM_FREE_BYTES = 2**28  # the rest of the disk is for deliveries and other state
-_MAXIMUM_PREFETCH_BYTES = 2**27  # at a worker's start
+_MINIMUM_FREE_BYTES = 2**28  # no entry is saved on a disk with less free space
+_MAXIMUM_PREFETCH_BYTES = 2**27  # that `prefetch_store` reads at a worker's start
 
 
 @functools.cache

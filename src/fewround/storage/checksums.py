@@ -17,7 +17,7 @@ from fewround.columns.memory import allocate_array
 from fewround.storage.partitions import Partitions
 
 READ_BYTES = 2**19  # read at once, and hashed while still in the L2 cache
-_EXTENT_BYTES = 2**16  # under one checksum
+_EXTENT_BYTES = 2**16  # each extent of a file has its own checksum
 _CHECKSUM_BYTES = 8
 
 Signature = tuple[int, int, int, int, int]

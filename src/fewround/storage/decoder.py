@@ -30,7 +30,7 @@ _MAXIMUM_SERIES_ROWS = 2**18
 
 
 class FileSchema:
-    """The columns of a file that are flat and have a name of their own."""
+    """The columns of a file that are not nested and have a unique name."""
 
     def __init__(self, file: VerifiedFile) -> None:
         self.metadata = read_footer(file)
@@ -57,7 +57,7 @@ class FileDecoder:
     """Decodes columns of one file for one thread. A column's ranges must be read in order."""
 
     def __init__(self, file: VerifiedFile, digested_names: Container[str] = ()) -> None:
-        """Of `digested_names`, long decimals and text without a dictionary become digests."""
+        """In the columns `digested_names`, long decimals and plain text are decoded as digests."""
         self._file = file
         self._digested_names = digested_names
         self._schema = FileSchema(file)

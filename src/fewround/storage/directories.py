@@ -32,7 +32,7 @@ _TEMPORARY_NAME = re.compile(
 
 @dataclass(slots=True)
 class Listing:
-    """Regular files by relative path, and whatever else may hide rows."""
+    """Regular files by relative path, and the paths whose rows cannot be listed."""
 
     files: dict[str, os.stat_result] = field(default_factory=dict)
     problems: list[FileProblem] = field(default_factory=list)

@@ -1,4 +1,4 @@
-"""One batch for the rows of many small files, whose fixed costs would exceed those of their rows.
+"""Merges small files into one batch, since the fixed cost of a batch exceeds that of their rows.
 
 Most columns are decoded for all the files at once. The others are decoded and cached for each
 file, and then concatenated.

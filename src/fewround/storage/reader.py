@@ -43,7 +43,7 @@ class BlockReader:
     def __init__(
         self, scanner: FileIndex, cache_bytes: int | None, hashed_types: ColumnTypes | None = None
     ) -> None:
-        """With `hashed_types`, the columns are fit only for `hash_rows`.
+        """With `hashed_types`, the columns are valid only as input to `hash_rows`.
 
         A batch then also has each column that its file stores with another type.
         """
@@ -80,7 +80,7 @@ class BlockReader:
     def iterate_batches(
         self, dataset: str, block_id: str, start: int, stop: int, column_names: Sequence[str]
     ) -> Iterator[Batch]:
-        """Yield rows `start` to `stop` in order, turning to another copy if a file fails."""
+        """Yield rows `start` to `stop` in order, from another copy if a read fails."""
         failures: dict[BlockFile, str] = {}
         while start < stop:
             file = self._find_file(dataset, block_id, start, failures)
@@ -95,7 +95,7 @@ class BlockReader:
                         start += batch.row_count
                         yield batch
             except MemoryError:
-                raise  # Arrow's is also an ArrowException, but the file is not at fault
+                raise  # Arrow's is also an ArrowException, but the file is valid
             except (FileChangedError, OSError, ValueError, pa.ArrowException) as error:
                 failures[file] = self._report_failure(dataset, file, error)
 
@@ -130,7 +130,7 @@ class BlockReader:
     ) -> dict[str, Column]:
         """Return those columns of small `files` that can be decoded together. None is cached.
 
-        A failure only omits columns: `iterate_batches` reports it, or turns to another copy.
+        A failure only omits columns: `iterate_batches` reports it, or reads another copy.
         """
 
         def open_files() -> Iterator[tuple[VerifiedFile, int]]:

@@ -25,7 +25,7 @@ class QueueEntry:
 
 
 class CoreQueue:
-    """Lets the lowest entry run. The others pause at their next batch."""
+    """The entry with the lowest `rank` runs. The others pause before their next batch."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
@@ -67,7 +67,7 @@ class CoreQueue:
             raise TaskCancelledError
 
     def _grant_core(self) -> None:
-        for entry in self._entries[1:2]:  # only the first entry can have had it
+        for entry in self._entries[1:2]:  # the only other entry that can have `may_proceed` set
             entry.may_proceed.clear()
         for entry in self._entries[:1]:
             entry.may_proceed.set()
