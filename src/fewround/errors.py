@@ -1,6 +1,5 @@
 """Refusals: the stated reasons for which a job returns no answer."""
 
-import difflib
 import unicodedata
 from collections.abc import Iterable
 from typing import Literal
@@ -53,6 +52,8 @@ class RefusalError(Exception):
 
 def suggest_match(name: str, candidates: Iterable[str]) -> str:
     """Return " Did you mean 'x'?" for the candidate nearest to `name`, or an empty string."""
+    import difflib
+
     by_lowercase = {candidate.lower(): candidate for candidate in candidates}
     matches = difflib.get_close_matches(name.lower(), by_lowercase, n=1)
     return f" Did you mean {by_lowercase[matches[0]]!r}?" if matches else ""

@@ -138,7 +138,7 @@ def test_failed_write_keeps_the_old_file(tmp_path, monkeypatch):
     assert (list(tmp_path.iterdir()), path.read_bytes()) == ([path], b"current")
 
 
-@pytest.mark.parametrize("module", ["fit_command", "dataset_commands"])
+@pytest.mark.parametrize("module", ["fit_command", "refit_command", "dataset_commands"])
 def test_nightly_commands_import_no_slow_module(module):
     script = f"import sys, fewround.cli.main, fewround.cli.{module}; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()

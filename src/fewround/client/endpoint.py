@@ -9,7 +9,6 @@ import threading
 from collections.abc import Callable
 
 from fewround.addresses import parse_url
-from fewround.tls import create_client_context
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 PENDING_INTERVAL_SECONDS = 1.0
@@ -21,7 +20,11 @@ class Endpoint:
     def __init__(self, url: str, ca_file: str | None) -> None:
         self.url = url
         self._host, self._port, uses_tls = parse_url(url)
-        self._context = create_client_context(ca_file) if uses_tls else None
+        self._context = None
+        if uses_tls:
+            from fewround.tls import create_client_context
+
+            self._context = create_client_context(ca_file)
 
     def send_request(
         self, method: str, path: str, token: str, body: bytes, on_pending: Callable[[], None]
@@ -63,11 +66,9 @@ class Endpoint:
 
     def _open_connection(self) -> http.client.HTTPConnection:
         connection = http.client.HTTPConnection(self._host, self._port, CONNECT_TIMEOUT_SECONDS)
-        if self._context is not None:
-            connection = http.client.HTTPSConnection(
-                self._host, self._port, timeout=CONNECT_TIMEOUT_SECONDS, context=self._context
-            )
         connection.connect()
+        if self._context is not None:  # a command imports `http.client` without `HTTPSConnection`
+            connection.sock = self._context.wrap_socket(connection.sock, server_hostname=self._host)
         connection.sock.settimeout(None)
         enable_keepalive(connection.sock)
         return connection

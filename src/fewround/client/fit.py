@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import logging
 import os
 from functools import cached_property
 from typing import TYPE_CHECKING, Any
@@ -129,6 +128,8 @@ class Fit:
         unknown level without a fallback raises `RefusalError`. The logger `fewround` warns of rows
         outside the fitted range, and of rows that count as another level.
         """
+        import logging
+
         import pandas as pd
 
         from fewround.results.scoring import Scorer

@@ -1,0 +1,80 @@
+"""The modules that the nightly commands import on a running cluster, which set their start time."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from tests.support.cluster import run_cluster
+from tests.support.fits import create_policies
+
+# Records the names in `sys.modules` when the command exits without interpreter shutdown.
+SCRIPT = """
+import os, sys
+from fewround.__main__ import run_process
+
+def record_modules(exit_code, exit_process=os._exit):
+    with open(os.environ["MODULE_LIST"], "w") as file:
+        print(*(name for name, module in sys.modules.items() if module), file=file)
+    exit_process(exit_code)
+
+os._exit = record_modules
+run_process()
+"""
+SLOW_STANDARD_MODULES = {"asyncio", "dataclasses", "inspect", "logging", "shutil", "ssl"}
+CLIENT_PACKAGES = {
+    "__main__",
+    "addresses",
+    "cli",
+    "client",
+    "errors",
+    "files",
+    "protocol",
+    "results",
+}
+FORMULA = "claims ~ C(area) + age"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    root = tmp_path_factory.mktemp("imports")
+    (root / "data/first/claims").mkdir(parents=True)
+    create_policies().to_parquet(root / "data/first/claims/a.parquet", index=False)
+    with run_cluster(root / "data", root / "state") as running:
+        yield running
+
+
+def list_modules(script, words, directory):
+    environment = os.environ | {"MODULE_LIST": str(directory / "modules"), "PYTHONUNBUFFERED": ""}
+    command = [sys.executable, "-c", script, *map(str, words)]
+    process = subprocess.run(
+        command, env=environment, cwd=directory, capture_output=True, text=True
+    )
+    assert process.returncode == 0, process.stderr
+    return set((directory / "modules").read_text().split()), process.stdout
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        ("fit", "claims", "--formula", FORMULA),
+        ("fit", "claims", "--model", "model.toml", "--output", "second.json"),
+        ("refit", "first.json", "--max-rate-change", "5%", "--output", "second.json"),
+        ("dataset", "commit", "claims"),
+    ],
+    ids=["fit", "fit-model", "refit", "commit"],
+)
+def test_command_imports_no_slow_module(cluster, tmp_path, words):
+    cluster.client.fit("claims", FORMULA).save(tmp_path / "first.json")
+    (tmp_path / "model.toml").write_text(f'formula = "{FORMULA}"')
+    preloaded, _ = list_modules(SCRIPT.replace("run_process()", "os._exit(0)"), (), tmp_path)
+    modules, output = list_modules(
+        SCRIPT, (*words, "--config", cluster.configuration_path), tmp_path
+    )
+    assert "snapshot" in output  # the buffer was flushed before the exit
+    modules -= preloaded
+    packages = {name.partition(".")[0] for name in modules}
+    assert packages - sys.stdlib_module_names <= {"fewround", "msgspec"}
+    assert packages.isdisjoint(SLOW_STANDARD_MODULES)
+    assert {x.split(".")[1] for x in modules if x.startswith("fewround.")} <= CLIENT_PACKAGES
