@@ -9,6 +9,7 @@ from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import Task, Token
 from fewround.protocol.samples import HASH_LIMIT, HashSettings, merge_samples
 from fewround.worker import tasks
+from fewround.worker.idle import IdleQueue
 from fewround.worker.runner import TaskRunner
 from fewround.worker.samples import SampleService
 from fewround.worker.warm_up import WarmUp
@@ -34,7 +35,7 @@ def list_ranges(data):
 def start_worker(data):
     """Return the service, and the list of the ranges that it is asked to read."""
     engine, read_ranges = TaskRunner(data.reader), []
-    warm_up = WarmUp(engine, data.scanner, data.root / "warm-up", 0)
+    warm_up = WarmUp(IdleQueue(engine), data.scanner, data.root / "warm-up", 0)
     service = tasks.TaskService(engine, 1, warm_up, lambda task: read_ranges.extend(task.ranges))
     return SampleService(data.scanner, data.root / "state", service), read_ranges
 

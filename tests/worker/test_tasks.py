@@ -11,6 +11,7 @@ from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import ReleaseRequest, Task, Token
 from fewround.storage.reader import BlockReader
 from fewround.worker import tasks, warm_up
+from fewround.worker.idle import IdleQueue
 from fewround.worker.runner import TaskRunner
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.designs import create_levels_request
@@ -35,7 +36,7 @@ class Site:
     def start_worker(self):
         self.reader = BlockReader(self.data.scanner, 2**28)
         engine = TaskRunner(self.reader)
-        self.warm_up = warm_up.WarmUp(engine, self.data.scanner, self.path, 2**28)
+        self.warm_up = warm_up.WarmUp(IdleQueue(engine), self.data.scanner, self.path, 2**28)
         self.warm_up.resume()
         return tasks.TaskService(engine, 1, self.warm_up)
 

@@ -7,6 +7,7 @@ import time
 from collections import defaultdict
 from collections.abc import Set
 from dataclasses import dataclass, field
+from functools import partial
 
 import structlog
 
@@ -14,7 +15,7 @@ from fewround.protocol.datasets import FileProblem, Inventory
 from fewround.protocol.messages import Scan, ScanReply
 from fewround.storage.reservation import estimate_decoded_bytes
 from fewround.storage.scanner import Scanner
-from fewround.worker.engine import Engine
+from fewround.worker.idle import IdleQueue
 
 # Checks are counted instead of seconds, so that a paused process does not report a stall.
 PROGRESS_CHECK_SECONDS = 1.0
@@ -29,23 +30,22 @@ class _ScanState:
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)  # keeps the order of the replies
     inventory: Inventory | None = None
     version: str = ""
-    sequence: int = -1  # of the start of the scan that returned `inventory`
-    scan: asyncio.Task[None] | None = None  # outlives its requests, so a stall costs one thread
-    step_count: int = 0  # the scanner's, at the last check
+    sequence: int = -1  # the value of `_sequence` when the scan of `inventory` began
+    scan: asyncio.Task[None] | None = None  # shared by requests, so a stall blocks one thread
+    step_count: int = 0  # `Scanner.get_step_count` at the last check
     idle_check_count: int = 0
 
 
 class InventoryService:
     """One scan answers every request that arrived before it began, so no backlog builds up."""
 
-    def __init__(self, scanner: Scanner, engine: Engine) -> None:
+    def __init__(self, scanner: Scanner, queue: IdleQueue) -> None:
         self._scanner = scanner
-        self._engine = engine
+        self._queue = queue
         self._states: defaultdict[str, _ScanState] = defaultdict(_ScanState)
         self._first_inventories: dict[str, Inventory] = {}  # by job id
         self._sequence = itertools.count()
         self._reservation: asyncio.Task[object] | None = None
-        self._reservations: set[asyncio.Task[None]] = set()  # each may outlast its timeout
 
     async def answer_scan(self, scan: Scan) -> ScanReply:
         received_at, request_sequence = time.time(), next(self._sequence)
@@ -76,11 +76,10 @@ class InventoryService:
         )
 
     def reserve_memory(self, timeout: float) -> asyncio.Task[object]:
-        """Prepare the cache for the scanned files. That continues if the task ends by `timeout`."""
+        """Fault in the scanned files' cache memory. The returned task waits up to `timeout` s."""
         byte_count = estimate_decoded_bytes(self._scanner.list_files())
-        reservation = asyncio.create_task(self._engine.reserve_memory(byte_count))
-        self._reservations.add(reservation)
-        reservation.add_done_callback(self._reservations.discard)
+        work = partial(self._queue.engine.reserve_memory, byte_count)
+        reservation = self._queue.submit_work("reservation", work, is_concurrent=True)
         return asyncio.create_task(asyncio.wait([reservation], timeout=timeout))
 
     def get_inventory(self, dataset: str, version: str) -> Inventory | None:

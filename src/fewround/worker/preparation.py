@@ -1,15 +1,13 @@
-"""After a refit, the stored results of the blocks for which other holders were asked.
+"""After a refit, computes the stored results of the blocks that other holders read in it.
 
 With them, a worker that takes over a lost or restarted holder's blocks reads none of their rows.
 """
 
 import asyncio
 from collections.abc import Iterator, Set
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-import structlog
 from msgspec.structs import replace
 
 from fewround.passes.registry import decode_request, inspect_request
@@ -18,20 +16,21 @@ from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import RowRange, Task
 from fewround.storage.block_results import BlockResults, prefetch_store
 from fewround.storage.scanner import Scanner
-from fewround.worker.engine import PREPARATION_JOB_ID, Engine
+from fewround.worker.engine import PREPARATION_JOB_ID
+from fewround.worker.idle import IdleQueue
 
-_DELAY_SECONDS = 2.0  # a script's next command should find the cores and the disk free
-_LOWEST_RANK = (2**31, 0.0)
-_TASK_ROW_COUNT = 2**24  # after each task, the store must still accept entries
+_DELAY_SECONDS = 2.0  # so that a script's next command has the cores and the disk to itself
+_TASK_ROW_COUNT = 2**24  # between tasks, `_prepare_entries` stops if the store is full
 
 
 class Preparation:
-    def __init__(self, scanner: Scanner, engine: Engine, results_directory: Path) -> None:
+    def __init__(self, scanner: Scanner, queue: IdleQueue, results_directory: Path) -> None:
         self._scanner = scanner
-        self._engine = engine
+        self._queue = queue
         self._root = results_directory
         self._tasks: dict[str, list[Task]] = {}  # by active job
-        self._finished: asyncio.Queue[list[Task]] = asyncio.Queue()
+        prefetch = partial(asyncio.to_thread, prefetch_store, results_directory)
+        queue.submit_work("prefetch", prefetch, is_concurrent=True)
 
     def record_task(self, task: Task) -> None:
         if inspect_request(task.request).is_stored:
@@ -39,44 +38,28 @@ class Preparation:
 
     def retain_jobs(self, job_ids: Set[str]) -> None:
         for job_id in self._tasks.keys() - job_ids:
-            self._finished.put_nowait(self._tasks.pop(job_id))
+            work = partial(self._submit_entries, self._tasks.pop(job_id))
+            self._queue.submit_work(job_id, work, _DELAY_SECONDS, is_concurrent=True)
 
-    async def run_forever(self) -> None:
-        with suppress(OSError):
-            await asyncio.to_thread(prefetch_store, self._root)
-        while True:
-            tasks = await self._finished.get()
-            await asyncio.sleep(_DELAY_SECONDS)
-            try:
-                await self._prepare_job(tasks)
-            except Exception:  # it only saves time later, so the worker must keep serving
-                structlog.get_logger().exception("preparation_failed")
-
-    async def _prepare_job(self, tasks: list[Task]) -> None:
+    async def _submit_entries(self, tasks: list[Task]) -> None:
         latest: dict[bytes, tuple[Task, bytes]] = {}
         for task in tasks:
             request = decode_request(task.request)
             assert isinstance(request, BlockRequest)
             latest[encode_value(request.get_purpose())] = task, encode_value(request.get_key())
         for task, key in latest.values():
-            await self._prepare_entries(task, key)
+            work = partial(self._prepare_entries, task, key)
+            self._queue.submit_work((PREPARATION_JOB_ID, task.dataset, hash(key)), work)
 
     async def _prepare_entries(self, task: Task, key: bytes) -> None:
         results = BlockResults(
             self._root, task.dataset.encode() + key, partial(self._is_listed, task.dataset)
         )
         ranges = await asyncio.to_thread(self._list_missing_ranges, task.dataset, results)
+        token = replace(task.token, job_id=PREPARATION_JOB_ID)
+        task = replace(task, token=token, packed_ranges=None, borrowed_block_ids=())
         for part in _group_ranges(ranges):
-            await self._engine.run_task(
-                replace(
-                    task,
-                    token=replace(task.token, job_id=PREPARATION_JOB_ID),
-                    rank=_LOWEST_RANK,
-                    ranges=part,
-                    packed_ranges=None,
-                    borrowed_block_ids=(),
-                )
-            )
+            await self._queue.run_task(replace(task, ranges=part))
             if not await asyncio.to_thread(any, map(results.has_entry, part)):
                 return  # the store is full, or these entries are too large to keep
 

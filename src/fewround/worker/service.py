@@ -24,6 +24,7 @@ from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 from fewround.tls import create_worker_context
 from fewround.worker.child import ChildProcess, fork_child
 from fewround.worker.engine import Engine, EngineSettings
+from fewround.worker.idle import IdleQueue
 from fewround.worker.inventories import InventoryService
 from fewround.worker.pool import EnginePool
 from fewround.worker.precompilation import compile_kernels
@@ -35,7 +36,7 @@ from fewround.worker.tasks import TaskService
 from fewround.worker.warm_up import WARM_UP_FILE_NAME, WarmUp
 
 _MINIMUM_RECONNECT_SECONDS = 0.05
-# Beside the cache. A worker uses fewer cores if its memory has no room for their processes.
+# Memory apart from the column cache. It limits the number of child processes.
 _PARENT_BYTES = 512 * 2**20
 _CHILD_BYTES = 192 * 2**20
 _RESERVATION_TIMEOUT_SECONDS = 1.0  # the rest of the memory is reserved while the worker serves
@@ -85,15 +86,16 @@ async def _serve_coordinators(
     engine: Engine = pool or TaskRunner(
         BlockReader(scanner, settings.cache_bytes), settings.results_directory
     )
-    inventories = InventoryService(scanner, engine)
+    idle_queue = IdleQueue(engine)
+    inventories = InventoryService(scanner, idle_queue)
     await inventories.reserve_memory(_RESERVATION_TIMEOUT_SECONDS)
     revision_file = RevisionFile(Path(configuration.state_directory, REVISION_FILE_NAME))
     warm_up_path = Path(configuration.state_directory, WARM_UP_FILE_NAME)
-    warm_up = WarmUp(engine, scanner, warm_up_path, core_count * settings.cache_bytes)
+    warm_up = WarmUp(idle_queue, scanner, warm_up_path, core_count * settings.cache_bytes)
     warm_up.resume()
     tasks = TaskService(engine, core_count, warm_up, pool.balance_task if pool else lambda _: None)
     samples = SampleService(scanner, Path(settings.state_directory), tasks)
-    preparation = Preparation(scanner, engine, settings.results_directory)
+    preparation = Preparation(scanner, idle_queue, settings.results_directory)
     worker = Worker(inventories, engine, revision_file, samples, tasks, preparation)
     uses_tls = any(url.startswith("https:") for url in configuration.coordinators)
     context = create_worker_context(configuration.ca_file) if uses_tls else True
@@ -108,7 +110,6 @@ async def _serve_coordinators(
         timeout=_TIMEOUT,
     ) as client:
         await asyncio.gather(
-            preparation.run_forever(),
             *(
                 _maintain_connection(client, url.rstrip("/") + CONNECT_PATH, query, worker)
                 for url in configuration.coordinators

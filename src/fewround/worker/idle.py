@@ -1,0 +1,57 @@
+"""The queue of the work that a worker does only to make later jobs faster."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Hashable
+from contextlib import nullcontext
+
+import structlog
+from msgspec.structs import replace
+
+from fewround.protocol.messages import Task
+from fewround.worker.engine import Engine
+
+_IDLE_RANK = (2**31, 0.0)  # below the rank of every job
+
+
+class IdleQueue:
+    """Runs one item of work at a time, in the order in which their delays end.
+
+    Work must be safe to cancel. It reads rows only through `run_task`, which yields to jobs.
+    """
+
+    def __init__(self, engine: Engine) -> None:
+        self.engine = engine
+        self._calls: dict[Hashable, asyncio.Task[None]] = {}  # waiting or running, by key
+        self._lock = asyncio.Lock()
+
+    def submit_work(
+        self,
+        key: Hashable,
+        work: Callable[[], Awaitable[object]],
+        delay_seconds: float = 0.0,
+        is_concurrent: bool = False,
+    ) -> asyncio.Task[None]:
+        """Replace any work with `key`. With `is_concurrent`, `work` waits for no other work."""
+
+        async def run_work() -> None:
+            try:
+                await asyncio.sleep(delay_seconds)
+                async with nullcontext() if is_concurrent else self._lock:
+                    await work()
+            except Exception:  # no result depends on it, so the worker keeps serving
+                structlog.get_logger().exception("idle_work_failed", key=key)
+            finally:
+                if self._calls.get(key) is call:
+                    del self._calls[key]
+
+        self.cancel_work(key)
+        call = self._calls[key] = asyncio.create_task(run_work())
+        return call
+
+    def cancel_work(self, key: Hashable) -> None:
+        if call := self._calls.pop(key, None):
+            call.cancel()
+
+    async def run_task(self, task: Task) -> None:
+        """Run `task` for its effect on caches. It pauses between batches while a job has a task."""
+        await self.engine.run_task(replace(task, rank=_IDLE_RANK))
