@@ -68,6 +68,17 @@ def test_schema_shows_files_that_disagree():
     assert columns[["type", "null_count"]].values.tolist() == [["integer or text", 0], ["float", 1]]
 
 
+def test_infinite_values_are_in_the_outer_bands_and_not_null():
+    values = np.r_[[-np.inf] * 2, np.linspace(0, 1, 500), [np.inf] * 5, [np.nan] * 3]
+    description = describe("x", sources=split_frame(pd.DataFrame({"x": values})))
+    assert list(description.columns.loc["x", ["minimum", "maximum", "null_count"]]) == [0, 1, 3]
+    row_counts = {x["labels"][0]: x["row_count"] for x in description["tables"][0]["cells"]}
+    assert row_counts.pop("(null)") == 3
+    last_edge = float(list(row_counts)[-1][1:].split(",")[0])
+    assert list(row_counts.values())[-1] == np.count_nonzero(values >= last_edge)
+    assert sum(row_counts.values()) == 507
+
+
 def test_one_way_and_two_way_tables():
     by = ("area", "power", "channel", "density", "area:fuel", "income:C(age)", "age:density")
     description = describe(*by, where="policy % 3 > 0", **ROLES)

@@ -75,7 +75,7 @@ async def test_reply_lacks_exactly_the_released_ranges_which_are_decoded_later(s
     assert set(release.ranges) == set(reply.released_ranges) == set(site.ranges[-3:])
     result = unpack_result(reply.aggregate, REQUEST.create_result())
     assert reply.row_count == result.selected_row_count == (FILE_COUNT - 3) * ROW_COUNT
-    assert result.probes[0].extremes.maximum == FILE_COUNT - 4
+    assert result.summaries[0].extremes.maximum == FILE_COUNT - 4
     assert service.release_ranges(ReleaseRequest(task.token, 0, site.ranges)) is None
     await site.wait_for_cached_blocks()
 

@@ -141,6 +141,16 @@ def get_range(column: Column) -> tuple[float, float]:
     return float(entries.min()), float(entries.max())
 
 
+def find_finite_range(column: Column) -> tuple[float, float]:
+    """Return the extremes of the finite values that are not null, or (inf, -inf) without any."""
+    minimum, maximum = get_range(column)
+    if np.isfinite([minimum, maximum]).all():
+        return minimum, maximum
+    entries = get_used_entries(column)
+    entries = entries[np.isfinite(entries)]
+    return float(entries.min(initial=np.inf)), float(entries.max(initial=-np.inf))
+
+
 def convert_to_labels(kind: str, entries: NDArray[Any]) -> list[Label]:
     """Return the label of each entry, which does not depend on how a file stores the value."""
     if kind in TIME_KINDS:

@@ -109,9 +109,10 @@ class Execution:
     ) -> list[Aggregate]:
         """Append to `records` unless earlier jobs have left the reply."""
         request, snapshot = exchange.request, self._job.snapshot
-        levels = (
-            request if isinstance(request, LevelsRequest) and exchange.block_ids is None else None
-        )
+        levels = None
+        # Without a specification, an unreported error in one input may affect other summaries.
+        if isinstance(request, LevelsRequest) and request.specification:
+            levels = request if exchange.block_ids is None else None
         if levels and (reply := self._levels.find_reply(snapshot, levels)):
             return [reply]
         records.append(await self._run_exchange(exchange))

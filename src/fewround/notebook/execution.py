@@ -51,7 +51,7 @@ def run_on_frame(program: Program, frame: Frame) -> Result:
             aggregates = [reply.result() for reply in replies]
             seconds = time.perf_counter() - start_time
             entries.append(_describe_exchange(step, f"0/{job_id}/{len(entries)}", seconds, frame))
-            if isinstance(step.request, LevelsRequest):  # it validates every column of a model
+            if isinstance(step.request, LevelsRequest) and step.request.specification:
                 column_names.update(step.request.list_columns())
             step = resume_program(program, aggregates, snapshot)
         digests: Counter[str] = Counter()

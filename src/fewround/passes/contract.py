@@ -8,7 +8,7 @@ ends with a step on a sample is a `passes.pilot.sampling.SampleRequest`.
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
-from typing import ClassVar, Generic, TypeVar
+from typing import Generic, TypeVar
 
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.protocol.aggregate import Result
@@ -36,8 +36,10 @@ class BatchRequest(Request[Result], Generic[Result, Rows], frozen=True):
 class ColumnRequest(BatchRequest[Result, Batch], frozen=True):
     """A pass over stored columns."""
 
-    # False keeps small files out of merged batches, so that each batch names its block.
-    merges_blocks: ClassVar[bool] = True
+    @property
+    def merges_blocks(self) -> bool:
+        """False keeps small files out of merged batches, so that `Batch.block_id` is a block's."""
+        return True
 
     def list_columns(self) -> Sequence[str] | None:
         """Return the names of the columns to read, or None for all."""

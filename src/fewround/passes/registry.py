@@ -9,8 +9,9 @@ import xxhash
 
 import fewround
 from fewround.passes.binding.column_types import ColumnTypesRequest
-from fewround.passes.binding.levels import LevelsRequest, LevelTotalsRequest, MomentsRequest
+from fewround.passes.binding.levels import LevelsRequest, MomentsRequest
 from fewround.passes.binding.quantiles import DistinctValuesRequest, WindowCountsRequest
+from fewround.passes.group_totals import GroupTotalsRequest
 from fewround.passes.inference.cluster_sketch import SketchProductRequest, SketchRequest
 from fewround.passes.inference.clusters import (
     ClusterHashesRequest,
@@ -25,17 +26,12 @@ from fewround.passes.newton.shape import ShapeRequest
 from fewround.passes.newton.sums import SumsRequest
 from fewround.passes.pilot.local_fits import PilotRequest
 from fewround.passes.pilot.summary import SummaryRequest
-from fewround.passes.refit.rate_changes import (
-    DeliveryFilesRequest,
-    DeliveryRequest,
-    RateChangeRequest,
-)
+from fewround.passes.refit.rate_changes import DeliveryRequest, RateChangeRequest
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.passes.refit.stored_round import StoredRoundRequest
-from fewround.passes.review.description import ColumnNamesRequest, SchemaRequest, TablesRequest
-from fewround.passes.review.metrics import ColumnRangeRequest, EvaluationRequest, ScoreRangeRequest
+from fewround.passes.review.description import SchemaRequest
+from fewround.passes.review.score_ranges import ScoreRangeRequest
 from fewround.passes.row_hashes import HashRequest
-from fewround.passes.selection.fold_keys import FoldKeysRequest
 from fewround.protocol.codec import create_decoder
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import CoordinatorMessage, WorkerMessage
@@ -43,18 +39,13 @@ from fewround.protocol.messages import CoordinatorMessage, WorkerMessage
 AnyRequest = (
     ClusterHashesRequest
     | ClusterRegistersRequest
-    | ColumnNamesRequest
-    | ColumnRangeRequest
     | ColumnTypesRequest
     | DenseSumsRequest
-    | DeliveryFilesRequest
     | DeliveryRequest
     | DiagnosisRequest
     | DistinctValuesRequest
-    | EvaluationRequest
-    | FoldKeysRequest
+    | GroupTotalsRequest
     | HashRequest
-    | LevelTotalsRequest
     | LevelsRequest
     | LikelihoodRequest
     | MomentsRequest
@@ -72,7 +63,6 @@ AnyRequest = (
     | StoredRoundRequest
     | SummaryRequest
     | SumsRequest
-    | TablesRequest
     | WindowCountsRequest
 )
 

@@ -22,7 +22,7 @@ from fewround.kernels.compilation import compile_losses, compile_predictor, comp
 from fewround.kernels.partition import compile_partition
 from fewround.node import limit_library_threads
 from fewround.passes.binding.quantiles import compile_quantiles
-from fewround.passes.review.histograms import compile_histograms
+from fewround.passes.histograms import compile_histograms
 from fewround.resources import count_usable_cores
 from fewround.storage.compilation import compile_metadata_parsers, compile_page_decoders
 

@@ -14,10 +14,10 @@ from msgspec.structs import replace
 from fewround.columns.operations import (
     convert_to_labels,
     count_rows,
+    find_finite_range,
     get_entries,
     get_range,
     get_used_entries,
-    get_values,
     index_column,
     is_entirely_null,
 )
@@ -32,18 +32,19 @@ from fewround.protocol.aggregate import DataError, FloatArray, Label, Range
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.specification import ModelSpecification
 
-_SAMPLE_ROW_COUNT = 256  # per batch; only centres and scales, which no result depends on, use it
+_SAMPLE_ROW_COUNT = 256  # per batch, for `total` and `square_total`, which only centre and scale
 _NAMED_LABEL_COUNT = 10
 _INFINITIES = (math.inf, -math.inf)
 
 
-class Probe(Struct, frozen=True):
-    """An input to validate and summarize. The kind "inferred" is a factor if it is text."""
+class InputQuery(Struct, frozen=True):
+    """An input to summarize. With `kind` "inferred", text is a factor and all else a number."""
 
     input: Input
     kind: Literal["inferred", "factor", "number"]
     allows_nulls: bool = False
     unknown_labels: tuple[Label, ...] = ()  # of a factor; their rows are errors
+    level_limit: int | None = None  # a task stops evaluating the input once it has more levels
 
 
 def resolve_roles(roles: Roles, column_names: Container[str]) -> Roles:
@@ -56,7 +57,7 @@ def resolve_roles(roles: Roles, column_names: Container[str]) -> Roles:
 
 
 @dataclass(slots=True)
-class ProbeSummary:
+class InputSummary:
     levels: set[Label] = field(default_factory=set)  # of a factor, with None for null
     kinds: set[Label] = field(default_factory=set)
     extremes: Range = field(default_factory=Range)  # of a number
@@ -66,7 +67,7 @@ class ProbeSummary:
 
 @dataclass(slots=True)
 class LevelsResult:
-    probes: tuple[ProbeSummary, ...]
+    summaries: tuple[InputSummary, ...]  # of each query
     selected_row_count: int = 0
     excluded_row_count: int = 0
     observation_count: int = 0  # the selected rows without a zero multiplier
@@ -77,11 +78,15 @@ class LevelsResult:
 
 
 class LevelsRequest(ColumnRequest[LevelsResult], frozen=True):
-    """Validates the selected rows and summarizes each probe."""
+    """Validates the selected rows against `specification` and summarizes each of `queries`.
 
-    specification: ModelSpecification
+    If `specification` is None, it reports no errors, and summarizes only kinds and finite extremes.
+    An input that cannot be evaluated then has the kind "invalid".
+    """
+
+    specification: ModelSpecification | None
     roles: Roles
-    probes: tuple[Probe, ...]
+    queries: tuple[InputQuery, ...]
 
     @property
     def is_divisible(self) -> bool:
@@ -89,29 +94,29 @@ class LevelsRequest(ColumnRequest[LevelsResult], frozen=True):
 
     @property
     def is_warming(self) -> bool:
-        return True
+        return self.specification is not None
 
     def create_result(self) -> LevelsResult:
-        return LevelsResult(tuple(ProbeSummary() for _ in self.probes))
+        return LevelsResult(tuple(InputSummary() for _ in self.queries))
 
     def list_columns(self) -> list[str]:
-        return ColumnPlan(self.roles, [probe.input.expression for probe in self.probes]).names
+        return ColumnPlan(self.roles, [query.input.expression for query in self.queries]).names
 
     @contextmanager
     def accumulate(self, result: LevelsResult, row_count: int) -> Iterator[Callable[[Batch], None]]:
-        yield _Validator(self, result).add_batch
-        row_counts: dict[DataError, int] = {}  # each block's batches are added up
+        yield _Profiler(self, result).add_batch
+        row_counts: dict[DataError, int] = {}  # summed over the batches of each block
         for error in result.errors:
             key = replace(error, row_count=0)
             row_counts[key] = row_counts.get(key, 0) + error.row_count
         result.errors = [replace(key, row_count=count) for key, count in row_counts.items()]
 
 
-class _Validator:
+class _Profiler:
     def __init__(self, request: LevelsRequest, result: LevelsResult) -> None:
         self._request = request
         self._result = result
-        self._family = get_family(request.specification)
+        self._family = get_family(request.specification) if request.specification else None
         self._plans: dict[frozenset[str], tuple[ColumnPlan, list[Input]]] = {}
         self._oversized: set[int] = set()
         self._column_names = request.list_columns()
@@ -120,8 +125,8 @@ class _Validator:
         key = frozenset(batch.columns)
         if key not in self._plans:
             inputs = [
-                Input(probe.input.name, resolve_alternatives(probe.input.expression, key))
-                for probe in self._request.probes
+                Input(query.input.name, resolve_alternatives(query.input.expression, key))
+                for query in self._request.queries
             ]
             roles = resolve_roles(self._request.roles, batch.columns)
             self._plans[key] = ColumnPlan(roles, [item.expression for item in inputs]), inputs
@@ -134,28 +139,36 @@ class _Validator:
         self._result.excluded_row_count += batch.row_count - selection.selected_row_count
         self._result.observation_count += selection.row_count
         if selection.row_count:
-            selection.evaluate_roles(plan.roles, self._family)
+            if self._family:
+                selection.evaluate_roles(plan.roles, self._family)
             for index, item in enumerate(inputs):
-                self._add_probe(selection, index, item)
+                self._add_input(selection, index, item)
         names = self._column_names if selection.selected_row_count else plan.condition_names
         self._result.present_columns.update(name for name in names if name in batch.columns)
         self._result.absent_columns.update(name for name in names if name not in batch.columns)
-        self._result.errors += selection.errors
+        if self._family:
+            self._result.errors += selection.errors
 
-    def _add_probe(self, selection: Selection, index: int, item: Input) -> None:
-        probe = self._request.probes[index]
-        column = selection.evaluate_input(item, probe.allows_nulls)
+    def _add_input(self, selection: Selection, index: int, item: Input) -> None:
+        query, summary = self._request.queries[index], self._result.summaries[index]
+        if query.level_limit is not None and len(summary.levels) > query.level_limit:
+            return
+        column = selection.evaluate_input(item, query.allows_nulls)
         if column is None:
+            summary.kinds.add("invalid")
             return
         if column.nulls is not None:
-            self._result.probes[index].levels.add(None)
+            summary.levels.add(None)
             if is_entirely_null(column):
                 return
-        self._result.probes[index].kinds.add(column.kind)
-        if probe.kind == "factor" or (probe.kind == "inferred" and column.kind == "string"):
+        summary.kinds.add(column.kind)
+        if self._family is None:
+            if column.kind in ("integer", "float"):
+                summary.extremes.extend(*find_finite_range(column))
+        elif query.kind == "factor" or (query.kind == "inferred" and column.kind == "string"):
             self._add_levels(selection, index, item, column)
-            if probe.unknown_labels:
-                _report_unknown_labels(selection, probe, index_column(column))
+            if query.unknown_labels:
+                _report_unknown_labels(selection, query, index_column(column))
         elif (column := selection.check_number(item, column)) and not selection.errors:
             self._add_statistics(index, column)
 
@@ -164,10 +177,10 @@ class _Validator:
             return
         column = index_column(column)
         entries = get_used_entries(column)
-        if len(entries) > MAXIMUM_LEVEL_COUNT:  # many entries can have the same label
+        if len(entries) > MAXIMUM_LEVEL_COUNT:  # entries may repeat, so count the distinct ones
             distinct = itertools.islice(set(entries.tolist()), MAXIMUM_LEVEL_COUNT + 1)
             entries = np.array(list(distinct), entries.dtype)
-        levels = self._result.probes[index].levels
+        levels = self._result.summaries[index].levels
         added = set(convert_to_labels(column.kind, entries)) - levels
         if not added:
             return
@@ -188,7 +201,7 @@ class _Validator:
         self._result.errors.append(DataError("limit_exceeded", names, problem))
 
     def _add_statistics(self, index: int, column: Column) -> None:
-        summary = self._result.probes[index]
+        summary = self._result.summaries[index]
         summary.extremes.extend(*get_range(column))
         row_count = len(column.values)
         stride = (row_count // _SAMPLE_ROW_COUNT) | 1
@@ -199,13 +212,13 @@ class _Validator:
         summary.square_total += sample.dot(sample) * weight
 
 
-def _report_unknown_labels(selection: Selection, probe: Probe, column: Column) -> None:
-    name, unknown = probe.input.name, probe.unknown_labels
+def _report_unknown_labels(selection: Selection, query: InputQuery, column: Column) -> None:
+    name, unknown = query.input.name, query.unknown_labels
     labels, problem = (
         convert_to_labels(column.kind, get_entries(column)),
-        describe_unknown_labels(probe),
+        describe_unknown_labels(query),
     )
-    # The first labels are named as coefficients are, and the others count under the factor.
+    # The first `_NAMED_LABEL_COUNT` labels are reported as `name[label]`, the others as `name`.
     terms = dict.fromkeys(unknown[_NAMED_LABEL_COUNT:], name)
     terms |= {label: f"{name}[{label}]" for label in unknown[:_NAMED_LABEL_COUNT]}
     for term in dict.fromkeys(terms.values()):
@@ -213,9 +226,9 @@ def _report_unknown_labels(selection: Selection, probe: Probe, column: Column) -
             selection.add_error("invalid_value", term, problem, row_count)
 
 
-def describe_unknown_labels(probe: Probe) -> str:
+def describe_unknown_labels(query: InputQuery) -> str:
     return (
-        f"{probe.input.name} has no level {abbreviate_names(map(repr, probe.unknown_labels))},"
+        f"{query.input.name} has no level {abbreviate_names(map(repr, query.unknown_labels))},"
         " which the data has. Name a level for new labels with C(..., fallback='label'), exclude"
         " the rows with `where`, or fit without fixed levels."
     )
@@ -226,29 +239,6 @@ def describe_level_limit(name: str) -> str:
         f"{name} has more than {MAXIMUM_LEVEL_COUNT} levels."
         " Combine them with group() or cut(), or use the column as a number."
     )
-
-
-class LevelTotalsRequest(DesignRequest[tuple[FloatArray, ...]], frozen=True):
-    """Sums, per level of each factor, the rows, the exposure and the rows with a claim.
-
-    Exposure is multiplied by the weights, and is one per row if the model has neither.
-    """
-
-    def create_result(self) -> tuple[FloatArray, ...]:
-        return tuple(np.zeros((3, len(factor.levels))) for factor in self.design.factors)
-
-    def add_batch(self, result: tuple[FloatArray, ...], batch: EncodedBatch) -> None:
-        exposure = np.ones(batch.row_count)
-        for column in filter(None, (batch.exposure, batch.weights)):
-            exposure *= get_values(column)
-        claim_rows = np.flatnonzero(get_values(batch.response))
-        for totals, column in zip(result, batch.factors, strict=True):
-            levels, size = get_values(column).astype(np.intp), totals.shape[1]
-            totals += (
-                np.bincount(levels, minlength=size),
-                np.bincount(levels, exposure, size),
-                np.bincount(levels[claim_rows], minlength=size),
-            )
 
 
 class MomentsRequest(DesignRequest[FloatArray], frozen=True):

@@ -4,7 +4,6 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
-from typing import ClassVar
 
 import numpy as np
 from msgspec import Struct
@@ -58,7 +57,7 @@ class ChangeSums:
 
 
 class RateChangeRequest(ColumnRequest[ChangeSums], frozen=True):
-    """Both models select the same rows, and list the same terms."""
+    """`earlier` and `current` must select the same rows and have parallel `term_estimates`."""
 
     earlier: FittedModel
     current: FittedModel
@@ -111,30 +110,32 @@ class BlockTotals:
 
 
 class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
-    """One total of all rows, which `model` is known to score."""
+    """The totals under `model`, whose design must have a level for every label of the rows."""
 
     model: FittedModel
+    block_ids: tuple[str, ...] = ()  # a total for each; empty gives one total of all rows
+
+    @property
+    def merges_blocks(self) -> bool:
+        return not self.block_ids
 
     def create_result(self) -> BlockTotals:
-        return BlockTotals(*np.zeros((3, 1)))
+        return BlockTotals(*np.zeros((3, len(self.block_ids) or 1)))
 
     def list_columns(self) -> Sequence[str]:
         return Encoder(self.model.design).column_names
 
-    def get_indices(self) -> dict[str, int]:
-        """Return the index of the totals by block id. The default is 0."""
-        return {}
-
     @contextmanager
     def accumulate(self, result: BlockTotals, row_count: int) -> Iterator[Callable[[Batch], None]]:
-        encoder, indices = Encoder(self.model.design, checks_values=False), self.get_indices()
+        encoder = Encoder(self.model.design, checks_values=False)
+        indices = {block_id: index for index, block_id in enumerate(self.block_ids)}
         family = get_family(self.model.design.specification)
 
         def add_batch(batch: Batch) -> None:
             if not (rows := encoder.encode_batch(batch)[0]).row_count:
                 return
             means = self.model.compute_means(rows)[0]
-            residuals = 1 + np.abs(means)  # any residual's Pearson term gives the variance
+            residuals = 1 + np.abs(means)  # arbitrary: variance = residual² / Pearson term
             pearson = family.evaluate_rows(means + residuals, family.apply_link(means))[-1]
             variances = np.nan_to_num(residuals**2 / pearson, posinf=MAXIMUM_MEAN)
             index = indices.get(batch.block_id, 0)
@@ -143,19 +144,6 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
             result.variance[index] += _sum_rows(rows, variances)
 
         yield add_batch
-
-
-class DeliveryFilesRequest(DeliveryRequest, frozen=True):
-    """The totals of each block."""
-
-    merges_blocks: ClassVar[bool] = False
-    block_ids: tuple[str, ...]
-
-    def create_result(self) -> BlockTotals:
-        return BlockTotals(*np.zeros((3, len(self.block_ids))))
-
-    def get_indices(self) -> dict[str, int]:
-        return {block_id: index for index, block_id in enumerate(self.block_ids)}
 
 
 def _sum_rows(rows: EncodedBatch, values: FloatArray) -> float:

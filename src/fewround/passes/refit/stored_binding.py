@@ -4,8 +4,9 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
-from fewround.passes.binding.levels import LevelsRequest, LevelTotalsRequest
+from fewround.passes.binding.levels import LevelsRequest
 from fewround.passes.execution import run_request
+from fewround.passes.group_totals import GroupTotalsRequest
 from fewround.passes.row_cache import RowCache
 from fewround.passes.stored_results import BlockRequest, ReadRows
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result, unpack_result
@@ -19,7 +20,7 @@ class StoredBindingResult:
 
 
 class StoredBindingRequest(BlockRequest[StoredBindingResult, Aggregate], frozen=True):
-    request: LevelsRequest | LevelTotalsRequest
+    request: LevelsRequest | GroupTotalsRequest
 
     def create_result(self) -> StoredBindingResult:
         return StoredBindingResult(self.request.create_result())

@@ -42,7 +42,7 @@ class BlockSums(Struct, array_like=True):
     strata: list[Stratum]
     sums: FloatArray  # a row for each stratum
     totals: FloatArray
-    is_complete: bool  # False if only `validation` is
+    is_complete: bool  # if False, only `validation` is valid
 
 
 class PreviousFit(Struct, frozen=True):
@@ -98,11 +98,11 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
     def compute_entry(self, source: RowSource) -> tuple[BlockSums, bool]:
         """Validate and sum in one pass, so that no column is decoded twice."""
         result, accumulator = self.validation.create_result(), StratumAccumulator(self.basis)
-        factors, probes = self.basis.design.factors, self.validation.probes
+        factors, queries = self.basis.design.factors, self.validation.queries
         names = {factor.name for factor in factors}
-        pairs = list(zip(probes, result.probes, strict=True))
-        numbers = [summary for probe, summary in pairs if probe.input.name not in names]
-        levels = {probe.input.name: x.levels for probe, x in pairs if probe.kind != "number"}
+        pairs = list(zip(queries, result.summaries, strict=True))
+        numbers = [summary for query, summary in pairs if query.input.name not in names]
+        levels = {query.input.name: x.levels for query, x in pairs if query.kind != "number"}
         labels = {i: levels.get(factors[i].name, set()) for i in self.basis.stratified_indices}
         is_complete = True
         with self.validation.accumulate(result, source.row_count) as validate_batch:
@@ -111,7 +111,7 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
                 is_complete = (
                     is_complete
                     and not result.errors
-                    and not any(summary.levels for summary in numbers)  # text for a number
+                    and not any(summary.levels for summary in numbers)  # a numeric input has text
                     and accumulator.add_batch(batch, labels)
                 )
         sums, totals = np.array(list(accumulator.sums.values())), accumulator.totals
@@ -126,7 +126,7 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
         result, validations = self.create_result(), []
         content = self.previous.new_block_hashes if self.previous else b""
         hashes = {content[i : i + _HASH_BYTES] for i in range(0, len(content), _HASH_BYTES)}
-        by_stratum: dict[tuple[Stratum, bool], FloatArray] = {}  # and whether its blocks are new
+        by_stratum: dict[tuple[Stratum, bool], FloatArray] = {}  # by (stratum, is_new_block)
         for block_id, entry in entries:
             validations.append(entry.validation)
             if not entry.is_complete:

@@ -31,7 +31,7 @@ INFORMATIVE_ROWS, SATURATED_LOG_LIKELIHOOD, ACTUAL, NULL_MODEL, TOTAL_COUNT = 0,
 # The sums of a stratum. The packed Hessian follows the gradient.
 DEVIANCE, PEARSON, GRADIENT = range(3)
 
-_PROBED_ROW_COUNT = 64  # to guess the largest stratum
+_SAMPLED_ROW_COUNT = 64  # evenly spaced rows from which `_group_rows` guesses the largest group
 _MAXIMUM_CODE = 2**62
 
 
@@ -124,10 +124,10 @@ def _group_rows(
     if not codes:
         yield 0, rows
         return
-    probed = np.arange(0, rows.row_count, rows.row_count // _PROBED_ROW_COUNT | 1)
-    _, first, counts = np.unique(_join_codes(codes, probed), return_index=True, return_counts=True)
-    if 2 * counts.max() > len(probed):
-        row = int(probed[first[counts.argmax()]])
+    sampled = np.arange(0, rows.row_count, rows.row_count // _SAMPLED_ROW_COUNT | 1)
+    _, first, counts = np.unique(_join_codes(codes, sampled), return_index=True, return_counts=True)
+    if 2 * counts.max() > len(sampled):
+        row = int(sampled[first[counts.argmax()]])
         is_other = np.logical_or.reduce([values != values[row] for values in codes])
         indices = find_true_indices(is_other)
         weights = (~is_other).view(np.uint8)

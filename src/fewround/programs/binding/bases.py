@@ -1,15 +1,17 @@
 """The columns of each numeric operand. Those of `poly`, `bs` and `cr` depend on the pooled rows."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.polynomial.polynomial import polyder, polyroots
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
+from fewround.expressions.splines import create_spline_expression, evaluate_spline, get_pieces
 from fewround.model.design.design import Design, Input, Spline, SplineOptions, Variable
-from fewround.model.design.splines import create_spline_columns, find_spline_range
 from fewround.model.formula.parser import Component
 from fewround.passes.binding.levels import MomentsRequest
 from fewround.programs.binding.column_statistics import ColumnStatistics, NumberSummary
@@ -17,6 +19,8 @@ from fewround.programs.binding.quantiles import QuantileQuery, find_quantiles
 from fewround.programs.binding.variables import create_orthogonal_polynomials, raise_to_power
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
+
+_ROUNDING_MARGIN = 1e-9  # relative to a column's largest magnitude
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,7 +71,7 @@ def _create_basis(component: Component, design: Design, statistics: ColumnStatis
     argument = statistics.numbers[component.expression]
     extremes = argument.minimum, argument.maximum
     summaries = {  # like indicators, the columns need no centring or scaling
-        column: NumberSummary(*find_spline_range(column, *extremes), mean=0.0, deviation=1.0)
+        column: NumberSummary(*_find_spline_range(column, *extremes), mean=0.0, deviation=1.0)
         for column in columns
     }
     first_index = 0 if options.function == "bs" and options.spans_constant else 1
@@ -169,12 +173,12 @@ def _create_spline(
     values, counts = np.unique(inner_knots, return_counts=True)
     counts = np.minimum(counts, options.degree + 1 if options.function == "bs" else 1)
     knots = np.r_[lower, np.repeat(values, counts * (lower < values) * (values < upper)), upper]
-    columns = create_spline_columns(variable.expression, options, knots)
+    columns = _create_spline_columns(variable.expression, options, knots)
     if options.is_centered:
         variables = tuple(replace(variable, expression=x, center=0.0, scale=1.0) for x in columns)
         request = MomentsRequest(replace(design, variables=variables), 1)
         sums = yield from run_exchange("moments", request)
-        columns = create_spline_columns(variable.expression, options, knots, sums[:, 1])
+        columns = _create_spline_columns(variable.expression, options, knots, sums[:, 1])
     elif not options.spans_constant:
         columns = columns[1:]
     if len(columns) <= options.spans_constant:
@@ -183,3 +187,43 @@ def _create_spline(
     return Spline(
         argument=variable.expression, options=options, knots=tuple(knots.tolist()), columns=columns
     )
+
+
+def _create_spline_columns(
+    argument: Expression,
+    options: SplineOptions,
+    knots: FloatArray,
+    column_sums: FloatArray | None = None,
+) -> tuple[Expression, ...]:
+    """Return columns that add up to 1, or with their `column_sums`, one fewer of mean zero."""
+    from scipy.interpolate import BSpline, CubicSpline  # 0.3 s, which other models do not need
+
+    degree = options.degree
+    if options.function == "bs":
+        identity = np.eye(len(knots) + degree - 1)
+        curves = BSpline(np.pad(knots, degree, "edge"), identity, degree)
+        outer_degree = degree if options.extrapolation == "extend" else 0
+    else:
+        curves = CubicSpline(knots, np.eye(len(knots)), bc_type="natural")
+        outer_degree = 1 if options.extrapolation == "extend" else 0
+    starts = np.append(knots[0], np.unique(knots))
+    # The axes are the column, the piece and the power.
+    taylor = np.transpose([curves(starts, k) / math.factorial(k) for k in range(degree + 1)])
+    taylor[:, [0, -1], outer_degree + 1 :] = 0.0
+    if column_sums is not None:
+        rotation = np.linalg.qr(column_sums[:, None], mode="complete")[0][:, 1:]
+        taylor = np.tensordot(rotation.T, taylor, 1)
+    return tuple(create_spline_expression(argument, np.c_[starts, item]) for item in taylor)
+
+
+def _find_spline_range(column: Expression, minimum: float, maximum: float) -> tuple[float, float]:
+    """Return bounds on `column` for every argument from `minimum` to `maximum`."""
+    pieces = get_pieces(column)
+    starts = pieces[:, 0]
+    points = [np.array([minimum, maximum]), starts, np.nextafter(starts, -np.inf)]
+    for start, *coefficients in pieces:
+        if any(coefficients[2:]):
+            points.append(start + polyroots(polyder(coefficients)).real)
+    values = evaluate_spline(column, np.clip(np.concatenate(points), minimum, maximum))
+    margin = _ROUNDING_MARGIN * float(np.abs(values).max())
+    return float(values.min()) - margin, float(values.max()) + margin

@@ -22,7 +22,7 @@ from fewround.model.formula.parser import (
     parse_model,
     parse_where,
 )
-from fewround.passes.binding.levels import LevelsRequest, Probe
+from fewround.passes.binding.levels import InputQuery, LevelsRequest
 from fewround.programs.binding.bases import Basis, fit_bases, list_spline_arguments
 from fewround.programs.binding.column_statistics import (
     ColumnStatistics,
@@ -102,8 +102,8 @@ def bind_operands(
 ) -> Steps[BoundOperands]:
     """Run the part of `bind_design` that does not depend on how terms combine the operands."""
     components = {component.name: component for component in model.list_components()}
-    roles, probes = _list_inputs(model, frozen)
-    statistics = yield from summarize_inputs(specification, roles, probes, run=run)
+    roles, queries = _list_inputs(model, frozen)
+    statistics = yield from summarize_inputs(specification, roles, queries, run=run)
     yield from _check_offset_values(specification, statistics.roles, run)
     design = Design(
         specification=specification,
@@ -141,17 +141,17 @@ def create_validation_request(
     specification: ModelSpecification, frozen: Design
 ) -> Steps[LevelsRequest]:
     """Return the request with which `bind_design` validates the rows."""
-    roles, probes = _list_inputs(parse_model(specification), frozen)
-    return (yield from create_levels_request(specification, roles, probes))[0]
+    roles, queries = _list_inputs(parse_model(specification), frozen)
+    return (yield from create_levels_request(specification, roles, queries))[0]
 
 
-def _list_inputs(model: ParsedModel, frozen: Design | None) -> tuple[Roles, list[Probe]]:
-    probes = _list_probes(model.list_components())
-    probes += [  # they only check that the column exists
-        Probe(Input(f"-{name}", Expression("isnull", (create_column(name),))), "number")
+def _list_inputs(model: ParsedModel, frozen: Design | None) -> tuple[Roles, list[InputQuery]]:
+    queries = _list_queries(model.list_components())
+    queries += [  # to refuse a removed column that does not exist
+        InputQuery(Input(f"-{name}", Expression("isnull", (create_column(name),))), "number")
         for name in model.removed_columns
     ]
-    return copy_column_types(model.roles, frozen.roles) if frozen else model.roles, probes
+    return copy_column_types(model.roles, frozen.roles) if frozen else model.roles, queries
 
 
 def code_operands(
@@ -182,15 +182,17 @@ def rebind_design(
     """
     extras = [parse_factor(text) for text in extra_factors]
     inputs = [Input(factor.name, factor.expression) for factor in design.factors]
-    probes = [
-        Probe(item, "factor", factor.missing_label is not None)
+    queries = [
+        InputQuery(item, "factor", factor.missing_label is not None)
         for item, factor in zip(inputs, design.factors, strict=True)
     ]
-    probes += [Probe(Input(item.name, item.expression), "factor", True) for item in extras]
-    probes += [Probe(Input(item.name, item.expression), "number") for item in design.variables]
+    queries += [InputQuery(Input(item.name, item.expression), "factor", True) for item in extras]
+    queries += [
+        InputQuery(Input(item.name, item.expression), "number") for item in design.variables
+    ]
     specification = replace(design.specification, where=where)
     statistics = yield from summarize_inputs(
-        specification, replace(design.roles, where=parse_where(where)), probes
+        specification, replace(design.roles, where=parse_where(where)), queries
     )
     for index, factor in enumerate(design.factors):
         component = Component(
@@ -237,44 +239,48 @@ def _create_extra_factor(component: Component, statistics: ColumnStatistics) -> 
     return create_observed_factor(labelled, statistics.factors[component.name])
 
 
-def _list_probes(components: Sequence[Component]) -> list[Probe]:
-    """Return a probe for each operand, and for each base of the products among them."""
-    probes = []
+def _list_queries(components: Sequence[Component]) -> list[InputQuery]:
+    """Return a query for each operand, and for each base of the products among them."""
+    queries = []
     for component in components:
         item = Input(component.name, component.expression)
         if component.kind == "factor":
-            probes.append(Probe(item, "factor", component.missing_label is not None))
+            queries.append(InputQuery(item, "factor", component.missing_label is not None))
         else:
-            probes.append(Probe(item, "inferred" if component.kind == "inferred" else "number"))
-    numeric = [probe.input for probe in probes if probe.kind != "factor"]
+            queries.append(
+                InputQuery(item, "inferred" if component.kind == "inferred" else "number")
+            )
+    numeric = [query.input for query in queries if query.kind != "factor"]
     covered = {item.expression for item in numeric}
     for item in numeric:
         for base in factorize_expression(item.expression)[1]:
             if base not in covered:
                 covered.add(base)
-                probes.append(Probe(Input(item.name, base), "number"))
-    return probes
+                queries.append(InputQuery(Input(item.name, base), "number"))
+    return queries
 
 
 def _check_offset_values(
     specification: ModelSpecification, roles: Roles, run: ExchangeRunner
 ) -> Steps[None]:
-    """Refuse an offset column that holds log(exposure), which its name does not show."""
+    """Refuse an offset whose values equal log(exposure), within `_OFFSET_ROUNDING`."""
     if roles.exposure is None or roles.offset is None:
         return
     logarithm = Expression("log", (roles.exposure.expression,))
     difference = Expression("subtract", (roles.offset.expression, logarithm))
     expressions = [logarithm, difference]
-    probes = [Probe(Input(roles.offset.name, item), "number") for item in expressions]
+    queries = [InputQuery(Input(roles.offset.name, item), "number") for item in expressions]
     selection = create_selection_roles(roles)
-    numbers = (yield from summarize_inputs(specification, selection, probes, "ranges", run)).numbers
+    numbers = (
+        yield from summarize_inputs(specification, selection, queries, "ranges", run)
+    ).numbers
     size, error = (max(-numbers[x].minimum, numbers[x].maximum) for x in expressions)
     if error < _OFFSET_ROUNDING * size:
         raise create_repeated_exposure_refusal(roles.exposure, roles.offset)
 
 
 def _keep_shifts(statistics: ColumnStatistics, frozen: Design) -> None:
-    """Keep the expressions of powers and products, and with them their stored results."""
+    """Reuse each `Power.shift` of `frozen`, so that stored sums keep their keys."""
     for power in (power for variable in frozen.variables for power in variable.powers):
         if power.shift and (summary := statistics.numbers.get(power.expression)):
             statistics.numbers[power.expression] = dataclasses.replace(summary, mean=power.shift)
@@ -309,14 +315,14 @@ def _add_terms(
         raise RefusalError("invalid_model", "The model has no parameters. Add an intercept.")
     indices = {plan: index for index, plan in enumerate(dict.fromkeys(filter(None, plans)))}
     numbers = statistics.numbers
-    if probes := [
-        Probe(plan.input, "number") for plan in indices if plan.input.expression not in numbers
+    if queries := [
+        InputQuery(plan.input, "number") for plan in indices if plan.input.expression not in numbers
     ]:
         roles = create_selection_roles(design.roles)
         numbers = (
             numbers
             | (
-                yield from summarize_inputs(design.specification, roles, probes, "ranges", run)
+                yield from summarize_inputs(design.specification, roles, queries, "ranges", run)
             ).numbers
         )
     terms = tuple(

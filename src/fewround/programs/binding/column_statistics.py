@@ -10,7 +10,13 @@ from fewround.errors import RefusalError, abbreviate_names
 from fewround.expressions.nodes import Expression, create_column, resolve_alternatives
 from fewround.model.design.design import Input, Roles, Variable
 from fewround.model.design.selection import MAXIMUM_MAGNITUDE, ColumnPlan
-from fewround.passes.binding.levels import LevelsRequest, Probe, ProbeSummary, resolve_roles
+from fewround.passes.binding.levels import (
+    InputQuery,
+    InputSummary,
+    LevelsRequest,
+    LevelsResult,
+    resolve_roles,
+)
 from fewround.programs.binding.column_types import bind_column_types
 from fewround.protocol.aggregate import Label
 from fewround.protocol.exchange import ExchangeRunner, Steps, run_exchange
@@ -56,35 +62,35 @@ class ColumnStatistics:
     excluded_row_count: int
     observation_count: int
     numbers: dict[Expression, NumberSummary]
-    factors: dict[str, LabelSummary]  # by the probe's name
+    factors: dict[str, LabelSummary]  # by `InputQuery.input.name`
 
 
 def create_levels_request(
-    specification: ModelSpecification, roles: Roles, probes: Sequence[Probe]
+    specification: ModelSpecification, roles: Roles, queries: Sequence[InputQuery]
 ) -> Steps[tuple[LevelsRequest, Schema]]:
     """Return the request with the types of its columns, and the definitions of those columns."""
-    names = ColumnPlan(roles, [probe.input.expression for probe in probes]).names
+    names = ColumnPlan(roles, [query.input.expression for query in queries]).names
     roles, schema = yield from bind_column_types(roles, names)
     factor_columns = {create_column(key) for key, item in roles.column_types if item.is_factor}
-    probes = [
+    queries = [
         replace(x, kind="factor")
         if x.kind == "inferred" and x.input.expression in factor_columns
         else x
-        for x in probes
+        for x in queries
     ]
-    return LevelsRequest(specification, roles, tuple(probes)), schema
+    return LevelsRequest(specification, roles, tuple(queries)), schema
 
 
 def summarize_inputs(
     specification: ModelSpecification,
     roles: Roles,
-    probes: Sequence[Probe],
+    queries: Sequence[InputQuery],
     name: str = "levels",
     run: ExchangeRunner = run_exchange,
 ) -> Steps[ColumnStatistics]:
-    """Validate the selected rows and summarize `probes`."""
-    request, schema = yield from create_levels_request(specification, roles, probes)
-    roles, probes = request.roles, request.probes
+    """Validate the selected rows and summarize `queries`."""
+    request, schema = yield from create_levels_request(specification, roles, queries)
+    roles, queries = request.roles, request.queries
     result = yield from run(name, request)
     if partial_names := sorted(map(str, result.present_columns & result.absent_columns)):
         message = (
@@ -106,20 +112,28 @@ def summarize_inputs(
     statistics = ColumnStatistics(
         resolve_roles(roles, column_names), selected_row_count, excluded_row_count, count, {}, {}
     )
-    for probe, summary in zip(probes, result.probes, strict=True):
-        expression = resolve_alternatives(probe.input.expression, column_names)
+    for query, summary in zip(queries, result.summaries, strict=True):
+        expression = resolve_alternatives(query.input.expression, column_names)
         if summary.extremes:
             statistics.numbers[expression] = _summarize_number(summary, count)
-            _check_spread(probe.input, statistics.numbers[expression])
+            _check_spread(query.input, statistics.numbers[expression])
         else:
-            statistics.factors[probe.input.name] = LabelSummary(
+            statistics.factors[query.input.name] = LabelSummary(
                 expression, summary.levels, summary.kinds, *orders.get(expression, ((), False))
             )
     return statistics
 
 
+def profile_inputs(roles: Roles, inputs: Sequence[Input]) -> Steps[LevelsResult]:
+    """Return the kinds and finite extremes of `inputs` in the selected rows, without validation."""
+    names = ColumnPlan(roles, [item.expression for item in inputs]).names
+    roles, _ = yield from bind_column_types(roles, names)
+    queries = tuple(InputQuery(item, "inferred", allows_nulls=True) for item in inputs)
+    return (yield from run_exchange("columns", LevelsRequest(None, roles, queries)))
+
+
 def _check_spread(item: Input, summary: NumberSummary) -> None:
-    """The variance of a coefficient would overflow."""
+    """Refuse a spread below 1 / `MAXIMUM_MAGNITUDE`: the coefficient's variance would overflow."""
     if 0 < summary.maximum - summary.minimum < 1 / MAXIMUM_MAGNITUDE:
         message = (
             f"The values of {item.name} differ by less than {1 / MAXIMUM_MAGNITUDE:g}."
@@ -135,7 +149,7 @@ def _refuse_empty_selection(roles: Roles, excluded_row_count: int) -> RefusalErr
     return RefusalError("invalid_model", message, ["where"])
 
 
-def _summarize_number(summary: ProbeSummary, row_count: int) -> NumberSummary:
+def _summarize_number(summary: InputSummary, row_count: int) -> NumberSummary:
     minimum, maximum = summary.extremes.minimum, summary.extremes.maximum
     mean, mean_square = summary.total / row_count, summary.square_total / row_count
     variance, spread = mean_square - mean * mean, maximum - minimum

@@ -12,11 +12,11 @@ from fewround.model.design.periods import order_periods
 from fewround.model.families.families import get_family
 from fewround.model.formula.parser import Component
 from fewround.passes.binding.levels import (
-    LevelTotalsRequest,
-    Probe,
+    InputQuery,
     describe_level_limit,
     describe_unknown_labels,
 )
+from fewround.passes.group_totals import GroupTotalsRequest
 from fewround.programs.binding.column_statistics import LabelSummary, summarize_inputs
 from fewround.programs.binding.refit_levels import follow_levels
 from fewround.protocol.aggregate import FloatArray, Label
@@ -25,7 +25,7 @@ from fewround.protocol.results import MergedLevel
 
 
 def create_observed_factor(component: Component, summary: LabelSummary) -> Factor:
-    """Return a factor with the labels that occur, in their own order or as numbers, then text."""
+    """Return a factor of `summary.labels`: in band or category order, else numbers before text."""
     labels = [label for label in summary.labels if label is not None]
     if len(labels) > MAXIMUM_LEVEL_COUNT:
         raise RefusalError("limit_exceeded", describe_level_limit(component.name), [component.name])
@@ -68,8 +68,7 @@ def choose_levels(
     )
     totals: dict[str, FloatArray] = {}
     if counted:
-        request = LevelTotalsRequest(replace(observed, factors=counted))
-        arrays = yield from run("level_totals", request)
+        arrays = yield from sum_by_level(observed, counted, run)
         totals = {factor.name: array for factor, array in zip(counted, arrays, strict=True)}
     merges_claim_free = get_family(observed.specification).lower_boundary == 0
     factors, merged_levels = [], []
@@ -88,6 +87,15 @@ def choose_levels(
     return tuple(factors), merged_levels
 
 
+def sum_by_level(
+    design: Design, factors: tuple[Factor, ...], run: ExchangeRunner = run_exchange
+) -> Steps[list[FloatArray]]:
+    """Return, for each factor, its levels' row counts, weighted exposures and rows with a claim."""
+    request = GroupTotalsRequest(replace(design, factors=factors, variables=(), terms=()))
+    totals = yield from run("level_totals", request)
+    return [table.T[[0, 1, 3]] for table in totals.tables]
+
+
 def _find_frozen_factor(factor: Factor, frozen: Design | None) -> Factor | None:
     """Match by name, or by expression so that adding an option such as `fallback` is possible."""
     candidates = frozen.factors if frozen else ()
@@ -100,14 +108,14 @@ def check_known_labels(design: Design, observed: Factor, levels: Sequence[Label]
     """Refuse labels outside `levels`, after an exchange that finds their files and row counts."""
     known = set(levels)
     if unknown := tuple(label for label in observed.levels if label not in known):
-        probe = Probe(Input(observed.name, observed.expression), "factor", True, unknown)
-        yield from summarize_inputs(design.specification, design.roles, [probe])
-        # No row has the label itself: it is the `missing` label of null rows.
-        raise RefusalError("invalid_value", describe_unknown_labels(probe), [observed.name])
+        query = InputQuery(Input(observed.name, observed.expression), "factor", True, unknown)
+        yield from summarize_inputs(design.specification, design.roles, [query])
+        # The exchange found no row only if `unknown` is the `missing` label of null rows.
+        raise RefusalError("invalid_value", describe_unknown_labels(query), [observed.name])
 
 
 def check_label_types(observed: Factor, levels: Sequence[Label]) -> None:
-    """Keep a fallback from absorbing a whole column that was rewritten with another type."""
+    """Refuse text labels for numeric `levels`, or the reverse, which a fallback would all merge."""
     found, expected = (
         {isinstance(label, str) for label in labels if label != observed.missing_label}
         for labels in (observed.levels, levels)
@@ -150,7 +158,7 @@ class _LevelChoice:
         raise RefusalError("invalid_model", message, [name])
 
     def merge_levels(self, merges_claim_free: bool, has_alpha: bool) -> list[MergedLevel]:
-        """A shrunk level has an estimate without claims or rows, so only a new one is merged."""
+        """Merge new, absent and claim-free levels into the fallback; with a penalty, only new."""
         is_shrunk = has_alpha or self._component.credibility is not None
         name, fallback = self._observed.name, self._component.fallback
         if fallback is None:
@@ -228,7 +236,7 @@ class _LevelChoice:
         )
 
     def _order_periods(self) -> tuple[Label, ...]:
-        """A formula that lists the levels or names a fallback has its own rule for new periods."""
+        """Return no periods if the component has `levels` or `fallback`, which cover new labels."""
         if self._component.levels is not None or self._component.fallback is not None:
             return ()
         labels = (*self.levels, *self._merged)

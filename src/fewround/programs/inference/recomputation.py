@@ -2,10 +2,12 @@
 
 from typing import Any
 
+import msgspec
 import numpy as np
 
 from fewround.errors import RefusalError
-from fewround.model.design.design import get_coefficient_transform
+from fewround.model.design.design import Design, get_coefficient_transform
+from fewround.model.design.penalty import Penalty, create_penalty, is_penalized
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.families.families import get_family
 from fewround.passes.inference.dense_derivatives import check_family_is_supported
@@ -16,14 +18,16 @@ from fewround.programs.inference.cluster_sketch import (
     select_semidefinite,
     sketch_covariance,
 )
-from fewround.programs.inference.penalized_recomputation import (
-    load_penalty,
-    recompute_penalized_step,
+from fewround.programs.newton.penalized_step import (
+    SubspaceDecomposition,
+    create_quadratic_model,
+    solve_penalized_step,
 )
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Program, Steps, run_exchange
 from fewround.protocol.results import (
     Manifest,
+    PenaltySummary,
     RecomputationResult,
     RecomputedCoefficient,
     create_manifest,
@@ -41,7 +45,7 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
     check_family_is_supported(design.specification)
     reported_estimate = convert_to_working(design, reported)  # refuses a singular transform
     transform = get_coefficient_transform(design)
-    estimate, penalty = reported, load_penalty(fit, design, transform)
+    estimate, penalty = reported, _load_penalty(fit, design, transform)
     statistics = yield from summarize_inputs(design.specification, design.roles, [])
     for _ in range(MAXIMUM_PASS_COUNT):
         request = DenseSumsRequest(design, convert_to_working(design, estimate))
@@ -53,7 +57,7 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
             inverse = transform @ covariance
             variances = np.sum(inverse * transform, axis=1)
         else:
-            working_step, variances, parameter_count = recompute_penalized_step(
+            working_step, variances, parameter_count = _recompute_penalized_step(
                 penalty,
                 transform,
                 reported_estimate,
@@ -117,3 +121,46 @@ def _invert_information(information: FloatArray) -> FloatArray:
         ) from None
     inverse: FloatArray = inverse_root.T @ inverse_root / np.outer(scale, scale)
     return inverse
+
+
+def _load_penalty(fit: dict[str, Any], design: Design, transform: FloatArray) -> Penalty | None:
+    """Return the penalty of a saved fit, at the credibility that it reports."""
+    if not is_penalized(design):
+        return None
+    try:
+        summary = msgspec.convert(fit.get("penalty"), PenaltySummary)
+        penalty = create_penalty(design, transform, summary.weight_total)
+        return penalty.replace_strengths([entry.strength for entry in summary.credibility])
+    except ValueError as error:
+        message = f"The saved fit is damaged: its `penalty` is not that of its design ({error})."
+        raise RefusalError("invalid_model", message) from None
+
+
+def _recompute_penalized_step(
+    penalty: Penalty,
+    transform: FloatArray,
+    reported: FloatArray,
+    estimate: FloatArray,
+    score: FloatArray,
+    observed: FloatArray,
+    expected: FloatArray,
+) -> tuple[FloatArray, FloatArray, float]:
+    """Return the step from `estimate`, the squared units of drift, and the degrees of freedom.
+
+    A coefficient has the unit 0 if its coordinates are zero both after the step and in `reported`.
+    """
+    model = create_quadratic_model(penalty, estimate, score, observed)
+    step = solve_penalized_step(penalty, model)
+    if step is None:
+        message = "The information matrix at the file's coefficients is indefinite."
+        raise RefusalError("ill_conditioned", message)
+    saved = create_quadratic_model(penalty, reported, score, expected)
+    is_included = step.is_active | saved.find_nonzero_coordinates()
+    decomposition = SubspaceDecomposition(penalty, saved.information, is_included)
+    root = np.where(
+        penalty.is_restricted[:, None],
+        penalty.accumulation @ decomposition.coordinate_root,
+        transform @ decomposition.inverse_root,
+    )
+    variances = np.sum(root**2, axis=1)
+    return step.step, variances, float(step.degrees_of_freedom.sum())

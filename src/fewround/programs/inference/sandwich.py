@@ -11,7 +11,7 @@ from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Design, Input
 from fewround.model.design.selection import create_selection_roles
 from fewround.model.matrices import Decomposition, unpack_triangle
-from fewround.passes.binding.levels import Probe
+from fewround.passes.binding.levels import InputQuery
 from fewround.passes.inference.score_products import RandomInformationRequest, ScoreProductsRequest
 from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.programs.binding.column_statistics import summarize_inputs
@@ -52,8 +52,8 @@ def check_cluster_column(design: Design) -> Steps[Design]:
         return design
     is_null = Expression("isnull", (create_column(name),))
     roles = create_selection_roles(design.roles)
-    probes = [Probe(Input(name, is_null), "number")]
-    statistics = yield from summarize_inputs(design.specification, roles, probes, "clusters")
+    queries = [InputQuery(Input(name, is_null), "number")]
+    statistics = yield from summarize_inputs(design.specification, roles, queries, "clusters")
     if statistics.numbers[is_null].maximum:
         message = (
             f"The cluster column {name!r} has nulls or NaN. Give each of those rows its cluster,"

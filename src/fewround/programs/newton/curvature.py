@@ -7,7 +7,7 @@ from fewround.model.design.design import Design, Input
 from fewround.model.design.predictor_bounds import PredictorBounds
 from fewround.model.design.selection import create_selection_roles
 from fewround.model.families.families import Family
-from fewround.passes.binding.levels import Probe
+from fewround.passes.binding.levels import InputQuery
 from fewround.programs.binding.column_statistics import summarize_inputs
 from fewround.programs.newton.certificate import Certificate, certify_step
 from fewround.protocol.aggregate import FloatArray
@@ -28,8 +28,8 @@ def bind_offset_range(design: Design, family: Family) -> Steps[Family]:
     if roles.exposure:
         offset = Expression("add", (offset, Expression("log", (roles.exposure.expression,))))
     selection = create_selection_roles(roles)
-    probes = [Probe(Input("offset", offset), "number")]
-    statistics = yield from summarize_inputs(design.specification, selection, probes, "ranges")
+    queries = [InputQuery(Input("offset", offset), "number")]
+    statistics = yield from summarize_inputs(design.specification, selection, queries, "ranges")
     summary = statistics.numbers[offset]
     return replace(family, offset_range=(summary.minimum, summary.maximum))
 

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fewround.model.families.families import Family, get_family
-from fewround.passes.refit.rate_changes import DeliveryFilesRequest, DeliveryRequest, FittedModel
+from fewround.passes.refit.rate_changes import DeliveryRequest, FittedModel
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.limits import RATIO_RANGE, clip_ratio
@@ -80,7 +80,7 @@ def list_deviating_files(
 ) -> Steps[list[FileTotals]]:
     """Return the files that add most to the delivery's deviation from its usual ratio."""
     blocks = sorted(blocks, key=lambda block: -block.row_count)[:_MAXIMUM_EXAMINED_FILE_COUNT]
-    request = DeliveryFilesRequest(earlier, tuple(block.id for block in blocks))
+    request = DeliveryRequest(earlier, tuple(block.id for block in blocks))
     sums = yield from run_exchange("new_files", request, block_ids=frozenset(request.block_ids))
     usual_ratio = totals.usual_ratio or 1.0
     sign = math.copysign(1.0, totals.actual - usual_ratio * totals.expected)

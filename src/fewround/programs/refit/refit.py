@@ -5,9 +5,13 @@ from collections.abc import Sequence
 import msgspec
 from msgspec.structs import replace
 
-from fewround.model.design.design import Design
+from fewround.errors import RefusalError, abbreviate_names
+from fewround.model.design.design import Design, Factor
+from fewround.model.design.periods import find_latest_period, select_periods
 from fewround.model.design.saved import load_model
+from fewround.model.families.families import get_family
 from fewround.programs.binding.binding import bind_design
+from fewround.programs.binding.levels import sum_by_level
 from fewround.programs.binding.refit_levels import (
     add_default_levels,
     list_approved_levels,
@@ -15,13 +19,17 @@ from fewround.programs.binding.refit_levels import (
 )
 from fewround.programs.fit import fit_design
 from fewround.programs.refit.changes import NO_BOUNDS, Bounds, describe_changes
-from fewround.programs.refit.pending_periods import find_pending_periods
 from fewround.programs.refit.stored_basis import supports_stored_sums
 from fewround.programs.refit.stored_refit import StoredRefit
+from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.datasets import Block
-from fewround.protocol.exchange import Program
-from fewround.protocol.results import FitResult, RefitEntry
+from fewround.protocol.exchange import Program, Steps
+from fewround.protocol.results import FitResult, MergedLevel, RefitEntry
 from fewround.protocol.saved_fits import SavedFit
+
+# With more expected claims, having none has a probability below 1 in 20,000. The claims are then
+# missing from the delivery, and the refit is refused.
+_MAXIMUM_EXPECTED_CLAIM_COUNT = 10.0
 
 
 def refit_model(
@@ -40,7 +48,7 @@ def refit_model(
     else:
         bound = yield from bind_design(previous.model, frozen, follows_data=True)
     if fit is None:
-        if pending := (yield from find_pending_periods(bound.design, design)):
+        if pending := (yield from _find_pending_periods(bound.design, design)):
             bound = yield from bind_design(previous.model, frozen, True, pending_periods=pending)
         fit = yield from fit_design(bound, previous.options, start)
     changes = yield from describe_changes(start, fit, new_blocks, bounds, totals, inverse_root)
@@ -67,3 +75,61 @@ def compare_fit(
 
 def _add_defaults(previous: SavedFit, design: Design) -> SavedFit:
     return replace(previous, design=msgspec.to_builtins(add_default_levels(design)))
+
+
+def _find_pending_periods(design: Design, previous: Design) -> Steps[list[MergedLevel]]:
+    """Return the new periods without a claim, to merge into the latest period that has one."""
+    if get_family(design.specification).lower_boundary != 0 or design.specification.alpha:
+        return []
+    known = {factor.name: set(factor.levels) for factor in previous.factors}
+    added: dict[Factor, list[int]] = {}
+    for index, factor in enumerate(design.factors):
+        is_shrunk = {x.credibility is not None for x in design.terms if index in x.factor_indices}
+        labels = set(select_periods(factor, factor.levels)) - known[factor.name]
+        if labels and factor.fallback_index is None and is_shrunk != {True}:
+            added[factor] = sorted(map(factor.levels.index, labels))
+    if not added:
+        return []
+    totals, records = (yield from sum_by_level(design, tuple(added))), []
+    for (factor, indices), level_totals in zip(added.items(), totals, strict=True):
+        row_counts, exposures, claim_counts = level_totals
+        if pending := [index for index in indices if not claim_counts[index]]:
+            latest_index = _choose_latest_period(factor, pending, level_totals)
+            records += [
+                MergedLevel(
+                    factor=factor.name,
+                    level=factor.levels[index],
+                    fallback=factor.levels[latest_index],
+                    reason="claim_free",
+                    row_count=int(row_counts[index]),
+                    exposure=float(exposures[index]),
+                )
+                for index in pending
+            ]
+    return records
+
+
+def _choose_latest_period(factor: Factor, pending: list[int], totals: FloatArray) -> int:
+    """Return the level index that the `pending` levels count as, or refuse the refit."""
+    row_counts, exposures, claim_counts = totals
+    labels = [factor.levels[index] for index in pending]
+    exposure, claim_count = exposures[pending].sum(), claim_counts.sum()
+    other_exposure = exposures.sum() - exposure
+    cause = "The claims are missing from the delivery. Deliver them or remove these rows"
+    if not claim_count:
+        problem = f"and no other row has one. {cause}"
+    elif exposure * claim_count > _MAXIMUM_EXPECTED_CLAIM_COUNT * other_exposure:
+        expected = exposure * claim_count / other_exposure
+        problem = f"although the other periods imply about {expected:,.0f}. {cause}"
+    elif (latest_index := find_latest_period(factor, labels)) is None:
+        problem = (
+            "and the labels do not show which other period is the latest. Remove these rows until"
+            " they have a claim"
+        )
+    else:
+        return latest_index
+    message = (
+        f"{factor.name} has no claim in the {row_counts[pending].sum():,.0f} rows of the new period"
+        f" {abbreviate_names(map(repr, labels))}, {problem}, then commit and refit again."
+    )
+    raise RefusalError("separation", message, [f"{factor.name}[{label}]" for label in labels])

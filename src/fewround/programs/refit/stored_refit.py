@@ -11,7 +11,8 @@ from fewround.model.design.design import Design, get_coefficient_transform
 from fewround.model.design.predictor_bounds import create_predictor_bounds
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.strata import CoreMapping, SumsBasis, load_basis, map_design
-from fewround.passes.binding.levels import LevelsRequest, LevelTotalsRequest
+from fewround.passes.binding.levels import LevelsRequest
+from fewround.passes.group_totals import GroupTotalsRequest
 from fewround.passes.pilot.settings import Settings
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.passes.refit.stored_round import (
@@ -75,7 +76,7 @@ class StoredRefit:
             return cast(Result, self._rounds[0].result.validation)
         if name == "levels":
             return (yield from run_exchange(name, request))
-        assert isinstance(request, LevelsRequest | LevelTotalsRequest)
+        assert isinstance(request, LevelsRequest | GroupTotalsRequest)
         details = ExchangeDetails()
         reply = yield from run_exchange(name, StoredBindingRequest(request), details=details)
         _record_reads(details, reply.read)

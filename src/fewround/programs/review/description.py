@@ -3,7 +3,6 @@
 import itertools
 import math
 import re
-import sys
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
@@ -17,13 +16,8 @@ from fewround.expressions.syntax import STRING_OR_QUOTED_NAME
 from fewround.model.design.design import Design, Input, Roles
 from fewround.model.design.selection import list_role_inputs
 from fewround.model.formula.parser import parse_factor, parse_model, parse_where
-from fewround.passes.review.description import (
-    ColumnNamesRequest,
-    ColumnProfile,
-    SchemaRequest,
-    TablesRequest,
-)
-from fewround.passes.review.histograms import EDGE_COUNT
+from fewround.passes.group_totals import GroupTotalsRequest
+from fewround.passes.review.description import ColumnProfile, SchemaRequest
 from fewround.programs.binding.binding import rebind_design
 from fewround.programs.binding.column_types import bind_column_types
 from fewround.programs.review.metric_groups import merge_bands
@@ -42,19 +36,19 @@ from fewround.protocol.specification import ModelSpecification
 
 MAXIMUM_CELL_COUNT = 100_000  # of all two-way tables
 
-# Its family accepts any finite response.
+# The gaussian family accepts any finite response.
 _SPECIFICATION = ModelSpecification(formula="", family="gaussian")
 
 
 @dataclass(frozen=True, slots=True)
 class _Axis:
-    index: int  # in `TablesRequest`
+    index: int  # in `GroupTotalsRequest.tables`
     labels: Sequence[Label]
 
 
 def describe_dataset(submission: DescriptionSubmission) -> Program:
     check_by_count(submission.by)
-    positions = yield from run_exchange("names", ColumnNamesRequest())
+    positions = (yield from run_exchange("names", SchemaRequest(Roles(), ()))).positions
     names = sorted(positions, key=lambda name: (min(map(int, map(str, positions[name]))), name))
     tables = {text: _split_axes(text, names) for text in submission.by}
     axis_names = list(dict.fromkeys(itertools.chain(*tables.values())))
@@ -81,17 +75,16 @@ def describe_dataset(submission: DescriptionSubmission) -> Program:
     bound = yield from rebind_design(design, where, categorical)
     design = replace(bound.design, variables=tuple(item.variable for item in bandings))
     axes = {item.name: _Axis(index, item.levels) for index, item in enumerate(design.factors)}
-    edges = np.array([item.edges for item in bandings]).reshape(len(bandings), EDGE_COUNT)
+    edges = tuple(item.edges for item in bandings)
     if bandings:
         edges, labels = yield from _choose_bands(design, edges)
         for variable, band_labels in zip(design.variables, labels, strict=True):
             axes[variable.name] = _Axis(len(axes), band_labels)
     table_axes = [[axes[name] for name in item] for item in tables.values()]
     _check_cell_count(list(tables), table_axes)
-    # A table without axes has the totals; the others' cells add up to the same.
-    indices = [tuple(axis.index for axis in item) for item in table_axes] or [()]
-    sizes = tuple(len(axis.labels) for axis in axes.values())
-    sums = yield from run_exchange("tables", TablesRequest(design, edges, sizes, tuple(indices)))
+    # The cells of any table add up to the overall totals. Without `by`, one table has no axes.
+    indices = tuple(tuple(axis.index for axis in item) for item in table_axes) or ((),)
+    sums = (yield from run_exchange("tables", GroupTotalsRequest(design, edges, indices))).tables
     has_response = roles.response is not None
     total = _describe_cell((), sums[0].sum(axis=0), has_response)
     return DescriptionResult(
@@ -126,7 +119,7 @@ def _split_axes(text: str, column_names: Collection[str]) -> list[str]:
 
 
 def _parse_roles(submission: DescriptionSubmission, column_names: Collection[str]) -> Roles:
-    """The submission's own roles override those of its model."""
+    """Return the roles of `submission.model`, overridden by the submission's own fields."""
     roles = parse_model(submission.model).roles if submission.model else Roles()
     items = {}
     for name in ("response", "exposure", "weights"):
@@ -138,18 +131,20 @@ def _parse_roles(submission: DescriptionSubmission, column_names: Collection[str
     return replace(Roles(where=where), **items)
 
 
-def _choose_bands(design: Design, edges: FloatArray) -> Steps[tuple[FloatArray, list[list[Label]]]]:
+def _choose_bands(
+    design: Design, edges: tuple[FloatArray, ...]
+) -> Steps[tuple[tuple[FloatArray, ...], list[list[Label]]]]:
     """Return the edges and the labels of bands of similar exposure, from the fine `edges`."""
-    axes = tuple((index,) for index in range(len(edges)))
-    request = TablesRequest(replace(design, factors=()), edges, (EDGE_COUNT + 2,) * len(axes), axes)
-    histograms = yield from run_exchange("bands", request)
-    merged_edges, labels = np.full_like(edges, sys.float_info.max), []
-    for index, variable in enumerate(design.variables):
-        groups = merge_bands(histograms[index], edges[index], variable.minimum)
-        bands = [group for group in groups if group.lower is not None]
-        merged_edges[index, : len(bands) - 1] = [band.lower for band in bands[1:]]
+    sums = yield from run_exchange("bands", GroupTotalsRequest(replace(design, factors=()), edges))
+    merged_edges: list[FloatArray] = []
+    labels: list[list[Label]] = []
+    for variable, totals, fine_edges in zip(design.variables, sums.tables, edges, strict=True):
+        bands = [
+            x for x in merge_bands(totals, fine_edges, variable.minimum) if x.lower is not None
+        ]
+        merged_edges.append(np.array([band.lower for band in bands[1:]], np.float64))
         labels.append([*(band.label for band in bands), "(null)"])
-    return merged_edges, labels
+    return tuple(merged_edges), labels
 
 
 def _check_cell_count(names: Sequence[str], tables: Sequence[Sequence[_Axis]]) -> None:

@@ -7,7 +7,7 @@ import math
 
 import numpy as np
 
-from fewround.passes.review.histograms import EDGE_COUNT
+from fewround.passes.histograms import EDGE_COUNT
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import Group, Histogram
 

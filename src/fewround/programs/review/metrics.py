@@ -5,25 +5,18 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
-import numpy as np
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import create_column, list_columns, resolve_alternatives
 from fewround.model.design.design import Design, Input, Variable
 from fewround.model.design.saved import convert_to_working, load_model
-from fewround.model.design.selection import ColumnPlan, create_selection_roles
+from fewround.model.design.selection import create_selection_roles
 from fewround.model.formula.parser import parse_factor, parse_where
-from fewround.passes.review.histograms import EDGE_COUNT
-from fewround.passes.review.metrics import (
-    ColumnRangeRequest,
-    EvaluationRequest,
-    EvaluationTotals,
-    ScoreRangeRequest,
-    ScoreRanges,
-)
+from fewround.passes.group_totals import GroupTotals, GroupTotalsRequest, Scoring
+from fewround.passes.review.score_ranges import ScoreRangeRequest, ScoreRanges
 from fewround.programs.binding.binding import rebind_design
-from fewround.programs.binding.column_types import bind_column_types
+from fewround.programs.binding.column_statistics import profile_inputs
 from fewround.programs.review.metric_groups import (
     choose_edges,
     compute_gini,
@@ -33,7 +26,7 @@ from fewround.programs.review.metric_groups import (
     merge_bands,
 )
 from fewround.programs.review.pure_premium import multiply_models
-from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.aggregate import FloatArray, Range
 from fewround.protocol.exchange import Program, Steps, run_exchange
 from fewround.protocol.results import (
     EvaluationResult,
@@ -65,7 +58,7 @@ def evaluate_fit(
 ) -> Program:
     """Evaluate `fit`, or its product with `severity`, on the rows of `where` and `holdout`.
 
-    Without `where`, the filter is that of `fit`, and so is the default of `holdout`.
+    If `where` is None, `fit.model.where` applies, and `holdout` defaults to `fit.model.holdout`.
     """
     check_by_count(by)
     design, estimate = _load_working_model(fit)
@@ -89,7 +82,7 @@ def evaluate_fit(
 
 
 def evaluate_holdout(design: Design, estimate: FloatArray) -> Steps[HoldoutFigures | None]:
-    """Return the figures of the design's holdout, if it has one, at working parameters."""
+    """Return the figures of the holdout rows at the working `estimate`, or None without any."""
     model = design.specification
     if model.holdout is None:
         return None
@@ -121,12 +114,10 @@ def _evaluate_rows(
     design = bound.design
     scored = replace(design, factors=design.factors[: len(fitted.factors)])
     ranges = yield from run_exchange("scores", ScoreRangeRequest(scored, estimate))
-    request = EvaluationRequest(
+    request = GroupTotalsRequest(
         replace(design, variables=(*design.variables, *(item.variable for item in bandings))),
-        estimate,
-        np.array([item.edges for item in bandings]).reshape(len(bandings), EDGE_COUNT),
-        *_locate_scores(ranges),
-        is_product,
+        tuple(item.edges for item in bandings),
+        scoring=Scoring(estimate, *_locate_scores(ranges), is_product),
     )
     sums = yield from run_exchange("evaluation", request)
     overall = describe_group(None, sums.scores.sum(axis=0))
@@ -154,7 +145,7 @@ def _evaluate_rows(
 def choose_groupings(
     design: Design, where: str | None, by: Sequence[str]
 ) -> Steps[tuple[list[_Banding], list[str]]]:
-    """Divide the model's numeric columns and `by` into those to band and those with levels."""
+    """Return the bandings and the extra factors for the numeric columns of `design` and `by`."""
     names = list_columns(*(variable.expression for variable in design.variables))
     inputs = {create_column(name): Input(name, create_column(name)) for name in names}
     known = {factor.expression for factor in design.factors if factor.fallback_index is None}
@@ -171,10 +162,10 @@ def choose_groupings(
     roles = replace(create_selection_roles(design.roles), where=parse_where(where))
     if not inputs:
         return [], categorical
-    roles, _ = yield from bind_column_types(roles, ColumnPlan(roles, inputs).names)
-    ranges = yield from run_exchange("columns", ColumnRangeRequest(roles, tuple(inputs.values())))
-    bandings, column_names = [], set(map(str, ranges.column_names))
-    for item, kinds, extremes in zip(inputs.values(), ranges.kinds, ranges.extremes, strict=True):
+    profile = yield from profile_inputs(roles, list(inputs.values()))
+    bandings, column_names = [], set(map(str, profile.present_columns))
+    for item, summary in zip(inputs.values(), profile.summaries, strict=True):
+        kinds, extremes = summary.kinds, summary.extremes or Range(0.0, 0.0)  # no finite value
         if not kinds or not kinds <= {"integer", "float"}:
             is_listed = item.name in by or kinds == {"boolean"}
             categorical += [item.name] if is_listed and item.expression not in known else []
@@ -202,24 +193,24 @@ def _locate_scores(ranges: ScoreRanges) -> tuple[float, float]:
     spread, variance = ranges.scores.maximum - ranges.scores.minimum, mean_square - mean * mean
     if variance > 1e-12 * mean_square:
         return mean, 2 * math.sqrt(variance)
-    return mean, max(spread, 1e-9 * abs(mean)) or 1.0  # rounding has erased the variance
+    return mean, max(spread, 1e-9 * abs(mean)) or 1.0  # `variance` is only rounding error
 
 
 def _list_tables(
-    fitted: Design, design: Design, bandings: Sequence[_Banding], sums: EvaluationTotals
+    fitted: Design, design: Design, bandings: Sequence[_Banding], sums: GroupTotals
 ) -> list[GroupTable]:
     inputs: list[Any] = [*fitted.factors, *fitted.variables]
     model_columns = set(list_columns(*(item.expression for item in inputs)))
     tables, histograms = [], {}
     for index, factor in enumerate(design.factors):
-        pairs = zip(factor.levels, sums.levels[index], strict=True)
+        pairs = zip(factor.levels, sums.tables[index], strict=True)
         groups = [describe_group(label, totals) for label, totals in pairs if totals[0]]
         tables.append((factor.name, factor.expression, "levels", groups))
-    for index, item in enumerate(bandings):
-        groups = merge_bands(sums.bands[index], item.edges, item.variable.minimum)
+    for item, totals in zip(bandings, sums.tables[len(design.factors) :], strict=True):
+        groups = merge_bands(totals, item.edges, item.variable.minimum)
         tables.append((item.variable.name, item.variable.expression, "bands", groups))
         if item.variable.name in model_columns:
-            bins = (sums.bands[index], item.edges, item.variable.minimum, item.is_integer)
+            bins = (totals, item.edges, item.variable.minimum, item.is_integer)
             histograms[item.variable.name] = describe_histogram(*bins)
     return [
         GroupTable(

@@ -16,15 +16,13 @@ from fewround.expressions.nodes import (
 )
 from fewround.model.design.column_types import add_column_types, copy_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles
-from fewround.model.design.selection import ColumnPlan
 from fewround.model.formula.parser import parse_where
-from fewround.passes.review.metrics import ColumnRangeRequest
-from fewround.programs.binding.column_types import bind_column_types
+from fewround.programs.binding.column_statistics import profile_inputs
 from fewround.protocol.aggregate import FloatArray, Range
-from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.exchange import Steps
 from fewround.protocol.specification import ModelSpecification
 
-_OFFSET_ROUNDING = 1e-3  # a stored logarithm may have been rounded
+_OFFSET_ROUNDING = 1e-3  # of |offset - log(claim count)|; a stored logarithm may be rounded
 
 
 def multiply_models(
@@ -69,7 +67,7 @@ def multiply_models(
     ]
     design = replace(
         frequency,
-        # Its family only lets the response be any amount. See `EvaluationRequest.is_product`.
+        # The gaussian family accepts any finite response; `Scoring.is_product` sets the link.
         specification=ModelSpecification(
             formula=frequency.specification.formula, family="gaussian"
         ),
@@ -96,7 +94,8 @@ def _add_factor(factors: list[Factor], factor: Factor) -> int:
 def _convert_frequency_roles(frequency: Roles, severity: Roles) -> tuple[Roles, Input]:
     """Return the frequency model's part of the product's roles, and a row's claim count.
 
-    The weight of a claim rate is its exposure. That of a claim count weights the amount too.
+    If the response is a claim rate, `frequency.weights` becomes the exposure. If it is a claim
+    count, `frequency.weights` stays, and also weights the amount.
     """
     count, roles = frequency.response, add_column_types(frequency, dict(severity.column_types))
     assert count is not None
@@ -108,9 +107,9 @@ def _convert_frequency_roles(frequency: Roles, severity: Roles) -> tuple[Roles, 
 
 
 def _add_severity_roles(roles: Roles, severity: Roles, count: Input) -> Roles:
-    """A row's amount does not depend on whether the severity model's filter selects the row.
+    """Return `roles` with the claim amount as the response, and with both models' offsets.
 
-    That model's exposure is a claim count, which the frequency model now predicts.
+    `severity.where` is ignored. So is `severity.exposure`: the frequency model predicts that count.
     """
     amount, own_count = severity.response, severity.exposure or severity.weights or count
     assert amount is not None
@@ -169,7 +168,7 @@ def _convert_count_offset(severity: Roles, selection: Roles, count: Input) -> St
 def _check_rows_are_unseen(
     frequency: Design, severity: Design, selection: Roles, count: Input
 ) -> Steps[None]:
-    """Refuse rows that are out of sample for the frequency model, unless they are for both."""
+    """Refuse a `selection` that `frequency` was not fitted to, if `severity` used its claims."""
     if frequency.roles.where is None:
         return
     has_claim = _create_call("greater", count.expression, 0)
@@ -192,7 +191,7 @@ def _check_rows_are_unseen(
 
 
 def _check_outcomes_are_not_predictors(product: Design, frequency: Roles, severity: Roles) -> None:
-    """As in one model, a predictor may read some of an outcome's columns, but not all."""
+    """Refuse a predictor that reads all columns of a claim count or of the claim amount."""
 
     def get_columns(*items: Input | None) -> set[str]:
         return set(list_columns(*(item.expression for item in items if item)))
@@ -216,9 +215,8 @@ def _check_outcomes_are_not_predictors(product: Design, frequency: Roles, severi
 
 def _find_ranges(selection: Roles, *expressions: Expression) -> Steps[tuple[Range, ...]]:
     """A range is empty if its expression cannot be evaluated on the selected rows."""
-    roles, _ = yield from bind_column_types(selection, ColumnPlan(selection, expressions).names)
-    request = ColumnRangeRequest(roles, tuple(Input("", item) for item in expressions))
-    return (yield from run_exchange("columns", request)).extremes
+    profile = yield from profile_inputs(selection, [Input("", item) for item in expressions])
+    return tuple(summary.extremes for summary in profile.summaries)
 
 
 def _create_call(operator: str, *operands: Expression | int) -> Expression:

@@ -8,11 +8,10 @@ from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Design, Factor, Input
 from fewround.model.design.selection import create_selection_roles
 from fewround.model.formula.parser import Component, parse_factor
-from fewround.passes.binding.levels import Probe
-from fewround.passes.selection.fold_keys import FoldKeysRequest
+from fewround.passes.binding.levels import InputQuery
 from fewround.programs.binding.column_statistics import summarize_inputs
 from fewround.programs.binding.levels import create_observed_factor
-from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.exchange import Steps
 
 # It differs from the default, so that folds are independent of a holdout by `hash(COLUMN)`.
 FOLD_SEED = 1009
@@ -27,8 +26,12 @@ def add_fold_factor(design: Design) -> Steps[Design]:
     name, fold_count = specification.fold_by, specification.folds
     assert name is not None and fold_count is not None
     roles = create_selection_roles(design.roles)
-    is_null = Probe(Input(name, Expression("isnull", (parse_factor(name).expression,))), "number")
-    statistics = yield from summarize_inputs(specification, roles, [is_null], "fold_keys")
+    key = parse_factor(name).expression
+    is_null = InputQuery(Input(name, Expression("isnull", (key,))), "number")
+    # Workers return only buckets of hashes, since the values may identify policies.
+    bucket = Input(name, _create_bucket(key, _BUCKET_COUNT))
+    buckets = InputQuery(bucket, "factor", allows_nulls=True, level_limit=MAXIMUM_DEALT_COUNT)
+    statistics = yield from summarize_inputs(specification, roles, [is_null, buckets], "fold_keys")
     ((expression, summary),) = statistics.numbers.items()
     if summary.maximum:
         message = (
@@ -37,14 +40,10 @@ def add_fold_factor(design: Design) -> Steps[Design]:
         )
         raise RefusalError("null_value", message, [name])
     (key,) = expression.arguments  # by now either a column or an expression
-    # Only buckets of hashes travel, since the values may identify policies.
-    buckets = Input(name, _create_bucket(key, _BUCKET_COUNT))
-    request = FoldKeysRequest(statistics.roles, buckets, MAXIMUM_DEALT_COUNT)
-    bucket_count = len((yield from run_exchange("fold_keys", request)))
     levels = tuple(range(fold_count))
     factor = Factor(name=name, levels=levels, expression=_create_bucket(key, fold_count))
-    if bucket_count <= MAXIMUM_DEALT_COUNT:
-        values = Probe(Input(name, key), "factor")
+    if len(statistics.factors[name].labels) <= MAXIMUM_DEALT_COUNT:
+        values = InputQuery(Input(name, key), "factor")
         statistics = yield from summarize_inputs(
             specification, statistics.roles, [values], "fold_keys"
         )

@@ -9,7 +9,7 @@ from fewround.jit import define_allocating_kernel
 from fewround.protocol.aggregate import FloatArray
 
 TOTAL_NAMES = ("row_count", "exposure", "actual", "expected")
-EDGE_COUNT = 255  # a binary search of exactly 8 steps
+EDGE_COUNT = 255  # the most edges of `find_bands`, whose binary search has 8 steps
 SCORE_BIN_COUNT = 2047  # odd, so that equal scores at the center are far from an edge
 
 Indices = NDArray[np.uint32]
@@ -31,21 +31,24 @@ def add_rows(totals: FloatArray, indices: Indices, rows: FloatArray) -> None:
 
 @define_allocating_kernel
 def find_bands(edges: FloatArray, values: FloatArray) -> Indices:
-    """Count the `EDGE_COUNT` sorted `edges` that are at most each value. NaN gets one more."""
+    """Return the number of ascending `edges` at or below each value, or for NaN, all plus one."""
+    padded = np.full(EDGE_COUNT, np.nan)  # NaN is at or below no value
+    for index in range(len(edges)):
+        padded[index] = edges[index]
     indices = np.zeros(len(values), np.uint32)
     for shift in range(7, -1, -1):  # one step for all rows at a time: their loads are independent
         step = np.uint64(1 << shift)
-        middles = edges[step - np.uint64(1) :]
+        middles = padded[step - np.uint64(1) :]
         for row in range(len(values)):
             indices[row] += step * np.uint64(middles[indices[row]] <= values[row])
     for row in range(len(values)):
-        indices[row] = EDGE_COUNT + 1 if np.isnan(values[row]) else indices[row]
+        indices[row] = len(edges) + 1 if np.isnan(values[row]) else indices[row]
     return indices
 
 
 @define_allocating_kernel
 def find_score_bins(scores: FloatArray, center: float, scale: float) -> Indices:
-    """Map the real line to the bins in order. Half of them are within `scale` of `center`."""
+    """Return each score's bin. Half of the ascending bins are within `scale` of `center`."""
     indices = np.empty(len(scores), np.uint32)
     for row in range(len(scores)):
         distance = scores[row] - center

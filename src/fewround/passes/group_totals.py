@@ -1,0 +1,143 @@
+"""The pass that sums rows by factor level, by band of a variable and by bin of the score."""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+
+import numpy as np
+from msgspec import Struct
+
+from fewround.columns.operations import get_entries, get_float_values
+from fewround.kernels.likelihood import compute_saturated_log_likelihood
+from fewround.kernels.predictor import compute_predictor
+from fewround.kernels.sums import compute_sums
+from fewround.model.design.design import EncodedBatch
+from fewround.model.families.families import get_family
+from fewround.passes.contract import DesignRequest
+from fewround.passes.encoded_rows import create_null_design
+from fewround.passes.histograms import (
+    SCORE_BIN_COUNT,
+    TOTAL_NAMES,
+    Indices,
+    add_rows,
+    find_bands,
+    find_score_bins,
+)
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.rows import Column
+
+CHUNK_ROW_COUNT = 2**14  # the `TOTAL_NAMES` of this many rows fit in the L2 cache
+
+
+class Scoring(Struct, frozen=True):
+    """A fitted model. `center` and `scale` are the arguments of `find_score_bins`."""
+
+    estimate: FloatArray
+    center: float
+    scale: float
+    is_product: bool = False  # of two models with the log link; it has no deviance
+
+
+@dataclass(slots=True)
+class GroupTotals:
+    """Each array has a row for each group and a column for each of `TOTAL_NAMES`.
+
+    Without `scoring`, the column "expected" counts the rows whose response is not zero.
+    """
+
+    tables: tuple[FloatArray, ...]  # their cells are in row-major order
+    scores: FloatArray  # by score bin; empty without `scoring`
+    deviance: float = 0.0
+    saturated_log_likelihood: float = 0.0  # only of a family with a shape
+
+
+class GroupTotalsRequest(DesignRequest[GroupTotals], frozen=True):
+    """The axes of the tables are the factors of `design`, then its last `len(edges)` variables.
+
+    A variable with n ascending edges, at most `EDGE_COUNT`, has n + 1 bands and a group of nulls.
+    """
+
+    edges: tuple[FloatArray, ...] = ()
+    tables: tuple[tuple[int, ...], ...] = ()  # the axis indices of each; default: one for each axis
+    scoring: Scoring | None = None
+
+    def _list_axis_sizes(self) -> list[int]:
+        return [len(x.levels) for x in self.design.factors] + [len(x) + 2 for x in self.edges]
+
+    def _list_tables(self) -> tuple[tuple[int, ...], ...]:
+        return self.tables or tuple((axis,) for axis in range(len(self._list_axis_sizes())))
+
+    def create_result(self) -> GroupTotals:
+        sizes, width = self._list_axis_sizes(), len(TOTAL_NAMES)
+        cell_counts = (math.prod(sizes[axis] for axis in axes) for axes in self._list_tables())
+        tables = tuple(np.zeros((count, width)) for count in cell_counts)
+        return GroupTotals(tables, np.zeros((SCORE_BIN_COUNT if self.scoring else 0, width)))
+
+    def add_batch(self, result: GroupTotals, batch: EncodedBatch) -> None:
+        sizes, tables, scoring = self._list_axis_sizes(), self._list_tables(), self.scoring
+        scores = self._score_rows(result, batch, scoring) if scoring else np.zeros(0)
+        for start in range(0, batch.row_count, CHUNK_ROW_COUNT):
+            rows = slice(start, start + CHUNK_ROW_COUNT)
+            totals = self._compute_row_totals(batch, rows, scores[rows])
+            if scoring:
+                bins = find_score_bins(scores[rows], scoring.center, scoring.scale)
+                add_rows(result.scores, bins, totals)
+            indices = list(self._iterate_group_indices(batch, rows))
+            for table, axes in zip(result.tables, tables, strict=True):
+                cells = indices[axes[0]] if axes else np.zeros(len(totals), np.uint32)
+                for axis in axes[1:]:
+                    cells = cells * np.uint32(sizes[axis]) + indices[axis]
+                add_rows(table, cells, totals)
+
+    def _score_rows(self, result: GroupTotals, batch: EncodedBatch, scoring: Scoring) -> FloatArray:
+        """Return each row's predictor at unit exposure, and add the scalar sums to `result`."""
+        scores = compute_predictor(self.design, scoring.estimate, replace(batch, exposure=None))
+        family = get_family(self.design.specification)
+        if not scoring.is_product:  # the deviance of a null model with `scores` as its offset
+            rows = replace(batch, factors=(), variables=(), offset=Column("float", scores))
+            design = create_null_design(self.design)
+            result.deviance += compute_sums(design, family, np.zeros(1), [rows]).deviance
+        if self.design.specification.shape is not None:
+            result.saturated_log_likelihood += compute_saturated_log_likelihood(family, 1, [batch])
+        return scores
+
+    def _compute_row_totals(
+        self, batch: EncodedBatch, rows: slice, scores: FloatArray
+    ) -> FloatArray:
+        """Return a column for each of `TOTAL_NAMES`. `add_rows` does not read the first."""
+        response = _read_rows(batch.response, rows)
+        weights = _read_rows(batch.weights, rows) if batch.weights else 1.0
+        exposure = _read_rows(batch.exposure, rows) if batch.exposure else 1.0
+        totals = np.empty((len(response), len(TOTAL_NAMES)))
+        np.multiply(weights, exposure, out=totals[:, 1])
+        np.multiply(weights, response, out=totals[:, 2])
+        if self.scoring is None:
+            totals[:, 3] = response != 0
+        else:
+            family = get_family(self.design.specification)
+            compute_mean = np.exp if self.scoring.is_product else family.compute_mean
+            # The logarithm of zero exposure gives a mean of zero.
+            np.multiply(weights, compute_mean(scores + np.log(exposure)), out=totals[:, 3])
+        return totals
+
+    def _iterate_group_indices(self, batch: EncodedBatch, rows: slice) -> Iterator[Indices]:
+        """Yield the index of each of `rows` on each axis."""
+        for column in batch.factors:
+            levels = column.values[rows]
+            if column.dictionary is not None:
+                levels = column.dictionary.take(levels)
+            yield levels.astype(np.uint32)
+        banded = batch.variables[len(batch.variables) - len(self.edges) :]
+        for edges, column in zip(self.edges, banded, strict=True):
+            if column.dictionary is not None and len(column.dictionary) < CHUNK_ROW_COUNT:
+                bands = find_bands(edges, get_entries(column).astype(np.float64))
+                bands = bands.take(column.values[rows])
+            else:
+                bands = find_bands(edges, _read_rows(column, rows).copy())  # a writable array
+            if column.nulls is not None:
+                bands[column.nulls[rows]] = len(edges) + 1
+            yield bands
+
+
+def _read_rows(column: Column, rows: slice) -> FloatArray:
+    return get_float_values(Column(column.kind, column.values[rows], column.dictionary))

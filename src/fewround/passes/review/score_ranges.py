@@ -1,0 +1,35 @@
+"""The pass that finds the location and spread of a fit's scores, for the choice of their bins."""
+
+from dataclasses import dataclass, field, replace
+
+from fewround.columns.operations import get_range
+from fewround.kernels.predictor import compute_predictor
+from fewround.model.design.design import EncodedBatch
+from fewround.passes.contract import DesignRequest
+from fewround.protocol.aggregate import FloatArray, Range
+
+
+@dataclass(slots=True)
+class ScoreRanges:
+    """A row's score is its predictor at unit exposure."""
+
+    scores: Range = field(default_factory=Range)
+    responses: Range = field(default_factory=Range)
+    row_count: int = 0
+    total: float = 0.0
+    square_total: float = 0.0
+
+
+class ScoreRangeRequest(DesignRequest[ScoreRanges], frozen=True):
+    estimate: FloatArray
+
+    def create_result(self) -> ScoreRanges:
+        return ScoreRanges()
+
+    def add_batch(self, result: ScoreRanges, batch: EncodedBatch) -> None:
+        scores = compute_predictor(self.design, self.estimate, replace(batch, exposure=None))
+        result.row_count += batch.row_count
+        result.total += scores.sum()
+        result.square_total += float(scores @ scores)
+        result.scores.extend(scores.min(), scores.max())
+        result.responses.extend(*get_range(batch.response))
