@@ -19,7 +19,7 @@ from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import Task, Token
 from fewround.protocol.samples import HASH_LIMIT, HashSettings, merge_samples
 from fewround.worker import assignment, pool, service
-from fewround.worker.child import spawn_child
+from fewround.worker.child import spawn_replacement
 from fewround.worker.engine import EngineSettings
 from fewround.worker.runner import TaskRunner
 from tests.support.blocks import DATASET, DataDirectory
@@ -46,7 +46,7 @@ def create_task(data):
 
 def create_pool(data):
     settings = EngineSettings("w0", str(data.root / "data"), str(data.root / "state"), 2**26)
-    processes = [spawn_child(settings) for _ in range(2)]
+    processes = [spawn_replacement(settings) for _ in range(2)]
     return pool.EnginePool(data.scanner, settings, processes), [pid for pid, _ in processes]
 
 
@@ -74,8 +74,8 @@ async def test_children_follow_files_that_move_change_and_disappear(data):
 @run_in_event_loop
 @pytest.mark.parametrize("fault", ["killed while idle", "killed during a task", "paused"])
 async def test_failed_child_is_replaced_and_its_rows_count_once(data, monkeypatch, fault):
+    monkeypatch.setattr(pool, "_TIMEOUT_SECONDS", (120, 2 if fault == "paused" else 100))
     (engine, process_ids), task = create_pool(data), create_task(data)
-    monkeypatch.setattr(pool, "_MISSED_PING_COUNT", 2 if fault == "paused" else 100)
     await engine.run_task(task)
     os.kill(process_ids[0], signal.SIGKILL if fault == "killed while idle" else signal.SIGSTOP)
     reply = asyncio.create_task(engine.run_task(task))
@@ -125,7 +125,7 @@ async def test_row_samples_equal_those_of_one_process(data):
 
 @run_in_event_loop
 async def test_child_that_is_paused_before_its_first_answer_is_replaced(data, monkeypatch):
-    monkeypatch.setattr(pool, "_MISSED_PING_COUNT", 2)
+    monkeypatch.setattr(pool, "_TIMEOUT_SECONDS", (120, 2))
     (engine, process_ids), task = create_pool(data), create_task(data)
     os.kill(process_ids[0], signal.SIGSTOP)
     await check_answer(await asyncio.wait_for(engine.run_task(task), 100), data, task)
@@ -146,14 +146,15 @@ def test_core_count_fits_the_machine(monkeypatch, memory_gib, thread_count, expe
 
 PARENT_SCRIPT = """
 import asyncio, os, signal
-from fewround.worker import channel, child, engine
+from fewround.children import calls, supervisor
+from fewround.worker import child, engine
 
 settings = engine.EngineSettings("w0", ".", ".", 0)
-processes = [child.fork_child(settings), child.spawn_child(settings)]
+processes = [supervisor.fork_child(child.run_child, settings), child.spawn_replacement(settings)]
 
 async def main():
     for process_id, connection in processes:
-        await channel.Channel(connection, None).call_method("answer_ping")
+        await calls.CallChannel(connection, None).call_method("list_cached_blocks")
         os.kill(process_id, signal.SIGSTOP)  # so that it cannot notice the end of its channel
     print(*dict(processes), flush=True)
     os.kill(os.getpid(), signal.SIGKILL)

@@ -1,34 +1,32 @@
 """A child process of a worker: a `TaskRunner` for the files that its parent describes.
 
-Its standard input is the socket to the parent. As a program, it replaces a child that has ended.
+As a program, it replaces a child that has ended.
 """
 
 import asyncio
-import ctypes
-import os
-import pickle
-import signal
-import socket
 import sys
-import traceback
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Any
 
+from fewround.children.calls import CallChannel
+from fewround.children.supervisor import (
+    ChildProcess,
+    connect_to_parent,
+    run_spawned_child,
+    spawn_child,
+)
 from fewround.node import configure_allocator, run_node
 from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.storage.reader import BlockReader
 from fewround.storage.records import BlockFile
-from fewround.worker.channel import Channel
-from fewround.worker.child_log import list_redirections
 from fewround.worker.engine import EngineSettings
 from fewround.worker.precompilation import compile_kernels
 from fewround.worker.runner import TaskRunner
 
-ChildProcess = tuple[int, socket.socket]  # the process id, and the parent's end of the channel
 FilesByBlock = dict[tuple[str, str], list[BlockFile]]  # by dataset and block id
 
-_PR_SET_PDEATHSIG = 1
+HEARTBEAT_SECONDS = 1.0
 
 
 class _ParentFiles:
@@ -37,7 +35,7 @@ class _ParentFiles:
     def __init__(self, data_directory: str) -> None:
         self.data_directory = Path(data_directory)
         self.generation = 0
-        self.channel: Channel
+        self.channel: CallChannel
         self._files: FilesByBlock = {}
         self._loop = asyncio.get_running_loop()
 
@@ -58,10 +56,8 @@ class _ParentFiles:
         self._call_parent("invalidate_file", dataset, file, problem)
 
     def _call_parent(self, *arguments: Any) -> None:
-        async def call_scanner() -> None:
-            await self.channel.call_method("call_scanner", *arguments)
-
-        asyncio.run_coroutine_threadsafe(call_scanner(), self._loop).result()
+        call = self.channel.call_method("call_scanner", *arguments)
+        asyncio.run_coroutine_threadsafe(call, self._loop).result()
 
 
 class _ChildRunner(TaskRunner):
@@ -69,62 +65,25 @@ class _ChildRunner(TaskRunner):
         super().__init__(BlockReader(files, settings.cache_bytes), settings.results_directory)
         self.update_files = files.update_files
 
-    def answer_ping(self) -> None:
-        pass
+
+def spawn_replacement(settings: EngineSettings) -> ChildProcess:
+    """Unlike a fork, it is safe while threads run, but it takes a second to start."""
+    return spawn_child(__name__, settings, PROTOCOL_VERSION)
 
 
-def fork_child(settings: EngineSettings) -> ChildProcess:
-    """Start a child that shares this process's loaded code.
-
-    No thread may be running: the child would inherit its locks.
-    """
-    parent_id, (connection, child_connection) = os.getpid(), socket.socketpair()
-    with child_connection:
-        redirections = list_redirections(child_connection.fileno())
-        if not (process_id := os.fork()):
-            for source, target in redirections:
-                os.dup2(source, target)
-            os.closerange(3, os.sysconf("SC_OPEN_MAX"))  # the parent's locks and other sockets
-            _run_child(parent_id, settings)
-    return process_id, connection
-
-
-def spawn_child(settings: EngineSettings) -> ChildProcess:
-    """The same with a new interpreter, which is safe at any time but takes a second to start."""
-    connection, child_connection = socket.socketpair()
-    argument = pickle.dumps((PROTOCOL_VERSION, os.getpid(), settings)).hex()
-    with child_connection:
-        redirections = list_redirections(child_connection.fileno())
-        process_id = os.posix_spawn(
-            sys.executable,
-            [sys.executable, "-P", "-m", __name__, argument],
-            os.environ,
-            file_actions=[(os.POSIX_SPAWN_DUP2, *pair) for pair in redirections],
-        )
-    return process_id, connection
-
-
-def _run_child(parent_id: int, settings: EngineSettings) -> NoReturn:
-    try:
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        if os.getppid() == parent_id:
-            configure_allocator()
-            compile_kernels()
-            run_node(settings.worker_name, _serve_parent(settings))
-    except BaseException:
-        traceback.print_exc()
-    finally:
-        os._exit(0)  # a forked child must not return into its parent's callers
+def run_child(settings: EngineSettings, parent_version: str = PROTOCOL_VERSION) -> None:
+    if parent_version != PROTOCOL_VERSION:
+        sys.exit("fewround has been upgraded since this worker started. Restart the worker.")
+    configure_allocator()
+    compile_kernels()
+    run_node(settings.worker_name, _serve_parent(settings))
 
 
 async def _serve_parent(settings: EngineSettings) -> None:
     files = _ParentFiles(settings.data_directory)
-    files.channel = Channel(socket.socket(fileno=os.dup(0)), _ChildRunner(files, settings))
-    await files.channel.service
+    files.channel = CallChannel(connect_to_parent(), _ChildRunner(files, settings))
+    await files.channel.send_heartbeats(HEARTBEAT_SECONDS)
 
 
 if __name__ == "__main__":
-    _version, _parent_id, _settings = pickle.loads(bytes.fromhex(sys.argv[1]))
-    if _version != PROTOCOL_VERSION:
-        sys.exit("fewround has been upgraded since this worker started. Restart the worker.")
-    _run_child(_parent_id, _settings)
+    run_spawned_child(run_child)

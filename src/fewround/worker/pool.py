@@ -2,50 +2,43 @@
 
 import asyncio
 import os
-import signal
 import socket
-import threading
 from collections.abc import Iterable, Iterator, Sequence, Set
 from contextlib import suppress
 from functools import partial
 from itertools import chain
 from typing import Any
 
-import psutil
-import structlog
 from msgspec.structs import replace
 
+from fewround.children.calls import CallChannel, ChannelClosedError
+from fewround.children.supervisor import ChildProcess, supervise_child
 from fewround.passes.registry import inspect_request
 from fewround.passes.stored_results import split_ranges
 from fewround.protocol.aggregate import merge_aggregates
 from fewround.protocol.messages import Contribution, Task, TaskFailure
 from fewround.storage.scanner import Scanner
 from fewround.worker.assignment import Ranges, RowAssignment, align_parts, group_segments
-from fewround.worker.channel import Channel, ChannelClosedError
-from fewround.worker.child import ChildProcess, FilesByBlock, spawn_child
-from fewround.worker.child_log import start_log_forwarding
+from fewround.worker.child import HEARTBEAT_SECONDS, FilesByBlock, spawn_replacement
 from fewround.worker.engine import EngineSettings
 
-# Checks are counted instead of seconds, so that a paused worker does not kill its children.
-_PING_SECONDS = 1.0
-_MISSED_PING_COUNT = 10
-_MISSED_FIRST_PING_COUNT = 120  # a new interpreter may have to compile the kernels
+# For the start, which may compile the kernels, and for silence: until a heartbeat is 10 s overdue.
+_TIMEOUT_SECONDS = 120.0, HEARTBEAT_SECONDS + 10.0
 _ATTEMPT_COUNT = 3  # a task that kills every child must fail in the end
 _LISTING_TIMEOUT_SECONDS = 0.5
 _HASH_GROUPS_PER_CHILD = 8
-
-logger = structlog.get_logger()
 
 
 class _Child:
     """One child process, from its start to its end."""
 
     def __init__(self, process_id: int, connection: socket.socket, scanner: Scanner) -> None:
-        self.process_id = process_id
-        self.channel = Channel(connection, self)
+        self.channel = CallChannel(connection, self)
         self._scanner = scanner
         self._files: FilesByBlock = {}  # what the process has been sent
-        self._monitor = asyncio.create_task(self._monitor_process())
+        self._supervision = asyncio.create_task(
+            supervise_child("child", process_id, self.channel, *_TIMEOUT_SECONDS)
+        )
 
     def send_files(self, keys: Iterable[tuple[str, str]]) -> None:
         changes = {
@@ -65,37 +58,6 @@ class _Child:
         await asyncio.to_thread(getattr(self._scanner, name), *arguments)
         self.send_files(self._files)
 
-    async def _monitor_process(self) -> None:
-        """Kill the process once it has closed the channel or stopped answering."""
-        service, missed_ping_count = self.channel.service, _MISSED_FIRST_PING_COUNT
-        try:
-            with suppress(ChannelClosedError):
-                while await self._ping_process(missed_ping_count):
-                    missed_ping_count = _MISSED_PING_COUNT
-                    await asyncio.wait([service], timeout=_PING_SECONDS)
-            error = service.exception() if service.done() and not service.cancelled() else None
-            event = "child_ended" if service.done() else "child_unresponsive"
-            logger.error(event, process_id=self.process_id, exc_info=error)
-        finally:
-            service.cancel()
-            os.kill(self.process_id, signal.SIGKILL)
-            # A process that waits for a hung disk does not end at once.
-            threading.Thread(target=os.waitpid, args=(self.process_id, 0), daemon=True).start()
-
-    async def _ping_process(self, check_count: int) -> bool:
-        """A stopped process is not compiling, so it never gets more than the usual count."""
-        reply, stopped_count = self.channel.call_method("answer_ping"), 0
-        try:
-            for _ in range(check_count):
-                if (await asyncio.wait([reply], timeout=_PING_SECONDS))[0]:
-                    return reply.result() is None
-                stopped_count += psutil.Process(self.process_id).status() == psutil.STATUS_STOPPED
-                if stopped_count == _MISSED_PING_COUNT:
-                    break
-            return False
-        finally:
-            reply.cancel()
-
 
 class EnginePool:
     def __init__(
@@ -109,7 +71,6 @@ class EnginePool:
         self._settings = settings
         cores = sorted(os.sched_getaffinity(0))
         self._cores = cores if len(cores) == len(processes) else None  # None if cores are to spare
-        start_log_forwarding()
         self._children = [self._adopt_child(*item) for item in enumerate(processes)]
         self._assignments: dict[str, RowAssignment] = {}  # by dataset
         self._generation = scanner.generation
@@ -195,8 +156,10 @@ class EnginePool:
         """Run `task` on a child, or in a new process if the child ends."""
         for _ in range(_ATTEMPT_COUNT):
             with suppress(ChannelClosedError, OSError):
-                if self._children[index].channel.service.done():
-                    self._children[index] = self._adopt_child(index, spawn_child(self._settings))
+                if self._children[index].channel.closed.is_set():
+                    self._children[index] = self._adopt_child(
+                        index, spawn_replacement(self._settings)
+                    )
                 child = self._children[index]
                 child.send_files((task.dataset, block_id) for block_id, _, _ in task.ranges)
                 reply: Contribution | TaskFailure = await child.channel.call_method(

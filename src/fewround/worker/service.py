@@ -10,6 +10,7 @@ from typing import Any, NoReturn
 import aiohttp
 import structlog
 
+from fewround.children.supervisor import ChildProcess, fork_child
 from fewround.configuration import WorkerConfiguration
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.node import configure_allocator, run_node, sleep_before_retry
@@ -22,7 +23,7 @@ from fewround.storage.reader import BlockReader
 from fewround.storage.scanner import Scanner
 from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 from fewround.tls import create_worker_context
-from fewround.worker.child import ChildProcess, fork_child
+from fewround.worker.child import run_child
 from fewround.worker.engine import Engine, EngineSettings
 from fewround.worker.idle import IdleQueue
 from fewround.worker.inventories import InventoryService
@@ -55,7 +56,7 @@ def run_worker(configuration: WorkerConfiguration) -> None:
     state_directory.mkdir(parents=True, exist_ok=True)
     core_count, settings = _divide_resources(configuration)
     gc.freeze()  # a collection in a child would copy the pages that it shares
-    children = [fork_child(settings) for _ in range(core_count if core_count > 1 else 0)]
+    children = [fork_child(run_child, settings) for _ in range(core_count if core_count > 1 else 0)]
     scanner = Scanner(configuration.data_directory, state_directory)
     for dataset in scanner.list_datasets():
         scanner.scan_dataset(dataset)

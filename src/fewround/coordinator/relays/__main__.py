@@ -3,25 +3,24 @@
 import asyncio
 import itertools
 import socket
-import sys
 from contextlib import suppress
 
-import msgspec
 from aiohttp import web
 from msgspec import Raw
 from msgspec.structs import replace
 
-from fewround.coordinator.relays.channel import (
+from fewround.children.channel import Channel
+from fewround.children.supervisor import connect_to_parent, run_spawned_child
+from fewround.coordinator.relays.records import (
     Admission,
-    Channel,
     ConnectionClosed,
     ConnectionOpened,
     CoordinatorRecord,
     Delivery,
     Handshake,
-    Ready,
     SharedRequest,
     TaskDelivery,
+    decode_coordinator_batch,
 )
 from fewround.coordinator.relays.uploads import UploadMeter, Uploads
 from fewround.coordinator.worker_socket import Rejection, WorkerSocket, serve_socket, start_runner
@@ -43,7 +42,11 @@ _decode_task = create_decoder(Task).decode
 class Relay:
     def __init__(self) -> None:
         self.channel = Channel(
-            CoordinatorRecord, self._handle_record, _BATCH_DELAY_SECONDS, _BUFFER_BYTES
+            connect_to_parent(),
+            encode_value,
+            decode_coordinator_batch,
+            self._handle_record,
+            _BUFFER_BYTES,
         )
         self._connection_ids = itertools.count()
         self._admissions: dict[int, asyncio.Future[Rejection | None]] = {}
@@ -72,16 +75,12 @@ class Relay:
             self.channel.send_record(ConnectionClosed(connection_id))
         return worker.response
 
-    async def report_liveness(self) -> None:
-        """A worker whose reply is arriving or waits here must not look late."""
-        while not self.channel.closed.is_set():
-            self.channel.send_record(Ready())
-            uploads = self._uploads
-            for connection_id in self._waiting_ids | uploads.paused_ids | uploads.active_ids:
-                self.channel.send_record(Delivery(connection_id, _HEARTBEAT))
-            uploads.active_ids.clear()
-            await asyncio.sleep(BUSY_HEARTBEAT_SECONDS)
-            await self.channel.writable.wait()
+    def report_uploads(self) -> None:
+        """Send a heartbeat for each worker whose reply is arriving or waits here."""
+        uploads = self._uploads
+        for connection_id in self._waiting_ids | uploads.paused_ids | uploads.active_ids:
+            self.channel.send_record(Delivery(connection_id, _HEARTBEAT))
+        uploads.active_ids.clear()
 
     async def _forward_frame(self, connection_id: int, worker: WorkerSocket) -> bool:
         if (content := await worker.receive_frame()) is None:
@@ -93,7 +92,8 @@ class Relay:
             async with self._large_message_lock:
                 await self.channel.writable.wait()
             self._waiting_ids.remove(connection_id)
-        delay_seconds = _HEARTBEAT_DELAY_SECONDS if content.startswith(_HEARTBEAT_PREFIX) else None
+        is_heartbeat = content.startswith(_HEARTBEAT_PREFIX)
+        delay_seconds = _HEARTBEAT_DELAY_SECONDS if is_heartbeat else _BATCH_DELAY_SECONDS
         self.channel.send_record(
             Delivery(connection_id, memoryview(content)), len(content), delay_seconds
         )
@@ -115,16 +115,13 @@ class Relay:
                 worker.close()
 
 
-async def serve_workers(channel_descriptor: int, socket_descriptor: int, files: list[str]) -> None:
-    """`files` has the certificate and the key, unless the coordinator has no TLS."""
-    loop, relay = asyncio.get_running_loop(), Relay()
+async def serve_workers(files: list[str]) -> None:
+    """`files` has the certificate and the key, if there is TLS. Sockets arrive on descriptor 3."""
     context = load_server_context(*files) if files else None
+    loop, relay = asyncio.get_running_loop(), Relay()
     application = web.Application()
     application.add_routes([web.get(CONNECT_PATH, relay.connect_worker)])
-    runner, source = await start_runner(application), socket.socket(fileno=socket_descriptor)
-    await loop.connect_accepted_socket(
-        lambda: relay.channel, socket.socket(fileno=channel_descriptor)
-    )
+    runner, source = await start_runner(application), socket.socket(fileno=3)
     handshakes: set[asyncio.Task[None]] = set()
 
     def receive_socket() -> None:
@@ -134,9 +131,8 @@ async def serve_workers(channel_descriptor: int, socket_descriptor: int, files: 
             task.add_done_callback(handshakes.discard)
 
     loop.add_reader(source, receive_socket)
-    await relay.report_liveness()
+    await relay.channel.send_heartbeats(BUSY_HEARTBEAT_SECONDS, relay.report_uploads)
 
 
 if __name__ == "__main__":
-    _name, *_arguments = msgspec.json.decode(sys.argv[1])
-    run_node(_name, serve_workers(*_arguments))
+    run_spawned_child(lambda name, files: run_node(f"{name}/relay", serve_workers(files)))

@@ -2,21 +2,19 @@
 
 import asyncio
 import socket
-import subprocess
-import sys
 from collections.abc import Callable
 from contextlib import suppress
 
-import msgspec
 import structlog
 from msgspec import Raw
 from msgspec.structs import replace
 
+from fewround.children.channel import Channel
+from fewround.children.supervisor import spawn_child, supervise_child
 from fewround.coordinator.connection import HandleMessage, WorkerConnection
 from fewround.coordinator.core.worker_registry import SILENT_SECONDS
-from fewround.coordinator.relays.channel import (
+from fewround.coordinator.relays.records import (
     Admission,
-    Channel,
     ConnectionClosed,
     ConnectionOpened,
     Delivery,
@@ -24,17 +22,14 @@ from fewround.coordinator.relays.channel import (
     RelayRecord,
     SharedRequest,
     TaskDelivery,
+    decode_relay_batch,
 )
 from fewround.coordinator.service import Coordinator
 from fewround.coordinator.worker_socket import Credentials, Rejection
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import CoordinatorMessage, Task
 
-# Timeouts count polls, so that a pause of the coordinator's own process ends no relay.
-_POLL_SECONDS = 0.25
-_START_TIMEOUT_SECONDS = 15.0
-_SILENCE_TIMEOUT_SECONDS = SILENT_SECONDS
-_SOCKET_BUFFER_BYTES = 2**22
+_TIMEOUT_SECONDS = 15.0, SILENT_SECONDS  # for the start, and for silence after it
 _NO_REQUEST = Raw(encode_value(None))
 
 CheckWorker = Callable[[Credentials], Rejection | None]
@@ -48,22 +43,27 @@ class RelayProcess:
     def __init__(self, coordinator: Coordinator, check_worker: CheckWorker) -> None:
         self.started = asyncio.Event()  # also set if the start fails
         self.connections: dict[int, _RelayedConnection] = {}
-        self.channel = Channel(RelayRecord, self._handle_record, 0.0, 1)
+        self.channel: Channel
         self._coordinator = coordinator
         self._check_worker = check_worker
         self._socket_sink: socket.socket | None = None
         self._request = Raw()
-        self._silent_seconds = 0.0
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def run(self) -> None:
         """Start the process, and return when it has failed."""
+        configuration = self._coordinator.configuration
+        files = list(filter(None, (configuration.certificate_file, configuration.key_file)))
         try:
-            await self._run_process()
+            self._socket_sink, source = socket.socketpair(type=socket.SOCK_DGRAM)
+            self._socket_sink.setblocking(False)
+            with self._socket_sink:
+                with source:
+                    process = spawn_child(__package__, configuration.name, files, shared=source)
+                await self._supervise_process(*process)
         except OSError as error:
             logger.error("relay_not_started", error=str(error))
         finally:
-            self._socket_sink = None
             self.started.set()
             for connection in list(self.connections.values()):
                 connection.close()
@@ -84,45 +84,14 @@ class RelayProcess:
         self.channel.send_record(TaskDelivery(connection_id, memoryview(content)), len(content))
         return len(content) + len(task.request) - len(_NO_REQUEST)
 
-    async def _run_process(self) -> None:
-        loop, configuration = asyncio.get_running_loop(), self._coordinator.configuration
-        files = list(filter(None, (configuration.certificate_file, configuration.key_file)))
-        channel, child_channel = socket.socketpair()
-        child_channel.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SOCKET_BUFFER_BYTES)
-        sink, child_source = socket.socketpair(type=socket.SOCK_DGRAM)
-        with sink:
-            with child_channel, child_source:
-                descriptors = child_channel.fileno(), child_source.fileno()
-                argument = msgspec.json.encode([f"{configuration.name}/relay", *descriptors, files])
-                command = [sys.executable, "-P", "-m", __package__, argument.decode()]
-                process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=descriptors)
-            try:
-                await loop.connect_accepted_socket(lambda: self.channel, channel)
-                sink.setblocking(False)
-                self._socket_sink = sink
-                logger.info("relay_started", pid=process.pid)
-                await self._wait_for_failure()
-                logger.warning("relay_failed", pid=process.pid, exit_code=process.poll())
-                self.channel.close()
-            finally:
-                process.kill()
-                loop.run_in_executor(None, process.wait)
-
-    async def _wait_for_failure(self) -> None:
-        while not self.channel.closed.is_set():
-            is_started = self.started.is_set()
-            if not is_started:
-                self._coordinator.extend_reconnect_grace()
-            timeout = _SILENCE_TIMEOUT_SECONDS if is_started else _START_TIMEOUT_SECONDS
-            if self._silent_seconds > timeout:
-                return
-            self._silent_seconds += _POLL_SECONDS
-            with suppress(TimeoutError):
-                async with asyncio.timeout(_POLL_SECONDS):
-                    await self.channel.closed.wait()
+    async def _supervise_process(self, process_id: int, connection: socket.socket) -> None:
+        logger.info("relay_started", pid=process_id)
+        self.channel = Channel(connection, encode_value, decode_relay_batch, self._handle_record, 1)
+        self.channel.started = self.started  # the listener already waits for this event
+        extend_grace = self._coordinator.extend_reconnect_grace
+        await supervise_child("relay", process_id, self.channel, *_TIMEOUT_SECONDS, extend_grace)
 
     def _handle_record(self, record: RelayRecord) -> None:
-        self._silent_seconds = 0.0
         if isinstance(record, Delivery):
             if connection := self.connections.get(record.connection_id):
                 connection.handle_frame(record.content)
@@ -134,11 +103,8 @@ class RelayProcess:
             self.connections[record.connection_id] = connection
             self._tasks.add(task := asyncio.create_task(self._serve_worker(connection, record)))
             task.add_done_callback(self._tasks.discard)
-        elif isinstance(record, ConnectionClosed):
-            if connection := self.connections.get(record.connection_id):
-                connection.close()
-        else:
-            self.started.set()
+        elif connection := self.connections.get(record.connection_id):
+            connection.close()
 
     async def _serve_worker(self, connection: WorkerConnection, opening: ConnectionOpened) -> None:
         if self._check_worker(opening.credentials):  # another process has taken the name since

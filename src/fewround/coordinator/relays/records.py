@@ -1,0 +1,60 @@
+"""The records between a coordinator and one of its relays."""
+
+import msgspec
+from msgspec import Raw, Struct
+
+from fewround.coordinator.worker_socket import Credentials, Rejection
+
+
+class _Record(Struct, array_like=True, tag=True, gc=False):
+    pass
+
+
+class Delivery(_Record):
+    """One encoded message, from or to a worker."""
+
+    connection_id: int
+    content: memoryview
+
+
+class ConnectionClosed(_Record):
+    connection_id: int
+
+
+class Handshake(_Record):
+    """Asks the coordinator for an `Admission`."""
+
+    connection_id: int
+    credentials: Credentials
+
+
+class ConnectionOpened(_Record):
+    """The WebSocket of an admitted worker is open."""
+
+    connection_id: int
+    credentials: Credentials
+
+
+class Admission(_Record):
+    connection_id: int
+    rejection: Rejection | None
+
+
+class SharedRequest(_Record):
+    """The `request` of each later `TaskDelivery`."""
+
+    request: Raw
+
+
+class TaskDelivery(_Record):
+    """An encoded `Task` without its request."""
+
+    connection_id: int
+    content: memoryview
+
+
+RelayRecord = Delivery | ConnectionClosed | Handshake | ConnectionOpened
+CoordinatorRecord = Delivery | ConnectionClosed | Admission | SharedRequest | TaskDelivery
+
+decode_relay_batch = msgspec.msgpack.Decoder(list[RelayRecord]).decode
+decode_coordinator_batch = msgspec.msgpack.Decoder(list[CoordinatorRecord]).decode
