@@ -61,7 +61,7 @@ month. The reference is the formula of `vcovCL` in NumPy; three seeds were also 
 | One sketch, at the coarser depth | 100 | 2.16% | 9.0% | 93 | 0.16 |
 | The finer depth | 40 | 1.12% | 3.9% | 5 | 0.27 |
 | The same, with 4 hash functions | 40 | 0.61% | 2.0% | 0 | 0.61 |
-| **The same, with 8** | 100 | 0.43% | 1.4% | 0 | 1.06 |
+| The same, with 8 | 100 | 0.43% | 1.4% | 0 | 1.06 |
 
 | Worst error of 100 seeds | Before | After |
 |---|---|---|
@@ -82,6 +82,50 @@ gain the same accuracy from fewer sums by derivation, but depend on a split that
 
 A wrong guess: the second exchange seemed needless when the stated excess error is zero. With one small
 worker among large ones, it is that exchange that makes the excess zero.
+
+## Repeated sketches were a leak
+
+The eight hash functions were withdrawn. With the cluster identifiers, 0.5 sums a row determine each cluster's
+score, and that is its covariates times a number. Counting showed that one sketch had the same fault: 10 rows
+are one policy if its 12 months are adjacent. The limit must be on clusters as well as on rows.
+
+The table has the standard deviation of the errors, the worst error, and the seeds of 100 with any of 13
+errors beyond 3%. The designs in the middle are simulated by `experiments/cluster_buckets.py`. They cut each
+worker's clusters, in the order of its own hash function, into buckets of just 10 rows and 5 clusters. "Both"
+weights the two directions of a pair by their bucket counts, which is the least variance.
+
+| Design | 6 rows, by month | 6 rows, at random | 2 rows, at random | 12 adjacent rows |
+|---|---|---|---|---|
+| Eight trees, 10 rows a bucket | 0.43%, 1.4%, 0 | worst 2.2% | worst 1.7% | worst 1.1% |
+| Exact sizes, the finer direction | 0.75%, 3.8%, 1 | 0.84%, 3.1%, 1 | 1.00%, 3.3%, 3 | 2.70%, 12.7%, 99 |
+| Exact sizes, both | 0.65%, 2.4%, 0 | 0.73%, 2.5%, 0 | 0.85%, 3.1%, 1 | 2.23%, 8.5%, 91 |
+| The same, with only 2 clusters a bucket | 0.68%, 2.9%, 0 | 0.70%, 2.9%, 0 | 0.90%, 2.7%, 0 | 1.41%, 5.0%, 41 |
+| **One tree, 10 rows and 5 clusters** | 1.28%, 7.0%, 31 | 1.28%, 5.1%, 32 | 1.38%, 5.4%, 32 | 3.18%, 12.6%, 100 |
+
+No design within the limit has 3% on every split, so privacy decides. Exact sizes with both directions nearly
+reach it on three splits, but are safe for one reply only, by derivation. With a hash function for each sender,
+a task that is split again or a nightly refit adds independent equations until they suffice. With a fixed one,
+a new cluster moves the later boundaries, and differences give single clusters. The tree's boundaries are fixed,
+so a repeated request returns the same sums or their parts. The weights also need one split in both exchanges.
+
+| 120,000 rows, by month | Eight trees | One tree |
+|---|---|---|
+| Sums a row, over the seven workers | 0.47 to 0.53 | 0.051 to 0.066 |
+| Sums a cluster, with 12 adjacent rows | 5.1 to 7.9 | 0.12 to 0.13 |
+| Replies of one worker | 6.8 MB | 0.85 MB |
+| Seconds of the fit, three runs | 0.95 to 1.22 | 0.20 to 0.27 |
+
+Rejected by derivation:
+
+- A control variate needs a predictor of a cluster's score that both workers know. Neither knows the other's
+  residuals, and the products within a worker, which are exact already, say nothing of their signs.
+- Sketching only the residual, with the receiver's covariates, is biased if those vary within a cluster.
+- Noise on each cluster's score costs as much variance as merging clusters does.
+- With adjacent rows nearly all products between workers are zero, but to know which reveals identifiers.
+
+A thread bounds the clusters of a fine bucket from below by the distinct values of five more hash bits. The
+rule of five clusters alone would leave 12 sums for 60 regions, so a bucket of 250 rows is exempt: that is 20 years
+of a policy's months. The second exchange adds p linear equations, which matter only on a worker with about p clusters.
 
 ## Levels of one row or one cluster
 

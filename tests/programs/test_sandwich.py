@@ -16,7 +16,7 @@ from fewround import Fit
 from fewround.client.review_text import format_comparison
 from fewround.errors import RefusalError
 from fewround.model import sketch
-from fewround.passes.inference.cluster_sketch import SketchRequest
+from fewround.passes.inference.cluster_sketch import SketchProductRequest, SketchRequest
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.results import FitResult, RecomputationResult
 from fewround.results.rating_tables import list_rating_rows
@@ -93,14 +93,14 @@ def test_stated_deviation_is_that_of_repeated_sketches():
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_errors_of_120000_rows_on_seven_uneven_workers_are_within_three_percent(seed):
+def test_errors_of_120000_rows_on_seven_uneven_workers_have_the_stated_deviation(seed):
     frame = create_panel(20_000)
     frame = frame.assign(policy=frame.policy + 10**6 * seed, order=frame.index * 7919 % 1009)
     settings = CLUSTERED | {"terms": "C(area) * C(weight) + age"}
     exact = fit_panel(split_panel(frame, fractions=()), **settings)
     fit = fit_panel(split_panel(frame, "order", (0.01, 0.04, 0.1, 0.2, 0.35, 0.6)), **settings)
-    assert fit["sketch_error"] < 0.007
-    np.testing.assert_allclose(get_column(fit), get_column(exact), rtol=0.03)
+    assert fit["sketch_error"] < 0.016
+    np.testing.assert_allclose(get_column(fit), get_column(exact), rtol=3 * fit["sketch_error"])
 
 
 @pytest.mark.parametrize("count", [2, 60, 1000, 1500, 30_000, 60_000])
@@ -209,31 +209,61 @@ def test_large_data_has_one_answer_for_any_split_with_at_most_one_small_worker()
 def test_sketches_of_large_data_agree_with_r(monkeypatch, large_row_count):
     monkeypatch.setattr(sketch, "_LARGE_ROW_COUNT", large_row_count)
     fit = fit_panel(split_panel(create_panel(60_000), "month", (0.001, 0.005, 0.5)), **CLUSTERED)
-    assert fit["sketch_error"] < 0.02
-    np.testing.assert_allclose(get_column(fit), LARGE_ERRORS, rtol=3 * fit["sketch_error"])
+    assert fit["sketch_error"] < (0.03 if large_row_count == 1 else 0.02)
+    tolerance = 3 * min(fit["sketch_error"], 0.02)
+    np.testing.assert_allclose(get_column(fit), LARGE_ERRORS, rtol=tolerance)
 
 
-@pytest.mark.parametrize("row_count", [12, 100, 3000])
-def test_every_bucket_that_a_worker_sends_has_many_rows(row_count):
-    exchanges = []
-    fit_panel(split_panel(PANEL), exchanges=exchanges, **CLUSTERED)
-    request = next(e.request for e in exchanges if isinstance(e.request, SketchRequest))
-    frame = PANEL[::6][:row_count]
-
-    def get_buckets(rows):
+def list_sent_buckets(exchanges, rows):
+    """Return the bucket sums that a worker with `rows` sends in all `exchanges`."""
+    buckets = []
+    for request in (e.request for e in exchanges if isinstance(e.request, SketchRequest)):
         result = unpack_result(compute_reply(request, create_source(rows)), request.create_result())
-        return np.concatenate([result.coarse, result.fine])[:, 0]
+        buckets += [bucket for bucket in (*result.coarse, *result.fine) if bucket.any()]
+    return np.array(buckets)
 
-    assert 0 < np.count_nonzero(get_buckets(frame)) <= row_count // sketch.MINIMUM_BUCKET_ROW_COUNT
+
+@pytest.mark.parametrize("row_count", [1200, 12_000, 48_000])
+@pytest.mark.parametrize("cluster_size", [1, 6, 12, 60])
+@pytest.mark.parametrize("policy_count", [20_000, 50_000], ids=["exact", "bucketed"])
+def test_worker_sends_far_fewer_sums_than_it_has_rows_and_clusters(
+    policy_count, cluster_size, row_count
+):
+    frame, exchanges = create_panel(policy_count), []
+    frame = frame.assign(policy=np.arange(len(frame)) // cluster_size)
+    fit = fit_panel(split_panel(frame, "policy"), exchanges=exchanges, **CLUSTERED)
+    bucket_count = len(list_sent_buckets(exchanges, frame[:row_count]))
+    product_count = sum(isinstance(e.request, SketchProductRequest) for e in exchanges)
+    cluster_count = row_count // cluster_size
+    assert 0 < bucket_count <= min(row_count / 10, cluster_count / 5)
+    # A product is one more linear equation for each coefficient.
+    equation_count = bucket_count + product_count * len(fit["coefficients"])
+    assert equation_count <= min(row_count / 10, cluster_count / 5 + len(fit["coefficients"]))
+
+
+def test_sent_buckets_determine_no_cluster_sum():
+    frame, exchanges = PANEL.assign(policy=np.arange(len(PANEL)) // 12), []
+    fit_panel(split_panel(frame, "policy"), exchanges=exchanges, **CLUSTERED)
+    rows = frame[:720]
+    buckets = list_sent_buckets(exchanges, rows)
+    changes = [
+        list_sent_buckets(exchanges, rows.assign(claims=rows.claims + (rows.policy == policy)))
+        - buckets
+        for policy in rows.policy.unique()
+    ]
+    is_member = np.abs(changes).max(axis=2) > 1e-9 * np.abs(changes).max()
+    assert (is_member.sum(axis=1) == 1).all()  # each cluster is in one equation
+    assert is_member.sum(axis=0).min() >= 5
 
 
 @pytest.mark.parametrize("coarse_depth", [3, 7])
-def test_no_leaf_has_few_rows_under_skewed_counts(coarse_depth):
+@pytest.mark.parametrize("cluster_size", [1, 12, 300])
+def test_no_leaf_has_few_rows_or_clusters_under_skewed_counts(coarse_depth, cluster_size):
     generator, shape = np.random.default_rng(0), sketch.SketchShape(8, coarse_depth, False, False)
     for scale in (0.2, 3, 30, 300):
         counts = generator.poisson(scale * generator.gamma(0.5, size=256))
-        totals = np.bincount(sketch.find_leaves(shape, counts), counts)
-        assert totals[totals > 0].min() >= sketch.MINIMUM_BUCKET_ROW_COUNT
+        totals = np.bincount(sketch.find_leaves(shape, counts * cluster_size, counts), counts)
+        assert totals[totals > 0].min() >= {1: 10, 12: 5, 300: 1}[cluster_size]
 
 
 def test_cluster_labels_match_across_types_and_a_filter_applies():

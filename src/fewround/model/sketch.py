@@ -1,8 +1,9 @@
 """A signed sketch of cluster scores whose buckets form a binary tree (see docs/covariance.md).
 
 The leading bits of a cluster's hash select its bucket, and the last bit its sign. A worker sends
-the leaves of the deepest tree in which every bucket is empty or has `MINIMUM_BUCKET_ROW_COUNT` of
-its rows. Bucket b of depth d has the index 2**d + b.
+the leaves of the deepest tree that `find_leaves` allows. A fit uses one hash function, so each row
+is in one leaf, and no combination of leaves isolates a cluster. Bucket b of depth d has the index
+2**d + b.
 """
 
 import numpy as np
@@ -11,16 +12,15 @@ from numpy.typing import NDArray
 
 from fewround.protocol.aggregate import FloatArray
 
-MINIMUM_BUCKET_ROW_COUNT = 10
+MINIMUM_BUCKET_ROW_COUNT, MINIMUM_BUCKET_CLUSTER_COUNT = 10, 5
+# A bucket with this many rows may have fewer clusters, so that regions can be clusters.
+LARGE_BUCKET_ROW_COUNT = 250
 _MAXIMUM_DEPTH = 12  # 4,096 buckets: standard errors have a relative deviation of 1.1%
 _MINIMUM_LARGE_DEPTH = 10
 _EXACT_VALUE_LIMIT = 2**24  # of the cluster scores that one thread holds
 # From these row counts on, a dataset has tens and hundreds of workers, so replies are shorter.
 _MEDIUM_ROW_COUNT, _LARGE_ROW_COUNT = 2**22, 2**30
 _VALUE_LIMIT, _LARGE_VALUE_LIMIT = 2**21, 2**18  # of the fine buckets in a reply
-# Few rows fill few buckets, so they are sketched repeatedly. Each repetition reveals more sums of
-# a worker's rows, and the limit keeps their number below that of the rows (journal/sandwich.md).
-_SKETCHED_ROW_COUNT, _MAXIMUM_REPETITION_COUNT = 2**20, 8
 
 IndexArray = NDArray[np.intp]
 
@@ -30,7 +30,6 @@ class SketchShape(Struct, frozen=True):
     coarse_depth: int  # every other leaf has at most this depth
     is_locally_exact: bool  # products within a worker come from clusters, not fine buckets
     is_refined: bool  # a second exchange gives each product of two leaves the deeper one's depth
-    repetition_count: int = 1  # of sketches with independent hash functions, which are averaged
 
     @property
     def base_probability(self) -> float:
@@ -48,18 +47,24 @@ def choose_shape(row_count: int, parameter_count: int) -> SketchShape:
     depth = max(min(depth, row_count.bit_length() - 2), 1)
     is_small = row_count * parameter_count <= _EXACT_VALUE_LIMIT and row_count <= 2**18
     coarse_depth = depth - (1 if row_count < _MEDIUM_ROW_COUNT else 3)
-    repetition_count = min(max(_SKETCHED_ROW_COUNT // row_count, 1), _MAXIMUM_REPETITION_COUNT)
-    return SketchShape(depth, coarse_depth, is_small, True, repetition_count)
+    return SketchShape(depth, coarse_depth, is_small, is_refined=True)
 
 
-def find_leaves(shape: SketchShape, row_counts: FloatArray) -> IndexArray:
-    """Return the index of the leaf that contains each fine bucket, given their `row_counts`."""
+def find_leaves(
+    shape: SketchShape, row_counts: FloatArray, cluster_counts: FloatArray
+) -> IndexArray:
+    """Return the index of the leaf that contains each fine bucket, given the counts of each.
+
+    A bucket is split only if each part is empty, is large, or has the minimum rows and clusters.
+    """
     buckets = np.arange(len(row_counts))
     leaves, is_open = np.ones(len(buckets), np.intp), np.ones(len(buckets), np.bool_)
     parent_depth = 0
     for depth in (*range(1, shape.coarse_depth + 1), shape.depth):
         counts = row_counts.reshape(2**depth, -1).sum(axis=1)
-        is_safe = (counts == 0) | (counts >= MINIMUM_BUCKET_ROW_COUNT)
+        is_safe = cluster_counts.reshape(2**depth, -1).sum(axis=1) >= MINIMUM_BUCKET_CLUSTER_COUNT
+        is_safe &= counts >= MINIMUM_BUCKET_ROW_COUNT
+        is_safe |= (counts == 0) | (counts >= LARGE_BUCKET_ROW_COUNT)
         is_divisible = is_safe.reshape(2**parent_depth, -1).all(axis=1)
         is_open &= is_divisible[buckets >> (shape.depth - parent_depth)]
         leaves = np.where(is_open, 2**depth + (buckets >> (shape.depth - depth)), leaves)

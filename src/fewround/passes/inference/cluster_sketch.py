@@ -17,6 +17,8 @@ from fewround.protocol.aggregate import FloatArray, Result
 from fewround.protocol.rows import Batch
 from fewround.protocol.samples import Hashes
 
+_SLOT_BITS = 5  # of the hash after a fine bucket's, whose distinct values bound its cluster count
+
 
 @dataclass(slots=True)
 class _Groups:
@@ -25,14 +27,14 @@ class _Groups:
     sums: FloatArray  # a row for each group, times the inverse information
     buckets: Hashes  # the fine bucket of each group, ascending
     row_counts: FloatArray  # of the informative rows in each fine bucket
+    cluster_counts: FloatArray  # a lower bound on the clusters of those rows
 
 
 class _ScoresRequest(ClusterRequest[Result], frozen=True):
     estimate: FloatArray
     inverse_information: FloatArray  # maps a score in working parameters to coefficients
     shape: SketchShape
-    is_dense: bool  # a recomputation has no kernels, and independent hash functions
-    repetition: int  # selects the hash function
+    is_dense: bool  # a recomputation has no kernels, and an independent hash function
 
     def add_groups(self, result: Result, groups: _Groups) -> None:
         raise NotImplementedError
@@ -51,12 +53,13 @@ class _ScoresRequest(ClusterRequest[Result], frozen=True):
         compute_scores, add_group_scores = self._get_functions()
         sums = np.zeros((len(self.estimate) + 1, bucket_count))
         row_counts = np.zeros(bucket_count)
+        is_slot_used = np.zeros(bucket_count << _SLOT_BITS, np.bool_)
         retained: list[tuple[EncodedBatch, FloatArray, Hashes]] = []
 
         def add_batch(batch: Batch) -> None:
             if not (rows := encode_rows(encoder, batch)).row_count:
                 return
-            hashes = self.hash_clusters(batch, 2 * self.repetition + self.is_dense)
+            hashes = self.hash_clusters(batch, int(self.is_dense))
             scores = compute_scores(design, self.estimate, rows)
             scores.view(np.uint64)[:] ^= hashes << np.uint64(63)  # the sign bit
             buckets = (hashes >> np.uint64(shift)).astype(np.uint32)
@@ -65,6 +68,7 @@ class _ScoresRequest(ClusterRequest[Result], frozen=True):
                 factors = filter(None, (rows.exposure, rows.weights))
                 counted = np.logical_and.reduce([get_values(role) > 0 for role in factors])
             row_counts[:] += np.bincount(buckets[counted], minlength=bucket_count)
+            is_slot_used[hashes[counted].view(np.int64) >> (shift - _SLOT_BITS)] = True
             if self.shape.is_locally_exact:
                 retained.append((rows, scores, hashes))
             else:
@@ -80,7 +84,8 @@ class _ScoresRequest(ClusterRequest[Result], frozen=True):
                 add_group_scores(design, rows, scores, indices, sums)
         if row_counts.any():
             group_sums = sums[:-1].T @ self.inverse_information.T
-            self.add_groups(result, _Groups(group_sums, group_buckets, row_counts))
+            cluster_counts = is_slot_used.reshape(bucket_count, -1).sum(axis=1, dtype=np.float64)
+            self.add_groups(result, _Groups(group_sums, group_buckets, row_counts, cluster_counts))
 
 
 @dataclass(slots=True)
@@ -102,7 +107,7 @@ class SketchRequest(_ScoresRequest[Sketch], frozen=True):
         return Sketch(fine, coarse, correction, squares, np.zeros(size))
 
     def add_groups(self, result: Sketch, groups: _Groups) -> None:
-        leaves = find_leaves(self.shape, groups.row_counts)[groups.buckets]
+        leaves = find_leaves(self.shape, groups.row_counts, groups.cluster_counts)[groups.buckets]
         starts = np.flatnonzero(np.diff(leaves, prepend=0))
         leaves, sums = leaves[starts], np.add.reduceat(groups.sums, starts)
         is_fine = leaves >= len(result.fine)

@@ -46,25 +46,17 @@ def sketch_covariance(
     The matrix is unbiased, and may be indefinite. `is_dense` selects a recomputation's formulas.
     """
     shape = choose_shape(row_count, len(estimate))
-    total, probabilities = np.zeros((len(estimate),) * 2), np.zeros(len(estimate))
-    for repetition in range(shape.repetition_count):
-        arguments = (design, estimate, inverse_information, shape, is_dense, repetition)
-        sketch = yield from run_exchange("covariance", SketchRequest(*arguments))
-        matrix = multiply_buckets(shape, sketch.coarse, sketch.fine)
-        collisions = sum_collisions(shape, sketch.squares) - sketch.corrected_collisions
-        excess = np.maximum(collisions, 0) / np.maximum(sketch.squares.sum(axis=0) ** 2, 1e-300)
-        if shape.is_refined and sketch.coarse.any() and (excess.any() or shape.base_probability):
-            # Of two leaves, the rows of each meet the other's sum. One product is in `matrix`.
-            totals = sum_overlapping_buckets(shape, sketch.coarse, sketch.fine)
-            product = yield from run_exchange(
-                "covariance", SketchProductRequest(*arguments, totals)
-            )
-            matrix = product + product.T - matrix
-        total += matrix + sketch.correction
-        probabilities += excess + shape.base_probability
-        if not probabilities.any():  # one thread has all rows, so the sketch is exact
-            break
-    return total / (repetition + 1), np.sqrt(probabilities / 2) / (repetition + 1)
+    arguments = (design, estimate, inverse_information, shape, is_dense)
+    sketch = yield from run_exchange("covariance", SketchRequest(*arguments))
+    matrix = multiply_buckets(shape, sketch.coarse, sketch.fine)
+    collisions = sum_collisions(shape, sketch.squares) - sketch.corrected_collisions
+    excess = np.maximum(collisions, 0) / np.maximum(sketch.squares.sum(axis=0) ** 2, 1e-300)
+    if shape.is_refined and sketch.coarse.any() and (excess.any() or shape.base_probability):
+        # Of two leaves, the rows of each meet the other's sum. One product is in `matrix`.
+        totals = sum_overlapping_buckets(shape, sketch.coarse, sketch.fine)
+        product = yield from run_exchange("covariance", SketchProductRequest(*arguments, totals))
+        matrix = product + product.T - matrix
+    return matrix + sketch.correction, np.sqrt((excess + shape.base_probability) / 2)
 
 
 def select_semidefinite(matrix: FloatArray, is_kept: NDArray[np.bool_]) -> FloatArray:
