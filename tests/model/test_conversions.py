@@ -90,6 +90,28 @@ def test_only_the_entries_of_rows_must_convert():
     assert convert_values([np.nan, np.nan], TEXT).nulls.all()
 
 
+def hash_numbers(values):
+    return hash_rows({"x": convert_column(pa.array(values))}, len(values), 1)
+
+
+def test_float32_has_the_hash_of_the_decimal_that_is_its_label():
+    generator = np.random.default_rng(0)
+    digits = generator.integers(-999_999, 10**6, 20_000) // 10 ** generator.integers(0, 6, 20_000)
+    exponents = generator.integers(1, 20, len(digits))
+    values = np.unique([float(f"{a}e-{b}") for a, b in zip(digits, exponents, strict=True)])
+    hashes = hash_numbers(values)
+    assert len(set(hashes)) == len(values)
+    for stored in (values.astype(np.float32), values.astype(np.float32).astype(float)):
+        np.testing.assert_array_equal(hash_numbers(stored), hashes)
+
+
+@pytest.mark.parametrize("start", [1e-30, 9.7e-4, 0.1, 1.0, 999_999.5, 1.7e9, 1e30])
+def test_floats_with_more_digits_keep_distinct_hashes(start):
+    for step in (2**-52, 1e-9, 1e-7):
+        values = np.unique([float(f"{start * (1 + step * index):.16g}") for index in range(1000)])
+        assert len(set(hash_numbers(values))) == len(values)
+
+
 def test_long_decimals_have_distinct_hashes_and_short_ones_that_of_their_number():
     def hash_column(column):
         return hash_rows({"x": column}, len(column.values), 1).tolist()

@@ -9,7 +9,13 @@ import xxhash
 from numpy.typing import NDArray
 
 from fewround.columns.operations import get_values
-from fewround.columns.row_loops import add_entries, add_float_hashes, digest_texts, mix_words
+from fewround.columns.row_loops import (
+    add_entries,
+    add_float_hashes,
+    digest_texts,
+    mix_words,
+    narrow_short_decimals,
+)
 from fewround.protocol.rows import Column
 from fewround.protocol.samples import Hashes
 
@@ -58,7 +64,7 @@ def digest_decimals(decimals: pa.Array, column: Column) -> Column:
     import pyarrow.compute as pc
 
     texts = pc.replace_substring_regex(decimals.cast(pa.string()), r"\.0*$|(\.\d*?)0+$", r"\1")
-    shortest = np.where(is_long, 0.0, values)
+    shortest = narrow_short_decimals(np.where(is_long, 0.0, values))
     words = np.where(shortest % 1 == 0, shortest.astype(np.int64), shortest.view(np.int64))
     words = np.where(is_long, create_digest_column(texts).values.view(np.int64), words)
     return Column("integer", words, nulls=column.nulls, is_digest=True)
@@ -67,7 +73,8 @@ def digest_decimals(decimals: pa.Array, column: Column) -> Column:
 def _add_hashes(values: NDArray[Any], seed: int, totals: Hashes) -> None:
     if values.dtype.kind == "f":
         # A writer may store the same integers as floats, as pandas does if one of them is null.
-        add_float_hashes(values, seed, totals)
+        # As in a factor's labels, 0.1 equals its nearest float32.
+        add_float_hashes(narrow_short_decimals(values), seed, totals)
     elif values.dtype == object:
         totals += mix_words(create_digest_column(pa.array(values, pa.large_string())).values, seed)
     else:

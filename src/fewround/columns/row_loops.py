@@ -19,6 +19,10 @@ from fewround.jit import (
 _TILE_ROW_COUNT = 2048
 _SPARSE_INTERVAL = 16  # hardware prefetchers do not follow indices that are further apart
 _PREFETCH_DISTANCE = 64  # in indices
+# By a float64's exponent bits, the exact power of ten that gives it 6 or 7 digits before the point.
+_DECIMAL_SCALES = np.array([float(10**exponent) for exponent in range(23)])[
+    np.clip(5 - np.floor(np.arange(-1023, 1025) * np.log10(2)), 0, 22).astype(int)
+]
 
 
 def _view_bits(array: NDArray[Any]) -> NDArray[Any]:
@@ -80,6 +84,15 @@ def add_float_hashes(values: NDArray[Any], increment: int, totals: NDArray[np.ui
     _add_float_hashes(floats, np.uint64(increment), totals)
 
 
+def narrow_short_decimals(values: NDArray[Any]) -> NDArray[Any]:
+    """Round each fraction of at most 6 significant digits to float32, which tells those apart."""
+    if values.dtype != np.float64:
+        return values
+    output = values.copy()
+    _narrow_short_decimals(output, _DECIMAL_SCALES)
+    return output
+
+
 def digest_texts(offsets: NDArray[np.int64], content: NDArray[np.uint8]) -> NDArray[np.uint64]:
     """Return a digest of each text. That of a whole number, as `str` writes it, is its value."""
     digests = np.empty(len(offsets) - 1, np.uint64)
@@ -112,6 +125,7 @@ def compile_row_loops() -> None:
         for entry_type in (np.uint8, np.uint16, np.uint32, np.uint64):
             for entry_count in (1, 2 * _SPARSE_INTERVAL):
                 gather_entries(np.zeros(entry_count, entry_type), indices)
+    narrow_short_decimals(np.zeros(1))
     find_true_indices(np.zeros(1, np.bool_))
     compute_hashes(np.zeros(1, np.uint64), 0)
     mix_words(np.zeros(1, np.uint64), 0)
@@ -198,6 +212,18 @@ def _add_float_hashes(values: NDArray[Any], increment: np.uint64, totals: NDArra
         integer = np.uint64(np.int64(value if is_whole else 0.0))
         word = integer if is_whole else np.float64(value).view(np.uint64)
         totals[row] += _mix_word(word + increment) * np.uint64(not np.isnan(value))
+
+
+@define_kernel
+def _narrow_short_decimals(values: NDArray[np.float64], scales: NDArray[np.float64]) -> None:
+    for row in range(len(values)):
+        value = np.float64(values[row])
+        scale = scales[(value.view(np.uint64) >> np.uint64(52)) & np.uint64(2047)]
+        digits = np.rint(value * scale)
+        # The first test spares most other values a division.
+        if abs(value * scale - digits) < 1e-6 and digits / scale == value != np.floor(value):
+            is_short = abs(digits) < 1e6 or np.int64(digits) % 10 == 0
+            values[row] = np.float64(np.float32(value)) if is_short else value
 
 
 @define_kernel
