@@ -2,14 +2,14 @@
 
 import numpy as np
 
-from fewround.datasets.probes import (
-    add_sampled_probes,
-    list_probes,
-    list_small_ids,
-    plan_probe_search,
-)
 from fewround.datasets.repeats import find_repeats
 from fewround.datasets.sample_index import SampleIndex, compute_maximum_hash
+from fewround.datasets.small_files import (
+    add_found_hashes,
+    list_search_hashes,
+    list_small_ids,
+    plan_hash_search,
+)
 from fewround.passes.row_hashes import sample_batch
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.samples import HashSettings
@@ -27,15 +27,17 @@ def find_repeated_files(kept, new, salt, has_key=False, *, dropped=(), kind="flo
     indexes = [{}, {}]
     blocks = {name: HeldBlock(name, name, len(values), ()) for name, values in files.items()}
 
-    def sample_file(values, limit=maximum_hash, probes=()):
+    def sample_file(values, limit=maximum_hash, search_hashes=()):
         batch = Batch("", 0, len(values), {"value": Column(kind, values)}, ["value"])
-        return sample_batch(batch, HashSettings(salt, ()), limit, probes)
+        return sample_batch(batch, HashSettings(salt, ()), limit, search_hashes)
 
-    probes = list_probes([sample_file(files[key]) for key in list_small_ids(blocks, maximum_hash)])
-    search = plan_probe_search(probes, maximum_hash, sum(map(len, new)), len(new))
+    search_hashes = list_search_hashes(
+        [sample_file(files[key]) for key in list_small_ids(blocks, maximum_hash)]
+    )
+    search = plan_hash_search(search_hashes, maximum_hash, sum(map(len, new)), len(new))
     for name, values in (files | {f"old-{n}": values for n, values in enumerate(dropped)}).items():
         indexes[name.isdecimal()][name] = sample_file(values, *search * name.isdecimal())
-    indexes[1] = add_sampled_probes(indexes[1], probes, maximum_hash)
+    indexes[1] = add_found_hashes(indexes[1], search_hashes, maximum_hash)
     indexes = [SampleIndex.from_samples(samples, maximum_hash) for samples in indexes]
     return sorted(map(int, find_repeats(blocks, *indexes, has_key)))
 

@@ -46,7 +46,7 @@ def create_task(ranges, salt=1, maximum_hash=HASH_LIMIT // 4, **fields):
 
 
 @run_in_event_loop
-@pytest.mark.parametrize("change", [{"salt": 2}, {"maximum_hash": 2**62}, {"probes": (1,)}])
+@pytest.mark.parametrize("change", [{"salt": 2}, {"maximum_hash": 2**62}, {"search_hashes": (1,)}])
 async def test_restarted_worker_reads_only_the_ranges_without_a_sufficient_sample(data, change):
     ranges = list_ranges(data)
     first = await start_worker(data)[0].run_task(create_task(ranges[:3]))

@@ -16,15 +16,15 @@ from fewround.coordinator.driver import Driver
 from fewround.coordinator.hash_exchanges import DELAY_TIMEOUT_SECONDS, HashExchanges, HashingError
 from fewround.datasets.difference import Difference
 from fewround.datasets.obstacles import create_file_obstacle
-from fewround.datasets.probes import (
-    add_sampled_probes,
-    list_probes,
-    list_small_ids,
-    plan_probe_search,
-)
 from fewround.datasets.repeats import check_repeated_rows
 from fewround.datasets.sample_index import EMPTY_INDEX, SampleIndex, compute_maximum_hash
 from fewround.datasets.schema_rule import SchemaChange
+from fewround.datasets.small_files import (
+    add_found_hashes,
+    list_search_hashes,
+    list_small_ids,
+    plan_hash_search,
+)
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.samples import HASH_LIMIT, HashSettings, RowSample, add_rate_margin
@@ -134,7 +134,7 @@ class SampleCollector:
 async def _collect_missing_samples(
     exchanges: HashExchanges, template: HashRequest, difference: Difference, index: SampleIndex
 ) -> dict[str, RowSample]:
-    """Small blocks come first, because the requests for new blocks need their probes."""
+    """Small blocks come first: their `lowest_hashes` are the new blocks' `search_hashes`."""
     blocks, new_ids = difference.blocks, difference.added
     small_ids = list_small_ids(blocks, template.maximum_hash)
     missing = [blocks[key] for key in sorted(blocks.keys() - index.digests.keys())]
@@ -152,18 +152,20 @@ async def _collect_missing_samples(
         if block.id not in samples and (block.id in small_ids or block.id not in new_ids)
     ]
     samples |= await exchanges.collect_samples(template, first)
-    probes = list_probes([samples.get(key) or index.digests[key] for key in small_ids])
+    search_hashes = list_search_hashes(
+        [samples.get(key) or index.digests[key] for key in small_ids]
+    )
     new = [block for block in missing if block.id in new_ids]
-    maximum_hash, sent_probes = plan_probe_search(
-        probes,
+    maximum_hash, sent_hashes = plan_hash_search(
+        search_hashes,
         template.maximum_hash,
         sum(block.row_count for block in new),
         min(len(new), len({worker for block in new for worker in block.holders})),
     )
-    if not sent_probes and maximum_hash == template.maximum_hash:
+    if not sent_hashes and maximum_hash == template.maximum_hash:
         new = [block for block in new if block.id not in samples]
-    request = replace(template, maximum_hash=maximum_hash, probes=sent_probes)
+    request = replace(template, maximum_hash=maximum_hash, search_hashes=sent_hashes)
     samples |= await exchanges.collect_samples(request, new)
     new_samples = {key: samples[key] for key in new_ids & samples.keys()}
     kept_hash = add_rate_margin(template.maximum_hash)
-    return samples | add_sampled_probes(new_samples, probes, kept_hash)
+    return samples | add_found_hashes(new_samples, search_hashes, kept_hash)

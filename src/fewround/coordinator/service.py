@@ -14,7 +14,7 @@ from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import RECONNECT_GRACE_SECONDS, Access, Leader
 from fewround.node import sleep_before_retry
-from fewround.protocol.messages import Probe, RegistrationRequest, WorkerMessage
+from fewround.protocol.messages import HeartbeatRequest, RegistrationRequest, WorkerMessage
 from fewround.store.interface import (
     LeadershipLostError,
     Store,
@@ -137,11 +137,11 @@ class Coordinator:
         """
         if len(self._connections) <= 2 * leader_worker_count:
             return False
-        probed_at = time.monotonic()
+        requested_at = time.monotonic()
         for connection in self._connections.values():
-            connection.send_message(Probe())
+            connection.send_message(HeartbeatRequest())
         await asyncio.sleep(RECONNECT_GRACE_SECONDS)
-        return self._count_workers_active_since(probed_at) > 2 * leader_worker_count
+        return self._count_workers_active_since(requested_at) > 2 * leader_worker_count
 
     def _count_workers_active_since(self, start_time: float) -> int:
         return sum(

@@ -24,8 +24,8 @@ from fewround.datasets.independence import (
     measure_underdispersion,
 )
 from fewround.datasets.obstacles import create_obstacle
-from fewround.datasets.probes import find_probed_files
 from fewround.datasets.sample_index import BlockDigest, SampleIndex, expand_ranges, number_values
+from fewround.datasets.small_files import find_contained_small_files
 from fewround.errors import abbreviate_names
 from fewround.protocol.commit import Obstacle
 from fewround.store.changelog import BlockTable
@@ -143,7 +143,7 @@ def find_repeats(
     if has_key or (is_unique and shared_share < _RARE_SHARE):
         is_identified = has_key or _has_identifier(digests.values())
         minimum_count = 1 if is_identified else _MINIMUM_MATCH_COUNT
-        pairs += find_probed_files(blocks, digests, new.block_ids, minimum_count)
+        pairs += find_contained_small_files(blocks, digests, new.block_ids, minimum_count)
     if new.block_ids and not (is_unique and len(new.hashes)):
         pairs += find_compactions(blocks, digests, new.block_ids)
     partners: Partners = defaultdict(set)

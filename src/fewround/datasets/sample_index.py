@@ -29,7 +29,7 @@ class BlockDigest(NamedTuple):
     residue_mask: int
     has_identifier: bool
     lowest_hashes: tuple[int, ...]
-    found_probes: tuple[int, ...]
+    found_hashes: tuple[int, ...]
 
 
 class RepeatStatistics(NamedTuple):
@@ -63,7 +63,7 @@ class SampleIndex:
         order = np.argsort(hashes, kind="stable")  # merges the sorted runs
         digests = {
             key: BlockDigest(
-                s.digest, s.residue_mask, s.has_identifier, s.lowest_hashes, s.found_probes
+                s.digest, s.residue_mask, s.has_identifier, s.lowest_hashes, s.found_hashes
             )
             for key, s in samples.items()
         }

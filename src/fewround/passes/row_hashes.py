@@ -14,7 +14,7 @@ from fewround.protocol.aggregate import DataError, RangeSamples
 from fewround.protocol.rows import Batch
 from fewround.protocol.samples import (
     HASH_LIMIT,
-    PROBE_COUNT,
+    LOWEST_HASH_COUNT,
     Hash,
     Hashes,
     HashSettings,
@@ -25,7 +25,7 @@ from fewround.protocol.samples import (
 
 _EXAMINED_ROW_COUNT = 4096  # of each batch, for the residue mask and for an identifier
 _MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
-_PROBE_MASK = 2**20 - 1
+_FILTER_MASK = 2**20 - 1
 
 
 @dataclass(slots=True)
@@ -41,7 +41,7 @@ class HashRequest(ColumnRequest[HashResult], frozen=True):
 
     settings: HashSettings
     maximum_hash: Hash
-    probes: tuple[Hash, ...] = ()  # hashes to look for in all rows, sampled or not
+    search_hashes: tuple[Hash, ...] = ()  # to look for in all rows, sampled or not
     reads_files: bool = True  # False asks only for the samples that the worker has saved
 
     @property
@@ -61,7 +61,7 @@ class HashRequest(ColumnRequest[HashResult], frozen=True):
     def add_batch(self, result: HashResult, batch: Batch) -> None:
         maximum_hash = add_rate_margin(self.maximum_hash)
         try:
-            sample = sample_batch(batch, self.settings, maximum_hash, self.probes)
+            sample = sample_batch(batch, self.settings, maximum_hash, self.search_hashes)
         except RefusalError as error:
             result.errors.append(
                 DataError(error.reason.code, "", error.reason.message, batch.block_id)
@@ -72,7 +72,7 @@ class HashRequest(ColumnRequest[HashResult], frozen=True):
 
 
 def sample_batch(
-    batch: Batch, settings: HashSettings, maximum_hash: int, probes: tuple[int, ...] = ()
+    batch: Batch, settings: HashSettings, maximum_hash: int, search_hashes: tuple[int, ...] = ()
 ) -> RowSample:
     columns = {name: c for name, c in batch.columns.items() if c.kind != "unsupported"}
     for name in settings.key_columns:
@@ -104,7 +104,7 @@ def sample_batch(
     )
     residue_mask = int(np.bitwise_or.reduce(np.uint64(1) << residues))
     digest = int(hashes.sum()) % HASH_LIMIT
-    lowest = sampled if len(sampled) >= PROBE_COUNT else np.unique(hashes)
+    lowest = sampled if len(sampled) >= LOWEST_HASH_COUNT else np.unique(hashes)
     return RowSample(
         maximum_hash,
         sampled.tobytes(),
@@ -112,16 +112,16 @@ def sample_batch(
         digest,
         residue_mask,
         has_identifier,
-        tuple(lowest[:PROBE_COUNT].tolist()),
-        _find_probes(hashes, np.array(probes, np.uint64)) if probes else (),
-        sum(probes) % HASH_LIMIT,
+        tuple(lowest[:LOWEST_HASH_COUNT].tolist()),
+        _find_hashes(hashes, np.array(search_hashes, np.uint64)) if search_hashes else (),
+        sum(search_hashes) % HASH_LIMIT,
         tuple(mistyped_names),
     )
 
 
-def _find_probes(hashes: Hashes, probes: Hashes) -> tuple[int, ...]:
-    """A table of the probes' low bits spares sorting all but a few of the `hashes`."""
-    is_candidate = np.zeros(_PROBE_MASK + 1, np.bool_)
-    is_candidate[probes.view(np.int64) & _PROBE_MASK] = True
-    candidates = hashes[is_candidate[hashes.view(np.int64) & _PROBE_MASK]]
-    return tuple(np.intersect1d(candidates, probes).tolist())
+def _find_hashes(hashes: Hashes, search_hashes: Hashes) -> tuple[int, ...]:
+    """Return the `search_hashes` in `hashes`. A filter by their low bits leaves few to sort."""
+    is_candidate = np.zeros(_FILTER_MASK + 1, np.bool_)
+    is_candidate[search_hashes.view(np.int64) & _FILTER_MASK] = True
+    candidates = hashes[is_candidate[hashes.view(np.int64) & _FILTER_MASK]]
+    return tuple(np.intersect1d(candidates, search_hashes).tolist())

@@ -40,7 +40,7 @@ class RegistrationRequest(_Message, frozen=True):
     """The coordinator now leads. The worker replies with `Registration`."""
 
 
-class Probe(_Message, frozen=True):
+class HeartbeatRequest(_Message, frozen=True):
     """A standby's test of the connection. The worker replies with `Heartbeat`."""
 
 
@@ -157,7 +157,13 @@ class TaskRequest(_Message, frozen=True):
 
 
 CoordinatorMessage = (
-    RegistrationRequest | Probe | LeaderState | Scan | Task | Cancellation | ReleaseRequest
+    RegistrationRequest
+    | HeartbeatRequest
+    | LeaderState
+    | Scan
+    | Task
+    | Cancellation
+    | ReleaseRequest
 )
 WorkerMessage = (
     Registration | Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest | Release

@@ -11,7 +11,7 @@ from fewround.protocol.schema import ColumnTypes
 
 HASH_LIMIT = 2**63  # row hashes are uniform below it
 MAXIMUM_COUNT = 255
-PROBE_COUNT = 4  # of each file that is too small to have sampled rows
+LOWEST_HASH_COUNT = 4  # of each file that is too small to have sampled rows
 _RATE_MARGIN = 1.25  # a sample stays dense enough until the dataset has lost a third of its rows
 
 Hash = Annotated[int, Meta(ge=0, le=HASH_LIMIT - 1)]
@@ -41,9 +41,9 @@ class RowSample(Struct, frozen=True, array_like=True, gc=False):
     digest: Hash  # the sum of the hashes of all rows, modulo `HASH_LIMIT`
     residue_mask: Hash  # has bit `hash % 63` of some rows: a lower bound of the distinct rows
     has_identifier: bool = False  # an integer or text column differs in all of many examined rows
-    lowest_hashes: tuple[Hash, ...] = ()  # up to `PROBE_COUNT`, whatever `maximum_hash` is
-    found_probes: tuple[Hash, ...] = ()  # the request's probes that are hashes of these rows
-    probe_digest: Hash = 0  # identifies those probes
+    lowest_hashes: tuple[Hash, ...] = ()  # up to `LOWEST_HASH_COUNT`, whatever `maximum_hash` is
+    found_hashes: tuple[Hash, ...] = ()  # the request's `search_hashes` that these rows have
+    search_digest: Hash = 0  # the sum of those `search_hashes`, modulo `HASH_LIMIT`
     mistyped_columns: tuple[str, ...] = ()  # they do not convert, and are hashed as stored
 
     def __post_init__(self) -> None:
@@ -88,9 +88,9 @@ def merge_samples(samples: list[RowSample]) -> RowSample:
         sum(sample.digest for sample in samples) % HASH_LIMIT,
         int(np.bitwise_or.reduce([sample.residue_mask for sample in samples])),
         any(sample.has_identifier for sample in samples),
-        tuple(sorted({x for sample in samples for x in sample.lowest_hashes})[:PROBE_COUNT]),
-        tuple(sorted({x for sample in samples for x in sample.found_probes})),
-        samples[0].probe_digest,
+        tuple(sorted({x for sample in samples for x in sample.lowest_hashes})[:LOWEST_HASH_COUNT]),
+        tuple(sorted({x for sample in samples for x in sample.found_hashes})),
+        samples[0].search_digest,
         tuple(sorted({name for sample in samples for name in sample.mistyped_columns})),
     )
 

@@ -75,7 +75,7 @@ def _is_cache_complete() -> bool:
 
 def _fill_cache(on_notice: Callable[[str], None]) -> None:
     directory = get_cache_directory()
-    if not write_cache_entry("probe", b""):
+    if not write_cache_entry("write-test", b""):
         on_notice(
             f"Compiling the kernels for this process only, because {directory} is not writable. "
             "Set NUMBA_CACHE_DIR to a writable directory to compile them once."

@@ -61,12 +61,12 @@ class SampleService:
     def _find_samples(self, task: Task, request: HashRequest) -> dict[RowRange, RowSample]:
         with self._lock:
             samples = self._load_samples(task.dataset, request.settings)
-        probe_digest = sum(request.probes) % HASH_LIMIT
+        search_digest = sum(request.search_hashes) % HASH_LIMIT
         return {
             rows: sample.truncate(add_rate_margin(request.maximum_hash))
             for rows in task.ranges
             if (sample := samples.get(rows)) and sample.maximum_hash >= request.maximum_hash
-            if not request.probes or sample.probe_digest == probe_digest
+            if not request.search_hashes or sample.search_digest == search_digest
         }
 
     def _save_samples(

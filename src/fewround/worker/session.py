@@ -24,8 +24,8 @@ from fewround.protocol.messages import (
     Contribution,
     CoordinatorMessage,
     Heartbeat,
+    HeartbeatRequest,
     LeaderState,
-    Probe,
     Registration,
     RegistrationRequest,
     ReleaseRequest,
@@ -97,7 +97,7 @@ class Session:
                     await self._send_message(release)
             case LeaderState():
                 self._record_leader_state(message)
-            case Probe():
+            case HeartbeatRequest():
                 await self._send_message(Heartbeat())
             case RegistrationRequest():
                 cached_block_ids = tuple(await worker.engine.list_cached_blocks())

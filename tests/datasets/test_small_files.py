@@ -1,0 +1,47 @@
+"""The division of the search for search_hashes between the workers and the coordinator."""
+
+import numpy as np
+import pytest
+
+from fewround.datasets.small_files import add_found_hashes, list_search_hashes, plan_hash_search
+from fewround.passes.row_hashes import sample_batch
+from fewround.protocol.rows import Batch, Column
+from fewround.protocol.samples import HASH_LIMIT, HashSettings
+
+MAXIMUM_HASH = HASH_LIMIT // 1000
+
+
+def sample_values(values, maximum_hash=MAXIMUM_HASH, search_hashes=()):
+    batch = Batch("", 0, len(values), {"value": Column("integer", values)}, ["value"])
+    return sample_batch(batch, HashSettings(1, ()), maximum_hash, search_hashes)
+
+
+@pytest.mark.parametrize("worker_count", [1, 30, 100, 10_000])
+def test_every_plan_finds_the_search_hashes_that_a_search_of_all_rows_finds(worker_count):
+    files = np.split(np.arange(20_000), 200)
+    search_hashes = list_search_hashes([sample_values(values) for values in files])
+    new = np.arange(10_000, 200_000)
+    expected = sample_values(new, search_hashes=tuple(search_hashes.tolist()))
+
+    search = plan_hash_search(search_hashes, MAXIMUM_HASH, len(new), worker_count)
+    found = add_found_hashes({"new": sample_values(new, *search)}, search_hashes, MAXIMUM_HASH)[
+        "new"
+    ]
+
+    assert len(expected.found_hashes) == 400
+    assert found.found_hashes == expected.found_hashes
+    assert found.packed_hashes == expected.packed_hashes
+
+
+def test_plan_minimizes_the_hashes_that_are_transmitted():
+    search_hashes = list_search_hashes(
+        [sample_values(values) for values in np.split(np.arange(20_000), 200)]
+    )
+
+    maximum_hash, sent = plan_hash_search(search_hashes, MAXIMUM_HASH, 80_000, 800)
+    assert 80_000 * maximum_hash / HASH_LIMIT + 800 * len(sent) < 800 * len(search_hashes) / 50
+    maximum_hash, sent = plan_hash_search(search_hashes, MAXIMUM_HASH, 10**10, 800)
+    assert (maximum_hash, sent) == (
+        MAXIMUM_HASH,
+        tuple(search_hashes[search_hashes > MAXIMUM_HASH].tolist()),
+    )
