@@ -1,4 +1,4 @@
-"""What the passes of a job reuse about one set of rows. Losing it costs only time."""
+"""A job's cache of the encoded batches and the sample of one set of rows."""
 
 import threading
 import weakref

@@ -1,4 +1,4 @@
-"""What the jobs of one process reuse about batches of immutable blocks.
+"""A process's cache of values computed from batches of immutable blocks, shared by its jobs.
 
 Every value is a function of its key, so a job that finds none computes the same ones.
 """

@@ -14,7 +14,7 @@ from fewround.storage.block_results import BlockResults
 
 Entry = TypeVar("Entry")
 
-# A larger block has several entries, so that cores and holders can share it.
+# A block with more rows has several entries, which cores and holders compute in parallel.
 ENTRY_ROW_COUNT = 2**22
 # An entry that exceeds both limits would cost about as much to load as its rows.
 _MAXIMUM_SMALL_ENTRY_BYTES = 2**18

@@ -74,7 +74,7 @@ class ClusterRegistersRequest(ClusterRequest[set[Label]], frozen=True):
 
 
 class ClusterHashesRequest(ClusterRequest[set[Label]], frozen=True):
-    """The hashes of the clusters. It is sent only if they are as few as a factor's levels."""
+    """The hashes of the clusters. It is sent only for up to about `EXACT_CLUSTER_COUNT`."""
 
     def create_result(self) -> set[Label]:
         return set()

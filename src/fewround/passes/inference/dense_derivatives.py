@@ -1,6 +1,6 @@
 """The derivatives of each family's loss, deliberately written a second time for `dense_sums`.
 
-They follow from the variance functions, and share no code with `model.row_functions`.
+They follow from the variance functions, and share no code with `families.row_functions`.
 """
 
 from typing import Any

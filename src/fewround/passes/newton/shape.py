@@ -22,7 +22,7 @@ class ShapeSums:
     slope: float = 0.0  # in the shape
     curvature: float = 0.0
     saturated_log_likelihood: float = 0.0
-    # The ratio of these is a moment estimate of the shape.
+    # The ratio of the next two fields is a moment estimate of the shape.
     mean_total: float = 0.0
     excess_total: float = 0.0  # Σ weight * ((response - mean)**2 - response) / mean
 

@@ -19,15 +19,15 @@ class DrawnRows(NamedTuple):
 
     indices: RowIndices
     subsample_starts: tuple[int, ...]  # positions in `indices`, and then its length
-    intervals: NDArray[Any]  # the number of rows that each row stands for
+    intervals: NDArray[Any]  # each row's inverse sampling probability
     segments: NDArray[np.uint8]  # see `list_segment_ranges`
 
 
 class AddedRows(NamedTuple):
-    """The change that makes a sample keep some rows whole."""
+    """Rows that a sample must include with an interval of 1."""
 
-    rows: DrawnRows  # those that it lacks
-    positions: RowIndices  # of those that it has, which then stand only for themselves
+    rows: DrawnRows  # those that are not yet in the sample
+    positions: RowIndices  # in the sample, of the others; their `intervals` become 1
 
 
 def count_events(batch: EncodedBatch, family: Family) -> int:
@@ -96,14 +96,14 @@ def _find_first_row(segment: int, row_count: int) -> int:
 
 
 def _draw_indices(count: int, interval: int, generator: np.random.Generator) -> RowIndices:
-    """Draw one index from each run of `interval`; a fixed stride could follow a period."""
+    """Draw one random index per `interval` indices; a fixed stride could match periodic data."""
     indices = np.arange(0, count, interval, dtype=np.uint32)
     indices += generator.integers(interval, size=len(indices), dtype=np.uint32)
     return indices if indices[-1] < count else indices[:-1]
 
 
 def _mark_events(family: Family, batch: EncodedBatch) -> NDArray[np.bool_]:
-    """Where most binomial responses are not 0, the rows below 1 take the role of the events."""
+    """If most binomial responses are not 0, the events are the rows with a response below 1."""
     if family.lower_boundary is None:
         return np.zeros(batch.row_count, np.bool_)
     is_event = mark_other_rows(batch.response, 0)

@@ -88,12 +88,12 @@ class LocalFitter:
     ) -> LocalFit:
         """Maximize the log-likelihood minus ridge / 2 * |estimate - initial_estimate|²."""
         penalty = max(ridge, _MINIMUM_RIDGE) * self.event_information
-        # A Gaussian score is linear, so its pair is exact at any point.
+        # A Gaussian score is linear, so its `PairSums` are exact at any estimate.
         is_converged, pass_count = self.family.curvature_rate == 0, 1
         limit, factor = self.settings.decrement_limit * self.event_information, None
         while not is_converged and pass_count < self.settings.pass_limit:
             gradient = fit.gradients.sum(axis=0) - penalty * (fit.estimate - self.initial_estimate)
-            # The last step's factor is accurate enough to show that a further step is small.
+            # The previous Cholesky factor is accurate enough to test the decrement.
             if factor is not None and gradient @ dpotrs(factor, gradient, lower=True)[0] < limit:
                 is_converged = True
                 break

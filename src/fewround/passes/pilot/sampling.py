@@ -4,7 +4,7 @@ The sample only selects the starting point of the rounds, so it never affects th
 """
 
 import math
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Mapping
 from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
@@ -13,13 +13,13 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from fewround.columns.operations import RowIndices, get_values
+from fewround.columns.row_loops import find_true_indices, gather_entries
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.selection import restrict_column_types
 from fewround.model.families.families import Family, get_family
 from fewround.passes.contract import DesignRequest
 from fewround.passes.encoded_rows import count_informative_rows, sum_informative_weights
-from fewround.passes.pilot import rare_levels
 from fewround.passes.pilot.drawn_rows import DrawnRows, add_whole_rows, count_events, draw_rows
 from fewround.passes.pilot.sampled_inputs import SampledInputs
 from fewround.passes.pilot.tails import find_tail_rows, list_tails
@@ -33,10 +33,18 @@ _POOLED_EVENT_COUNT = 2_000_000
 _EVENT_SHARE = 0.1
 # A task also keeps this many events per sampled row, for files in which the events are adjacent.
 _EVENT_QUOTA = 2
+# A sample with a smaller `interval` has enough rows of a rare level.
+_MINIMUM_RARE_INTERVAL = 16
+# The most rare rows per sampled row: in one factor, and in all factors.
+_RARE_FACTOR_SHARE = 1 / 3
+_RARE_TOTAL_SHARE = 2 / 3
+# Levels are counted in this many runs of adjacent rows, which share a cache line.
+_RUN_COUNT, _RUN_LENGTH = 2048, 4
+_NO_INDICES = np.zeros(0, np.uint32)
 
 
 class Sampling(Struct, frozen=True, kw_only=True):
-    interval: int  # one in this many rows is kept, and its weight is multiplied by as much
+    interval: int  # one in `interval` rows is kept, with its weight multiplied by `interval`
     pooled_row_count: int  # the selected rows of all workers
     minimum_row_count: int
     subsample_count: int  # rows are assigned at random to this many sub-blocks
@@ -56,7 +64,7 @@ class Subsample:
     """The sampled rows of the smallest sub-block."""
 
     batch: EncodedBatch  # its weights are already multiplied by `intervals`
-    intervals: FloatArray  # the number of rows that each sampled row stands for
+    intervals: FloatArray  # each sampled row's inverse sampling probability
     segments: NDArray[np.uint8]  # see `drawn_rows.list_segment_ranges`
 
 
@@ -182,14 +190,14 @@ class Sampler:
 
     def _find_rare_rows(self, values: BatchValues, row_count: int) -> dict[Hashable, RowIndices]:
         interval, rows_by_factor = self.interval, {}
-        if interval < rare_levels.MINIMUM_INTERVAL:
+        if interval < _MINIMUM_RARE_INTERVAL:
             return {}
         for index, factor_key in enumerate(self._inputs.factor_keys):
             level_count = len(self._design.factors[index].levels)
             rows_by_factor[factor_key] = values.load_value(
-                (factor_key, interval), rare_levels.find_rare_rows, index, level_count, interval
+                (factor_key, interval), _find_rare_rows, index, level_count, interval
             )
-        factor_keys = rare_levels.choose_rare_factors(rows_by_factor, row_count, interval)
+        factor_keys = _choose_rare_factors(rows_by_factor, row_count, interval)
         return {key: rows_by_factor[key] for key in factor_keys}
 
     def _find_tail_rows(self, values: BatchValues, row_count: int) -> dict[Hashable, RowIndices]:
@@ -227,3 +235,47 @@ def _compute_totals(batch: EncodedBatch, family: Family, has_alpha: bool) -> Row
     has_weights = has_alpha and batch.weights is not None
     weight_total = sum_informative_weights(batch) if has_weights else count
     return RowTotals(batch.row_count, count, weight_total, saturated)
+
+
+def _find_rare_rows(
+    batch: EncodedBatch, factor_index: int, level_count: int, interval: int
+) -> RowIndices:
+    """Return the rows with a rare level of one factor, or no rows if they exceed the limit.
+
+    A rare level has the largest standard error, so its sampling error would dominate the
+    certificate. Each factor is searched separately, so that other models can share the result.
+    """
+    column, run_count = batch.factors[factor_index], batch.row_count // _RUN_LENGTH
+    runs = column.values[: run_count * _RUN_LENGTH].view(f"V{_RUN_LENGTH * column.values.itemsize}")
+    values = runs[:: run_count // _RUN_COUNT | 1].copy().view(column.values.dtype)
+    levels = get_values(Column(column.kind, values, column.dictionary))
+    counts = np.bincount(levels, minlength=level_count)
+    limit = _RARE_FACTOR_SHARE * len(values) / interval
+    is_rare = counts <= limit
+    if not is_rare.any() or counts[is_rare].sum() > limit:
+        return _NO_INDICES
+    indices = _find_level_rows(column, is_rare)
+    return (
+        indices if len(indices) <= _RARE_TOTAL_SHARE * batch.row_count / interval else _NO_INDICES
+    )
+
+
+def _choose_rare_factors(
+    rows_by_factor: Mapping[bytes, RowIndices], row_count: int, interval: int
+) -> tuple[bytes, ...]:
+    """Return the keys of the factors whose rare rows are kept, those with the fewest first."""
+    keys, allowance = [], _RARE_TOTAL_SHARE * row_count / interval
+    for count, key in sorted((len(rows), key) for key, rows in rows_by_factor.items()):
+        if 0 < count <= allowance:
+            keys.append(key)
+            allowance -= count
+    return tuple(keys)
+
+
+def _find_level_rows(column: Column, is_marked: NDArray[np.bool_]) -> RowIndices:
+    if column.dictionary is not None:
+        is_marked = is_marked[column.dictionary]
+    entries = np.flatnonzero(is_marked).tolist()
+    if len(entries) == 1:
+        return find_true_indices(np.asarray(column.values == entries[0]))
+    return find_true_indices(gather_entries(is_marked, column.values)) if entries else _NO_INDICES

@@ -1,4 +1,4 @@
-"""The rows in the tails of heavy-tailed numeric columns, which a sample keeps whole.
+"""The rows in the tails of heavy-tailed numeric columns, which a sample always includes.
 
 A few such rows can determine their column's coefficient, so a sample without them is far off.
 """
@@ -50,7 +50,7 @@ def list_heavy_variables(design: Design) -> list[int]:
 
 
 def list_tails(design: Design, interval: int) -> list[Tail]:
-    """Return the tails that a sample of one row in `interval` keeps whole.
+    """Return the tails whose rows are all added to a sample of one row in `interval`.
 
     By Chebyshev's inequality, each has at most as many rows as that sample.
     """

@@ -32,7 +32,7 @@ from fewround.protocol.aggregate import (
 )
 from fewround.protocol.rows import RowSource
 
-# A stratum's stored sums lose up to this many nats of precision when they are scaled.
+# Scaling a stratum's stored sums by exp(shift) multiplies rounding errors by up to exp(|shift|).
 _MAXIMUM_SHIFT = 12.0
 _HASH_BYTES = 8
 

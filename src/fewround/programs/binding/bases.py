@@ -28,8 +28,8 @@ class Basis:
     """The named columns of a numeric operand."""
 
     columns: list[Input]
-    spans_constant: bool = False  # they add up to 1, so the first is a reference, like a level
-    summaries: dict[Expression, NumberSummary] = field(default_factory=dict)  # known without rows
+    spans_constant: bool = False  # `columns` sum to 1, so the first is dropped like a reference
+    summaries: dict[Expression, NumberSummary] = field(default_factory=dict)  # need no exchange
 
 
 def fit_bases(
@@ -169,7 +169,7 @@ def _create_spline(
             f" {upper:g}. Remove the knot, or change lower_bound and upper_bound."
         )
         raise RefusalError("invalid_model", message, [variable.name])
-    # A knot on the boundary, or one more repeat than these, would add a dependent column.
+    # A knot at `lower` or `upper`, or repeated more than `counts`, would add a dependent column.
     values, counts = np.unique(inner_knots, return_counts=True)
     counts = np.minimum(counts, options.degree + 1 if options.function == "bs" else 1)
     knots = np.r_[lower, np.repeat(values, counts * (lower < values) * (values < upper)), upper]

@@ -41,7 +41,7 @@ def restore_levels(design: Design, approved_levels: Mapping[str, Sequence[Label]
 
 
 def list_approved_levels(frozen: Design, design: Design) -> dict[str, list[Label]]:
-    """Return the levels of each factor of `frozen` that would otherwise be unknown next time."""
+    """Return the levels of each factor of `frozen` that the next refit must also accept."""
     levels = {factor.name: set(factor.levels) for factor in design.factors}
     return {
         factor.name: list(factor.levels)

@@ -39,10 +39,10 @@ def check_start(link: str, start: SavedFit) -> None:
 def convert_start(design: Design, start: SavedFit) -> FloatArray:
     """Return working parameters that predict what `start` predicts.
 
-    Both models are evaluated on one probe row per parameter: its cell, with other factors at their
-    reference, and the leading monomial of its variable at 1, with other monomials at 0. Monomials
-    are common to both fits, whereas the columns of `poly` depend on each fit's rows. A new level
-    starts at the earlier fit's fallback or reference level, and a new term at zero.
+    Both models are evaluated on one synthetic row per parameter: its cell, with other factors at
+    their reference, and the leading monomial of its variable at 1, with other monomials at 0.
+    Monomials are common to both fits, whereas the columns of `poly` depend on each fit's rows. A
+    new level starts at the earlier fit's fallback or reference level, and a new term at zero.
     """
     earlier, earlier_coefficients = load_model(start)
     earlier = _move_knots(earlier, design)
@@ -118,7 +118,7 @@ def _expand_variable(variable: Variable, bases: _Bases) -> dict[Monomial, float]
 
 
 def _convert_levels(design: Design, columns: list[IndexArray], earlier: Factor) -> IndexArray:
-    """Return the probe rows' level indices in a factor of the earlier design."""
+    """Return the synthetic rows' level indices in a factor of the earlier design."""
     default = earlier.reference_index if earlier.fallback_index is None else earlier.fallback_index
     indices = {label: index for index, label in enumerate(earlier.levels)}
     for factor, column in zip(design.factors, columns, strict=True):
@@ -130,7 +130,7 @@ def _convert_levels(design: Design, columns: list[IndexArray], earlier: Factor) 
 def _build_rows(
     design: Design, columns: list[IndexArray], monomials: list[Monomial], bases: _Bases
 ) -> FloatArray:
-    """Return the design matrix of the probe rows, in the columns of the user's coefficients."""
+    """Return the design matrix of the synthetic rows, in the columns of the user's coefficients."""
     rows = np.zeros((len(monomials), len(design.parameter_names) + 1))
     for term in design.terms:
         values = np.ones(len(rows))

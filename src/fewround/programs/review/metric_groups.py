@@ -1,4 +1,4 @@
-"""From the workers' fine histograms to bands, lift groups and the Gini coefficient.
+"""Computes bands, lift groups and the Gini coefficient from the workers' histograms.
 
 `totals` has one row per bin, in ascending order, and the columns `TOTAL_NAMES`.
 """
