@@ -138,9 +138,12 @@ def test_merged_period_does_not_make_other_labels_acceptable():
 
 def test_term_tests_refuse_a_later_period():
     frames = create_periods("year", [2029, 2030, 2031])
-    fit = load_saved_fit(fit_claims(pd.concat(frames[:2]), "C(year) + age"))
-    with pytest.raises(RefusalError, match="no level 2031"):
-        run_program(compute_term_changes(fit, ()), split_frame(pd.concat(frames)))
+    document, rows = fit_claims(pd.concat(frames[:2]), "C(year) + age"), pd.concat(frames)
+    with pytest.raises(RefusalError, match=r"later period 2031.*Refit on these rows"):
+        run_program(compute_term_changes(load_saved_fit(document), ()), split_frame(rows))
+    refit = load_saved_fit(refit_locally(document, rows))
+    tests = run_program(compute_term_changes(refit, ()), split_frame(rows))["terms"]
+    assert [item["degrees_of_freedom"] for item in tests] == [2, 1]
 
 
 def test_arrival_orders_labels_that_show_no_time():

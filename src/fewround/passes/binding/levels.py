@@ -44,6 +44,7 @@ class InputQuery(Struct, frozen=True):
     kind: Literal["inferred", "factor", "number"]
     allows_nulls: bool = False
     unknown_labels: tuple[Label, ...] = ()  # of a factor; their rows are errors
+    unknown_label_hint: str = ""  # a sentence for their message
     level_limit: int | None = None  # a task stops evaluating the input once it has more levels
 
 
@@ -229,8 +230,8 @@ def _report_unknown_labels(selection: Selection, query: InputQuery, column: Colu
 def describe_unknown_labels(query: InputQuery) -> str:
     return (
         f"{query.input.name} has no level {abbreviate_names(map(repr, query.unknown_labels))},"
-        " which the data has. Name a level for new labels with C(..., fallback='label'), exclude"
-        " the rows with `where`, or fit without fixed levels."
+        f" which the data has.{query.unknown_label_hint} Name a level for new labels with"
+        " C(..., fallback='label'), exclude the rows with `where`, or fit without fixed levels."
     )
 
 

@@ -6,11 +6,11 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from fewround.errors import RefusalError
+from fewround.errors import RefusalError, abbreviate_names
 from fewround.expressions.nodes import Expression, create_column
 from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles, Term
-from fewround.model.design.periods import add_later_periods
+from fewround.model.design.periods import add_later_periods, map_later_periods
 from fewround.model.design.selection import create_selection_roles
 from fewround.model.formula.coding import CodedTerm, code_terms
 from fewround.model.formula.consistency import create_repeated_exposure_refusal
@@ -202,6 +202,14 @@ def rebind_design(
         check_label_types(observed, factor.levels)
         if scores_rows:
             design = add_later_periods(design, index, observed.levels)
+        elif factor.fallback_index is None and (
+            later := map_later_periods(factor, observed.levels)
+        ):
+            message = (
+                f"{factor.name} has the later period {abbreviate_names(map(repr, later))}, for"
+                " which the fit has no coefficient. Refit on these rows, and test that result."
+            )
+            raise RefusalError("invalid_value", message, [factor.name])
         if design.factors[index].fallback_index is None:
             rows = replace(design, specification=specification, roles=statistics.roles)
             yield from check_known_labels(rows, observed, design.factors[index].levels)

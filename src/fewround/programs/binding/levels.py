@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from fewround.errors import RefusalError, abbreviate_names, suggest_match
+from fewround.errors import RefusalError, abbreviate_names, describe_lookalike, suggest_match
 from fewround.limits import MAXIMUM_LEVEL_COUNT
 from fewround.model.design.design import Design, Factor, Input
 from fewround.model.design.periods import order_periods
@@ -108,7 +108,8 @@ def check_known_labels(design: Design, observed: Factor, levels: Sequence[Label]
     """Refuse labels outside `levels`, after an exchange that finds their files and row counts."""
     known = set(levels)
     if unknown := tuple(label for label in observed.levels if label not in known):
-        query = InputQuery(Input(observed.name, observed.expression), "factor", True, unknown)
+        item, hint = Input(observed.name, observed.expression), describe_lookalike(unknown, levels)
+        query = InputQuery(item, "factor", True, unknown, unknown_label_hint=hint)
         yield from summarize_inputs(design.specification, design.roles, [query])
         # The exchange found no row only if `unknown` is the `missing` label of null rows.
         raise RefusalError("invalid_value", describe_unknown_labels(query), [observed.name])
