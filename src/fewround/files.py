@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 TEMPORARY_NAME = ".fewround-{}.tmp"
+_BUFFER_BYTES = 2**16  # a header and a small payload take one system call
 
 
 def write_atomically(path: str | os.PathLike[str], content: bytes, mode: int = 0o666) -> None:
@@ -34,14 +35,15 @@ def stream_atomically(
 
 def replace_file(path: str | Path, write_content: Callable[[BinaryIO], object], mode: int) -> None:
     """Write a temporary file and rename it to `path`. Nothing is synced."""
-    temporary = Path(os.path.split(path)[0], TEMPORARY_NAME.format(os.urandom(8).hex()))
+    name = TEMPORARY_NAME.format(os.urandom(8).hex())
+    temporary = os.path.join(os.path.split(path)[0], name)  # noqa: PTH118  # pathlib is slow
     descriptor = os.open(temporary, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
     try:
-        with os.fdopen(descriptor, "wb") as file:
+        with os.fdopen(descriptor, "wb", _BUFFER_BYTES) as file:
             write_content(file)
-        temporary.replace(path)
+        os.replace(temporary, path)  # noqa: PTH105
     except BaseException:
-        temporary.unlink()
+        os.unlink(temporary)  # noqa: PTH108
         raise
 
 

@@ -4,7 +4,6 @@ import errno
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from fewround.cache_files import HEADER_BYTES
 from fewround.storage import block_results
@@ -77,7 +76,7 @@ def test_failed_write_leaves_the_earlier_entry_and_no_other_file(tmp_path, monke
     def fail_renaming(path, target):
         raise OSError(errno.ENOSPC, "No space left on device")
 
-    monkeypatch.setattr(Path, "replace", fail_renaming)
+    monkeypatch.setattr(os, "replace", fail_renaming)
     assert not open_results(tmp_path).save_entry(ROWS, b"other")
     assert (list_files(tmp_path), open_results(tmp_path).load_entry(ROWS)) == (files, b"sums")
 
