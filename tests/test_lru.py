@@ -18,7 +18,7 @@ def test_cache_agrees_with_a_list_in_order_of_use():
             while sum(len(text) for _, text in expected) > 20:
                 del expected[0]
         elif operation == "remove":
-            cache.remove_value(key)
+            assert cache.pop_value(key) == value
             expected = others
         else:
             assert cache.get_value(key, counts_as_use=operation == "get") == value

@@ -42,10 +42,12 @@ class LruCache(Generic[Key, Value]):
             while self.used_size > self.capacity:
                 self.used_size -= self._get_size(self._values.popitem(last=False)[1])
 
-    def remove_value(self, key: Key) -> None:
+    def pop_value(self, key: Key) -> Value | None:
         with self._lock:
-            if key in self._values:
-                self.used_size -= self._get_size(self._values.pop(key))
+            if key not in self._values:
+                return None
+            self.used_size -= self._get_size(self._values[key])
+            return self._values.pop(key)
 
     def clear_values(self) -> None:
         with self._lock:

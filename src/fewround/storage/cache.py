@@ -75,12 +75,11 @@ class ColumnCache:
         with self._lock:
             if key in self._entries or byte_count > self.capacity_bytes:
                 return
-            now, rejected_at = next(self._clock), self._rejected_at.get_value(hash(key))
+            now, rejected_at = next(self._clock), self._rejected_at.pop_value(hash(key))
             if self._evict_entries(
                 byte_count, rejected_at or 0, key[0] in self._borrowed_block_ids
             ):
                 self._entries.put_value(key, _Entry(column, byte_count, now, time.monotonic()))
-                self._rejected_at.remove_value(hash(key))
             else:
                 self._rejected_at.put_value(hash(key), now)
 
@@ -89,7 +88,7 @@ class ColumnCache:
             self._borrowed_block_ids &= block_ids
             for key in self._entries.list_keys():
                 if key[0] not in block_ids:
-                    self._entries.remove_value(key)
+                    self._entries.pop_value(key)
 
     def list_block_ids(self) -> set[str]:
         with self._lock:
@@ -97,7 +96,7 @@ class ColumnCache:
 
     def _evict_entries(self, byte_count: int, unused_since: int, is_borrowed: bool) -> bool:
         """Free `byte_count` bytes of inactive entries or those last used before `unused_since`."""
-        while self.used_bytes + byte_count > self.capacity_bytes:
+        while self._entries.used_size + byte_count > self.capacity_bytes:
             if self._inactive_keys is None:
                 self._inactive_keys = self._list_inactive_keys()
             key = self._inactive_keys[-1] if self._inactive_keys else self._entries.list_keys(1)[0]
@@ -108,7 +107,7 @@ class ColumnCache:
                 if not self._inactive_keys and entry.used_at > unused_since:
                     return False
             del self._inactive_keys[-1:]
-            self._entries.remove_value(key)
+            self._entries.pop_value(key)
         return True
 
     def _list_inactive_keys(self) -> list[CacheKey]:
