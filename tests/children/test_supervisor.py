@@ -19,12 +19,12 @@ CHILD_MODULE = """
 import asyncio, time
 from fewround.children import calls, supervisor
 
-async def serve_parent():
-    await calls.CallChannel(supervisor.connect_to_parent(), time).send_heartbeats(0.05)
+async def serve_parent(parent):
+    await calls.CallChannel(parent, time).send_heartbeats(0.05)
 
-def main(start_seconds):
+def main(parent, start_seconds):
     time.sleep(start_seconds)
-    asyncio.run(serve_parent())
+    asyncio.run(serve_parent(parent))
 
 supervisor.run_spawned_child(main)
 """

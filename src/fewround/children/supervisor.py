@@ -34,7 +34,7 @@ logger = structlog.get_logger()
 
 
 def fork_child(main: Callable[..., None], *arguments: Any) -> ChildProcess:
-    """Run `main` in a child that shares this process's loaded code.
+    """Call `main` as `run_spawned_child` does, in a child that shares the loaded code.
 
     No thread may be running: the child would inherit its locks.
     """
@@ -64,12 +64,8 @@ def spawn_child(module: str, *arguments: Any, shared: socket.socket | None = Non
 
 
 def run_spawned_child(main: Callable[..., None]) -> NoReturn:
-    """Call `main` with the `arguments` of `spawn_child`."""
+    """Call `main` with the child's end of the channel and the `arguments` of `spawn_child`."""
     _run_child(main, *pickle.loads(bytes.fromhex(sys.argv[1])))
-
-
-def connect_to_parent() -> socket.socket:
-    return socket.socket(fileno=os.dup(0))
 
 
 async def supervise_child(
@@ -114,7 +110,7 @@ def _run_child(main: Callable[..., None], parent_id: int, *arguments: Any) -> No
     try:
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         if os.getppid() == parent_id:
-            main(*arguments)
+            main(socket.socket(fileno=os.dup(0)), *arguments)
     except BaseException:
         traceback.print_exc()
     finally:

@@ -4,18 +4,14 @@ As a program, it replaces a child that has ended.
 """
 
 import asyncio
+import socket
 import sys
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
 from fewround.children.calls import CallChannel
-from fewround.children.supervisor import (
-    ChildProcess,
-    connect_to_parent,
-    run_spawned_child,
-    spawn_child,
-)
+from fewround.children.supervisor import ChildProcess, run_spawned_child, spawn_child
 from fewround.node import configure_allocator, run_node
 from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.storage.reader import BlockReader
@@ -71,17 +67,19 @@ def spawn_replacement(settings: EngineSettings) -> ChildProcess:
     return spawn_child(__name__, settings, PROTOCOL_VERSION)
 
 
-def run_child(settings: EngineSettings, parent_version: str = PROTOCOL_VERSION) -> None:
+def run_child(
+    parent: socket.socket, settings: EngineSettings, parent_version: str = PROTOCOL_VERSION
+) -> None:
     if parent_version != PROTOCOL_VERSION:
         sys.exit("fewround has been upgraded since this worker started. Restart the worker.")
     configure_allocator()
     compile_kernels()
-    run_node(settings.worker_name, _serve_parent(settings))
+    run_node(settings.worker_name, _serve_parent(parent, settings))
 
 
-async def _serve_parent(settings: EngineSettings) -> None:
+async def _serve_parent(parent: socket.socket, settings: EngineSettings) -> None:
     files = _ParentFiles(settings.data_directory)
-    files.channel = CallChannel(connect_to_parent(), _ChildRunner(files, settings))
+    files.channel = CallChannel(parent, _ChildRunner(files, settings))
     await files.channel.send_heartbeats(HEARTBEAT_SECONDS)
 
 

@@ -10,7 +10,7 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from fewround.children.channel import Channel
-from fewround.children.supervisor import connect_to_parent, run_spawned_child
+from fewround.children.supervisor import run_spawned_child
 from fewround.coordinator.relays.records import (
     Admission,
     ConnectionClosed,
@@ -20,7 +20,6 @@ from fewround.coordinator.relays.records import (
     Handshake,
     SharedRequest,
     TaskDelivery,
-    decode_coordinator_batch,
 )
 from fewround.coordinator.relays.uploads import UploadMeter, Uploads
 from fewround.coordinator.worker_socket import Rejection, WorkerSocket, serve_socket, start_runner
@@ -40,14 +39,9 @@ _decode_task = create_decoder(Task).decode
 
 
 class Relay:
-    def __init__(self) -> None:
-        self.channel = Channel(
-            connect_to_parent(),
-            encode_value,
-            decode_coordinator_batch,
-            self._handle_record,
-            _BUFFER_BYTES,
-        )
+    def __init__(self, connection: socket.socket) -> None:
+        decode = create_decoder(list[CoordinatorRecord]).decode
+        self.channel = Channel(connection, encode_value, decode, self._handle_record, _BUFFER_BYTES)
         self._connection_ids = itertools.count()
         self._admissions: dict[int, asyncio.Future[Rejection | None]] = {}
         self._sockets: dict[int, WorkerSocket] = {}
@@ -93,10 +87,8 @@ class Relay:
                 await self.channel.writable.wait()
             self._waiting_ids.remove(connection_id)
         is_heartbeat = content.startswith(_HEARTBEAT_PREFIX)
-        delay_seconds = _HEARTBEAT_DELAY_SECONDS if is_heartbeat else _BATCH_DELAY_SECONDS
-        self.channel.send_record(
-            Delivery(connection_id, memoryview(content)), len(content), delay_seconds
-        )
+        delay = _HEARTBEAT_DELAY_SECONDS if is_heartbeat else _BATCH_DELAY_SECONDS
+        self.channel.send_record(Delivery(connection_id, memoryview(content)), len(content), delay)
         return True
 
     def _handle_record(self, record: CoordinatorRecord) -> None:
@@ -115,10 +107,10 @@ class Relay:
                 worker.close()
 
 
-async def serve_workers(files: list[str]) -> None:
+async def serve_workers(parent: socket.socket, files: list[str]) -> None:
     """`files` has the certificate and the key, if there is TLS. Sockets arrive on descriptor 3."""
     context = load_server_context(*files) if files else None
-    loop, relay = asyncio.get_running_loop(), Relay()
+    loop, relay = asyncio.get_running_loop(), Relay(parent)
     application = web.Application()
     application.add_routes([web.get(CONNECT_PATH, relay.connect_worker)])
     runner, source = await start_runner(application), socket.socket(fileno=3)
@@ -135,4 +127,4 @@ async def serve_workers(files: list[str]) -> None:
 
 
 if __name__ == "__main__":
-    run_spawned_child(lambda name, files: run_node(f"{name}/relay", serve_workers(files)))
+    run_spawned_child(lambda parent, name, files: run_node(name, serve_workers(parent, files)))

@@ -22,11 +22,10 @@ from fewround.coordinator.relays.records import (
     RelayRecord,
     SharedRequest,
     TaskDelivery,
-    decode_relay_batch,
 )
 from fewround.coordinator.service import Coordinator
 from fewround.coordinator.worker_socket import Credentials, Rejection
-from fewround.protocol.codec import encode_value
+from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.messages import CoordinatorMessage, Task
 
 _TIMEOUT_SECONDS = 15.0, SILENT_SECONDS  # for the start, and for silence after it
@@ -54,12 +53,13 @@ class RelayProcess:
         """Start the process, and return when it has failed."""
         configuration = self._coordinator.configuration
         files = list(filter(None, (configuration.certificate_file, configuration.key_file)))
+        name = f"{configuration.name}/relay"
         try:
             self._socket_sink, source = socket.socketpair(type=socket.SOCK_DGRAM)
             self._socket_sink.setblocking(False)
             with self._socket_sink:
                 with source:
-                    process = spawn_child(__package__, configuration.name, files, shared=source)
+                    process = spawn_child(__package__, name, files, shared=source)
                 await self._supervise_process(*process)
         except OSError as error:
             logger.error("relay_not_started", error=str(error))
@@ -86,7 +86,8 @@ class RelayProcess:
 
     async def _supervise_process(self, process_id: int, connection: socket.socket) -> None:
         logger.info("relay_started", pid=process_id)
-        self.channel = Channel(connection, encode_value, decode_relay_batch, self._handle_record, 1)
+        decode_batch = create_decoder(list[RelayRecord]).decode
+        self.channel = Channel(connection, encode_value, decode_batch, self._handle_record, 1)
         self.channel.started = self.started  # the listener already waits for this event
         extend_grace = self._coordinator.extend_reconnect_grace
         await supervise_child("relay", process_id, self.channel, *_TIMEOUT_SECONDS, extend_grace)

@@ -1,6 +1,5 @@
 """The records between a coordinator and one of its relays."""
 
-import msgspec
 from msgspec import Raw, Struct
 
 from fewround.coordinator.worker_socket import Credentials, Rejection
@@ -55,6 +54,3 @@ class TaskDelivery(_Record):
 
 RelayRecord = Delivery | ConnectionClosed | Handshake | ConnectionOpened
 CoordinatorRecord = Delivery | ConnectionClosed | Admission | SharedRequest | TaskDelivery
-
-decode_relay_batch = msgspec.msgpack.Decoder(list[RelayRecord]).decode
-decode_coordinator_batch = msgspec.msgpack.Decoder(list[CoordinatorRecord]).decode
