@@ -22,9 +22,9 @@ from fewround.protocol import messages
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileEntry, Inventory
+from fewround.protocol.hash_samples import HASH_LIMIT, HashSample
 from fewround.protocol.inventory_deltas import InventoryDeltas
 from fewround.protocol.packing import unpack_ranges
-from fewround.protocol.samples import HASH_LIMIT, RowSample
 from fewround.storage.reader import BlockReader
 from fewround.storage.scanner import Scanner
 from fewround.tls import create_worker_context
@@ -83,7 +83,7 @@ def create_inventory(index, worker_count, night, file_rows):
 def create_sample(row_range, maximum_hash):
     seed, count = int(row_range[0][:15], 16), row_range[2] * maximum_hash // HASH_LIMIT
     hashes = np.sort(np.random.default_rng(seed).integers(maximum_hash, size=count, dtype="u8"))
-    return RowSample(maximum_hash, hashes.tobytes(), b"\1" * count, seed, HASH_LIMIT - 1, True)
+    return HashSample(maximum_hash, hashes.tobytes(), b"\1" * count, seed, HASH_LIMIT - 1, True)
 
 
 class EmulatedWorker:

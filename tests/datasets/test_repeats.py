@@ -5,8 +5,8 @@ import pyarrow as pa
 import pytest
 
 from fewround.columns.hashing import create_digest_column
-from fewround.datasets.sample_index import SampleIndex, compute_maximum_hash
-from fewround.protocol.samples import HASH_LIMIT, RowSample
+from fewround.datasets.hash_index import HashIndex, compute_maximum_hash
+from fewround.protocol.hash_samples import HASH_LIMIT, HashSample
 from tests.support.repeats import CORRECT_DELIVERIES, draw_distinct, find_repeated_files
 
 
@@ -129,10 +129,10 @@ def test_sample_has_ten_of_the_rows_that_move_an_estimate(row_count):
 def test_merge_drops_removed_blocks_and_takes_the_lower_rate():
     def create_index(maximum_hash, **hashes):
         samples = {
-            key: RowSample(maximum_hash, np.uint64(values).tobytes(), b"\1" * len(values), 0, 0)
+            key: HashSample(maximum_hash, np.uint64(values).tobytes(), b"\1" * len(values), 0, 0)
             for key, values in hashes.items()
         }
-        return SampleIndex.from_samples(samples, maximum_hash)
+        return HashIndex.from_samples(samples, maximum_hash)
 
     index = create_index(9, a=[1, 5], b=[2, 4, 9]).merge(create_index(8, c=[3, 4]), {"b", "c"})
     blocks = [index.block_ids[position] for position in index.block_indices]

@@ -8,7 +8,7 @@ from fewround.datasets.difference import compute_difference
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.api import CommitRequest
-from fewround.protocol.samples import HashSettings
+from fewround.protocol.hash_samples import HashSettings
 from fewround.protocol.schema import ColumnType
 from fewround.storage.split import split_block
 from fewround.store.changelog import create_entry

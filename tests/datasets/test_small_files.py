@@ -4,16 +4,16 @@ import numpy as np
 import pytest
 
 from fewround.datasets.small_files import add_found_hashes, list_search_hashes, plan_hash_search
-from fewround.passes.row_hashes import sample_batch
+from fewround.passes.row_hashes import sample_row_hashes
+from fewround.protocol.hash_samples import HASH_LIMIT, HashSettings
 from fewround.protocol.rows import Batch, Column
-from fewround.protocol.samples import HASH_LIMIT, HashSettings
 
 MAXIMUM_HASH = HASH_LIMIT // 1000
 
 
 def sample_values(values, maximum_hash=MAXIMUM_HASH, search_hashes=()):
     batch = Batch("", 0, len(values), {"value": Column("integer", values)}, ["value"])
-    return sample_batch(batch, HashSettings(1, ()), maximum_hash, search_hashes)
+    return sample_row_hashes(batch, HashSettings(1, ()), maximum_hash, search_hashes)
 
 
 @pytest.mark.parametrize("worker_count", [1, 30, 100, 10_000])

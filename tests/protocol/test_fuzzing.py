@@ -15,7 +15,7 @@ from fewround.protocol import messages
 from fewround.protocol.aggregate import Aggregate, DataError
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileEntry, Inventory
-from fewround.protocol.samples import HashSettings, RowSample
+from fewround.protocol.hash_samples import HashSample, HashSettings
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.support.combinations import RICH_MODELS, create_rows
 from tests.support.fuzzing import scale_count
@@ -52,7 +52,7 @@ def samples():
         run_program(fit_model(model, FitOptions()), [create_source(create_rows(600))], exchanges)
     for exchange in exchanges:
         requests.setdefault(type(exchange.request), exchange.request)
-    sample = RowSample(9, bytes(8), b"\1", 1, 1, True, (1, 2), (2,), 3)
+    sample = HashSample(9, bytes(8), b"\1", 1, 1, True, (1, 2), (2,), 3)
     ranges = (("0" * 32, 0, 5),)
     aggregate = Aggregate(
         sums=np.ones(6),

@@ -2,17 +2,17 @@
 
 import numpy as np
 
+from fewround.datasets.hash_index import HashIndex, compute_maximum_hash
 from fewround.datasets.repeats import find_repeats
-from fewround.datasets.sample_index import SampleIndex, compute_maximum_hash
 from fewround.datasets.small_files import (
     add_found_hashes,
     list_search_hashes,
     list_small_ids,
     plan_hash_search,
 )
-from fewround.passes.row_hashes import sample_batch
+from fewround.passes.row_hashes import sample_row_hashes
+from fewround.protocol.hash_samples import HashSettings
 from fewround.protocol.rows import Batch, Column
-from fewround.protocol.samples import HashSettings
 from fewround.store.records import HeldBlock
 
 
@@ -29,7 +29,7 @@ def find_repeated_files(kept, new, salt, has_key=False, *, dropped=(), kind="flo
 
     def sample_file(values, limit=maximum_hash, search_hashes=()):
         batch = Batch("", 0, len(values), {"value": Column(kind, values)}, ["value"])
-        return sample_batch(batch, HashSettings(salt, ()), limit, search_hashes)
+        return sample_row_hashes(batch, HashSettings(salt, ()), limit, search_hashes)
 
     search_hashes = list_search_hashes(
         [sample_file(files[key]) for key in list_small_ids(blocks, maximum_hash)]
@@ -38,7 +38,7 @@ def find_repeated_files(kept, new, salt, has_key=False, *, dropped=(), kind="flo
     for name, values in (files | {f"old-{n}": values for n, values in enumerate(dropped)}).items():
         indexes[name.isdecimal()][name] = sample_file(values, *search * name.isdecimal())
     indexes[1] = add_found_hashes(indexes[1], search_hashes, maximum_hash)
-    indexes = [SampleIndex.from_samples(samples, maximum_hash) for samples in indexes]
+    indexes = [HashIndex.from_samples(samples, maximum_hash) for samples in indexes]
     return sorted(map(int, find_repeats(blocks, *indexes, has_key)))
 
 

@@ -16,8 +16,8 @@ from msgspec.structs import replace
 from fewround.cluster.processes import wait_until
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.codec import encode_value
+from fewround.protocol.hash_samples import HASH_LIMIT, HashSettings, merge_hash_samples
 from fewround.protocol.messages import Task, Token
-from fewround.protocol.samples import HASH_LIMIT, HashSettings, merge_samples
 from fewround.worker import assignment, pool, service
 from fewround.worker.child import spawn_replacement
 from fewround.worker.engine import EngineSettings
@@ -105,14 +105,14 @@ async def test_cancelled_task_leaves_the_children_serving(data):
 
 
 @run_in_event_loop
-async def test_row_samples_equal_those_of_one_process(data):
+async def test_hash_samples_equal_those_of_one_process(data):
     data.write_file("large", {"x": np.arange(200_000) % 150_000}, row_group_size=40_000)
     request = encode_value(HashRequest(HashSettings(7, ()), HASH_LIMIT // 10))
     (engine, process_ids), task = create_pool(data), replace(create_task(data), request=request)
     expected = dict((await TaskRunner(data.reader).run_task(task)).aggregate.samples)
     large = [sample for rows, sample in expected.items() if rows[0] == task.ranges[3][0]]
     assert len(large) > 1
-    assert merge_samples(large).counts.max() == 2
+    assert merge_hash_samples(large).counts.max() == 2
     os.kill(process_ids[0], signal.SIGKILL)
     reply = await engine.run_task(task)
     assert (reply.row_count, len(reply.aggregate.samples)) == (203_000, len(expected))

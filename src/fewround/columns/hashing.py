@@ -16,8 +16,8 @@ from fewround.columns.row_loops import (
     mix_words,
     narrow_short_decimals,
 )
+from fewround.protocol.hash_samples import Hashes
 from fewround.protocol.rows import Column
-from fewround.protocol.samples import Hashes
 
 _TILE_ROW_COUNT = 2**15  # keeps the temporary arrays in the CPU cache
 _MINIMUM_INEXACT_DECIMAL = 1e13  # below it, float64 keeps every digit down to hundredths

@@ -1,8 +1,8 @@
 """The steps of a commit that involve workers: the scan, and the comparison of rows."""
 
 from fewround.coordinator.datasets import RowComparison, commit_dataset, record_members
+from fewround.coordinator.hash_samples import compute_salt
 from fewround.coordinator.leader import Leader
-from fewround.coordinator.samples import compute_salt
 from fewround.datasets.difference import Difference
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.api import CommitRequest
@@ -42,7 +42,7 @@ async def _commit_inventories(
 
     async def compare_rows(difference: Difference, change: SchemaChange) -> RowComparison:
         salt = compute_salt(leader.repository.store_revision.store_id, name)
-        comparison = await leader.samples.compare_rows(difference, change, salt)
+        comparison = await leader.hash_samples.compare_rows(difference, change, salt)
         leader.check_serving()
         return comparison
 

@@ -16,7 +16,7 @@ from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import Block, Snapshot
-from fewround.protocol.samples import HASH_LIMIT, RowSample, merge_samples
+from fewround.protocol.hash_samples import HASH_LIMIT, HashSample, merge_hash_samples
 from fewround.store.records import HeldBlock
 
 DELAY_TIMEOUT_SECONDS = 60.0  # for rows whose holders answered the commit's scan, and then stopped
@@ -41,20 +41,20 @@ class HashExchanges:
 
     async def collect_samples(
         self, request: HashRequest, blocks: Sequence[HeldBlock], holder_index: int | None = None
-    ) -> dict[str, RowSample]:
+    ) -> dict[str, HashSample]:
         """Return the samples by block id. Every block has one if `request` reads files."""
-        samples: dict[str, RowSample] = {}
+        samples: dict[str, HashSample] = {}
         for group in group_blocks(blocks, request.maximum_hash):
             blocks_by_id = {block.id: block for block in group}
             aggregate = await self._run_exchange(request, blocks_by_id, holder_index)
-            parts: defaultdict[str, list[RowSample]] = defaultdict(list)
+            parts: defaultdict[str, list[HashSample]] = defaultdict(list)
             row_counts: Counter[str] = Counter()
             for (block_id, start, stop), sample in aggregate.samples:
                 parts[block_id].append(sample)
                 row_counts[block_id] += stop - start
             for block in group:
                 if row_counts[block.id] == block.row_count:
-                    samples[block.id] = merge_samples(parts[block.id])
+                    samples[block.id] = merge_hash_samples(parts[block.id])
                 elif request.reads_files:
                     raise HashingError([(block.path, block.holders[0], "a reply lacks its sample")])
         return samples

@@ -22,8 +22,8 @@ from fewround.coordinator.core.events import (
 from fewround.coordinator.core.worker_registry import LATE_SECONDS, Liveness
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
+from fewround.coordinator.hash_samples import HashSampleCollector
 from fewround.coordinator.jobs import JobService
-from fewround.coordinator.samples import SampleCollector
 from fewround.protocol.api import FINAL_STATES, ClusterStatus, WorkerStatus
 from fewround.protocol.datasets import StoreRevision
 from fewround.protocol.messages import (
@@ -72,7 +72,7 @@ class Leader:
         self.driver = Driver(repository.epoch, self._send_message)
         self._tasks = asyncio.TaskGroup()
         self.jobs = JobService(repository, self.driver, self._tasks.create_task)
-        self.samples = SampleCollector(self.driver)
+        self.hash_samples = HashSampleCollector(self.driver)
         self.commit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._name = name
         self._connections = connections

@@ -8,8 +8,8 @@ from posixpath import dirname
 
 import numpy as np
 
-from fewround.datasets.sample_index import BlockDigest
-from fewround.protocol.samples import HASH_LIMIT
+from fewround.datasets.hash_index import BlockDigest
+from fewround.protocol.hash_samples import HASH_LIMIT
 from fewround.store.changelog import BlockTable
 from fewround.store.records import HeldBlock
 

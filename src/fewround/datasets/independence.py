@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.datasets.equal_files import BlockPairs
-from fewround.datasets.sample_index import SampleIndex, expand_ranges
+from fewround.datasets.hash_index import HashIndex, expand_ranges
 from fewround.store.changelog import BlockTable
 
 FALSE_REFUSAL_PROBABILITY = 1e-6  # of each test
@@ -39,9 +39,7 @@ def measure_underdispersion(
     return (table * np.log(ratios)).sum(axis=1) * is_underdispersed, expected
 
 
-def find_overlapping_files(
-    blocks: BlockTable, committed: SampleIndex, new: SampleIndex
-) -> BlockPairs:
+def find_overlapping_files(blocks: BlockTable, committed: HashIndex, new: HashIndex) -> BlockPairs:
     """Test pairs of files, in which an overlap stands out even if most values are common."""
     is_new = np.ones(len(new.block_ids), np.bool_)
     new_pairs, kept_pairs = (_test_pairs(new, is_new, index) for index in (new, committed))
@@ -63,7 +61,7 @@ def find_overlapping_files(
         yield from ((new.block_ids[i], index.block_ids[j]) for i, j in pairs.T.tolist())
 
 
-def _test_pairs(first: SampleIndex, is_tested: NDArray[np.bool_], second: SampleIndex) -> Indices:
+def _test_pairs(first: HashIndex, is_tested: NDArray[np.bool_], second: HashIndex) -> Indices:
     """Return the overlapping blocks, as a row of indices into `first` and one into `second`."""
     entries = np.flatnonzero(is_tested[first.block_indices] & (first.counts == 1))
     starts = second.hashes.searchsorted(first.hashes[entries])

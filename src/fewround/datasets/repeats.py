@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from fewround.datasets.difference import Difference, list_committed_names, match_globs
 from fewround.datasets.equal_files import BlockPairs, find_compactions, find_equal_files
+from fewround.datasets.hash_index import BlockDigest, HashIndex, expand_ranges, number_values
 from fewround.datasets.independence import (
     FALSE_REFUSAL_PROBABILITY,
     REQUIRED_EVIDENCE,
@@ -24,7 +25,6 @@ from fewround.datasets.independence import (
     measure_underdispersion,
 )
 from fewround.datasets.obstacles import create_obstacle
-from fewround.datasets.sample_index import BlockDigest, SampleIndex, expand_ranges, number_values
 from fewround.datasets.small_files import find_contained_small_files
 from fewround.errors import abbreviate_names
 from fewround.protocol.commit import Obstacle
@@ -52,8 +52,8 @@ Partners = defaultdict[str, set[str]]  # by new block, the blocks that have some
 class _Matches:
     """The distinct hashes of the new blocks, called values, with their copies in kept blocks."""
 
-    new: SampleIndex
-    committed: SampleIndex
+    new: HashIndex
+    committed: HashIndex
     value_indices: Counts  # of each entry of `new`
     new_row_counts: Counts  # this and the next two arrays are indexed by value
     row_counts: Counts
@@ -97,7 +97,7 @@ class _Matches:
 
 
 def check_repeated_rows(
-    difference: Difference, committed: SampleIndex, new: SampleIndex
+    difference: Difference, committed: HashIndex, new: HashIndex
 ) -> Iterator[Obstacle]:
     """`committed` has at least the blocks that stay, at no lower a sampling rate than `new`."""
     blocks, key_columns = difference.blocks, difference.dataset.key_columns
@@ -120,7 +120,7 @@ def check_repeated_rows(
 
 
 def find_repeats(
-    blocks: BlockTable, committed: SampleIndex, new: SampleIndex, has_key: bool
+    blocks: BlockTable, committed: HashIndex, new: HashIndex, has_key: bool
 ) -> Partners:
     """Return the blocks of `new` that repeat rows of other `blocks`."""
     digests = {**committed.digests, **new.digests}
@@ -156,7 +156,7 @@ def _has_identifier(digests: Collection[BlockDigest]) -> bool:
     return 2 * sum(digest.has_identifier for digest in digests) > len(digests)
 
 
-def _find_doubled_files(committed: SampleIndex, new: SampleIndex, has_key: bool) -> BlockPairs:
+def _find_doubled_files(committed: HashIndex, new: HashIndex, has_key: bool) -> BlockPairs:
     """Pair a block with itself if its own rows repeat, although rows are known to be distinct."""
     counts = np.bincount(new.block_indices[new.counts > 1], minlength=len(new.block_ids))
     if not counts.any():
@@ -171,7 +171,7 @@ def _find_doubled_files(committed: SampleIndex, new: SampleIndex, has_key: bool)
     yield from ((new.block_ids[index],) * 2 for index in np.flatnonzero(counts >= limits))
 
 
-def _are_collisions_negligible(first: SampleIndex, second: SampleIndex) -> bool:
+def _are_collisions_negligible(first: HashIndex, second: HashIndex) -> bool:
     pair_count = len(first.hashes) * (len(first.hashes) + len(second.hashes))
     return pair_count < FALSE_REFUSAL_PROBABILITY * first.maximum_hash
 
@@ -248,7 +248,7 @@ def _exceeds_share(shared_count: Counts, size: Counts, share: float) -> NDArray[
     return np.asarray(shared_count > expected + 5 * np.sqrt(expected))
 
 
-def _match_samples(blocks: BlockTable, committed: SampleIndex, new: SampleIndex) -> _Matches:
+def _match_samples(blocks: BlockTable, committed: HashIndex, new: HashIndex) -> _Matches:
     value_indices = number_values(new.hashes)
     values = np.empty(value_indices[-1] + 1, np.uint64)
     values[value_indices] = new.hashes

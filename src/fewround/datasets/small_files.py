@@ -12,8 +12,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from fewround.datasets.equal_files import BlockPairs
-from fewround.datasets.sample_index import BlockDigest
-from fewround.protocol.samples import HASH_LIMIT, Hashes, RowSample
+from fewround.datasets.hash_index import BlockDigest
+from fewround.protocol.hash_samples import HASH_LIMIT, Hashes, HashSample
 from fewround.store.changelog import BlockTable
 
 # A file with this expected sample size is not small: it is twice what `repeats.py` needs.
@@ -26,7 +26,7 @@ def list_small_ids(blocks: BlockTable, maximum_hash: int) -> set[str]:
     return {key for key, block in blocks.items() if 0 < block.row_count < row_limit}
 
 
-def list_search_hashes(samples: Sequence[RowSample | BlockDigest]) -> Hashes:
+def list_search_hashes(samples: Sequence[HashSample | BlockDigest]) -> Hashes:
     """Return the `lowest_hashes` of all `samples` in ascending order, with duplicates."""
     search_hashes = chain.from_iterable([sample.lowest_hashes for sample in samples])
     return np.sort(np.fromiter(search_hashes, np.uint64))
@@ -49,8 +49,8 @@ def plan_hash_search(
 
 
 def add_found_hashes(
-    samples: Mapping[str, RowSample], search_hashes: Hashes, maximum_hash: int
-) -> dict[str, RowSample]:
+    samples: Mapping[str, HashSample], search_hashes: Hashes, maximum_hash: int
+) -> dict[str, HashSample]:
     """Add the `search_hashes` in each sample to its `found_hashes`, and then truncate it."""
     results = {}
     for key, sample in samples.items():

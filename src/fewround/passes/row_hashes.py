@@ -10,18 +10,18 @@ from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError, suggest_match
 from fewround.model.design.column_types import ConversionError, convert_to_type
 from fewround.passes.contract import ColumnRequest
-from fewround.protocol.aggregate import DataError, RangeSamples
-from fewround.protocol.rows import Batch
-from fewround.protocol.samples import (
+from fewround.protocol.aggregate import DataError, RangeHashSamples
+from fewround.protocol.hash_samples import (
     HASH_LIMIT,
     LOWEST_HASH_COUNT,
     Hash,
     Hashes,
+    HashSample,
     HashSettings,
-    RowSample,
     add_rate_margin,
     pack_counts,
 )
+from fewround.protocol.rows import Batch
 
 _EXAMINED_ROW_COUNT = 4096  # of each batch, for the residue mask and for an identifier
 _MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
@@ -30,7 +30,7 @@ _FILTER_MASK = 2**20 - 1
 
 @dataclass(slots=True)
 class HashResult:
-    samples: RangeSamples = field(default_factory=RangeSamples)
+    samples: RangeHashSamples = field(default_factory=RangeHashSamples)
     errors: list[DataError] = field(default_factory=list)
 
 
@@ -61,7 +61,7 @@ class HashRequest(ColumnRequest[HashResult], frozen=True):
     def add_batch(self, result: HashResult, batch: Batch) -> None:
         maximum_hash = add_rate_margin(self.maximum_hash)
         try:
-            sample = sample_batch(batch, self.settings, maximum_hash, self.search_hashes)
+            sample = sample_row_hashes(batch, self.settings, maximum_hash, self.search_hashes)
         except RefusalError as error:
             result.errors.append(
                 DataError(error.reason.code, "", error.reason.message, batch.block_id)
@@ -71,9 +71,9 @@ class HashRequest(ColumnRequest[HashResult], frozen=True):
             result.samples.append((rows, sample))
 
 
-def sample_batch(
+def sample_row_hashes(
     batch: Batch, settings: HashSettings, maximum_hash: int, search_hashes: tuple[int, ...] = ()
-) -> RowSample:
+) -> HashSample:
     columns = {name: c for name, c in batch.columns.items() if c.kind != "unsupported"}
     for name in settings.key_columns:
         if name not in columns:
@@ -105,7 +105,7 @@ def sample_batch(
     residue_mask = int(np.bitwise_or.reduce(np.uint64(1) << residues))
     digest = int(hashes.sum()) % HASH_LIMIT
     lowest = sampled if len(sampled) >= LOWEST_HASH_COUNT else np.unique(hashes)
-    return RowSample(
+    return HashSample(
         maximum_hash,
         sampled.tobytes(),
         pack_counts(counts),

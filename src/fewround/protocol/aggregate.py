@@ -5,7 +5,7 @@ A result is a dataclass. The type of a field decides how the results of disjoint
     float, int, FloatArray              addition
     Range                               the smallest interval that contains both
     set, dict of sets                   union
-    list of DataError, RangeSamples     concatenation
+    list of DataError, RangeHashSamples     concatenation
     dataclass, tuple, None              field by field
 """
 
@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 
 from fewround.errors import ReasonCode
 from fewround.protocol.datasets import RowRange
-from fewround.protocol.samples import RowSample
+from fewround.protocol.hash_samples import HashSample
 
 FloatArray = NDArray[np.float64]
 Label = bool | int | float | str | None
@@ -56,8 +56,8 @@ class Range:
         self.maximum = max(self.maximum, float(maximum))
 
 
-class RangeSamples(list[tuple[RowRange, RowSample]]):
-    """The row samples of disjoint ranges. A result has at most one such field."""
+class RangeHashSamples(list[tuple[RowRange, HashSample]]):
+    """The hash samples of disjoint ranges. A result has at most one such field."""
 
 
 class Aggregate(Struct, array_like=True):
@@ -67,7 +67,7 @@ class Aggregate(Struct, array_like=True):
     maxima: list[float] = []  # a minimum is negated
     labels: dict[str, set[Label]] = {}
     errors: list[DataError] = []  # an aggregate with errors needs no other field
-    samples: list[tuple[RowRange, RowSample]] = []
+    samples: list[tuple[RowRange, HashSample]] = []
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -85,7 +85,7 @@ def pack_result(result: object) -> Aggregate:
         elif isinstance(leaf, set | dict):
             sets = leaf if isinstance(leaf, dict) else {"": leaf}
             aggregate.labels |= {f"{index}:{key}": labels for key, labels in sets.items() if labels}
-        elif isinstance(leaf, RangeSamples):
+        elif isinstance(leaf, RangeHashSamples):
             aggregate.samples += leaf
         elif isinstance(leaf, list):
             aggregate.errors += leaf
@@ -109,8 +109,8 @@ def unpack_result(aggregate: Aggregate, template: Result) -> Result:
             leaves.append(
                 {key[len(prefix) :]: set_ for key, set_ in items if key.startswith(prefix)}
             )
-        elif isinstance(leaf, RangeSamples):
-            leaves.append(RangeSamples(aggregate.samples))
+        elif isinstance(leaf, RangeHashSamples):
+            leaves.append(RangeHashSamples(aggregate.samples))
         elif isinstance(leaf, list):
             leaves.append(aggregate.errors)
         else:

@@ -25,13 +25,13 @@ from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 from fewround.tls import create_worker_context
 from fewround.worker.child import run_child
 from fewround.worker.engine import Engine, EngineSettings
+from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.idle import IdleQueue
 from fewround.worker.inventories import InventoryService
 from fewround.worker.pool import EnginePool
 from fewround.worker.precompilation import compile_kernels
 from fewround.worker.preparation import Preparation
 from fewround.worker.runner import TaskRunner
-from fewround.worker.samples import SampleService
 from fewround.worker.session import Session, Worker
 from fewround.worker.tasks import TaskService
 from fewround.worker.warm_up import WARM_UP_FILE_NAME, WarmUp
@@ -95,7 +95,7 @@ async def _serve_coordinators(
     warm_up = WarmUp(idle_queue, scanner, warm_up_path, core_count * settings.cache_bytes)
     warm_up.resume()
     tasks = TaskService(engine, core_count, warm_up, pool.balance_task if pool else lambda _: None)
-    samples = SampleService(scanner, Path(settings.state_directory), tasks)
+    samples = HashSampleService(scanner, Path(settings.state_directory), tasks)
     preparation = Preparation(scanner, idle_queue, settings.results_directory)
     worker = Worker(inventories, engine, revision_file, samples, tasks, preparation)
     uses_tls = any(url.startswith("https:") for url in configuration.coordinators)

@@ -39,9 +39,9 @@ from fewround.protocol.messages import (
 from fewround.protocol.packing import unpack_ranges
 from fewround.store.revision_file import RevisionFile
 from fewround.worker.engine import Engine
+from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.inventories import InventoryService
 from fewround.worker.preparation import Preparation
-from fewround.worker.samples import SampleService
 from fewround.worker.tasks import TaskService
 
 
@@ -52,7 +52,7 @@ class Worker:
     inventories: InventoryService
     engine: Engine
     revision_file: RevisionFile
-    samples: SampleService
+    samples: HashSampleService
     tasks: TaskService
     preparation: Preparation
     leader_session: "Session | None" = None

@@ -14,8 +14,8 @@ from fewround.model.sketch import SketchShape, find_leaves, sum_collisions
 from fewround.passes.inference.clusters import HASH_BITS, ClusterRequest, encode_rows
 from fewround.passes.inference.dense_sums import add_dense_group_scores, compute_dense_scores
 from fewround.protocol.aggregate import FloatArray, Result
+from fewround.protocol.hash_samples import Hashes
 from fewround.protocol.rows import Batch
-from fewround.protocol.samples import Hashes
 
 _SLOT_BITS = 5  # of the hash after a fine bucket's, whose distinct values bound its cluster count
 

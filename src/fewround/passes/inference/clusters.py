@@ -13,8 +13,8 @@ from fewround.model.design.encoding import Encoder
 from fewround.model.design.selection import ColumnPlan, Selection, create_selection_roles
 from fewround.passes.contract import ColumnRequest
 from fewround.protocol.aggregate import Label, Result
+from fewround.protocol.hash_samples import Hashes
 from fewround.protocol.rows import Batch
-from fewround.protocol.samples import Hashes
 
 HASH_BITS = 63
 REGISTER_BITS = 14  # a count from 16,384 registers has a relative deviation of 0.8%

@@ -15,16 +15,17 @@ from fewround.coordinator.core.events import (
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.hash_exchanges import DELAY_TIMEOUT_SECONDS, group_blocks
-from fewround.coordinator.samples import SampleCollector
+from fewround.coordinator.hash_samples import HashSampleCollector
 from fewround.datasets.difference import compute_difference
+from fewround.datasets.hash_index import compute_maximum_hash
 from fewround.datasets.replicas import ReplicaIndex
-from fewround.datasets.sample_index import compute_maximum_hash
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.passes.registry import decode_request
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.datasets import FileEntry, FileProblem, Inventory
+from fewround.protocol.hash_samples import HASH_LIMIT, HashSample, add_rate_margin
 from fewround.protocol.messages import (
     Contribution,
     Heartbeat,
@@ -34,7 +35,6 @@ from fewround.protocol.messages import (
     TaskFailure,
     count_rows,
 )
-from fewround.protocol.samples import HASH_LIMIT, RowSample, add_rate_margin
 from fewround.store.records import DatasetRecord, HeldBlock
 
 # Two files with equal digests, so that a comparison which has both samples refuses the commit.
@@ -98,7 +98,7 @@ class FakeWorkers:
             self.saved_ids[name] |= block_ids
         digests = {rows: int(rows[1] == 0) for rows in message.ranges}
         samples = [
-            (rows, RowSample(request.maximum_hash, b"", b"", digest, HASH_LIMIT - 1))
+            (rows, HashSample(request.maximum_hash, b"", b"", digest, HASH_LIMIT - 1))
             for rows, digest in digests.items()
             if rows[0] in self.saved_ids[name]
         ]
@@ -116,7 +116,7 @@ class FakeWorkers:
         difference = compute_difference(dataset, previous, set(previous), CommitRequest(), replicas)
 
         async def run_comparison():
-            collector, change = SampleCollector(self.driver), SchemaChange(difference)
+            collector, change = HashSampleCollector(self.driver), SchemaChange(difference)
             call = asyncio.create_task(collector.compare_rows(difference, change, 1))
             while not call.done():
                 await asyncio.sleep(0)

@@ -1,4 +1,4 @@
-"""The row samples of many blocks, merged in the order of their hashes."""
+"""The hash samples of many blocks, merged in the order of their hashes."""
 
 import math
 from collections.abc import Mapping, Set
@@ -9,7 +9,7 @@ from typing import NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.protocol.samples import HASH_LIMIT, Hashes, RowSample
+from fewround.protocol.hash_samples import HASH_LIMIT, Hashes, HashSample
 
 # Repeating m of N rows whose residuals average one standard deviation moves an estimate by
 # m / sqrt(N) standard errors. This rate samples 10 of the rows that move it by 0.1.
@@ -41,7 +41,7 @@ class RepeatStatistics(NamedTuple):
 
 
 @dataclass(frozen=True)
-class SampleIndex:
+class HashIndex:
     """An entry is a hash in a block. Arrays have one element for each entry, and are constant."""
 
     maximum_hash: int
@@ -52,7 +52,7 @@ class SampleIndex:
     digests: Mapping[str, BlockDigest]  # by block id
 
     @classmethod
-    def from_samples(cls, samples: Mapping[str, RowSample], maximum_hash: int) -> Self:
+    def from_samples(cls, samples: Mapping[str, HashSample], maximum_hash: int) -> Self:
         """Index `samples`, by block id, up to the lowest of their maxima and `maximum_hash`."""
         maximum_hash = min([maximum_hash, *(sample.maximum_hash for sample in samples.values())])
         parts = [sample.truncate(maximum_hash) for sample in samples.values()]
@@ -121,7 +121,7 @@ class SampleIndex:
 
     @cached_property
     def occupied_buckets(self) -> NDArray[np.uint8]:
-        """A bit for each interval of hashes. It spares most searches, which miss the CPU cache."""
+        """Whether each interval of hashes has an entry. It avoids most searches in `hashes`."""
         is_occupied = np.zeros(_BUCKETS_PER_ENTRY * len(self.hashes) + 1, np.bool_)
         is_occupied[(self.hashes // self._bucket_width).view(np.int64)] = True
         return np.packbits(is_occupied, bitorder="little")
@@ -154,4 +154,4 @@ def expand_ranges(starts: NDArray[np.int64], sizes: NDArray[np.int64]) -> NDArra
     return indices
 
 
-EMPTY_INDEX = SampleIndex.from_samples({}, HASH_LIMIT - 1)
+EMPTY_INDEX = HashIndex.from_samples({}, HASH_LIMIT - 1)

@@ -12,7 +12,8 @@ from fewround.protocol.schema import ColumnTypes
 HASH_LIMIT = 2**63  # row hashes are uniform below it
 MAXIMUM_COUNT = 255
 LOWEST_HASH_COUNT = 4  # of each file that is too small to have sampled rows
-_RATE_MARGIN = 1.25  # a sample stays dense enough until the dataset has lost a third of its rows
+# With this factor, `maximum_hash` suffices until a dataset loses a third of its rows.
+_RATE_MARGIN = 1.25
 
 Hash = Annotated[int, Meta(ge=0, le=HASH_LIMIT - 1)]
 Hashes = NDArray[np.uint64]
@@ -26,13 +27,13 @@ class HashSettings(Struct, frozen=True, array_like=True):
     column_types: ColumnTypes = {}
 
     def is_compatible(self, other: "HashSettings") -> bool:
-        """A column that only one of them has is in no row that was sampled with the other."""
+        """Compare `column_types` only in common columns: no row of the other has the rest."""
         return (self.salt, self.key_columns) == (other.salt, other.key_columns) and all(
             other.column_types.get(name, item) == item for name, item in self.column_types.items()
         )
 
 
-class RowSample(Struct, frozen=True, array_like=True, gc=False):
+class HashSample(Struct, frozen=True, array_like=True, gc=False):
     """Every hash up to `maximum_hash` in a range of rows, so equal rows are sampled together."""
 
     maximum_hash: Hash
@@ -48,7 +49,7 @@ class RowSample(Struct, frozen=True, array_like=True, gc=False):
 
     def __post_init__(self) -> None:
         if len(self.packed_hashes) != 8 * len(self.packed_counts):
-            raise ValueError("a row sample must have one count for each hash")
+            raise ValueError("a hash sample must have one count for each hash")
 
     @property
     def hashes(self) -> Hashes:
@@ -58,7 +59,7 @@ class RowSample(Struct, frozen=True, array_like=True, gc=False):
     def counts(self) -> NDArray[np.uint8]:
         return np.frombuffer(self.packed_counts, np.uint8)
 
-    def truncate(self, maximum_hash: int) -> "RowSample":
+    def truncate(self, maximum_hash: int) -> "HashSample":
         if maximum_hash >= self.maximum_hash:
             return self
         size = int(self.hashes.searchsorted(np.uint64(maximum_hash), "right"))
@@ -71,7 +72,7 @@ def add_rate_margin(maximum_hash: int) -> int:
     return min(int(_RATE_MARGIN * maximum_hash), HASH_LIMIT - 1)
 
 
-def merge_samples(samples: list[RowSample]) -> RowSample:
+def merge_hash_samples(samples: list[HashSample]) -> HashSample:
     """Return the sample of the union of one or more disjoint ranges of rows."""
     if len(samples) == 1:
         return samples[0]
@@ -81,7 +82,7 @@ def merge_samples(samples: list[RowSample]) -> RowSample:
         np.concatenate([sample.hashes for sample in samples]), return_inverse=True
     )
     counts = np.bincount(indices, np.concatenate([sample.counts for sample in samples]))
-    return RowSample(
+    return HashSample(
         maximum_hash,
         hashes.tobytes(),
         pack_counts(counts),

@@ -1,4 +1,4 @@
-"""Chooses the row samples that a commit needs, and keeps those of each latest snapshot in memory.
+"""Chooses the hash samples that a commit needs, and keeps those of each latest snapshot in memory.
 
 The store has none of them. A new leader obtains them again from the workers, which save theirs.
 """
@@ -15,9 +15,9 @@ from fewround.coordinator.datasets import RowComparison
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.hash_exchanges import DELAY_TIMEOUT_SECONDS, HashExchanges, HashingError
 from fewround.datasets.difference import Difference
+from fewround.datasets.hash_index import EMPTY_INDEX, HashIndex, compute_maximum_hash
 from fewround.datasets.obstacles import create_file_obstacle
 from fewround.datasets.repeats import check_repeated_rows
-from fewround.datasets.sample_index import EMPTY_INDEX, SampleIndex, compute_maximum_hash
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.datasets.small_files import (
     add_found_hashes,
@@ -27,7 +27,7 @@ from fewround.datasets.small_files import (
 )
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.commit import Obstacle
-from fewround.protocol.samples import HASH_LIMIT, HashSettings, RowSample, add_rate_margin
+from fewround.protocol.hash_samples import HASH_LIMIT, HashSample, HashSettings, add_rate_margin
 
 # At 40 billion rows a merge takes a second of CPU time, so it waits for the job after a commit.
 _MERGE_POLL_SECONDS = 0.5
@@ -38,18 +38,18 @@ class _PendingIndex:
     """An index that a thread computes when it is needed, or else after the job that follows."""
 
     def __init__(
-        self, settings: HashSettings, core: Core, compute_index: Callable[[], SampleIndex]
+        self, settings: HashSettings, core: Core, compute_index: Callable[[], HashIndex]
     ) -> None:
         self.settings = settings
         self._core = core
         self._is_needed = asyncio.Event()
         self._task = asyncio.create_task(self._compute_later(compute_index))
 
-    async def get_index(self) -> SampleIndex:
+    async def get_index(self) -> HashIndex:
         self._is_needed.set()
         return await asyncio.shield(self._task)
 
-    async def _compute_later(self, compute_index: Callable[[], SampleIndex]) -> SampleIndex:
+    async def _compute_later(self, compute_index: Callable[[], HashIndex]) -> HashIndex:
         for _ in range(_MERGE_POLL_COUNT):
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._is_needed.wait(), _MERGE_POLL_SECONDS)
@@ -59,11 +59,11 @@ class _PendingIndex:
 
 
 def compute_salt(store_id: str, dataset: str) -> int:
-    """The store's identity is random, and no client sees it."""
+    """Derive the salt from `store_id`, which is random and which no client sees."""
     return xxhash.xxh3_64_intdigest(f"{store_id}/{dataset}".encode()) % HASH_LIMIT
 
 
-class SampleCollector:
+class HashSampleCollector:
     """Calls of `compare_rows` for one dataset must not overlap."""
 
     def __init__(self, driver: Driver) -> None:
@@ -97,13 +97,13 @@ class SampleCollector:
             return RowComparison(obstacles)
         new_samples = {key: samples.pop(key) for key in sorted(difference.added & samples.keys())}
         if samples:
-            restored = await asyncio.to_thread(SampleIndex.from_samples, samples, HASH_LIMIT - 1)
+            restored = await asyncio.to_thread(HashIndex.from_samples, samples, HASH_LIMIT - 1)
             kept_ids = index.digests.keys()
             pending = self._update_index(dataset.name, settings, index, restored, kept_ids)
             index = await pending.get_index()
 
-        def compare_samples() -> tuple[SampleIndex, list[Obstacle]]:
-            new = SampleIndex.from_samples(new_samples, index.maximum_hash)
+        def compare_samples() -> tuple[HashIndex, list[Obstacle]]:
+            new = HashIndex.from_samples(new_samples, index.maximum_hash)
             return new, list(check_repeated_rows(difference, index, new))
 
         new, obstacles = await asyncio.to_thread(compare_samples)
@@ -118,11 +118,11 @@ class SampleCollector:
         self,
         dataset: str,
         settings: HashSettings,
-        index: SampleIndex,
-        added: SampleIndex,
+        index: HashIndex,
+        added: HashIndex,
         kept_ids: Set[str],
     ) -> _PendingIndex:
-        def merge_indexes() -> SampleIndex:
+        def merge_indexes() -> HashIndex:
             merged = index.merge(added, kept_ids)
             _ = merged.statistics, merged.occupied_buckets  # cached for the next commit
             return merged
@@ -132,14 +132,14 @@ class SampleCollector:
 
 
 async def _collect_missing_samples(
-    exchanges: HashExchanges, template: HashRequest, difference: Difference, index: SampleIndex
-) -> dict[str, RowSample]:
+    exchanges: HashExchanges, template: HashRequest, difference: Difference, index: HashIndex
+) -> dict[str, HashSample]:
     """Small blocks come first: their `lowest_hashes` are the new blocks' `search_hashes`."""
     blocks, new_ids = difference.blocks, difference.added
     small_ids = list_small_ids(blocks, template.maximum_hash)
     missing = [blocks[key] for key in sorted(blocks.keys() - index.digests.keys())]
     missing = [block for block in missing if block.row_count]
-    samples: dict[str, RowSample] = {}
+    samples: dict[str, HashSample] = {}
     # Any holder of a committed block may be the one that has saved its sample.
     replicated = [block for block in missing if block.id not in new_ids and len(block.holders) > 1]
     for holder_index in range(max((len(block.holders) for block in replicated), default=0)):

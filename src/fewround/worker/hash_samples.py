@@ -13,31 +13,31 @@ from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.passes.registry import decode_request
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.aggregate import Aggregate
-from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
-from fewround.protocol.samples import (
+from fewround.protocol.hash_samples import (
     HASH_LIMIT,
+    HashSample,
     HashSettings,
-    RowSample,
     add_rate_margin,
-    merge_samples,
+    merge_hash_samples,
 )
+from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
 from fewround.storage.scanner import Scanner
 from fewround.worker.tasks import TaskService
 
 _SAMPLE_FORMAT = "samples 5"  # must change with the hash of a row
 
 
-class _SavedSamples(Struct, array_like=True):
+class _SavedHashSamples(Struct, array_like=True):
     settings: HashSettings
-    samples: dict[RowRange, RowSample]
+    samples: dict[RowRange, HashSample]
 
 
-class SampleService:
+class HashSampleService:
     def __init__(self, scanner: Scanner, state_directory: Path, tasks: TaskService) -> None:
         self._scanner = scanner
         self._directory = state_directory / "samples"
         self._tasks = tasks
-        self._saved: dict[str, _SavedSamples] = {}  # by dataset
+        self._saved: dict[str, _SavedHashSamples] = {}  # by dataset
         self._lock = Lock()  # a thread outlives a cancelled task
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
@@ -58,7 +58,7 @@ class SampleService:
         aggregate = replace(reply.aggregate, samples=list(samples.items()))
         return replace(reply, row_count=count_rows(task.ranges), aggregate=aggregate)
 
-    def _find_samples(self, task: Task, request: HashRequest) -> dict[RowRange, RowSample]:
+    def _find_samples(self, task: Task, request: HashRequest) -> dict[RowRange, HashSample]:
         with self._lock:
             samples = self._load_samples(task.dataset, request.settings)
         search_digest = sum(request.search_hashes) % HASH_LIMIT
@@ -70,7 +70,7 @@ class SampleService:
         }
 
     def _save_samples(
-        self, dataset: str, request: HashRequest, new: dict[RowRange, RowSample]
+        self, dataset: str, request: HashRequest, new: dict[RowRange, HashSample]
     ) -> None:
         maximum_hash = add_rate_margin(request.maximum_hash)
         with self._lock:
@@ -82,12 +82,12 @@ class SampleService:
             }
             save_cached_value(self._directory / dataset, _SAMPLE_FORMAT, self._saved[dataset])
 
-    def _load_samples(self, dataset: str, settings: HashSettings) -> dict[RowRange, RowSample]:
+    def _load_samples(self, dataset: str, settings: HashSettings) -> dict[RowRange, HashSample]:
         saved = self._saved.get(dataset) or load_cached_value(
-            self._directory / dataset, _SAMPLE_FORMAT, _SavedSamples
+            self._directory / dataset, _SAMPLE_FORMAT, _SavedHashSamples
         )
         if saved is None or not saved.settings.is_compatible(settings):
-            saved = _SavedSamples(settings, {})
+            saved = _SavedHashSamples(settings, {})
         column_types = saved.settings.column_types | settings.column_types
         saved.settings = replace(settings, column_types=column_types)
         self._saved[dataset] = saved
@@ -95,14 +95,14 @@ class SampleService:
 
 
 def _merge_by_range(
-    ranges: Sequence[RowRange], batch_samples: Iterable[tuple[RowRange, RowSample]]
-) -> dict[RowRange, RowSample]:
+    ranges: Sequence[RowRange], batch_samples: Iterable[tuple[RowRange, HashSample]]
+) -> dict[RowRange, HashSample]:
     """Return the sample of each of `ranges` that was read. A batch lies within one of them."""
-    by_block: defaultdict[str, list[tuple[int, RowSample]]] = defaultdict(list)
+    by_block: defaultdict[str, list[tuple[int, HashSample]]] = defaultdict(list)
     for (block_id, first_row, _), sample in batch_samples:
         by_block[block_id].append((first_row, sample))
     return {
-        (block_id, start, stop): merge_samples(samples)
+        (block_id, start, stop): merge_hash_samples(samples)
         for block_id, start, stop in ranges
         if (samples := [sample for row, sample in by_block[block_id] if start <= row < stop])
     }

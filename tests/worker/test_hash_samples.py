@@ -1,4 +1,4 @@
-"""A worker's saved row samples: which ranges a commit's task reads, and what its reply covers."""
+"""A worker's saved hash samples: which ranges a commit's task reads, and what its reply covers."""
 
 import numpy as np
 import pytest
@@ -6,12 +6,12 @@ from msgspec import Raw
 
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.codec import encode_value
+from fewround.protocol.hash_samples import HASH_LIMIT, HashSettings, merge_hash_samples
 from fewround.protocol.messages import Task, Token
-from fewround.protocol.samples import HASH_LIMIT, HashSettings, merge_samples
 from fewround.worker import tasks
+from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.idle import IdleQueue
 from fewround.worker.runner import TaskRunner
-from fewround.worker.samples import SampleService
 from fewround.worker.warm_up import WarmUp
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.stores import run_in_event_loop
@@ -37,7 +37,7 @@ def start_worker(data):
     engine, read_ranges = TaskRunner(data.reader), []
     warm_up = WarmUp(IdleQueue(engine), data.scanner, data.root / "warm-up", 0)
     service = tasks.TaskService(engine, 1, warm_up, lambda task: read_ranges.extend(task.ranges))
-    return SampleService(data.scanner, data.root / "state", service), read_ranges
+    return HashSampleService(data.scanner, data.root / "state", service), read_ranges
 
 
 def create_task(ranges, salt=1, maximum_hash=HASH_LIMIT // 4, **fields):
@@ -67,5 +67,5 @@ async def test_ranges_of_one_block_have_separate_samples(data):
     parts = dict((await samples.run_task(create_task(ranges))).aggregate.samples)
     [(_, expected)] = (await samples.run_task(create_task((whole,)))).aggregate.samples
     assert tuple(parts) == ranges
-    merged = merge_samples(list(parts.values()))
+    merged = merge_hash_samples(list(parts.values()))
     assert (merged.digest, merged.packed_hashes) == (expected.digest, expected.packed_hashes)
