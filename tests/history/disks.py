@@ -28,8 +28,9 @@ def split_block(block, piece_count):
     """Return the files that `fewround block split` writes, by name."""
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory, block.path)
-        path.write_bytes(block.content)
+        data.write_atomically(path, block.content)
         options = ["--pieces", piece_count, "--output-dir", Path(directory, "pieces"), "--json"]
+        options += ["--dataset-dir", directory]
         pieces = json.loads(run_command("block", "split", path, *options).stdout)["pieces"]
         return {
             Path(piece["path"]).name: File(

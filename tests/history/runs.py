@@ -13,7 +13,7 @@ from tests.history.deliveries import Producer
 from tests.history.disks import Disks
 from tests.history.faults import FaultInjector
 from tests.history.nightly import tables
-from tests.history.nightly.faults import inject_commit_fault
+from tests.history.nightly.faults import NightlyFaultInjector
 from tests.history.nightly.producer import NightlyProducer
 from tests.history.recorder import Recorder, read_events
 from tests.history.workload import RECOVERY_TIMEOUT, Workload
@@ -58,7 +58,7 @@ def create_nightly_producer(recorder, cluster, worker_count, seed, identity):
     return producer
 
 
-def inject_faults(injector, workload, seconds, nightly_producer=None):
+def inject_faults(injector, workload, seconds, nightly_injector=None):
     """Run episodes for `seconds`, or on a slow machine until MINIMUM_FIT_COUNT fits complete.
 
     A short run draws only a few faults, so those of the leader always come first.
@@ -70,8 +70,8 @@ def inject_faults(injector, workload, seconds, nightly_producer=None):
         if time.monotonic() > deadline + RECOVERY_TIMEOUT:
             raise TimeoutError(f"Fewer than {MINIMUM_FIT_COUNT} fits were completed")
         injector.run_episode(injector.draw_faults())
-        if nightly_producer:
-            inject_commit_fault(injector, nightly_producer)
+        if nightly_injector:
+            nightly_injector.run_episode(nightly_injector.draw_faults())
 
 
 def run_before_upgrade(injector, workload, seconds):
@@ -136,10 +136,11 @@ def run_local(
         if previous_interpreter:
             run_before_upgrade(injector, workload, seconds=9)
             create_dataset(workload, worker_count, **settings)
-        nightly = None
+        nightly = nightly_injector = None
         if has_nightly_dataset:
             nightly = create_nightly_producer(recorder, cluster, worker_count, seed, identity)
             cleanup.callback(nightly.workload.abort_clients)
+            nightly_injector = NightlyFaultInjector(recorder, cluster, nightly, seed)
             nightly.start_clients()
         workload.start_clients(job_client_count)
         clients = [HttpClient(PRODUCER_PREFIX, path), PythonClient(f"{PRODUCER_PREFIX}-1", path)]
@@ -148,7 +149,7 @@ def run_local(
             workload, disks, clients, generator, base_row_count, identity, pause_factor
         )
         workload.repeat_step("producer", producer.run_next_delivery)
-        inject_faults(injector, workload, seconds, nightly)
+        inject_faults(injector, workload, seconds, nightly_injector)
         if nightly:
             nightly.workload.stop_clients()
         workload.stop_clients()

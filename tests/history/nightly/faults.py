@@ -1,38 +1,49 @@
-"""Faults that are timed to hit a commit of the nightly dataset, each in an episode of its own."""
+"""Faults of the nightly dataset's disks, and pauses that are timed to hit its commits."""
 
 import time
 
 import psutil
 
-from tests.history.faults import send_to_processes
+from tests.history.faults import FaultInjector, send_to_processes
 
 COMMIT_TIMEOUT = 60
 
 
-def inject_commit_fault(injector, producer):
-    if inject_fault := injector.generator.choice([pause_children, pause_worker, None]):
-        injector.run_episode([lambda: inject_fault(injector, producer)])
+class NightlyFaultInjector(FaultInjector):
+    def __init__(self, recorder, cluster, producer, seed):
+        super().__init__(recorder, cluster, producer.disks, f"{seed}/nightly")
+        self.producer = producer
 
+    def draw_faults(self):
+        """Paused children are alone in their episode, since a commit must then succeed."""
+        if not self.pending_faults:
+            disk_faults = [self.inject_empty_disk, self.inject_old_disk, self.inject_truncation]
+            disk_faults += [self.inject_rehoming, self.inject_split]
+            self.pending_faults = [
+                *([self.inject_commit_child_pause], [self.inject_commit_worker_pause]) * 2,
+                *([inject_fault, self.inject_worker_stalls] for inject_fault in disk_faults),
+            ]
+            self.generator.shuffle(self.pending_faults)
+        return self.pending_faults.pop()
 
-def pause_children(injector, producer):
-    """Keep all children of one worker paused until another delivery has been committed."""
-    worker, snapshots = injector.draw_nodes("worker")[0], producer.workload.snapshots
-    injector.record_fault("pause_children", [worker])
-    children = injector.cluster.list_children(worker)
-    send_to_processes(children, psutil.Process.suspend)
-    injector.paused_children += children
-    snapshot_count, deadline = len(snapshots), time.monotonic() + COMMIT_TIMEOUT
-    while len(snapshots) == snapshot_count:
-        if time.monotonic() > deadline:
-            raise TimeoutError(
-                f"No commit in {COMMIT_TIMEOUT} s beside paused children of {worker}"
-            )
-        time.sleep(0.05)
+    def inject_commit_child_pause(self):
+        """Keep all children of one worker paused until another delivery has been committed."""
+        worker, snapshots = self.draw_nodes("worker")[0], self.producer.workload.snapshots
+        self.record_fault("pause_children", [worker])
+        children = self.cluster.list_children(worker)
+        send_to_processes(children, psutil.Process.suspend)
+        self.paused_children += children
+        snapshot_count, deadline = len(snapshots), time.monotonic() + COMMIT_TIMEOUT
+        while len(snapshots) == snapshot_count:
+            if time.monotonic() > deadline:
+                raise TimeoutError(
+                    f"No commit in {COMMIT_TIMEOUT} s with {worker}'s children paused"
+                )
+            time.sleep(0.05)
 
-
-def pause_worker(injector, producer):
-    """As a commit begins, pause one or two workers for longer than it takes to count as silent."""
-    producer.is_committing.wait(5)
-    time.sleep(injector.generator.uniform(0, 0.05))
-    injector.pause_nodes("pause_workers", injector.draw_nodes("worker"))
-    time.sleep(injector.generator.uniform(2, 5))
+    def inject_commit_worker_pause(self):
+        """As a commit begins, pause one or two workers for about as long as makes them silent."""
+        self.producer.is_committing.wait(5)
+        time.sleep(self.generator.uniform(0, 0.05))
+        self.inject_worker_pause()
+        time.sleep(self.generator.uniform(2, 5))

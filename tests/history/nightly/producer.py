@@ -9,7 +9,7 @@ from pathlib import PurePath
 from tests.history import data
 from tests.history.clients import HttpClient, PythonClient
 from tests.history.commit_checks import PRODUCER_PREFIX
-from tests.history.deliveries import Producer, count_rows
+from tests.history.deliveries import TEMPORARY_PATHS, Producer, count_rows
 from tests.history.disks import create_file
 from tests.history.nightly.oracle import MAXIMUM_RATE_CHANGE, MODELS
 from tests.history.nightly.tables import DATASET, DAY_ROW_COUNT, DAY_TYPES, Part, Rows
@@ -200,11 +200,13 @@ class NightlyProducer(Producer):
 
     def replace_parts(self, parts, old_parts, new_parts):
         parts[:] = [part for part in parts if part not in old_parts] + new_parts
-        self.start_delivery(parts)
-        for part in old_parts:
-            self.disks.delete_block(part)
-        for part in new_parts:
-            self.write_replicas(part, create_file(part))
+        worker = self.disks.get_holders(old_parts[0])[0]
+        with self.disks.hold_temporary_file(worker, TEMPORARY_PATHS[0]):
+            self.start_delivery(parts)
+            for part in old_parts:
+                self.disks.delete_block(part)
+            for part in new_parts:
+                self.write_replicas(part, create_file(part))
         return []
 
     def deliver_compaction(self, parts, day_type=None, input_count=3):
@@ -239,6 +241,7 @@ class NightlyProducer(Producer):
         rows = replace(failed.days[0], seed=self.next_index)
         retried = replace(failed, index=self.next_index, days=(rows,))
         self.disks.holders[retried.path] = self.disks.get_holders(failed)
+        self.disks.batch_paths = {retried.path}  # so that no fault moves it from its markers
         parts.append(retried)
         self.start_delivery(parts)
         for part in (failed, retried):
