@@ -275,3 +275,87 @@ These figures were in `docs/guarantees.md`. No run had a violation.
 | 12 machines, random partitions, lost and reordered packets, slow disks, clock jumps, pauses, power loss | 34 | 1,348 | 26 | 0.00005 |
 | 12 machines, clocks off by a day, a leader cut off, two machines replaced, power loss of every node | Scheduled | 1,700 | 19 | 0.00004 |
 | 12 machines, partitions that leave rows without a holder, power loss of all coordinators or workers | 23 | 685 | 33 | 0.00007 |
+
+## Release 0.4.0: types, periods and limits
+
+**Problem.** 0.3.0 passed every history and still published wrong nights. All of the checker's files had one
+schema and no partition directory, and no refit had a limit or a new period.
+
+I considered adding columns and directories to the main dataset. That would change the workload of the existing
+seeds, and its oracle counts rows on a fixed grid. So `--nightly` adds a second dataset to the same cluster and
+history, with a dense oracle over the intended rows. The checks that do not depend on the rows run on both.
+
+The promises were listed from the manual by a reader who wrote none of the product's changes. The last column is
+what the checks report when that delivery alone runs against 0.3.0.
+
+| Promise | Delivery | 0.3.0 |
+|---|---|---|
+| Rows are compared in the dataset's types | A half-finished compaction of `day=` directories; a day written again as a midnight timestamp | A snapshot that is no delivery |
+| Distinct keys are no repeats | A day's rows again, with `042` for `42`, or another last digit of 23 | Never commits |
+| A column keeps its type | Numbers and an ordered band as text; `month=01` after `month=12` | Refits refused |
+| An ordered column keeps its order | Every file; one model has `increasing(C(band))` | The reference is `high` |
+| A period without a claim counts as the latest in time | 20 rows of a new month | February merged into December |
+| Missing claims are refused as such | A new month of 30,000 rows without a claim | The cause is not named |
+| A window may replace all periods | Six new files for all old ones | Refit refused |
+| `_batch=2` is a partition | A day below such a directory | Never commits |
+| A failed Databricks job's part is never committed | It has as many rows as the retry's | A snapshot that is no delivery |
+| A key returns one snapshot | A commit without changes, retried during later deliveries | A later snapshot |
+| A bad day breaks a limit that names it, and a good one does not break the delivery ratio | A day without claims, or with mileage in thousands | Not run: it lacks these limits |
+| A job on replaced files ends at once | After each removal, a fit with a delay timeout of 1,800 s | Not run |
+| A commit survives paused children and briefly silent workers | Pauses that are timed to hit commits | Not run |
+
+The history has no `--column-type`, no `predict` or `evaluate`, no credibility term and no late claims in this dataset.
+
+### Runs
+
+Each had four workers on eight cores of a shared machine, and 170 to 230 s of faults. The columns after *Main fits*
+are the nightly dataset's. Seeds 71 to 74 preceded the two fixes below, and only 78 to 80 also damaged the nightly
+dataset's disks.
+
+| Store, seed, options | Faults | Main fits | Snapshots | Commit requests | Fits | Of them refits | Violations |
+|---|---|---|---|---|---|---|---|
+| SQLite, 71; key | 50 | 410 | 19 | 370 | 75 | 51 | 0 |
+| etcd, 72; identifier | 46 | 579 | 23 | 443 | 100 | 63 | 0 |
+| etcd, 73; key, `--small-limits` | 56 | 729 | 30 | 459 | 127 | 81 | 0 |
+| SQLite, 74; no pause between deliveries | 55 | 512 | 32 | 465 | 147 | 90 | 0 |
+| etcd, 75; key, `--small-limits` | 46 | 661 | 23 | 483 | 118 | 63 | 0 |
+| SQLite, 76; short pauses | 72 | 633 | 30 | 406 | 141 | 84 | 0 |
+| etcd, 77; identifier, 20 clients | 57 | 1,055 | 20 | 394 | 86 | 54 | 0 |
+| SQLite, 78; key | 86 | 1,025 | 36 | 571 | 165 | 102 | 0 |
+| etcd, 79; identifier | 100 | 687 | 33 | 535 | 143 | 93 | 0 |
+| SQLite, 80; short pauses, `--small-limits` | 94 | 658 | 34 | 477 | 147 | 93 | 0 |
+| All | 662 | 6,949 | 280 | 4,603 | 1,249 | 774 | 0 |
+
+Every kind of delivery occurred at least 10 times, and all 66 refits of a bad day broke the limits. 849 commits
+repeated a key. 119 commits of a finished delivery overlapped paused children, and 86 paused workers. The largest
+drift was 0.0051.
+
+**Found in the product**, both by reading the durations of a passing history:
+
+- A commit of one small file took 10.2 s beside an idle replica, until the worker replaced its paused child. A task
+  was hedged only after another had replied, and this exchange has one task. With a hung read it would have waited
+  for 120 s. An exchange's only task is now hedged too.
+- A fault found no child to pause. `cluster up` counted its usable cores after narrowing its own affinity mask, so
+  four workers on eight cores had 2, 1, 1 and 1. This came with the cgroup quotas, and was never released.
+
+**Not fixed.** With paused children, a commit still waits the 5 s of the worker's memory reservation: the longest
+took 7.7 s in seeds 75 to 78. In those seeds, three nights' refits took 13 to 16 s, about as long as the children's
+replacement. My guess, which I did not test, is that only a worker's first task accrues time, so the tasks of
+concurrent jobs are hedged one after another.
+
+**Mistakes in the checker.** A block's identity has its partition values sorted by name. The retries of an earlier
+night had the producer's client name, and so counted as commits of the current delivery. The `new_files` exchange
+covers only the new rows.
+
+### Review of the fault tests' changes since 0.3.0
+
+| Change | As strict? | Action |
+|---|---|---|
+| `check_true_causes` allows an early refusal for a removed block | No. It sufficed that a later delivery had begun, and a copy on a silent worker was ignored | Replaced. A commit of that delivery must have begun, and no worker may have had the block throughout |
+| `check_fresh_reads` lets a key return the snapshot of its unchanged commit | Yes, but nothing required it | Added `check_repeated_commits` |
+| `check_finished_deliveries` was not changed | It still excused a refusal under any fault of a node | Paused children, and workers paused for under 12 s, no longer excuse one |
+| `test_sample_faults.py` drives the core | No. It lost the immediate reconnection and the repeated reply, and passed if the fault was never injected | All three are restored |
+| `faulty_node.py` keeps the levels cache and the children, and selects exchanges by name | Yes: every exchange is still paused, now with and without cached levels | Accepted |
+| The simulation's hooks for commits and removed blocks | Yes: the base world has the same faults, random draws and conditions | Accepted |
+| `test_pool.py`: a missing block fails the task of hashes, not one range | Yes, for the new protocol | Accepted |
+| `test_runner.py`, `test_tasks.py` and `test_levels_cache.py` build their request with a helper | Yes: no assertion changed | Accepted |
