@@ -20,7 +20,10 @@ from tests.history.workload import RECOVERY_TIMEOUT, Workload
 
 HISTORY_NAME = "history.jsonl"
 MINIMUM_FIT_COUNT = 20
-LOG_EVENTS = ("ranges_released", "relay_failed", "child_ended", "child_unresponsive", "Traceback")
+LOG_EVENTS = (
+    *("ranges_released", "relay_ended", "relay_unresponsive"),
+    *("child_ended", "child_unresponsive", "Traceback"),
+)
 
 
 @contextlib.contextmanager
