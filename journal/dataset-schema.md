@@ -51,6 +51,18 @@ an exchange when a partition turned out to be text.
 - **"Any change of the schema invalidates the samples."** A new column would then reread 40 billion rows. Samples
   stay valid while the columns that both schemas have agree.
 
+## Categoricals and float32
+
+Arrow's reader returns a categorical of numbers as plain numbers, but the footer's `pandas` and `ARROW:schema`
+entries mark it. Its dictionary page is in order of first appearance, so the file holds the kind and not the
+order. For text it holds both. Sorted unordered categories are ignored: they are what `astype("category")` finds in
+each file, and merging `b, d` with `a, c` would make `b` the reference. Release 0.3.0 saved no type for a slope,
+so its refit was refused once the column was a factor; the type now follows from the term.
+
+A factor's label of the float32 nearest to 0.1 is 0.1, but the hashes differed. Hashing every float as float32
+would merge distinct keys, so only a float64 with at most six significant digits is rounded. Float32 does not
+tell all decimals of seven digits apart.
+
 ## Cost
 
 Three alternating runs on a machine with a load average of 40 to 240, so only large differences would show.

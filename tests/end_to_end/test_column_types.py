@@ -282,6 +282,99 @@ def test_number_stands_for_a_text_directory_only_if_none_is_padded(dataset):
         fit.predict({"x": [2]})
 
 
+@pytest.mark.parametrize("key", [[], ["noise", "x"]], ids=["all", "key"])
+def test_float32_repeats_the_partition_value_that_is_its_label(dataset, key):
+    dataset.client.create_dataset(dataset.name, 1, key=key)
+    original = dataset.write_column("x=0.1/a", None)
+    dataset.commit()
+    table = pq.ParquetFile(original).read().append_column("x", [np.full(600, 0.1, np.float32)])
+    dataset.write_file("compacted", table)
+    assert dataset.expect_refusal("repeated_rows")["paths"] == ["compacted", "x=0.1/a"]
+    original.unlink()
+    assert dataset.commit(expect_rows=600)["row_count"] == 600
+
+
+def create_frame(seed, labels, is_ordered=False):
+    generator = np.random.default_rng(seed)
+    column = pd.Categorical(generator.choice(labels, 600), labels, is_ordered)
+    claims = generator.poisson(1.0, 600)
+    return pd.DataFrame({"claims": claims, "noise": generator.random(600), "x": column})
+
+
+def write_frame(dataset, path, frame):
+    return dataset.write_file(path, pa.Table.from_pandas(frame))  # as `frame.to_parquet` does
+
+
+@pytest.mark.parametrize("writer", ["pandas", "arrow"])
+@pytest.mark.parametrize("is_ordered", [False, True])
+@pytest.mark.parametrize("labels", [[1, 2, 10], [0.5, 1.5, 4.0], BANDS, ["a", "b", "c"]], ids=len)
+def test_categorical_in_a_file_gives_the_fit_of_the_frame(dataset, labels, is_ordered, writer):
+    frame = create_frame(0, labels, is_ordered)
+    if writer == "pandas":
+        write_frame(dataset, "a", frame)
+    else:
+        frame = pa.Table.from_pandas(frame).replace_schema_metadata()
+        dataset.write_file("a", frame)
+    dataset.commit()
+    fit, expected = (
+        dataset.client.fit(dataset.name, "claims ~ x"),
+        fewround.fit(frame, "claims ~ x"),
+    )
+    is_slope = writer == "arrow" and not is_ordered and not isinstance(labels[0], str)
+    assert len(fit.params) == (2 if is_slope else 3)
+    assert list(fit.params.index) == list(expected.params.index)
+    np.testing.assert_allclose(fit.params, expected.params, atol=2e-3)
+
+
+def test_unordered_categories_refuse_no_file_and_yield_to_an_order(dataset):
+    for index, labels in enumerate([BANDS, BANDS[::-1]]):
+        write_frame(dataset, f"unordered-{index}", create_frame(index, labels))
+        dataset.commit()
+        assert (dataset.get_type(), dataset.list_levels()) == ("categorical text", BANDS)
+    with pytest.raises(fewround.RefusalError, match="levels"):
+        dataset.client.fit(dataset.name, "claims ~ increasing(x)")
+    write_frame(dataset, "ordered", create_frame(2, ["medium", "low", "high"], True))
+    dataset.commit()
+    write_frame(dataset, "later", create_frame(3, BANDS))
+    dataset.commit()
+    assert dataset.get_type() == "medium<low<high"
+
+
+def test_sorted_categories_of_each_file_give_sorted_levels(dataset):
+    for index, labels in enumerate([["b", "d"], ["a", "c"]]):
+        write_frame(dataset, f"part-{index}", create_frame(index, labels))
+        dataset.commit()
+    assert (dataset.get_type(), dataset.list_levels()) == ("text", ["a", "b", "c", "d"])
+
+
+@pytest.mark.parametrize("was_factor", [False, True])
+def test_refit_keeps_its_term_when_a_column_becomes_or_ceases_to_be_categorical(
+    dataset, was_factor
+):
+    frames = [create_frame(0, [1, 2, 3]).astype({"x": int}), create_frame(1, [1, 2, 3])]
+    write_frame(dataset, "a", frames[was_factor])
+    dataset.commit()
+    previous = dataset.client.fit(dataset.name, "claims ~ x")
+    write_frame(dataset, "a", frames[not was_factor])
+    expected_type = "number" if was_factor else "categorical number"
+    assert dataset.commit()["column_types"] == {"x": expected_type}
+    assert len(previous.params) == 2 + was_factor
+    assert list(dataset.client.refit(previous).params.index) == list(previous.params.index)
+    assert len(dataset.client.fit(dataset.name, "claims ~ x").params) == 3 - was_factor
+    dataset.commit(column_types={"x": "number"})
+    assert len(dataset.client.fit(dataset.name, "claims ~ x").params) == 2
+
+
+def test_file_that_is_delivered_again_with_the_type_commits(dataset):
+    dataset.write_column("old", [1, 2])
+    dataset.commit()
+    dataset.write_column("new", ["1", "3+"])
+    assert "Deliver them again" in dataset.expect_refusal("column_type")["message"]
+    dataset.write_column("new", [1, 3])
+    assert dataset.commit()["row_count"] == 1200
+    assert dataset.list_levels() == [1, 2, 3]
+
+
 def test_versions_in_directories_are_never_merged(dataset):
     dataset.write_column("x=1.1/a", None)
     dataset.commit()

@@ -154,6 +154,26 @@ def test_key_ignores_the_load_timestamp_and_can_be_set_later(site):
     assert site.commit() == total
 
 
+def test_distinct_records_commit_once_the_key_is_corrected(site):
+    total = site.commit_tables(POLICIES, key="policy_id")
+    site.write_file("renewals", create_policies(1, loaded_at=60))
+    assert "correct the key" in site.expect_refusal()["message"]
+    site.cluster.client.create_dataset(site.name, 2, key=["policy_id", "loaded_at"])
+    assert site.commit() == total + ROW_COUNT
+
+
+@pytest.mark.parametrize("fault", ["missing_key", "damaged_page"])
+def test_file_that_could_not_be_hashed_commits_once_it_is_delivered_again(site, fault):
+    total, table = site.commit_tables(POLICIES, key="policy_id"), create_policies(9)
+    site.write_file("new", table.drop_columns("policy_id") if fault == "missing_key" else table)
+    if fault == "damaged_page":
+        with site.get_path("new").open("r+b") as file:
+            file.write(b"PAR1" + 64 * b"\xff")
+    assert site.expect_refusal("comparison_failed")["paths"] == ["new"]
+    site.write_file("new", table)
+    assert site.commit() == total + ROW_COUNT
+
+
 @pytest.mark.parametrize("use_dictionary", [False, True])
 def test_key_as_text_equals_the_same_integers(site, use_dictionary):
     site.commit_tables(POLICIES, key="policy_id")

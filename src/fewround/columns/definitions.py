@@ -72,7 +72,8 @@ def infer_definition(definitions: Collection[ColumnDefinition]) -> ColumnDefinit
     kinds = {item.kind for item in types}
     kind = next(kind for kind in _KIND_PRECEDENCE if kind in kinds)
     zones = {item.time_zone for item in types if item.kind == kind}
-    column_type = ColumnType(kind, max(zones, key=bool), is_factor=types[0].is_factor)
+    is_factor = all(item.is_factor for item in types if item.kind == kind)
+    column_type = ColumnType(kind, max(zones, key=bool), is_factor=is_factor)
     inferred = extend_definition(ColumnDefinition(column_type, is_partition=True), definitions)
     has_common_kind = len(kinds) == 1 or kinds == {"date", "timestamp"}
     if not stored and (has_ambiguous_fractions(inferred) or not has_common_kind):
@@ -87,15 +88,18 @@ def extend_definition(
 ) -> ColumnDefinition:
     """Return `definition` with the categories and partition values of `others`. Its type stays."""
     items = [definition, *others]
-    orders = {item.categories for item in others if item.categories}
+    # The categories of an unordered categorical count only while the column has no order.
+    is_unordered = all(item.is_unordered for item in items if item.categories)
+    orders = {x.categories for x in others if x.categories and x.is_unordered == is_unordered}
+    categories = definition.categories if definition.is_unordered == is_unordered else ()
     return ColumnDefinition(
         definition.type,
-        _merge_orders(definition.categories, sorted(orders, key=lambda x: (-len(x), x))),
+        _merge_orders(categories, sorted(orders, key=lambda x: (-len(x), x))),
         tuple(sorted({length for item in items for length in item.fraction_lengths})),
         any(item.has_padded_fraction for item in items),
         any(item.has_padded_integer for item in items),
         all(item.is_partition for item in items),
-        any(item.is_unordered for item in items),
+        is_unordered and bool(categories or orders),
     )
 
 

@@ -54,7 +54,10 @@ class SchemaChange:
             kept = self._kept.get(name, declared)
             is_text = declared.type.kind == "text"
             categories = declared.categories or (kept.categories if is_text else ())
-            self.schema[name] = replace(kept, type=declared.type, categories=categories)
+            is_unordered = is_text and kept.is_unordered and not declared.categories
+            self.schema[name] = replace(
+                kept, type=declared.type, categories=categories, is_unordered=is_unordered
+            )
         for name, definitions in self._delivered.items():
             self.schema[name] = (
                 extend_definition(self.schema[name], definitions)
@@ -124,10 +127,11 @@ class SchemaChange:
         definition, delivered = self.schema[name], self._delivered[name]
         if definition.type.kind == "mixed":
             return [] if name in self._kept else list(delivered)
-        is_inferred_number = definition.type == ColumnType("number")
+        is_inferred_number = definition.type.kind == "number" and not definition.type.is_declared
         if is_inferred_number and has_ambiguous_fractions(definition):
             return [item for item in delivered if item.fraction_lengths]
-        return [x for x in delivered if contradicts_order(definition.categories, x.categories)]
+        ordered = [item for item in delivered if not item.is_unordered]
+        return [x for x in ordered if contradicts_order(definition.categories, x.categories)]
 
     def _create_obstacle(self, name: str, keys: Sequence[str]) -> Obstacle:
         paths = [self._difference.blocks[key].path for key in keys]

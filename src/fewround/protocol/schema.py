@@ -19,7 +19,7 @@ class ColumnType(Struct, frozen=True, omit_defaults=True):
     time_zone: str | None = None  # of timestamps that are instants
     # True allows the ambiguous conversions: any value to text, and a local time to `time_zone`.
     is_declared: bool = False
-    is_factor: bool = False  # a data frame's categorical, even if its labels are numbers
+    is_factor: bool = False  # a categorical whose labels are not text
 
     def has_same_values(self, other: "ColumnType") -> bool:
         return (self.kind, self.time_zone) == (other.kind, other.time_zone)
@@ -57,11 +57,13 @@ def format_type(column_type: ColumnType) -> str:
 
 
 def format_definition(definition: ColumnDefinition) -> str:
+    if definition.type.is_factor or definition.is_unordered:
+        return f"categorical {format_type(definition.type)}"
     return "<".join(map(str, definition.categories)) or format_type(definition.type)
 
 
 def parse_definition(text: str) -> ColumnDefinition:
-    """Return the declaration that `format_definition` writes, or raise `ValueError`."""
+    """Return the declaration of `--column-type NAME=text`, or raise `ValueError`."""
     kind, _, time_zone = text.partition(":")
     labels = tuple(text.split("<"))
     if len(labels) == len(set(labels)) > 1:

@@ -17,6 +17,7 @@ from fewround.columns.definitions import describe_field, describe_partition
 from fewround.limits import MAXIMUM_LEVEL_COUNT
 from fewround.protocol.datasets import Piece
 from fewround.protocol.schema import ColumnDefinition, encode_schema
+from fewround.storage.categoricals import list_categoricals
 from fewround.storage.checksums import (
     FileChangedError,
     Signature,
@@ -34,6 +35,8 @@ MINIMUM_SEGMENT_ROWS = 2**15  # smaller row groups share a segment
 
 _PARQUET_MAGIC = b"PAR1"
 _ARROW_BUFFER_BYTES = 2**20
+# More categories of an unordered column are likely identifiers, which must stay on the worker.
+_MAXIMUM_UNORDERED_CATEGORY_COUNT = 256
 
 
 class BlockFile(Struct, frozen=True, array_like=True, gc=False):
@@ -163,29 +166,36 @@ def _encode_file_schema(
     file: VerifiedFile, metadata: pq.FileMetaData, arrow_schema: pa.Schema, partitions: Partitions
 ) -> bytes:
     names = arrow_schema.names
-    stored, ordered_names = _describe_fields(
-        arrow_schema.remove_metadata().serialize().to_pybytes()
-    )
+    stored = _describe_fields(arrow_schema.remove_metadata().serialize().to_pybytes())
     schema = {
         name: describe_partition(text)
         for name, text in partitions
         if text is not None and name not in names
     } | stored
-    for name in ordered_names if metadata.num_rows else ():
-        schema[name] = replace(schema[name], categories=_read_categories(file, metadata, name))
+    categoricals, text_names = list_categoricals(metadata) if metadata.num_rows else {}, []
+    for name in categoricals:
+        if (definition := schema.get(name)) is None:
+            continue
+        if definition.type.kind != "text":  # Parquet does not keep the order of such categories
+            schema[name] = replace(definition, type=replace(definition.type, is_factor=True))
+        elif name in stored and pa.types.is_dictionary(arrow_schema.field(name).type):
+            text_names.append(name)
+    for name, labels in _read_categories(file, metadata, text_names).items():
+        is_ordered, is_short = categoricals[name], len(labels) <= _MAXIMUM_UNORDERED_CATEGORY_COUNT
+        if is_ordered or (is_short and list(labels) != sorted(labels)):
+            schema[name] = replace(schema[name], categories=labels, is_unordered=not is_ordered)
     return _intern_bytes(encode_schema(schema))
 
 
 @lru_cache(64)
-def _describe_fields(content: bytes) -> tuple[dict[str, ColumnDefinition], list[str]]:
-    """Return the definitions of a serialized Arrow schema, and the names of its ordered columns."""
+def _describe_fields(content: bytes) -> dict[str, ColumnDefinition]:
+    """Return the definitions of a serialized Arrow schema."""
     fields = pa.ipc.read_schema(pa.py_buffer(content))
-    schema = {
+    return {
         field.name: definition
         for field in fields
         if fields.get_field_index(field.name) >= 0 and (definition := describe_field(field))
     }
-    return schema, [name for name in schema if getattr(fields.field(name).type, "ordered", False)]
 
 
 @lru_cache(1024)
@@ -193,18 +203,26 @@ def _intern_bytes(content: bytes) -> bytes:
     return content
 
 
-def _read_categories(file: VerifiedFile, metadata: pq.FileMetaData, name: str) -> tuple[str, ...]:
-    """One row shows the whole dictionary page, or a single label if the writer stored none."""
+def _read_categories(
+    file: VerifiedFile, metadata: pq.FileMetaData, names: list[str]
+) -> dict[str, tuple[str, ...]]:
+    """One row shows each whole dictionary page, or a single label if the writer stored none."""
+    if not names:
+        return {}
     reader = open_arrow_reader(file, metadata)
-    indices = [reader.column_paths.index([name])]
+    indices = [reader.column_paths.index([name]) for name in names]
     try:
         batch = next(reader.iter_batches(1, range(metadata.num_row_groups), indices, False))
-        labels = batch.column(0).dictionary.cast(pa.large_string())
+        dictionaries = {name: batch.column(name).dictionary for name in names}
+        return {
+            name: tuple(labels.cast(pa.large_string()).to_pylist())
+            for name, labels in dictionaries.items()
+            if 1 < len(labels) <= MAXIMUM_LEVEL_COUNT
+        }
     except (pa.ArrowException, OSError) as error:
         if getattr(error, "errno", None):
             raise
-        return ()  # whatever reads the column reports invalid content
-    return tuple(labels.to_pylist()) if 1 < len(labels) <= MAXIMUM_LEVEL_COUNT else ()
+        return {}  # whatever reads the columns reports invalid content
 
 
 def _compute_segment_boundaries(metadata: pq.FileMetaData) -> list[int]:

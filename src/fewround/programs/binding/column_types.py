@@ -5,8 +5,9 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from fewround.columns.definitions import infer_definition
-from fewround.model.design.column_types import add_column_types
-from fewround.model.design.design import Roles
+from fewround.model.design.column_types import add_column_types, copy_column_types
+from fewround.model.design.design import Design, Roles
+from fewround.model.formula.parser import parse_model
 from fewround.passes.binding.column_types import ColumnTypesRequest, decode_definitions
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.schema import ColumnDefinition, ColumnType, Schema
@@ -26,10 +27,31 @@ def bind_column_types(roles: Roles, names: Iterable[str]) -> Steps[tuple[Roles, 
     return add_column_types(roles, types), schema
 
 
+def copy_frozen_types(roles: Roles, frozen: Design) -> Roles:
+    """Return `roles` with the types of `frozen`, in which a column with a slope stays a number.
+
+    Release 0.3.0 saved no such type, and gave a slope to a categorical of numbers.
+    """
+    roles = copy_column_types(roles, frozen.roles)
+    if roles.ignores_logical_types:  # such a fit has no categoricals
+        return roles
+    factor_names = {factor.name for factor in frozen.factors}
+    types = {
+        str(item.expression.constants[0]): ColumnType("number")
+        for item in parse_model(frozen.specification).list_components()
+        if item.kind == "inferred"
+        and item.expression.operator == "column"
+        and item.name not in factor_names
+    }
+    return add_column_types(roles, types)
+
+
 def _choose_model_type(definition: ColumnDefinition, roles: Roles) -> ColumnType:
     column_type = definition.type
-    if roles.ignores_logical_types and definition.fraction_lengths:
-        column_type = ColumnType("text")
+    if roles.ignores_logical_types:
+        column_type = replace(column_type, is_factor=False)
+        if definition.fraction_lengths:
+            column_type = ColumnType("text")
     is_padded = definition.has_padded_integer or definition.has_padded_fraction
     if definition.is_partition and column_type.kind == "text" and not is_padded:
         return replace(column_type, is_declared=True)  # the number 1 can only stand for `zone=1`
