@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.expressions.nodes import Expression, create_column
-from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles, Term
 from fewround.model.design.periods import add_later_periods, map_later_periods
 from fewround.model.design.selection import create_selection_roles
@@ -29,6 +28,7 @@ from fewround.programs.binding.column_statistics import (
     create_levels_request,
     summarize_inputs,
 )
+from fewround.programs.binding.column_types import copy_frozen_types
 from fewround.programs.binding.levels import (
     check_known_labels,
     check_label_types,
@@ -151,7 +151,7 @@ def _list_inputs(model: ParsedModel, frozen: Design | None) -> tuple[Roles, list
         InputQuery(Input(f"-{name}", Expression("isnull", (create_column(name),))), "number")
         for name in model.removed_columns
     ]
-    return copy_column_types(model.roles, frozen.roles) if frozen else model.roles, queries
+    return copy_frozen_types(model.roles, frozen) if frozen else model.roles, queries
 
 
 def code_operands(
