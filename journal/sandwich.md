@@ -125,7 +125,8 @@ Rejected by derivation:
 
 A thread bounds the clusters of a fine bucket from below by the distinct values of five more hash bits. The
 rule of five clusters alone would leave 12 sums for 60 regions, so a bucket of 250 rows is exempt: that is 20 years
-of a policy's months. The second exchange adds p linear equations, which matter only on a worker with about p clusters.
+of a policy's months. That still refused the refit of a stored fit with 1,600 rows in regions, at 35%, so 1% of
+the pooled rows is exempt too. The second exchange adds p linear equations, which matter only on a worker with about p clusters.
 
 ## Levels of one row or one cluster
 

@@ -13,8 +13,8 @@ from numpy.typing import NDArray
 from fewround.protocol.aggregate import FloatArray
 
 MINIMUM_BUCKET_ROW_COUNT, MINIMUM_BUCKET_CLUSTER_COUNT = 10, 5
-# A bucket with this many rows may have fewer clusters, so that regions can be clusters.
-LARGE_BUCKET_ROW_COUNT = 250
+# A bucket with 250 rows, or 1% of the pooled rows, may have fewer clusters, such as one region.
+_LARGE_BUCKET_ROW_COUNT, _LARGE_BUCKET_SHARE = 250, 0.01
 _MAXIMUM_DEPTH = 12  # 4,096 buckets: standard errors have a relative deviation of 1.1%
 _MINIMUM_LARGE_DEPTH = 10
 _EXACT_VALUE_LIMIT = 2**24  # of the cluster scores that one thread holds
@@ -30,6 +30,7 @@ class SketchShape(Struct, frozen=True):
     coarse_depth: int  # every other leaf has at most this depth
     is_locally_exact: bool  # products within a worker come from clusters, not fine buckets
     is_refined: bool  # a second exchange gives each product of two leaves the deeper one's depth
+    large_bucket_row_count: int = _LARGE_BUCKET_ROW_COUNT
 
     @property
     def base_probability(self) -> float:
@@ -47,7 +48,8 @@ def choose_shape(row_count: int, parameter_count: int) -> SketchShape:
     depth = max(min(depth, row_count.bit_length() - 2), 1)
     is_small = row_count * parameter_count <= _EXACT_VALUE_LIMIT and row_count <= 2**18
     coarse_depth = depth - (1 if row_count < _MEDIUM_ROW_COUNT else 3)
-    return SketchShape(depth, coarse_depth, is_small, is_refined=True)
+    large_count = min(round(_LARGE_BUCKET_SHARE * row_count), _LARGE_BUCKET_ROW_COUNT)
+    return SketchShape(depth, coarse_depth, is_small, True, large_count)
 
 
 def find_leaves(
@@ -55,7 +57,8 @@ def find_leaves(
 ) -> IndexArray:
     """Return the index of the leaf that contains each fine bucket, given the counts of each.
 
-    A bucket is split only if each part is empty, is large, or has the minimum rows and clusters.
+    A bucket is split only if each part is empty, or has the minimum rows and either the minimum
+    clusters or `shape.large_bucket_row_count` rows.
     """
     buckets = np.arange(len(row_counts))
     leaves, is_open = np.ones(len(buckets), np.intp), np.ones(len(buckets), np.bool_)
@@ -63,8 +66,8 @@ def find_leaves(
     for depth in (*range(1, shape.coarse_depth + 1), shape.depth):
         counts = row_counts.reshape(2**depth, -1).sum(axis=1)
         is_safe = cluster_counts.reshape(2**depth, -1).sum(axis=1) >= MINIMUM_BUCKET_CLUSTER_COUNT
-        is_safe &= counts >= MINIMUM_BUCKET_ROW_COUNT
-        is_safe |= (counts == 0) | (counts >= LARGE_BUCKET_ROW_COUNT)
+        is_safe |= counts >= shape.large_bucket_row_count
+        is_safe = (counts == 0) | (is_safe & (counts >= MINIMUM_BUCKET_ROW_COUNT))
         is_divisible = is_safe.reshape(2**parent_depth, -1).all(axis=1)
         is_open &= is_divisible[buckets >> (shape.depth - parent_depth)]
         leaves = np.where(is_open, 2**depth + (buckets >> (shape.depth - depth)), leaves)
