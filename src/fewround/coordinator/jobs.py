@@ -66,7 +66,7 @@ class _SetDifference:
 class JobService:
     """Clients see a job as accepted or final only after the repository has saved that state.
 
-    A store error in a task made by `create_task` must end the leadership term.
+    A store error in a task made by `create_task` must end the leadership.
     """
 
     def __init__(self, repository: Repository, driver: Driver, create_task: CreateTask) -> None:

@@ -13,7 +13,7 @@ LATE_SECONDS = 3 * BUSY_HEARTBEAT_SECONDS
 SILENT_SECONDS = 4 * IDLE_HEARTBEAT_SECONDS
 BRIEF_SILENCE_SECONDS = 15.0  # a commit waits this long for the scan of a worker that it needs
 _SPEED_SMOOTHING = 0.25
-_OWN_CACHE_SHARE = 0.85  # the rest is for the rows of a failed or slow neighbour
+_OWN_CACHE_SHARE = 0.85  # the rest of a cache is for the rows of a failed or slow worker
 _MAXIMUM_WARMING_SHARE = 0.125  # the replicas' caches have no room for the rows of more workers
 _BORROWED_BLOCK_COUNT = 12  # about what fits in a cache beside the worker's own blocks
 
@@ -41,7 +41,7 @@ class WorkerRegistry:
         self.now = 0.0
         self.version = 0  # increases when a worker's liveness or locations change
         self.speeds: dict[str, float] = {}  # relative to the median worker
-        self.row_limits: dict[str, float] = {}  # beyond them, a worker's cache is too small
+        self.row_limits: dict[str, float] = {}  # by worker, the row count that fits in its cache
         self._workers: dict[str, _Worker] = {}
         self._last_message_times: dict[str, float] = {}  # of the workers that have disconnected
 
