@@ -215,13 +215,13 @@ def test_commit_without_new_files_does_not_wait_for_a_holder():
     assert workers.now < 1
 
 
-def test_end_of_the_term_ends_the_wait():
-    def end_term(workers):
+def test_end_of_the_leadership_ends_the_wait():
+    def end_leadership(workers):
         pause_worker(workers)
         workers.driver.abort_scans()
 
-    with pytest.raises(ApiError, match="the term has ended"):
-        FakeWorkers(["faulty"], end_term).compare_rows()
+    with pytest.raises(ApiError, match="the leadership has ended"):
+        FakeWorkers(["faulty"], end_leadership).compare_rows()
 
 
 @pytest.mark.parametrize("holder", ["w0", "w1", "w2"])
