@@ -50,10 +50,13 @@ A wrong guess: alternating whole runs of 30 fits first showed 208 to 233 ms in t
 202 to 229 before, and suggested that the second read for each message cost a wait for the interpreter
 lock. The load of the machine changed more between runs than that.
 
-`coordinator_load.py --workers 300 --relays 2 --repeats 6`, three alternating runs, median CPU seconds
-of a loaded fit. The ranges overlap, and this noise would hide a change of 10%.
+`coordinator_load.py --workers 300 --relays 2`, median CPU seconds of a loaded fit in each run:
 
 | | Busiest process | All processes |
 |---|---|---|
-| Before | 0.20, 0.18, 0.24 | 0.45, 0.40, 0.52 |
+| Before, alternating runs of 6 fits | 0.20, 0.18, 0.24 | 0.45, 0.40, 0.52 |
 | After | 0.22, 0.23, 0.21 | 0.49, 0.48, 0.47 |
+| Before, simultaneous runs of 20 fits | 0.24, 0.23 | 0.49, 0.50 |
+| After | 0.25, 0.22 | 0.50, 0.48 |
+
+Both comparisons used the first version; the later changes are outside the path of a message.

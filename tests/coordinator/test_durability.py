@@ -177,7 +177,7 @@ def test_coordinator_without_workers_serves_only_its_status(cluster):
 
 
 @pytest.mark.parametrize("cluster", ["sqlite"], indirect=True)
-def test_operator_confirms_the_store_for_one_term(cluster):
+def test_operator_confirms_the_store_for_one_leadership(cluster):
     job_id = submit_fit(cluster)
     expected = cluster.client.wait(job_id)
     kill_nodes(cluster)
