@@ -330,6 +330,9 @@ Every kind of delivery occurred at least 10 times, and all 66 refits of a bad da
 repeated a key. 119 commits of a finished delivery overlapped paused children, and 86 paused workers. The largest
 drift was 0.0051.
 
+Two runs of 100 s at 7ae4e83 followed the new supervisor of child processes (etcd, 81; SQLite, 82). They had 102
+faults, 978 main and 145 nightly fits, and no violation.
+
 **Found in the product**, both by reading the durations of a passing history:
 
 - A commit of one small file took 10.2 s beside an idle replica, until the worker replaced its paused child. A task
