@@ -90,7 +90,8 @@ def test_progress_shows_each_phase(tmp_path, capsys, monkeypatch, is_terminal):
     def create_status(phase, covered_row_count):
         progress = {"phase": phase, "round_count": 1, "row_count": 2000}
         progress["covered_row_count"] = covered_row_count
-        return 202, {"status": "running", "progress": progress}
+        job = {"job_id": "7", "kind": "fit", "dataset": "d", "snapshot": "1", "submitted_at": 0}
+        return 202, job | {"status": "running", "progress": progress}
 
     statuses = [create_status("pilot", 0), create_status("pilot", 1000), create_status("round", 0)]
     responses = iter([*statuses, (200, {})])

@@ -121,6 +121,9 @@ def test_deployment_fits_through_a_renewal_of_certificates_and_tokens(deployment
         )
 
     check_fit(old_client)
+    words = ("fit", "claims", "--formula", FORMULA, "--exposure", "exposure", "--json")
+    output = run_command(*words, configuration_path=files / "cluster.json").stdout
+    assert_matches_pooled_fit(json.loads(output), TABLE)
     assert deployment.send_request("etcd-1", files / "coordinator-1")[1] == b"HTTP/1.0 200"
     with pytest.raises((ssl.SSLError, ConnectionError)):
         deployment.send_request("etcd-1")
@@ -138,6 +141,9 @@ def test_deployment_fits_through_a_renewal_of_certificates_and_tokens(deployment
     for name in ["etcd-1", *COORDINATORS]:
         deployment.restart(name)
         check_fit(old_client)
+    words = ("fit", "claims", "--formula", FORMULA, "--exposure", "exposure", "--json")
+    output = run_command(*words, configuration_path=files / "cluster.json").stdout
+    assert_matches_pooled_fit(json.loads(output), TABLE)
     assert deployment.send_request("coordinator-1")[0] != old_certificate
     for name in WORKERS:
         deployment.restart(name)

@@ -13,7 +13,6 @@ import pytest
 
 import fewround
 from fewround import Fit
-from fewround.client.review_text import format_comparison
 from fewround.errors import RefusalError
 from fewround.model import sketch
 from fewround.passes.inference.cluster_sketch import SketchProductRequest, SketchRequest
@@ -22,6 +21,7 @@ from fewround.protocol.results import FitResult, RecomputationResult
 from fewround.results.rating_tables import list_rating_rows
 from fewround.results.verification import measure_differences
 from tests.support.combinations import refit_on_sources
+from tests.support.comparisons import format_comparison
 from tests.support.panels import create_panel, fit_panel, get_column, recompute_panel, split_panel
 from tests.support.rows import compute_reply, create_source
 

@@ -1,12 +1,13 @@
 """Comparisons of fits whose references, levels or terms differ."""
 
+import msgspec
 import pandas as pd
 import pytest
 
 from fewround import Fit, RefusalError
-from fewround.client.review_text import format_comparison
 from fewround.protocol.results import ManifestBlock
 from fewround.results.comparison import compare_blocks, compare_directories
+from tests.support.comparisons import format_comparison
 from tests.support.fits import create_policies, fit_family, fit_locally, fit_statsmodels
 from tests.support.relativities import read_cards
 
@@ -108,7 +109,7 @@ def test_block_changes():
     second = create_blocks(
         ("1", "a", 5), ("5", "b", 9), ("3", "e", 7), ("6", "f", 2), ("0", "x", 0), ("0", "y", 0)
     )
-    assert compare_blocks(first, second) == {
+    assert msgspec.to_builtins(compare_blocks(first, second)) == {
         "added": [{"path": "f", "second_row_count": 2}],
         "removed": [{"path": "d", "first_row_count": 8}],
         "rewritten": [{"path": "b", "first_row_count": 6, "second_row_count": 9}],
@@ -120,7 +121,9 @@ def test_block_changes():
 def test_directories_and_merged_levels_are_listed(policies):
     first = create_blocks(("a", "m=1/x", 5), ("b", "m=2/k=1/x", 3), ("c", "m=3/x", 4))
     second = create_blocks(("d", "m=2/k=1/y", 1), ("e", "m=2/k=2/y", 2), ("c", "m=3/y", 4))
-    changes = [list(entry.values()) for entry in compare_directories(first, second)]
+    changes = [
+        [x.path, x.first_row_count, x.second_row_count] for x in compare_directories(first, second)
+    ]
     assert changes == [["m=1", 5, 0], ["m=2", 3, 3]]
     claim_free = policies.assign(claims=policies.claims * (policies.area != "D"))
     terms = "C(area, fallback='B')"

@@ -3,7 +3,7 @@
 import pytest
 
 from fewround import Fit
-from fewround.client.review_text import format_comparison
+from tests.support.comparisons import format_comparison
 from tests.support.fits import create_policies, fit_family, fit_locally
 
 POLICIES = create_policies(3000)

@@ -1,7 +1,8 @@
 """`fewround jobs`, `show`, `cancel`, `delete` and `status`."""
 
 from argparse import ArgumentParser, Namespace
-from typing import Any
+
+from msgspec import convert
 
 from fewround.cli.arguments import (
     add_client_arguments,
@@ -18,6 +19,7 @@ from fewround.cli.output import (
 from fewround.cli.progress import describe_progress, wait_with_progress
 from fewround.cli.results import print_result
 from fewround.client.text import format_count, format_table, format_time
+from fewround.protocol.api import FINAL_STATES, ClusterStatus, JobStatus
 
 FORMULA_WIDTH = 60
 
@@ -29,7 +31,7 @@ def add_jobs_arguments(parser: ArgumentParser) -> None:
 
 def run_jobs(arguments: Namespace) -> int:
     jobs = create_client(arguments).list_jobs(arguments.limit)
-    print_document({"jobs": jobs}, format_jobs(jobs), arguments.json)
+    print_document({"jobs": jobs}, format_jobs(convert(jobs, list[JobStatus])), arguments.json)
     return 0
 
 
@@ -48,9 +50,10 @@ def run_show(arguments: Namespace) -> int:
     check_output_path(arguments.output)
     client = create_client(arguments)
     job = client.get_job(arguments.job)
-    if arguments.wait or job["status"] not in ("queued", "running", "delayed"):
+    status = convert(job, JobStatus)
+    if arguments.wait or status.status in FINAL_STATES:
         return print_result(wait_with_progress(client, arguments.job), arguments)
-    print_document(job, describe_job(job), arguments.json)
+    print_document(job, describe_job(status), arguments.json)
     if arguments.output is not None:
         print_notice(f"{arguments.output} was not written: the job has no result yet. Add --wait.")
         return EXIT_FAILURE
@@ -62,7 +65,7 @@ add_cancel_arguments = add_job_argument
 
 def run_cancel(arguments: Namespace) -> int:
     job = create_client(arguments).cancel_job(arguments.job)
-    print_document(job, describe_job(job), arguments.json)
+    print_document(job, describe_job(convert(job, JobStatus)), arguments.json)
     return 0
 
 
@@ -81,49 +84,49 @@ add_status_arguments = add_client_arguments
 
 def run_status(arguments: Namespace) -> int:
     status = create_client(arguments).get_status()
-    print_document(status, format_status(status), arguments.json)
+    print_document(status, format_status(convert(status, ClusterStatus)), arguments.json)
     return 0
 
 
-def describe_job(job: dict[str, Any]) -> str:
-    reason = job.get("reason")
-    cause = f" ({reason['code']}: {reason['message']})" if reason else ""
-    return f"Job {job['job_id']} is {describe_progress(job)}{cause}"
+def describe_job(job: JobStatus) -> str:
+    reason = job.reason
+    cause = f" ({reason.code}: {reason.message})" if reason else ""
+    return f"Job {job.job_id} is {describe_progress(job)}{cause}"
 
 
-def format_jobs(jobs: list[dict[str, Any]]) -> str:
+def format_jobs(jobs: list[JobStatus]) -> str:
     header = ["Job", "Kind", "Dataset", "Status", "Submitted", "Seconds", "Formula"]
     return format_table(header, map(format_job_row, jobs), len(header)) if jobs else "No jobs"
 
 
-def format_job_row(job: dict[str, Any]) -> list[str]:
-    formula = " ".join((job.get("formula") or "").split())
-    finished_at = job.get("finished_at")
+def format_job_row(job: JobStatus) -> list[str]:
+    formula = " ".join((job.formula or "").split())
+    finished_at = job.finished_at
     return [
-        job["job_id"],
-        job["kind"],
-        job["dataset"],
-        job["status"] + (f" ({job['reason']['code']})" if job.get("reason") else ""),
-        format_time(job["submitted_at"]),
-        "" if finished_at is None else f"{finished_at - job['submitted_at']:.2f}",
+        job.job_id,
+        job.kind,
+        job.dataset,
+        job.status + (f" ({job.reason.code})" if job.reason else ""),
+        format_time(job.submitted_at),
+        "" if finished_at is None else f"{finished_at - job.submitted_at:.2f}",
         formula if len(formula) <= FORMULA_WIDTH else formula[: FORMULA_WIDTH - 3] + "...",
     ]
 
 
-def format_status(status: dict[str, Any]) -> str:
+def format_status(status: ClusterStatus) -> str:
     names = {
-        state: [worker["name"] for worker in status["workers"] if worker["state"] == state]
+        state: [worker.name for worker in status.workers if worker.state == state]
         for state in ("ready", "late", "missing")
     }
     lines = [
-        f"Leader: {status['leader']} (epoch {status['epoch']}, version {status['version']})",
-        f"Datasets: {', '.join(status['datasets']) or 'none'}",
+        f"Leader: {status.leader} (epoch {status.epoch}, version {status.version})",
+        f"Datasets: {', '.join(status.datasets) or 'none'}",
         f"Workers: {', '.join(f'{len(names[state])} {state}' for state in names)}",
         *(f"  {state}: {', '.join(names[state])}" for state in ("late", "missing") if names[state]),
-        format_count(len(status["jobs"]), "unfinished job"),
-        *(f"  {describe_job(job)}" for job in status["jobs"]),
+        format_count(len(status.jobs), "unfinished job"),
+        *(f"  {describe_job(job)}" for job in status.jobs),
     ]
-    if status.get("is_store_confirmed") is False:
+    if not status.is_store_confirmed:
         lines.append(
             "No worker has confirmed that the store is current, so this status may be old and "
             "other requests wait. If no worker will connect, run `fewround store confirm`."

@@ -1,22 +1,32 @@
 """Live progress of a job on standard error."""
 
+from __future__ import annotations
+
 import sys
 import time
-from typing import Any
+from typing import TYPE_CHECKING
 
 from fewround.cli.output import ERASE_LINE, print_notice
 from fewround.client.client import Client
 from fewround.client.errors import ClientError
 
+if TYPE_CHECKING:  # it imports msgspec, which would delay a submission
+    from fewround.protocol.api import JobStatus
+
 
 def wait_with_progress(client: Client, job_id: str) -> bytes:
     """Return the job's result. A terminal gets one live line, and a log one line per phase."""
+    import msgspec
+
+    from fewround.protocol.api import JobStatus
+
     started_at = time.monotonic()
     is_terminal = sys.stderr.isatty()
     last_phase = None
 
-    def show_status(job: dict[str, Any]) -> None:
+    def show_status(document: object) -> None:
         nonlocal last_phase
+        job = msgspec.convert(document, JobStatus)
         line = f"[{time.monotonic() - started_at:5.1f} s] {describe_progress(job)}"
         if is_terminal:
             print(ERASE_LINE + line, end="", file=sys.stderr, flush=True)
@@ -38,19 +48,17 @@ def wait_with_progress(client: Client, job_id: str) -> bytes:
             print(ERASE_LINE, end="", file=sys.stderr, flush=True)
 
 
-def describe_phase(job: dict[str, Any]) -> str:
-    progress = job.get("progress")
+def describe_phase(job: JobStatus) -> str:
+    progress = job.progress
     if progress is None:
-        return str(job["status"])
-    phase = (
-        f"round {progress['round_count']}" if progress["phase"] == "round" else progress["phase"]
-    )
-    return f"{job['status']}: {phase}"
+        return job.status
+    phase = f"round {progress.round_count}" if progress.phase == "round" else progress.phase
+    return f"{job.status}: {phase}"
 
 
-def describe_progress(job: dict[str, Any]) -> str:
-    progress = job.get("progress")
+def describe_progress(job: JobStatus) -> str:
+    progress = job.progress
     if progress is None:
         return describe_phase(job)
-    coverage = f"{progress['covered_row_count']:,} of {progress['row_count']:,} rows"
+    coverage = f"{progress.covered_row_count:,} of {progress.row_count:,} rows"
     return f"{describe_phase(job)}, {coverage}"

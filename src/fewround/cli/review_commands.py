@@ -3,6 +3,8 @@
 from argparse import ArgumentParser, Namespace
 from typing import Any
 
+import msgspec
+
 from fewround.cli.arguments import add_client_arguments, create_client
 from fewround.cli.output import (
     EXIT_FAILURE,
@@ -68,7 +70,7 @@ def run_compare(arguments: Namespace) -> int:
 
     first, second = (load_verified_fit(x, arguments) for x in (arguments.first, arguments.second))
     comparison = compare_fits(first, second)
-    print_document(comparison, format_comparison(comparison), arguments.json)
+    print_document(msgspec.to_builtins(comparison), format_comparison(comparison), arguments.json)
     return 0
 
 

@@ -156,7 +156,7 @@ class Fit:
         """Return what changed from this fit to `second`, as `fewround compare --json` prints."""
         from fewround.results.comparison import compare_fits
 
-        return Comparison(compare_fits(self.result, second.result))
+        return Comparison(msgspec.to_builtins(compare_fits(self.result, second.result)))
 
     def verify(self, recomputation: Document | None = None) -> list[str]:
         """Return the problems that `fewround verify` finds: none for an intact result.

@@ -1,20 +1,24 @@
 """The text forms of a verification, a comparison and an evaluation."""
 
-from typing import Any
+from __future__ import annotations
 
-import msgspec
+from collections.abc import Mapping
+from typing import TYPE_CHECKING
 
 from fewround.client.summary import format_merged_level
 from fewround.client.text import escape_text, format_columns, format_count, format_table
-from fewround.protocol.results import EvaluationResult, FitResult, MergedLevel
+from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.results.summary_tables import tabulate_changes, tabulate_directories, tabulate_groups
 
-Document = dict[str, Any]
+if TYPE_CHECKING:  # `fewround fit` imports this module, and needs no comparison
+    from fewround.protocol.comparison import BlockComparison, DevianceTest, FitComparison
 
 LISTED_BLOCK_COUNT = 10
 
 
-def format_verification(fit: FitResult, problems: list[str], differences: Document | None) -> str:
+def format_verification(
+    fit: FitResult, problems: list[str], differences: Mapping[str, float] | None
+) -> str:
     if problems:
         lines = [f"  {escape_text(problem)}" for problem in problems]
         return "\n".join([f"Job {fit.job_id} FAILED verification:", *lines])
@@ -39,60 +43,61 @@ def format_verification(fit: FitResult, problems: list[str], differences: Docume
     return text
 
 
-def format_comparison(comparison: Document) -> str:
-    keys = ("job_id", "dataset", "snapshot")
+def format_comparison(comparison: FitComparison) -> str:
+    sides = {"first": comparison.first, "second": comparison.second}
     fits = [
-        [side, *(fit[key] for key in keys), f"{fit['row_count']:,}", f"{fit['deviance']:,.2f}"]
-        for side, fit in ((side, comparison[side]) for side in ("first", "second"))
+        [side, fit.job_id, fit.dataset, fit.snapshot, f"{fit.row_count:,}", f"{fit.deviance:,.2f}"]
+        for side, fit in sides.items()
     ]
     changes = [
-        f"The {key} changed from {_format_setting(change['first'])}"
-        f" to {_format_setting(change['second'])}."
-        for key, change in comparison["model_changes"].items()
+        f"The {key} changed from {_format_setting(change.first)}"
+        f" to {_format_setting(change.second)}."
+        for key, change in comparison.model_changes.items()
     ]
     changes += [
-        f"{entry['factor']} has the references {entry['first']!r} and {entry['second']!r};"
-        f" both fits are shown relative to {entry['common']!r}."
-        for entry in comparison["references"]
+        f"{entry.factor} has the references {entry.first!r} and {entry.second!r};"
+        f" both fits are shown relative to {entry.common!r}."
+        for entry in comparison.references
     ]
     changes += [
         f"In the {side} fit, {format_merged_level(merge)}."
-        for side in ("first", "second")
-        for merge in msgspec.convert(comparison[side]["merged_levels"], list[MergedLevel])
+        for side, fit in sides.items()
+        for merge in fit.merged_levels
     ]
     sections = [
         format_table(["Fit", "Job", "Dataset", "Snapshot", "Rows", "Deviance"], fits, 4),
-        format_deviance_test(comparison["deviance_test"]),
+        format_deviance_test(comparison.deviance_test),
         "\n".join(map(escape_text, changes)),
-        format_columns(tabulate_changes(comparison["coefficients"])),
-        format_columns(tabulate_directories(comparison["directories"])),
-        format_block_changes(comparison["blocks"]),
+        format_columns(tabulate_changes(comparison.coefficients)),
+        format_columns(tabulate_directories(comparison.directories)),
+        format_block_changes(comparison.blocks),
     ]
     return "\n\n".join(filter(None, sections))
 
 
-def format_deviance_test(test: Document | None) -> str:
+def format_deviance_test(test: DevianceTest | None) -> str:
     if test is None:
         return ""
     return (
-        f"Deviance test: the {test['larger']} fit lowers the deviance by"
-        f" {test['deviance_change']:,.2f} with"
-        f" {format_count(test['degrees_of_freedom'], 'more parameter')}. At its dispersion of"
-        f" {test['dispersion']:.6g}, chi-squared is {test['statistic']:,.2f} and the p-value"
-        f" {test['p_value']:.3g}."
+        f"Deviance test: the {test.larger} fit lowers the deviance by"
+        f" {test.deviance_change:,.2f} with"
+        f" {format_count(test.degrees_of_freedom, 'more parameter')}. At its dispersion of"
+        f" {test.dispersion:.6g}, chi-squared is {test.statistic:,.2f} and the p-value"
+        f" {test.p_value:.3g}."
     )
 
 
-def format_block_changes(blocks: Document) -> str:
-    kinds = ("added", "removed", "rewritten", "renamed")
-    counts = ", ".join(f"{len(blocks[kind]):,} {kind}" for kind in kinds)
-    lines = [f"Blocks: {blocks['unchanged_count']:,} unchanged, {counts}"]
-    for kind in kinds:
-        for block in blocks[kind][:LISTED_BLOCK_COUNT]:
-            sizes = " to ".join(f"{v:,}" for key, v in block.items() if key.endswith("row_count"))
-            detail = f"{sizes} rows" if sizes else f"was {block['first_path']}"
-            lines.append(escape_text(f"  {kind:<9}  {block['path']} ({detail})"))
-        if (hidden_count := len(blocks[kind]) - LISTED_BLOCK_COUNT) > 0:
+def format_block_changes(blocks: BlockComparison) -> str:
+    changes = blocks.group_changes()
+    counts = ", ".join(f"{len(entries):,} {kind}" for kind, entries in changes.items())
+    lines = [f"Blocks: {blocks.unchanged_count:,} unchanged, {counts}"]
+    for kind, entries in changes.items():
+        for block in entries[:LISTED_BLOCK_COUNT]:
+            row_counts = block.first_row_count, block.second_row_count
+            sizes = " to ".join(f"{count:,}" for count in row_counts if count is not None)
+            detail = f"{sizes} rows" if sizes else f"was {block.first_path}"
+            lines.append(escape_text(f"  {kind:<9}  {block.path} ({detail})"))
+        if (hidden_count := len(entries) - LISTED_BLOCK_COUNT) > 0:
             lines.append(f"  {kind:<9}  {hidden_count:,} more, which --json lists")
     return "\n".join(lines)
 

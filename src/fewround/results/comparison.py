@@ -21,10 +21,19 @@ from fewround.expressions.nodes import Expression
 from fewround.model.design.design import Design, Factor, Term, Variable
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import Label
+from fewround.protocol.comparison import (
+    BlockComparison,
+    CoefficientChange,
+    ComparedFit,
+    ContrastEstimate,
+    FitComparison,
+    PathChange,
+    ReferenceChange,
+    SettingChange,
+)
 from fewround.protocol.results import FitResult, ManifestBlock
 from fewround.results.deviance_test import compute_deviance_test
 
-Document = dict[str, Any]
 # A variable's column, independent of its spelling: a multiplier and powers of expressions.
 VariableKey = tuple[float, frozenset[tuple[Expression, int]]]
 # Each orthogonal polynomial as a linear combination of those of the other fit; None is 1.
@@ -99,7 +108,7 @@ class _IndexedFit:
 
     def evaluate_contrast(
         self, contrast: _Contrast, factors: dict[Expression, _CommonFactor]
-    ) -> Document | None:
+    ) -> ContrastEstimate | None:
         """Return the estimate and its standard error, or None if this fit lacks the contrast."""
         signed_levels = {key: [(factors[key].reference, 1)] for key in self.level_indices}
         for key, level, is_treatment in contrast.cell:
@@ -125,13 +134,10 @@ class _IndexedFit:
         if self.covariance is not None:
             variance = vector @ self.covariance[np.ix_(indices, indices)] @ vector
             error = None if math.isnan(variance) else math.sqrt(max(variance, 0.0))
-        return {
-            "estimate": float(vector @ self.coefficients[indices]),
-            "standard_error": error,
-        }
+        return ContrastEstimate(float(vector @ self.coefficients[indices]), error)
 
 
-def compare_fits(first: FitResult, second: FitResult) -> Document:
+def compare_fits(first: FitResult, second: FitResult) -> FitComparison:
     """Return the changes from `first` to `second`, with shifts in standard errors of `first`."""
     before = _IndexedFit(first)
     after = _IndexedFit(second, basis=before.design)
@@ -146,57 +152,58 @@ def compare_fits(first: FitResult, second: FitResult) -> Document:
         old, new = (side.evaluate_contrast(contrast, factors) for side in (before, after))
         difference = shift = None
         if old and new and is_same_link:
-            difference = new["estimate"] - old["estimate"]
-            shift = difference / old["standard_error"] if old["standard_error"] else None
+            difference = new.estimate - old.estimate
+            shift = difference / old.standard_error if old.standard_error else None
         if old or new:
-            changes = {"difference": difference, "shift": shift}
-            coefficients.append({"name": name, "first": old, "second": new, **changes})
+            coefficients.append(CoefficientChange(name, old, new, difference, shift))
     second_blocks = second.manifest.blocks
     if not first.manifest.may_share_rows(second.manifest):  # the frame counts as rewritten
         second_blocks = [msgspec.structs.replace(block, id="") for block in second_blocks]
-    return {
-        "first": _summarize_fit(first),
-        "second": _summarize_fit(second),
-        "model_changes": {
-            key: {"first": old_model.get(key), "second": new_model.get(key)}
+    return FitComparison(
+        first=_summarize_fit(first),
+        second=_summarize_fit(second),
+        model_changes={
+            key: SettingChange(old_model.get(key), new_model.get(key))
             for key in old_model | new_model
             if old_model.get(key) != new_model.get(key)
         },
-        "deviance_test": compute_deviance_test((first, before.design), (second, after.design)),
-        "references": references,
-        "coefficients": coefficients,
-        "blocks": compare_blocks(first.manifest.blocks, second_blocks),
-        "directories": compare_directories(first.manifest.blocks, second.manifest.blocks),
-    }
+        deviance_test=compute_deviance_test((first, before.design), (second, after.design)),
+        references=references,
+        coefficients=coefficients,
+        blocks=compare_blocks(first.manifest.blocks, second_blocks),
+        directories=compare_directories(first.manifest.blocks, second.manifest.blocks),
+    )
 
 
-def compare_blocks(first: list[ManifestBlock], second: list[ManifestBlock]) -> Document:
+def compare_blocks(first: list[ManifestBlock], second: list[ManifestBlock]) -> BlockComparison:
     """Match blocks by identity, then the others by path."""
     first_paths, second_paths = ({b.id: b.path for b in side} for side in (first, second))
-    only_first = {block.path: block for block in first if block.id not in second_paths}
-    only_second = {block.path: block for block in second if block.id not in first_paths}
+    only_first = {block.path: block.row_count for block in first if block.id not in second_paths}
+    only_second = {block.path: block.row_count for block in second if block.id not in first_paths}
 
-    def describe_path(path: str) -> Document:
-        sides = (("first", only_first), ("second", only_second))
-        counts = {f"{n}_row_count": side[path].row_count for n, side in sides if path in side}
-        return {"path": path, **counts}
+    def describe_path(path: str) -> PathChange:
+        return PathChange(
+            path=path, first_row_count=only_first.get(path), second_row_count=only_second.get(path)
+        )
 
     unchanged = {(b.id, b.path) for b in first} & {(b.id, b.path) for b in second}
     renamed = [
-        {"first_path": first_paths[block.id], "path": block.path}
+        PathChange(first_path=first_paths[block.id], path=block.path)
         for block in second
         if block.id in first_paths and (block.id, block.path) not in unchanged
     ]
-    return {
-        "added": [describe_path(path) for path in only_second if path not in only_first],
-        "removed": [describe_path(path) for path in only_first if path not in only_second],
-        "rewritten": [describe_path(path) for path in only_second if path in only_first],
-        "renamed": renamed,
-        "unchanged_count": len(unchanged),
-    }
+    return BlockComparison(
+        added=[describe_path(path) for path in only_second if path not in only_first],
+        removed=[describe_path(path) for path in only_first if path not in only_second],
+        rewritten=[describe_path(path) for path in only_second if path in only_first],
+        renamed=renamed,
+        unchanged_count=len(unchanged),
+    )
 
 
-def compare_directories(first: list[ManifestBlock], second: list[ManifestBlock]) -> list[Document]:
+def compare_directories(
+    first: list[ManifestBlock], second: list[ManifestBlock]
+) -> list[PathChange]:
     """List the top-level directories whose blocks differ, since Spark's file names are random."""
     sides: dict[str, tuple[dict[str, int], dict[str, int]]] = defaultdict(lambda: ({}, {}))
     for index, blocks in enumerate((first, second)):
@@ -205,21 +212,27 @@ def compare_directories(first: list[ManifestBlock], second: list[ManifestBlock])
             if separator and block.row_count:
                 sides[directory][index][block.id] = block.row_count
     return [
-        {"path": path, "first_row_count": sum(old.values()), "second_row_count": sum(new.values())}
+        PathChange(path=path, first_row_count=sum(old.values()), second_row_count=sum(new.values()))
         for path, (old, new) in sorted(sides.items())
         if old != new
     ]
 
 
-def _summarize_fit(fit: FitResult) -> Document:
-    keys = ("job_id", "row_count", "deviance", "aic", "merged_levels")
-    summary: Document = msgspec.to_builtins({key: getattr(fit, key) for key in keys})
-    return summary | {"dataset": fit.manifest.dataset, "snapshot": fit.manifest.snapshot}
+def _summarize_fit(fit: FitResult) -> ComparedFit:
+    return ComparedFit(
+        job_id=fit.job_id,
+        row_count=fit.row_count,
+        deviance=fit.deviance,
+        aic=fit.aic,
+        merged_levels=fit.merged_levels,
+        dataset=fit.manifest.dataset,
+        snapshot=fit.manifest.snapshot,
+    )
 
 
 def _find_common_factors(
     before: _IndexedFit, after: _IndexedFit
-) -> tuple[dict[Expression, _CommonFactor], list[Document]]:
+) -> tuple[dict[Expression, _CommonFactor], list[ReferenceChange]]:
     """Choose each factor's reference, and list the factors whose own references differ."""
     factors = {
         factor.expression: _CommonFactor(factor.name, list(factor.levels), _get_reference(factor))
@@ -243,8 +256,8 @@ def _find_common_factors(
         levels = list(dict.fromkeys([*old.levels, *new.levels]))
         factors[old.expression] = _CommonFactor(name, levels, reference)
         if _get_reference(old) != _get_reference(new):
-            own = {"first": _get_reference(old), "second": _get_reference(new)}
-            references.append({"factor": name, **own, "common": reference})
+            own = _get_reference(old), _get_reference(new)
+            references.append(ReferenceChange(name, *own, reference))
     return factors, references
 
 

@@ -1,10 +1,9 @@
 """The analysis of deviance of two nested fits, as in R's `anova(..., test = "Chisq")`."""
 
-from typing import Any
-
 from fewround.model.design.design import Design
 from fewround.model.formula.combinations import Feature, find_conflict
 from fewround.model.formula.parser import parse_model
+from fewround.protocol.comparison import DevianceTest
 from fewround.protocol.results import FRAME_BLOCK_ID, FitResult, Manifest
 from fewround.results.nesting import ModelSpace
 
@@ -13,7 +12,7 @@ _LIKELIHOOD_SETTINGS = ("family", "link", "power", "shape")
 
 def compute_deviance_test(
     first: tuple[FitResult, Design], second: tuple[FitResult, Design]
-) -> dict[str, Any] | None:
+) -> DevianceTest | None:
     """Return the test of the smaller model at the larger one's dispersion, or None if invalid."""
     from scipy.special import chdtrc
 
@@ -35,15 +34,15 @@ def compute_deviance_test(
     change = max(smaller.deviance - larger.deviance, 0.0)
     statistic = change / larger.dispersion
     error_bound = sum(fit.manifest.diagnostics.deviance_error_bound for fit in (smaller, larger))
-    return {
-        "larger": "first" if larger is first[0] else "second",
-        "deviance_change": change,
-        "deviance_change_error_bound": error_bound,
-        "degrees_of_freedom": degrees_of_freedom,
-        "dispersion": larger.dispersion,
-        "statistic": statistic,
-        "p_value": float(chdtrc(degrees_of_freedom, statistic)),
-    }
+    return DevianceTest(
+        larger="first" if larger is first[0] else "second",
+        deviance_change=change,
+        deviance_change_error_bound=error_bound,
+        degrees_of_freedom=degrees_of_freedom,
+        dispersion=larger.dispersion,
+        statistic=statistic,
+        p_value=float(chdtrc(degrees_of_freedom, statistic)),
+    )
 
 
 def _has_deviance_test(fit: FitResult) -> bool:

@@ -5,7 +5,7 @@
 
 import math
 from collections.abc import Sequence
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -19,7 +19,8 @@ from fewround.protocol.results import (
     Shift,
 )
 
-Document = dict[str, Any]
+if TYPE_CHECKING:  # `fewround fit` imports this module, and needs no comparison
+    from fewround.protocol.comparison import CoefficientChange, PathChange
 
 LISTED_DIRECTORY_COUNT = 40
 
@@ -102,38 +103,41 @@ def tabulate_shifts(shifts: Sequence[Shift]) -> Columns:
     )
 
 
-def tabulate_changes(coefficients: Sequence[Document]) -> Columns:
+def tabulate_changes(coefficients: Sequence["CoefficientChange"]) -> Columns:
     """List the coefficients of only one fit, then the others by shift, or else by difference.
 
     The last column has the key "shift" or, if no coefficient has one, "difference".
     """
 
-    def get_rank(entry: Document) -> tuple[float, ...]:
-        sizes = (math.inf if entry[x] is None else -abs(entry[x]) for x in ("shift", "difference"))
-        return bool(entry["first"] and entry["second"]), *sizes
+    def get_rank(entry: "CoefficientChange") -> tuple[float, ...]:
+        sizes = (math.inf if x is None else -abs(x) for x in (entry.shift, entry.difference))
+        return bool(entry.first and entry.second), *sizes
 
     entries = sorted(coefficients, key=get_rank)
-    columns = {"name": Column("Coefficient", [entry["name"] for entry in entries])}
-    for side in ("first", "second"):
-        estimates = [entry[side] and entry[side]["estimate"] for entry in entries]
-        columns[side] = Column(side.capitalize(), estimates, "#.6g")
+    columns = {
+        "name": Column("Coefficient", [entry.name for entry in entries]),
+        "first": Column("First", [x.first and x.first.estimate for x in entries], "#.6g"),
+        "second": Column("Second", [x.second and x.second.estimate for x in entries], "#.6g"),
+    }
     key, title, style = "difference", "Difference", "+.4g"
-    if any(entry["shift"] is not None for entry in entries):
+    if any(entry.shift is not None for entry in entries):
         key, title, style = "shift", "Shift in s.e.", "+.2f"
-        errors = [(entry["first"] or entry["second"])["standard_error"] for entry in entries]
+        errors = [(side := x.first or x.second) and side.standard_error for x in entries]
         columns["standard_error"] = Column("Std. error", errors, "#.4g")
-    changes = [(x[key] if x["second"] else "removed") if x["first"] else "added" for x in entries]
+    changes = [
+        (getattr(x, key) if x.second else "removed") if x.first else "added" for x in entries
+    ]
     return columns | {key: Column(title, changes, style, has_fixed_style=True)}
 
 
-def tabulate_directories(directories: Sequence[Document]) -> Columns:
-    entries = list(directories[:LISTED_DIRECTORY_COUNT])
-    if (hidden_count := len(directories) - len(entries)) > 0:
-        entries.append({"path": f"{hidden_count:,} more, which --json lists"})
-    columns = {"path": Column("Changed directory", [entry["path"] for entry in entries])}
+def tabulate_directories(directories: Sequence["PathChange"]) -> Columns:
+    entries = directories[:LISTED_DIRECTORY_COUNT]
+    hidden_count = len(directories) - len(entries)
+    footer = [f"{hidden_count:,} more, which --json lists"] if hidden_count else []
+    columns = {"path": Column("Changed directory", [entry.path for entry in entries] + footer)}
     for side in ("first", "second"):
-        row_counts = [entry.get(f"{side}_row_count") for entry in entries]
-        columns[side] = Column(f"{side.capitalize()} rows", row_counts, ",d")
+        row_counts = [getattr(entry, f"{side}_row_count") for entry in entries]
+        columns[side] = Column(f"{side.capitalize()} rows", row_counts + [None] * len(footer), ",d")
     return columns
 
 

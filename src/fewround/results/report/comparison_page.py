@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 from typing import Any
 
+from fewround.protocol.comparison import FitComparison
 from fewround.protocol.limits import list_broken_limits
 from fewround.protocol.results import FitResult
 from fewround.results.comparison import compare_fits
@@ -29,30 +30,27 @@ from fewround.results.report.run_sections import LISTED_BLOCK_COUNT, format_boun
 from fewround.results.summary_tables import Columns, tabulate_changes, tabulate_directories
 from fewround.results.verification import verify_result
 
-Document = dict[str, Any]
-
 SIDES = ("first", "second")
-BLOCK_CHANGES = ("added", "removed", "rewritten", "renamed")
 
 
 def describe_comparison(first: FitResult, second: FitResult) -> Page:
     comparison = compare_fits(first, second)
-    entries, blocks = comparison["coefficients"], comparison["blocks"]
+    entries, blocks = comparison.coefficients, comparison.blocks
     columns, statements = tabulate_changes(entries), []
     key = "shift" if "shift" in columns else "difference"
     pairs = zip(columns["name"].values, columns[key].values, strict=True)
     if largest := next((pair for pair in pairs if isinstance(pair[1], float)), None):
         size = format(largest[1], columns[key].style) + " standard errors" * (key == "shift")
         statements.append(f"The largest {key} is {size}, of {largest[0]}.")
-    if test := comparison["deviance_test"]:
+    if test := comparison.deviance_test:
         statements.append(
-            f"Deviance test: the {test['larger']} fit lowers the deviance by"
-            f" {test['deviance_change']:,.2f} (degrees of freedom: {test['degrees_of_freedom']:,},"
-            f" dispersion: {format_number(test['dispersion'])},"
-            f" p-value: {format_p_value(test['p_value'])})."
+            f"Deviance test: the {test.larger} fit lowers the deviance by"
+            f" {test.deviance_change:,.2f} (degrees of freedom: {test.degrees_of_freedom:,},"
+            f" dispersion: {format_number(test.dispersion)},"
+            f" p-value: {format_p_value(test.p_value)})."
         )
-    counts = ", ".join(f"{len(blocks[kind]):,} {kind}" for kind in BLOCK_CHANGES)
-    statements.append(f"Blocks: {blocks['unchanged_count']:,} unchanged, {counts}.")
+    counts = ", ".join(f"{len(x):,} {kind}" for kind, x in blocks.group_changes().items())
+    statements.append(f"Blocks: {blocks.unchanged_count:,} unchanged, {counts}.")
     verdict = Verdict("Both fits are complete and verified", statements)
     verdict = add_limits(verdict, second, "The second fit")
     if first.changes and list_broken_limits(first.changes):
@@ -65,8 +63,8 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
         verdict = Verdict("A result failed verification. Do not use it.", problems, True)
     figures = {
         "Change in rows": f"{second.row_count - first.row_count:+,}",
-        "Coefficients added": f"{sum(not entry['first'] for entry in entries):,}",
-        "Coefficients removed": f"{sum(not entry['second'] for entry in entries):,}",
+        "Coefficients added": f"{sum(not entry.first for entry in entries):,}",
+        "Coefficients removed": f"{sum(not entry.second for entry in entries):,}",
     }
     sections = [
         *describe_changes(second, has_shifts=False),
@@ -82,7 +80,7 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
     return Page("Comparison of two fits", subtitle, verdict, formulas, figures, sections)
 
 
-def _describe_fits(first: FitResult, second: FitResult, comparison: Document) -> Section:
+def _describe_fits(first: FitResult, second: FitResult, comparison: FitComparison) -> Section:
     def list_fields(fit: FitResult) -> dict[str, str]:
         manifest = fit.manifest
         drift_bound = format_bound(manifest.diagnostics.drift_bound)
@@ -100,13 +98,13 @@ def _describe_fits(first: FitResult, second: FitResult, comparison: Document) ->
 
     cards = [Card("First", fields=list_fields(first)), Card("Second", fields=list_fields(second))]
     rows = [
-        [key, *("–" if change[side] is None else str(change[side]) for side in SIDES)]
-        for key, change in comparison["model_changes"].items()
+        [key, *("–" if x is None else str(x) for x in (change.first, change.second))]
+        for key, change in comparison.model_changes.items()
         if key != "formula"
     ]
     rows += [
-        [f"reference of {entry['factor']}", *(str(entry[side]) for side in SIDES)]
-        for entry in comparison["references"]
+        [f"reference of {entry.factor}", str(entry.first), str(entry.second)]
+        for entry in comparison.references
     ]
     if rows:
         table = Table(["Setting", "First", "Second"], rows, 3)
@@ -172,15 +170,15 @@ def _describe_coefficients(columns: Columns) -> Section:
     )
 
 
-def _describe_data_changes(comparison: Document) -> Section:
-    table = create_table(tabulate_directories(comparison["directories"]))
+def _describe_data_changes(comparison: FitComparison) -> Section:
+    table = create_table(tabulate_directories(comparison.directories))
     cards = [Card("Changed directories", table)] if table.rows else []
-    for kind in BLOCK_CHANGES:
-        title, entries = f"{kind.capitalize()} blocks", comparison["blocks"][kind]
+    for kind, entries in comparison.blocks.group_changes().items():
+        title = f"{kind.capitalize()} blocks"
         rows = [
             [
-                (f"{entry['first_path']} → " if "first_path" in entry else "") + entry["path"],
-                *(format_number(entry.get(f"{side}_row_count")) for side in SIDES),
+                (f"{entry.first_path} → " if entry.first_path else "") + entry.path,
+                *map(format_number, (entry.first_row_count, entry.second_row_count)),
             ]
             for entry in entries[:LISTED_BLOCK_COUNT]
         ]

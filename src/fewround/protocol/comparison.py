@@ -1,0 +1,81 @@
+"""The comparison of two fits, as `fewround compare --json` prints it."""
+
+from typing import Literal
+
+from fewround.protocol.results import Label, MergedLevel, Record
+
+
+class ComparedFit(Record, kw_only=True):
+    job_id: str
+    row_count: int
+    deviance: float
+    aic: float | None
+    merged_levels: list[MergedLevel]
+    dataset: str
+    snapshot: str
+
+
+class SettingChange(Record):
+    first: object
+    second: object
+
+
+class DevianceTest(Record, kw_only=True):
+    larger: Literal["first", "second"]
+    deviance_change: float
+    deviance_change_error_bound: float
+    degrees_of_freedom: int
+    dispersion: float
+    statistic: float
+    p_value: float
+
+
+class ReferenceChange(Record):
+    factor: str
+    first: Label
+    second: Label
+    common: Label
+
+
+class ContrastEstimate(Record):
+    estimate: float
+    standard_error: float | None
+
+
+class CoefficientChange(Record):
+    name: str
+    first: ContrastEstimate | None  # None if that fit lacks the coefficient
+    second: ContrastEstimate | None
+    difference: float | None
+    shift: float | None  # in standard errors of the first fit
+
+
+class PathChange(Record, kw_only=True):
+    """A block or a directory that differs."""
+
+    first_path: str | None = None  # of a renamed block, which has no row counts
+    path: str
+    first_row_count: int | None = None
+    second_row_count: int | None = None
+
+
+class BlockComparison(Record, kw_only=True):
+    added: list[PathChange]
+    removed: list[PathChange]
+    rewritten: list[PathChange]
+    renamed: list[PathChange]
+    unchanged_count: int
+
+    def group_changes(self) -> dict[str, list[PathChange]]:
+        return {x: getattr(self, x) for x in ("added", "removed", "rewritten", "renamed")}
+
+
+class FitComparison(Record, kw_only=True):
+    first: ComparedFit
+    second: ComparedFit
+    model_changes: dict[str, SettingChange]
+    deviance_test: DevianceTest | None
+    references: list[ReferenceChange]
+    coefficients: list[CoefficientChange]
+    blocks: BlockComparison
+    directories: list[PathChange]
