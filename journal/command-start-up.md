@@ -75,3 +75,37 @@ a busy machine. Each cell has the three runs' best times, then their medians, in
 
 The job of this benchmark takes only 30 ms and shares its 2 cores with the command, so it hides
 little of the import of msgspec. `Client.fit` is unchanged.
+
+## Third step (0.4.0): the same libraries, without their optional parts
+
+The target was 55 ms over `Client.fit`. It was missed: the result is 70 ms, from 94.
+
+The machine was too busy for wall times, so the work was guided by Cachegrind's instruction counts.
+All imports of `fit` took 295 million instructions, of which a bare interpreter is 29, `re`, `json`
+and `argparse` 37, `http.client` with `socket` and `ssl` 95, and msgspec 86. `__main__.py` now has
+four settings for `fit`, `refit` and `dataset`:
+
+| Change, by itself | Gain |
+|---|---|
+| msgspec without `typing_extensions`, which imports `inspect`, `ast` and `dis` | 31 million |
+| `http.client` without `ssl`; an https URL still imports it, and gains nothing | 25 million |
+| A collection every 100,000 allocations. `gc.disable()` would leak during a long wait | 14 million |
+| `os._exit` after a success | The exit takes 2.5 ms instead of 9.3 (best of 25) |
+
+`difflib` (3 million) and `logging` (18 million, in a refit from a file) are imported on demand.
+
+`benchmarks/command_start_up.py --repeats 21`, three alternating runs on 2 cores of an idle machine.
+Each cell has the runs' medians in ms.
+
+| Version | `Client.fit` | `fit --formula` | Difference | `fit --model` |
+|---|---|---|---|---|
+| 0.3.0 (82e27ff) | 24, 27, 31 | 118, 121, 149 | 94, 94, 118 | 115, 126, 140 |
+| ba7deee | 25, 25, 27 | 96, 95, 97 | 71, 70, 70 | 100, 101, 105 |
+
+Wrong guess: 55 ms seemed within reach from the sum of the gains. But msgspec is imported while the
+job runs, so part of its gain was hidden already. What precedes the submission is not hidden: the
+interpreter (15 ms), `re`, `json`, `argparse`, and `http.client` with `email`.
+
+Not tried: deferring `typing` and `pathlib` (18 million together, about 5 ms, in a dozen modules),
+and `httptools` on a socket (at most 51 million), which would need our own request writer again.
+The target needs about both. `tests/end_to_end/test_command_imports.py` fails if a slow module returns.
