@@ -9,13 +9,14 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from fewround.columns.construction import convert_column
 from fewround.columns.logical_types import ISO_TIME
-from fewround.columns.operations import convert_to_labels
+from fewround.columns.operations import convert_to_labels, get_float_values, get_range
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression
-from fewround.model.design.design import Factor
+from fewround.expressions.nodes import Expression, list_columns
+from fewround.model.design.design import Design, EncodedBatch, Factor
 from fewround.model.design.encoding import Encoder, create_scoring_design
 from fewround.model.design.periods import find_latest_period
 from fewround.model.design.saved import convert_to_working, load_model
@@ -24,8 +25,9 @@ from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import FitResult
 from fewround.protocol.rows import Batch, Column
 from fewround.results.design_matrix import compute_predictor, tabulate_term
-from fewround.results.extrapolation import ExtrapolationCounter
 from fewround.storage.partitions import Partitions, create_partition_column
+
+_ROUNDING = 1e-7  # relative; a limit that was stored as float32 is still within the range
 
 
 class Scorer:
@@ -198,3 +200,25 @@ def _find_text_columns(expression: Expression, is_text: bool) -> Iterator[str]:
             is_text = False
     for argument in arguments:
         yield from _find_text_columns(argument, is_text)
+
+
+class ExtrapolationCounter:
+    """Counts the rows at which a variable of the design is outside its fitted range."""
+
+    def __init__(self, design: Design) -> None:
+        self._variables = design.variables
+        self.row_count = 0
+        self.row_counts = Counter[str]()  # by the columns that a variable reads
+
+    def add_batch(self, batch: EncodedBatch) -> None:
+        masks: dict[str, NDArray[np.bool_]] = {}
+        for variable, column in zip(self._variables, batch.variables, strict=True):
+            margin = _ROUNDING * max(abs(variable.minimum), abs(variable.maximum))
+            lower, upper = variable.minimum - margin, variable.maximum + margin
+            minimum, maximum = get_range(column)
+            if minimum < lower or maximum > upper:
+                values = get_float_values(column)
+                name = ", ".join(list_columns(variable.expression))
+                masks[name] = (values < lower) | (values > upper) | masks.get(name, False)
+        self.row_counts += {name: int(mask.sum()) for name, mask in masks.items()}
+        self.row_count += int(np.logical_or.reduce(list(masks.values())).sum())
