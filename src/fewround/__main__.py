@@ -1,7 +1,6 @@
 """The entry point of the `fewround` command and of `python -m fewround`."""
 
 import gc
-import importlib
 import os
 import sys
 from typing import NoReturn
@@ -29,10 +28,6 @@ def _reduce_import_time() -> None:
     gc.set_threshold(_ALLOCATIONS_PER_COLLECTION)
     # msgspec would import it, and with it `inspect`, for names that `typing` also has.
     sys.modules.setdefault("typing_extensions", None)  # type: ignore[arg-type]
-    if "ssl" not in sys.modules:  # `Endpoint` imports it for an https URL, and wraps the socket
-        sys.modules["ssl"] = None  # type: ignore[assignment]
-        importlib.import_module("http.client")
-        del sys.modules["ssl"]
 
 
 if __name__ == "__main__":

@@ -22,7 +22,7 @@ def record_modules(exit_code, exit_process=os._exit):
 os._exit = record_modules
 run_process()
 """
-SLOW_STANDARD_MODULES = {"asyncio", "dataclasses", "inspect", "logging", "shutil", "ssl"}
+SLOW_STANDARD_MODULES = {"asyncio", "dataclasses", "email", "inspect", "logging", "shutil", "ssl"}
 CLIENT_PACKAGES = {
     "__main__",
     "addresses",
@@ -75,6 +75,6 @@ def test_command_imports_no_slow_module(cluster, tmp_path, words):
     assert "snapshot" in output  # the buffer was flushed before the exit
     modules -= preloaded
     packages = {name.partition(".")[0] for name in modules}
-    assert packages - sys.stdlib_module_names <= {"fewround", "msgspec"}
+    assert packages - sys.stdlib_module_names <= {"fewround", "httptools", "msgspec"}
     assert packages.isdisjoint(SLOW_STANDARD_MODULES)
     assert {x.split(".")[1] for x in modules if x.startswith("fewround.")} <= CLIENT_PACKAGES

@@ -16,15 +16,15 @@ if TYPE_CHECKING:  # it imports msgspec, which would delay a submission
 
 def wait_with_progress(client: Client, job_id: str) -> bytes:
     """Return the job's result. A terminal gets one live line, and a log one line per phase."""
-    import msgspec
-
-    from fewround.protocol.api import JobStatus
-
     started_at = time.monotonic()
     is_terminal = sys.stderr.isatty()
     last_phase = None
 
     def show_status(document: object) -> None:
+        import msgspec
+
+        from fewround.protocol.api import JobStatus
+
         nonlocal last_phase
         job = msgspec.convert(document, JobStatus)
         line = f"[{time.monotonic() - started_at:5.1f} s] {describe_progress(job)}"

@@ -1,19 +1,47 @@
-"""HTTP requests to one coordinator: one per connection, without proxies or redirects."""
+"""HTTP requests to one coordinator: one per connection, without proxies or redirects.
+
+Responses are parsed by httptools, since `http.client` imports `email`, which slows every command.
+"""
 
 import contextlib
-import http.client
-import queue
 import socket
 import sys
-import threading
+import time
 from collections.abc import Callable
 
-from fewround.addresses import parse_url
+import httptools
+
+from fewround.addresses import format_authority, parse_url
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 PENDING_INTERVAL_SECONDS = 1.0
 KEEPALIVE_INTERVAL_SECONDS = 1
 KEEPALIVE_PROBE_COUNT = 5
+RECEIVE_BYTES = 2**18
+
+
+class Response:
+    """Collects one response through the parser's callbacks."""
+
+    def __init__(self) -> None:
+        self.status_code: int | None = None  # None until the body is complete
+        self.chunks: list[bytes] = []
+        self._parser = httptools.HttpResponseParser(self)
+
+    def on_body(self, body: bytes) -> None:
+        self.chunks.append(body)
+
+    def on_message_complete(self) -> None:
+        if (status_code := self._parser.get_status_code()) >= 200:  # 1xx precedes the response
+            self.status_code = status_code
+
+    def feed_data(self, data: bytes) -> None:
+        """Raise `ConnectionError` if `data` is empty, which ends the stream, or is not HTTP."""
+        with contextlib.suppress(httptools.HttpParserError, httptools.HttpParserUpgrade):
+            if data:
+                self._parser.feed_data(data)
+                return
+        raise ConnectionError("the connection closed without a complete HTTP response")
 
 
 class Endpoint:
@@ -31,47 +59,43 @@ class Endpoint:
     ) -> tuple[int, bytes]:
         """Return the status code and the body of the response, or raise `OSError`.
 
-        `on_pending` is called every `PENDING_INTERVAL_SECONDS`, and may raise to abort. The request
-        runs in a thread, because `http.client` cannot resume a read after a timeout.
+        `path` must be percent-encoded, and `token` printable ASCII. `on_pending` is called every
+        `PENDING_INTERVAL_SECONDS`, and may raise to abort.
         """
-        headers = {"Authorization": f"Bearer {token}"} if token else {}
-        headers["Content-Type"] = "application/json"
-        connection = self._open_connection()
-        stream = connection.sock
-        outcomes: queue.SimpleQueue[tuple[int, bytes] | Exception] = queue.SimpleQueue()
-
-        def run_request() -> None:
-            with contextlib.closing(connection):
+        authorization = f"Authorization: Bearer {token}\r\n" if token else ""
+        head = (
+            f"{method} {path} HTTP/1.1\r\nHost: {format_authority(self._host, self._port)}\r\n"
+            f"{authorization}Accept-Encoding: identity\r\nContent-Type: application/json\r\n"
+            f"Content-Length: {len(body)}\r\n\r\n"
+        )
+        unsent = memoryview(head.encode("ascii") + body)
+        response = Response()
+        with self._open_connection() as stream:
+            deadline = time.monotonic() + PENDING_INTERVAL_SECONDS
+            while response.status_code is None:
+                if (timeout := deadline - time.monotonic()) <= 0:
+                    on_pending()
+                    deadline = time.monotonic() + PENDING_INTERVAL_SECONDS
+                    continue
+                stream.settimeout(timeout)
                 try:
-                    connection.request(method, path, body, headers)
-                    outcomes.put(read_response(connection))
-                except Exception as error:
-                    outcomes.put(error)
+                    if unsent:
+                        unsent = unsent[stream.send(unsent) :]
+                    else:
+                        response.feed_data(stream.recv(RECEIVE_BYTES))
+                except TimeoutError as error:
+                    if error.errno is not None:  # ETIMEDOUT: the keepalive probes failed
+                        raise
+        return response.status_code, b"".join(response.chunks)
 
-        threading.Thread(target=run_request, daemon=True).start()
-        try:
-            while True:
-                with contextlib.suppress(queue.Empty):
-                    outcome = outcomes.get(timeout=PENDING_INTERVAL_SECONDS)
-                    break
-                on_pending()
-        except BaseException:
-            # This ends the thread. `SSLSocket.shutdown` would let it write without encryption.
-            with contextlib.suppress(OSError):
-                socket.socket.shutdown(stream, socket.SHUT_RDWR)
-            raise
-        if isinstance(outcome, Exception):
-            raise outcome
-        return outcome
-
-    def _open_connection(self) -> http.client.HTTPConnection:
-        connection = http.client.HTTPConnection(self._host, self._port, CONNECT_TIMEOUT_SECONDS)
-        connection.connect()
-        if self._context is not None:  # a command imports `http.client` without `HTTPSConnection`
-            connection.sock = self._context.wrap_socket(connection.sock, server_hostname=self._host)
-        connection.sock.settimeout(None)
-        enable_keepalive(connection.sock)
-        return connection
+    def _open_connection(self) -> socket.socket:
+        host = self._host.encode("ascii")  # a `str` would import the IDNA codec
+        stream = socket.create_connection((host, self._port), CONNECT_TIMEOUT_SECONDS)  # type: ignore[arg-type]
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        enable_keepalive(stream)
+        if self._context is None:
+            return stream
+        return self._context.wrap_socket(stream, server_hostname=host)
 
 
 def enable_keepalive(stream: socket.socket) -> None:
@@ -81,11 +105,3 @@ def enable_keepalive(stream: socket.socket) -> None:
     stream.setsockopt(socket.IPPROTO_TCP, idle_option, KEEPALIVE_INTERVAL_SECONDS)
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS)
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, KEEPALIVE_PROBE_COUNT)
-
-
-def read_response(connection: http.client.HTTPConnection) -> tuple[int, bytes]:
-    """Return the status code and the body. A truncated response raises `ConnectionError`."""
-    with contextlib.suppress(http.client.HTTPException), connection.getresponse() as response:
-        if response.length is not None or response.chunked:  # otherwise its headers are truncated
-            return response.status, response.read()
-    raise ConnectionError("the connection closed without a complete HTTP response")
