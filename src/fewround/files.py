@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Callable
-from pathlib import Path
 from typing import BinaryIO
 
 TEMPORARY_NAME = ".fewround-{}.tmp"
@@ -20,9 +19,9 @@ def stream_atomically(
 
     A symbolic link is followed. A replaced file gains no permission that it did not have.
     """
-    target = Path(os.path.realpath(path))
-    if target.exists():
-        mode &= target.stat().st_mode
+    target = os.path.realpath(path)
+    if os.path.exists(target):
+        mode &= os.stat(target).st_mode
 
     def write_and_sync(file: BinaryIO) -> None:
         write_content(file)
@@ -30,20 +29,22 @@ def stream_atomically(
         os.fsync(file.fileno())
 
     replace_file(target, write_and_sync, mode)
-    sync_directory(target.parent)
+    sync_directory(os.path.dirname(target))
 
 
-def replace_file(path: str | Path, write_content: Callable[[BinaryIO], object], mode: int) -> None:
+def replace_file(
+    path: str | os.PathLike[str], write_content: Callable[[BinaryIO], object], mode: int
+) -> None:
     """Write a temporary file and rename it to `path`. Nothing is synced."""
     name = TEMPORARY_NAME.format(os.urandom(8).hex())
-    temporary = os.path.join(os.path.split(path)[0], name)  # noqa: PTH118  # pathlib is slow
+    temporary = os.path.join(os.path.dirname(path), name)
     descriptor = os.open(temporary, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
     try:
         with os.fdopen(descriptor, "wb", _BUFFER_BYTES) as file:
             write_content(file)
-        os.replace(temporary, path)  # noqa: PTH105
+        os.replace(temporary, path)
     except BaseException:
-        os.unlink(temporary)  # noqa: PTH108
+        os.unlink(temporary)
         raise
 
 

@@ -7,14 +7,18 @@ import struct
 import sys
 import threading
 import time
+from socketserver import StreamRequestHandler
 
 import pytest
 
 from fewround import Client, ClientError
 from fewround.addresses import parse_url
+from fewround.cli.init_command import parse_servers
 from fewround.client import endpoint
+from fewround.cluster.deployment import create_deployment
 from fewround.cluster.ports import reserve_ports
-from tests.support.coordinator_stub import run_stub, write_configuration
+from fewround.tls import load_server_context
+from tests.support.coordinator_stub import StubHandler, run_stub, write_configuration
 
 SUBMISSION = {"dataset": "claims", "model": {"formula": "y ~ x"}}
 JOB = (200, {"job_id": "1", "status": "queued"})
@@ -91,8 +95,16 @@ def test_truncated_response_is_requested_again(tmp_path):
         assert Client(write_configuration(tmp_path, stub.url)).wait("1") == b'{"a": 1}'
 
 
-def test_every_prefix_of_a_response_is_rejected():
-    response = b'HTTP/1.1 202 Accepted\r\nDate: x\r\nContent-Length: 10\r\n\r\n{"a": 100}'
+@pytest.mark.parametrize(
+    "response",
+    [
+        b'HTTP/1.1 202 Accepted\r\nDate: x\r\nContent-Length: 10\r\n\r\n{"a": 100}',
+        b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 202 Accepted\r\nTransfer-Encoding: chunked\r\n\r\n"
+        b'4\r\n{"a"\r\n6\r\n: 100}\r\n0\r\n\r\n',
+    ],
+    ids=["length", "interim-and-chunks"],
+)
+def test_every_prefix_of_a_response_is_rejected(response):
     lengths = iter(range(len(response) + 1))
     with run_stub(lambda *_: response[: next(lengths)]) as stub:
 
@@ -103,6 +115,33 @@ def test_every_prefix_of_a_response_is_rejected():
             with pytest.raises(ConnectionError):
                 send_request()
         assert send_request() == (202, b'{"a": 100}')
+
+
+@pytest.mark.parametrize("response", [b"SSH-2.0-server\r\n", b"HTTP/1.1 200 OK\r\n\r\n{}"])
+def test_response_that_is_not_delimited_http_is_rejected(response):
+    with run_stub(lambda *_: response) as stub, pytest.raises(ConnectionError, match="complete"):
+        endpoint.Endpoint(stub.url, None).send_request("GET", "/", "", b"", lambda: None)
+
+
+@pytest.mark.parametrize("scheme", ["http", "https"])
+def test_large_request_and_response_resume_after_timeouts(tmp_path, monkeypatch, scheme):
+    monkeypatch.setattr(endpoint, "PENDING_INTERVAL_SECONDS", 0.01)
+    create_deployment(tmp_path, *parse_servers(["127.0.0.1"], None))
+    files = tmp_path / "coordinator-1"
+    context = load_server_context(files / "certificate.pem", files / "key.pem")
+    body = json.dumps(list(range(2_000_000))).encode()
+    pending_calls = threading.Semaphore(0)
+
+    def setup_slowly(handler):
+        if scheme == "https":
+            handler.request = context.wrap_socket(handler.request, server_side=True)
+        assert all(pending_calls.acquire(timeout=60) for _ in range(10))
+        StreamRequestHandler.setup(handler)
+
+    monkeypatch.setattr(StubHandler, "setup", setup_slowly)
+    with run_stub(lambda _method, _path, document: (200, document)) as stub:
+        server = endpoint.Endpoint(stub.url.replace("http", scheme), str(tmp_path / "ca.pem"))
+        assert server.send_request("POST", "/", "", body, pending_calls.release) == (200, body)
 
 
 def test_outage_is_reported_and_then_raised_with_each_cause(tmp_path, closed_url):

@@ -10,19 +10,31 @@ from tests.support.cluster import run_cluster
 from tests.support.fits import create_policies
 
 # Records the names in `sys.modules` when the command exits without interpreter shutdown.
+# Cython's runtime modules are not imported, so they have no `__spec__`.
 SCRIPT = """
 import os, sys
 from fewround.__main__ import run_process
 
 def record_modules(exit_code, exit_process=os._exit):
     with open(os.environ["MODULE_LIST"], "w") as file:
-        print(*(name for name, module in sys.modules.items() if module), file=file)
+        print(*(name for name, x in sys.modules.items() if getattr(x, "__spec__", None)), file=file)
     exit_process(exit_code)
 
 os._exit = record_modules
 run_process()
 """
-SLOW_STANDARD_MODULES = {"asyncio", "dataclasses", "email", "inspect", "logging", "shutil", "ssl"}
+SLOW_STANDARD_MODULES = {
+    "asyncio",
+    "dataclasses",
+    "email",
+    "inspect",
+    "logging",
+    "pathlib",
+    "shutil",
+    "ssl",
+    "threading",
+    "urllib",
+}
 CLIENT_PACKAGES = {
     "__main__",
     "addresses",

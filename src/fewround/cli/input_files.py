@@ -5,7 +5,6 @@ from __future__ import annotations
 import re
 from argparse import ArgumentTypeError
 from collections.abc import Callable, Collection, Mapping
-from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from fewround.cli.arguments import UsageError
@@ -24,7 +23,7 @@ _LINE_PATTERNS = (rf"{_HASH}{_SEPARATOR}(?P<path>.+)", rf"(?P<path>.+?){_SEPARAT
 
 def read_text(path: str) -> str:
     try:
-        with Path(path).open(encoding="utf-8-sig") as file:
+        with open(path, encoding="utf-8-sig") as file:
             text = file.read(MAXIMUM_FILE_LENGTH + 1)
     except OSError as error:
         raise UsageError(f"cannot read {path}: {error.strerror}") from error

@@ -3,7 +3,6 @@
 import json
 import os
 import sys
-from pathlib import Path
 
 from fewround.client.text import escape_text
 from fewround.files import write_atomically
@@ -46,8 +45,8 @@ def check_output_path(path: str | os.PathLike[str] | None) -> None:
     """Raise `OSError` before any work if `write_output` cannot succeed."""
     if path is None:
         return
-    directory = Path(os.path.realpath(path)).parent
-    if not os.fspath(path) or (Path(path).exists() and not Path(path).is_file()):
+    directory = os.path.dirname(os.path.realpath(path))
+    if not os.fspath(path) or (os.path.exists(path) and not os.path.isfile(path)):
         raise OSError(f"cannot write {os.fspath(path)!r}: it is not a regular file")
     if not os.access(f"{directory}{os.sep}", os.W_OK | os.X_OK):
         raise OSError(f"cannot write {path}: directory {directory} is missing or not writable")

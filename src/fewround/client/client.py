@@ -4,9 +4,9 @@ from __future__ import annotations
 
 import json
 import os
+import re
 from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any
-from urllib.parse import quote
 
 from fewround.client.errors import ClientError, CommitRefusedError
 from fewround.client.frames import Description, Evaluation, TermTests
@@ -321,6 +321,10 @@ def quote_segment(text: str) -> str:
     """Percent-encode one segment of a path."""
     if not text.strip("."):
         raise ClientError("invalid_request", f"{text!r} is not a valid name or job id")
+    if re.fullmatch(r"[\w-]+", text, re.ASCII):  # the usual case, without the slow import
+        return text
+    from urllib.parse import quote
+
     return quote(text, safe="", errors="replace")
 
 

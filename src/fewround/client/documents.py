@@ -2,7 +2,6 @@
 
 import json
 import os
-from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -60,7 +59,8 @@ def decode_result(
 
 def read_document(path: str | os.PathLike[str]) -> bytes:
     """Return a JSON file as UTF-8. An editor or a shell may have saved it in another encoding."""
-    content = Path(path).read_bytes()
+    with open(os.fspath(path), "rb") as file:
+        content = file.read()
     encoding = json.detect_encoding(content)
     if encoding == "utf-8" and content.isascii():
         return content

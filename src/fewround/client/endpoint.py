@@ -25,15 +25,20 @@ class Response:
 
     def __init__(self) -> None:
         self.status_code: int | None = None  # None until the body is complete
-        self.chunks: list[bytes] = []
+        self._chunks: list[bytes] = []
         self._parser = httptools.HttpResponseParser(self)
 
     def on_body(self, body: bytes) -> None:
-        self.chunks.append(body)
+        self._chunks.append(body)
 
     def on_message_complete(self) -> None:
         if (status_code := self._parser.get_status_code()) >= 200:  # 1xx precedes the response
             self.status_code = status_code
+
+    def take_body(self) -> bytes:
+        """Release the chunks, which the reference cycle with the parser would keep."""
+        chunks, self._chunks = self._chunks, []
+        return b"".join(chunks)
 
     def feed_data(self, data: bytes) -> None:
         """Raise `ConnectionError` if `data` is empty, which ends the stream, or is not HTTP."""
@@ -86,7 +91,7 @@ class Endpoint:
                 except TimeoutError as error:
                     if error.errno is not None:  # ETIMEDOUT: the keepalive probes failed
                         raise
-        return response.status_code, b"".join(response.chunks)
+        return response.status_code, response.take_body()
 
     def _open_connection(self) -> socket.socket:
         host = self._host.encode("ascii")  # a `str` would import the IDNA codec

@@ -3,7 +3,6 @@
 import json
 import os
 from collections.abc import Callable
-from pathlib import Path
 
 from fewround.client.endpoint import Endpoint
 from fewround.client.errors import ClientError
@@ -21,16 +20,17 @@ def create_transport(
             "that `fewround cluster up` or `fewround init` wrote",
         )
     try:
-        endpoints, token = read_settings(Path(path))
+        endpoints, token = read_settings(os.fspath(path))
     except (OSError, ValueError) as error:
         message = f"cannot use the client configuration {path}: {error}"
         raise ClientError("invalid_configuration", message) from error
     return Transport(endpoints, token, timeout, on_notice)
 
 
-def read_settings(path: Path) -> tuple[list[Endpoint], str]:
+def read_settings(path: str) -> tuple[list[Endpoint], str]:
     """Return the coordinators and the token. `ca_file` is relative to the file's directory."""
-    settings = json.loads(path.read_bytes())
+    with open(path, "rb") as file:
+        settings = json.load(file)
     match settings:
         case {"coordinators": [*urls], "token": str(token)} if urls:
             if not (token.isascii() and token.isprintable()):
@@ -39,5 +39,5 @@ def read_settings(path: Path) -> tuple[list[Endpoint], str]:
             raise ValueError('expected an object with "coordinators", a list of URLs, and "token"')
     ca_file = settings.get("ca_file")
     if ca_file is not None:
-        ca_file = str(path.parent / str(ca_file))
+        ca_file = os.path.join(os.path.dirname(path), str(ca_file))
     return [Endpoint(str(url), ca_file) for url in urls], token

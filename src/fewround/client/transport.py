@@ -1,10 +1,8 @@
 """Delivery of requests to the leader, through restarts, pauses and changes of leader."""
 
 import json
-import threading
 import time
 from collections.abc import Callable, Sequence
-from queue import Empty, SimpleQueue
 
 from fewround.client.endpoint import Endpoint
 from fewround.client.errors import ClientError
@@ -100,12 +98,15 @@ class Transport:
 
         The probes are repeated while some are pending, since a standby may become the leader.
         """
+        import threading  # a command with one responsive coordinator never searches
+        from queue import Empty, SimpleQueue
+
         leaders: SimpleQueue[Endpoint] = SimpleQueue()
         deadline = time.monotonic() + SEARCH_SECONDS
         while time.monotonic() < deadline:
             for endpoint in self._endpoints:
                 threading.Thread(
-                    target=self._probe_endpoint, args=(endpoint, leaders), daemon=True
+                    target=self._probe_endpoint, args=(endpoint, leaders.put), daemon=True
                 ).start()
             try:
                 return leaders.get(timeout=PROBE_INTERVAL_SECONDS)
@@ -113,7 +114,7 @@ class Transport:
                 continue
         return None
 
-    def _probe_endpoint(self, endpoint: Endpoint, leaders: SimpleQueue[Endpoint]) -> None:
+    def _probe_endpoint(self, endpoint: Endpoint, on_leader: Callable[[Endpoint], None]) -> None:
         deadline = time.monotonic() + SEARCH_SECONDS
 
         def check_deadline() -> None:
@@ -128,7 +129,7 @@ class Transport:
         self._has_contact = True
         failure = parse_error(status_code, content)
         if status_code == 200 or failure.code in UNREADY_LEADER_CODES:
-            leaders.put(endpoint)
+            on_leader(endpoint)
         else:
             self._problems[endpoint.url] = failure.message
 
