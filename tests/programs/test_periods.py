@@ -276,11 +276,19 @@ def test_earlier_design_keeps_the_kind_of_each_term(terms, was_text):
     settings = {"terms": {"rating": "power"}} if terms == "rating" else {}
     previous = fit_locally(old, formula, **settings)
     del previous["design"]["roles"]["column_types"]  # as release 0.3.0 saved it
-    message = "had text in the earlier fit" if was_text else "had numbers in the earlier fit"
-    with pytest.raises(RefusalError, match=message):
-        refit_locally(previous, new)
-    with pytest.raises(RefusalError, match=message):
-        fit_with_design(previous, new, formula, **settings)
+    for fit in (refit_locally, lambda fit, rows: fit_with_design(fit, rows, formula, **settings)):
+        if was_text:
+            with pytest.raises(RefusalError, match="had text in the earlier fit"):
+                fit(previous, new)
+            continue
+        # Text that spells numbers converts without loss, and other text is refused.
+        estimates = [
+            {entry["name"]: entry["estimate"] for entry in document["coefficients"]}
+            for document in (fit(previous, new), previous)
+        ]
+        assert estimates[0] == pytest.approx(estimates[1], abs=1e-3)
+        with pytest.raises(RefusalError, match="power"):
+            fit(previous, new.assign(power=new.power + " kW"))
 
 
 def test_earlier_design_allows_a_formula_that_changes_a_kind():

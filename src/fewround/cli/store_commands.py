@@ -85,7 +85,7 @@ def add_store_confirm_arguments(parser: ArgumentParser) -> None:
 
 def run_store_confirm(arguments: Namespace) -> int:
     status = create_client(arguments).confirm_store()
-    text = f"The store is confirmed until the term of {status['leader']} ends."
+    text = f"The store is confirmed until the leadership of {status['leader']} ends."
     print_document(status, text, arguments.json)
     return 0
 

@@ -6,6 +6,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Literal
 
+import numpy as np
+
 from fewround.model.matrices import Decomposition, unpack_triangle
 from fewround.passes.pilot.local_fits import PairSums, PilotRequest, PilotResult
 from fewround.passes.pilot.sampling import Sampling
@@ -83,5 +85,6 @@ def solve_pairs(objective: Objective, initial_estimate: FloatArray, sums: PairSu
     # The information-weighted mean of the local estimates, then a Newton step from there.
     step = adjust_step(objective, hessian, decomposition.solve(sums.gradient))
     displacement = decomposition.solve(sums.moment) + step
-    spread = sums.spread + float(displacement @ (hessian @ displacement - 2 * sums.moment))
+    with np.errstate(over="ignore"):  # an infinite bias is a valid outcome
+        spread = sums.spread + float(displacement @ (hessian @ displacement - 2 * sums.moment))
     return PairSolution(initial_estimate + displacement, objective.estimate_bias(spread))
