@@ -1,7 +1,8 @@
 # Clustered errors without moving clusters
 
 Errors on repeated policies were too small, and a policy's months may be on any worker. Three aims
-conflict: one answer for any split, no bucket with single rows, and 1% error.
+conflict: one answer for any split, no bucket with single rows, and 1% error. The tree of the next four
+sections was replaced by [a keyed rotation](#a-key-that-the-coordinator-lacks), which meets all three.
 
 ## Options
 
@@ -13,7 +14,7 @@ conflict: one answer for any split, no bucket with single rows, and 1% error.
 | Dense signs, so that each bucket sums all rows | Invertible when there are more buckets than rows |
 | Masks that cancel between workers | Invariant, but needs key exchange, and breaks when a task is split again |
 | Packing three fixed-point numbers in a float | A third of the traffic, but rounding depends on the split and heavy tails overflow |
-| **A tree of nested buckets** | Chosen |
+| A tree of nested buckets | Chosen at first; its last form is in commit d0d7b07 |
 
 Only the last was built; the others were rejected by derivation.
 
@@ -127,6 +128,41 @@ A thread bounds the clusters of a fine bucket from below by the distinct values 
 rule of five clusters alone would leave 12 sums for 60 regions, so a bucket of 250 rows is exempt: that is 20 years
 of a policy's months. That still refused the refit of a stored fit with 1,600 rows in regions, at 35%, so 1% of
 the pooled rows is exempt too. The second exchange adds p linear equations, which matter only on a worker with about p clusters.
+
+## A key that the coordinator lacks
+
+Every design above assumed that the coordinator knows the projection, and that alone caused the leak. Now the
+workers share a key. Each count-sketches into the same m buckets, and applies the same keyed orthogonal
+transform: three rounds of a permutation, signs and a Fourier transform. A uniformly random rotation would leave
+only the replies' inner products; that three rounds are as good is an assumption, tested by correlation and
+kurtosis only. Unlike masks, it needs no key exchange and survives a new split. The tree, its size limits, the
+second exchange and the refusal at 15% are gone.
+
+`experiments/cluster_sketch.py` runs the real fit with new rows and a new key for each of 100 seeds. The
+columns are those of the last table of designs. The first two have the same rows, so they now agree.
+
+| Design, with 16,384 buckets | 6 rows, by month | 6 rows, at random | 2 rows, at random | 12 adjacent rows |
+|---|---|---|---|---|
+| One bucket for each cluster | 0.56%, 3.2%, 1 | 0.56%, 3.2%, 1 | 0.57%, 1.9%, 0 | 0.53%, 3.8%, 1 |
+| **One in each of four sections** | 0.52%, 2.1%, 0 | 0.52%, 2.1%, 0 | 0.56%, 2.0%, 0 | 0.55%, 2.2%, 0 |
+
+- Wrong guess: 3% is 5.4 deviations, so one bucket seemed enough. The tails are heavier than normal, presumably
+  because a few policies dominate a rare level and two of them collide. Four sections have the same variance, and
+  a collision counts a quarter. They cost four scatters, so data beyond 2²¹ rows keeps one.
+- Three seeds were within 1.1%, 0.9% and 1.3% of R's `vcovCL`.
+- The rotation takes 4 to 7 ms for 60 parameters and 4,096 buckets, and 15 ms for 13 and 16,384, in each task.
+  A small fit's reply grew from 0.85 to 1.7 MB. At 60 parameters and 2³⁰ rows it fell from 2.1 to 2.0 MB.
+  These sizes are arithmetic.
+- The rotation depends on the estimate and the model, so two fits cannot be subtracted. The hash must not: the
+  estimate's last digits depend on the split, and a repeated fit would have other errors.
+- The coordinator already has the hashes of up to 1,024 clusters, to count them. It sends them back as a
+  collision-free index, so regions are exact on any split.
+- A small fit's tasks also send the products of their own clusters. They are used only if there is one task.
+  Correcting each task's share would be more accurate, but depend on the split.
+- The setting names a file, because a replacement child gets its settings on its command line.
+
+One leak remains by derivation. A task with at most p clusters has a reply that spans their directions, so its
+products with another reply give that worker's buckets for those clusters.
 
 ## Levels of one row or one cluster
 

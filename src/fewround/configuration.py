@@ -67,6 +67,7 @@ class WorkerConfiguration(Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     data_directory: str
     state_directory: str
     ca_file: str | None = None
+    sketch_key_file: str | None = None  # the same on all workers; None refuses clustered errors
     cache_bytes: Annotated[int, Meta(ge=0)] | None = None  # None selects a share of the memory
     thread_count: Annotated[int, Meta(ge=1)] | None = None  # None selects every available core
 

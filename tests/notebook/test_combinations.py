@@ -143,8 +143,6 @@ def check_refits(fit, formula, options):
     for seed in (1, 2):
         frames.append(create_rows(30, seed))
         sources.append(create_source(frames[-1]))
-        if "cluster" in options:  # the sketches of such small workers would be too coarse
-            sources = [create_source(pd.concat(frames))]
         refit = refit_on_sources(refit, sources)
     options = options | {"alpha": fit.result.model.alpha, "folds": None, "fold_by": None}
     pooled = fewround.fit(pd.concat(frames), formula, **options, design_from=fit, tolerance=1e-3)

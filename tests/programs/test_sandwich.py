@@ -15,7 +15,8 @@ import fewround
 from fewround import Fit
 from fewround.errors import RefusalError
 from fewround.model import sketch
-from fewround.passes.inference.cluster_sketch import SketchProductRequest, SketchRequest
+from fewround.passes.inference.cluster_sketch import SketchRequest
+from fewround.programs.inference import cluster_sketch
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.results import FitResult, RecomputationResult
 from fewround.results.rating_tables import list_rating_rows
@@ -77,8 +78,20 @@ def test_clustered_errors_of_one_small_worker_are_exact(name):
 @pytest.mark.parametrize("by", ["month", "claims", "policy"])
 def test_small_workers_give_errors_within_the_stated_deviation(by, fractions):
     fit = fit_panel(split_panel(PANEL, by, fractions), **CLUSTERED)
-    assert 0 < fit["sketch_error"] < 0.06
+    assert 0 < fit["sketch_error"] < 0.006
     np.testing.assert_allclose(get_column(fit), CASES["poisson"][2], rtol=3 * fit["sketch_error"])
+
+
+@pytest.mark.parametrize("count", [2, 43, 60, 1000])
+def test_errors_of_few_clusters_are_exact_on_any_split(count):
+    frame = PANEL[: 6 * count + 500].assign(policy=lambda rows: rows.index % count)
+    fit = fit_panel(split_panel(frame, "age", (0.002, 0.1, 0.5)), terms="age", **CLUSTERED)
+    design = np.c_[np.ones(len(frame)), frame.age]
+    means = frame.exposure.to_numpy() * np.exp(design @ get_column(fit, "estimate"))
+    scores = pd.DataFrame(design * (frame.claims.to_numpy() - means)[:, None])
+    root = scores.groupby(frame.policy).sum() @ np.linalg.inv(design.T @ (design * means[:, None]))
+    assert fit["sketch_error"] == 0
+    np.testing.assert_allclose(get_column(fit), np.linalg.norm(root, axis=0), rtol=2e-3)
 
 
 def test_stated_deviation_is_that_of_repeated_sketches():
@@ -93,14 +106,14 @@ def test_stated_deviation_is_that_of_repeated_sketches():
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_errors_of_120000_rows_on_seven_uneven_workers_have_the_stated_deviation(seed):
+def test_errors_of_120000_rows_on_seven_uneven_workers_are_within_three_percent(seed):
     frame = create_panel(20_000)
     frame = frame.assign(policy=frame.policy + 10**6 * seed, order=frame.index * 7919 % 1009)
     settings = CLUSTERED | {"terms": "C(area) * C(weight) + age"}
     exact = fit_panel(split_panel(frame, fractions=()), **settings)
     fit = fit_panel(split_panel(frame, "order", (0.01, 0.04, 0.1, 0.2, 0.35, 0.6)), **settings)
-    assert fit["sketch_error"] < 0.016
-    np.testing.assert_allclose(get_column(fit), get_column(exact), rtol=3 * fit["sketch_error"])
+    assert fit["sketch_error"] < 0.007
+    np.testing.assert_allclose(get_column(fit), get_column(exact), rtol=0.03)
 
 
 @pytest.mark.parametrize("count", [2, 60, 1000, 1500, 30_000, 60_000])
@@ -161,7 +174,7 @@ def test_any_direction_within_one_cluster_is_withheld(terms, kept):
     is_kept = np.isin(get_column(fit, "name"), kept)
     assert list_withheld(fit) == list_withheld(exact) == list(get_column(fit, "name")[~is_kept])
     errors = [get_column(item)[is_kept].astype(float) for item in (fit, exact)]
-    np.testing.assert_allclose(*errors, rtol=0.03)
+    np.testing.assert_allclose(*errors, rtol=5e-3)
 
 
 def test_small_robust_errors_of_many_rows_are_kept():
@@ -196,74 +209,61 @@ def test_every_reader_shows_a_withheld_error():
         Fit(document)
 
 
-def test_large_data_has_one_answer_for_any_split_with_at_most_one_small_worker():
-    frame = create_panel(200_000)  # half of its rows fill every fine bucket
-    splits = [("policy", ()), ("month", (0.5,)), ("claims", (0.0001, 0.5)), ("age", (0.01,))]
+@pytest.mark.parametrize(("policy_count", "deviation"), [(5000, 0.0055), (200_000, 0.0078)])
+def test_sketch_has_one_answer_for_any_split(policy_count, deviation):
+    frame = create_panel(policy_count)
+    splits = [("policy", (0.2,)), ("month", (0.5,)), ("claims", (0.0001, 0.001, 0.01, 0.5))]
     first, *others = (fit_panel(split_panel(frame, *split), **CLUSTERED) for split in splits)
-    assert first["sketch_error"] == pytest.approx(0.011, abs=0.001)
+    assert first["sketch_error"] == pytest.approx(deviation, abs=1e-4)
     for other in others:
         np.testing.assert_allclose(get_column(other), get_column(first), rtol=5e-5)
 
 
-@pytest.mark.parametrize("large_row_count", [1, 2**30])
-def test_sketches_of_large_data_agree_with_r(monkeypatch, large_row_count):
-    monkeypatch.setattr(sketch, "_LARGE_ROW_COUNT", large_row_count)
+@pytest.mark.parametrize("row_count", [360_000, 2**30])
+def test_sketches_of_large_data_agree_with_r(monkeypatch, row_count):
+    bucket_count = sketch.choose_bucket_count(row_count, 60)
+    monkeypatch.setattr(cluster_sketch, "choose_bucket_count", lambda *_: bucket_count)
     fit = fit_panel(split_panel(create_panel(60_000), "month", (0.001, 0.005, 0.5)), **CLUSTERED)
-    assert fit["sketch_error"] < (0.03 if large_row_count == 1 else 0.02)
-    tolerance = 3 * min(fit["sketch_error"], 0.02)
-    np.testing.assert_allclose(get_column(fit), LARGE_ERRORS, rtol=tolerance)
+    assert fit["sketch_error"] < 0.02
+    np.testing.assert_allclose(get_column(fit), LARGE_ERRORS, rtol=3 * fit["sketch_error"])
 
 
-def list_sent_buckets(exchanges, rows):
-    """Return the bucket sums that a worker with `rows` sends in all `exchanges`."""
-    buckets = []
-    for request in (e.request for e in exchanges if isinstance(e.request, SketchRequest)):
-        result = unpack_result(compute_reply(request, create_source(rows)), request.create_result())
-        buckets += [bucket for bucket in (*result.coarse, *result.fine) if bucket.any()]
-    return np.array(buckets)
+def test_reply_size_is_limited():
+    for row_count in (10, 2**20, 2**22, 2**30, 2**36):
+        for size in (1, 13, 60, 129, 513, 2000):
+            assert sketch.choose_bucket_count(row_count, size) * size <= 2**21
+        assert row_count < 2**22 or sketch.choose_bucket_count(row_count, 60) == 4096
 
 
-@pytest.mark.parametrize("row_count", [1200, 12_000, 48_000])
-@pytest.mark.parametrize("cluster_size", [1, 6, 12, 60])
-@pytest.mark.parametrize("policy_count", [20_000, 50_000], ids=["exact", "bucketed"])
-def test_worker_sends_far_fewer_sums_than_it_has_rows_and_clusters(
-    policy_count, cluster_size, row_count
-):
+def compute_buckets(request, rows, secret=b"test"):
+    source = create_source(rows)
+    source.sketch_key = sketch.SketchKey(secret)
+    return unpack_result(compute_reply(request, source), request.create_result()).buckets
+
+
+@pytest.mark.parametrize("policy_count", [300, 5000], ids=["exact", "hashed"])
+def test_reply_does_not_correlate_with_a_cluster_score_without_the_key(policy_count):
     frame, exchanges = create_panel(policy_count), []
-    frame = frame.assign(policy=np.arange(len(frame)) // cluster_size)
-    fit = fit_panel(split_panel(frame, "policy"), exchanges=exchanges, **CLUSTERED)
-    bucket_count = len(list_sent_buckets(exchanges, frame[:row_count]))
-    product_count = sum(isinstance(e.request, SketchProductRequest) for e in exchanges)
-    cluster_count = row_count // cluster_size
-    assert 0 < bucket_count <= min(row_count / 10, cluster_count / 5)
-    # A product is one more linear equation for each coefficient.
-    equation_count = bucket_count + product_count * len(fit["coefficients"])
-    assert equation_count <= min(row_count / 10, cluster_count / 5 + len(fit["coefficients"]))
+    fit_panel(split_panel(frame), exchanges=exchanges, **CLUSTERED)
+    (request,) = (e.request for e in exchanges if isinstance(e.request, SketchRequest))
+    rows = frame[:60]  # a worker with ten clusters
+    reply = compute_buckets(request, rows)[0]
 
+    def estimate_scores(request, secret):
+        """Project `reply` on each cluster's direction under `secret`."""
+        directions = [
+            compute_buckets(request, policy_rows, secret)[0]
+            for _, policy_rows in rows.groupby("policy")
+        ]
+        norms = np.linalg.norm(directions, axis=1)
+        return np.array(directions) @ reply / norms, norms
 
-def test_sent_buckets_determine_no_cluster_sum():
-    frame, exchanges = PANEL.assign(policy=np.arange(len(PANEL)) // 12), []
-    fit_panel(split_panel(frame, "policy"), exchanges=exchanges, **CLUSTERED)
-    rows = frame[:720]
-    buckets = list_sent_buckets(exchanges, rows)
-    changes = [
-        list_sent_buckets(exchanges, rows.assign(claims=rows.claims + (rows.policy == policy)))
-        - buckets
-        for policy in rows.policy.unique()
-    ]
-    is_member = np.abs(changes).max(axis=2) > 1e-9 * np.abs(changes).max()
-    assert (is_member.sum(axis=1) == 1).all()  # each cluster is in one equation
-    assert is_member.sum(axis=0).min() >= 5
-
-
-@pytest.mark.parametrize("coarse_depth", [3, 7])
-@pytest.mark.parametrize("cluster_size", [1, 12, 300])
-def test_no_leaf_has_few_rows_or_clusters_under_skewed_counts(coarse_depth, cluster_size):
-    generator, shape = np.random.default_rng(0), sketch.SketchShape(8, coarse_depth, False, False)
-    for scale in (0.2, 3, 30, 300):
-        counts = generator.poisson(scale * generator.gamma(0.5, size=256))
-        totals = np.bincount(sketch.find_leaves(shape, counts * cluster_size, counts), counts)
-        assert totals[totals > 0].min() >= {1: 10, 12: 5, 300: 1}[cluster_size]
+    np.testing.assert_allclose(*estimate_scores(request, b"test"))
+    other_request = msgspec.structs.replace(request, estimate=request.estimate + 1e-12)
+    noise = np.linalg.norm(reply) / len(reply) ** 0.5
+    for arguments in [(request, b"other"), (request, b""), (other_request, b"test")]:
+        assert np.abs(estimate_scores(*arguments)[0]).max() < 4 * noise
+    assert np.mean((reply / noise) ** 4) == pytest.approx(3, abs=0.5)  # no bucket stands out
 
 
 def test_cluster_labels_match_across_types_and_a_filter_applies():
@@ -288,7 +288,6 @@ def test_a_term_with_more_parameters_than_clusters_has_no_test():
         (PANEL.assign(policy=PANEL.policy.where(PANEL.index > 0)), {}, "has nulls"),
         (PANEL.assign(policy=1), {}, "has one value"),
         (PANEL, {"covariance": "model"}, "Omit the covariance"),
-        (PANEL[::700], {"terms": "age"}, "fewer workers"),
     ],
 )
 def test_invalid_clusters_are_refused(frame, settings, message):
@@ -297,7 +296,7 @@ def test_invalid_clusters_are_refused(frame, settings, message):
 
 
 @pytest.mark.parametrize(
-    ("settings", "limit"), [({"covariance": "robust"}, 0.002), ({"cluster": "policy"}, 0.12)]
+    ("settings", "limit"), [({"covariance": "robust"}, 0.002), ({"cluster": "policy"}, 0.03)]
 )
 def test_recomputation_has_the_chosen_covariance(settings, limit):
     sources = split_panel(PANEL)

@@ -10,6 +10,7 @@ import pyarrow as pa
 import xxhash
 
 from fewround.columns.construction import convert_column
+from fewround.model.sketch import SketchKey
 from fewround.passes.binding.column_types import ColumnTypesRequest
 from fewround.passes.execution import run_request
 from fewround.passes.pilot.sampling import Sampler
@@ -33,6 +34,7 @@ class TableSource:
         self.row_count = table.num_rows
         self.cache = RowCache()
         self.block_id = block_id
+        self.sketch_key = SketchKey(b"test")
         self._table = table
         self._batch_row_count = batch_row_count
         self._columns = {}
@@ -87,7 +89,7 @@ def create_partition_source(table, name, text):
 
 
 def compute_reply(request, source):
-    return run_request(request, source, source.cache)
+    return run_request(request, source, source.cache, lambda: source.sketch_key)
 
 
 def iterate_encoded_batches(design, source):

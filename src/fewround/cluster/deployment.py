@@ -13,7 +13,13 @@ from msgspec import Struct
 from fewround.addresses import format_authority, is_loopback
 from fewround.cluster import certificates
 from fewround.cluster.etcd import EtcdMember, TlsFiles, create_etcd_settings
-from fewround.cluster.formats import format_json, format_toml, write_private_file
+from fewround.cluster.formats import (
+    format_json,
+    format_toml,
+    write_missing_file,
+    write_private_file,
+    write_sketch_key,
+)
 from fewround.cluster.state import ClusterError
 
 STATE_ROOT = "/var/lib/fewround"
@@ -55,7 +61,7 @@ class Deployment(Struct, frozen=True):
 
 
 def create_deployment(root: Path, coordinators: list[Server], etcd_members: list[Server]) -> None:
-    """Write the files that are missing from `root`. No existing file changes."""
+    """Write the files that are missing from `root`, and `sketch_key_file` if it is not set."""
     if not (root / RECORD).exists():
         if root.exists() and any(path.is_file() for path in root.rglob("*")):
             raise ClusterError(f"{root} has other files; choose a new or empty directory")
@@ -72,6 +78,10 @@ def create_deployment(root: Path, coordinators: list[Server], etcd_members: list
     write_certificates(root, deployment)
     for path, content in create_configuration_files(deployment).items():
         write_missing_file(root / path, partial(bytes, content))
+    key_name = write_sketch_key(root / "worker").name
+    settings = (worker_path := root / "worker/worker.toml").read_bytes()
+    if not re.search(rb"^[^#\n]*sketch_key_file", settings, re.MULTILINE):
+        write_private_file(worker_path, format_toml({"sketch_key_file": key_name}) + settings)
 
 
 def load_deployment(root: Path) -> Deployment:
@@ -79,14 +89,6 @@ def load_deployment(root: Path) -> Deployment:
         return msgspec.json.decode((root / RECORD).read_bytes(), type=Deployment)
     except (FileNotFoundError, msgspec.DecodeError) as error:
         raise ClusterError(f"{root} is not a directory that `init` wrote: {error}") from error
-
-
-def write_missing_file(path: Path, create_content: Callable[[], bytes]) -> bytes:
-    """Return the content of `path`, after creating it if it does not exist."""
-    if not path.exists():
-        path.parent.mkdir(mode=0o700, exist_ok=True)
-        write_private_file(path, create_content())
-    return path.read_bytes()
 
 
 def write_certificates(root: Path, deployment: Deployment) -> None:

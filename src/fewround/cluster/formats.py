@@ -1,7 +1,8 @@
 """Writing of configuration files, which hold tokens and keys."""
 
 import json
-from collections.abc import Mapping
+import secrets
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -24,3 +25,18 @@ def format_toml(settings: Mapping[str, object]) -> bytes:
 
 def write_private_file(path: Path, content: bytes) -> None:
     write_atomically(path, content, 0o600)
+
+
+def write_missing_file(path: Path, create_content: Callable[[], bytes]) -> bytes:
+    """Return the content of `path`, after creating it if it does not exist."""
+    if not path.exists():
+        path.parent.mkdir(mode=0o700, exist_ok=True)
+        write_private_file(path, create_content())
+    return path.read_bytes()
+
+
+def write_sketch_key(directory: Path) -> Path:
+    """Return the workers' `sketch_key_file` in `directory`, after creating it if it is missing."""
+    path = directory / "sketch.key"
+    write_missing_file(path, lambda: f"{secrets.token_hex(32)}\n".encode())
+    return path

@@ -17,7 +17,7 @@ from functools import partial
 from pathlib import Path
 
 from fewround.cluster.etcd import create_etcd_settings, has_data
-from fewround.cluster.formats import format_json, write_private_file
+from fewround.cluster.formats import format_json, write_private_file, write_sketch_key
 from fewround.cluster.state import LocalCluster, LocalNode, load_cluster
 from fewround.configuration import WorkerConfiguration
 
@@ -49,6 +49,7 @@ def launch_workers(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
     cache_share = compute_default_capacity() // worker_count
     cores = sorted(os.sched_getaffinity(0))
     thread_count = math.ceil(count_usable_cores() / worker_count)  # before the mask is narrowed
+    key_path = write_sketch_key(cluster.root)
     for node in nodes:
         configuration = WorkerConfiguration(
             name=node.name,
@@ -56,6 +57,7 @@ def launch_workers(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
             token=cluster.layout.worker_token,
             data_directory=str(Path(cluster.layout.data_root) / node.name),
             state_directory=str(node.state_directory),
+            sketch_key_file=str(key_path),
             cache_bytes=max(cache_share - PROCESS_BYTES, cache_share // 4),
             thread_count=thread_count,
         )

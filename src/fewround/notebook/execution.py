@@ -14,6 +14,7 @@ from threadpoolctl import threadpool_limits
 
 from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError
+from fewround.model.sketch import SketchKey
 from fewround.notebook.frame_rows import Frame, FramePart
 from fewround.passes.binding.levels import LevelsRequest
 from fewround.passes.execution import run_request
@@ -31,6 +32,7 @@ from fewround.protocol.results import (
 from fewround.protocol.tokens import compute_estimate_digest
 
 _DATASET, _SNAPSHOT_ID, _WORKER = "frame", "1", "local"
+_get_key = partial(SketchKey, b"frame")  # public, because no reply leaves the process
 
 
 def run_on_frame(program: Program, frame: Frame) -> Result:
@@ -47,7 +49,9 @@ def run_on_frame(program: Program, frame: Frame) -> Result:
         step = resume_program(program, None, snapshot)
         while isinstance(step, Exchange):
             start_time = time.perf_counter()
-            replies = [executor.submit(run_request, step.request, p, p.cache) for p in parts]
+            replies = [
+                executor.submit(run_request, step.request, p, p.cache, _get_key) for p in parts
+            ]
             aggregates = [reply.result() for reply in replies]
             seconds = time.perf_counter() - start_time
             entries.append(_describe_exchange(step, f"0/{job_id}/{len(entries)}", seconds, frame))

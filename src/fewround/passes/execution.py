@@ -1,11 +1,14 @@
 """The row loop of every pass."""
 
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
 from fewround.errors import RefusalError
+from fewround.model.sketch import SketchKey
 from fewround.passes.contract import ColumnRequest, DesignRequest
+from fewround.passes.inference.cluster_sketch import SketchRequest, read_sketch_key
 from fewround.passes.pilot.sampling import SampleRequest
 from fewround.passes.pilot.tails import list_heavy_variables
 from fewround.passes.row_cache import RowCache
@@ -22,9 +25,16 @@ _OVERFLOW = DataError(
 )
 
 
-def run_request(request: Request[Any], source: RowSource, cache: RowCache) -> Aggregate:
+def run_request(
+    request: Request[Any],
+    source: RowSource,
+    cache: RowCache,
+    get_key: Callable[[], SketchKey] = read_sketch_key,
+) -> Aggregate:
     """Return the result of the rows of `source`. `cache` must belong to the same rows."""
     try:
+        if isinstance(request, SketchRequest):
+            request = request.bind_key(get_key())
         # An overflow is an outcome that each pass or its caller handles, not a fault.
         with np.errstate(all="ignore"):
             if isinstance(request, BlockRequest):

@@ -12,7 +12,7 @@ from fewround.passes.binding.column_types import ColumnTypesRequest
 from fewround.passes.binding.levels import LevelsRequest, MomentsRequest
 from fewround.passes.binding.quantiles import DistinctValuesRequest, WindowCountsRequest
 from fewround.passes.group_totals import GroupTotalsRequest
-from fewround.passes.inference.cluster_sketch import SketchProductRequest, SketchRequest
+from fewround.passes.inference.cluster_sketch import SketchRequest
 from fewround.passes.inference.clusters import (
     ClusterHashesRequest,
     ClusterRegistersRequest,
@@ -57,7 +57,6 @@ AnyRequest = (
     | ScoreRangeRequest
     | SeparationRequest
     | ShapeRequest
-    | SketchProductRequest
     | SketchRequest
     | StoredBindingRequest
     | StoredRoundRequest

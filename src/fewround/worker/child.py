@@ -58,7 +58,8 @@ class _ParentFiles:
 
 class _ChildRunner(TaskRunner):
     def __init__(self, files: _ParentFiles, settings: EngineSettings) -> None:
-        super().__init__(BlockReader(files, settings.cache_bytes), settings.results_directory)
+        reader = BlockReader(files, settings.cache_bytes)
+        super().__init__(reader, settings.results_directory, settings.sketch_key_file)
         self.update_files = files.update_files
 
 

@@ -20,6 +20,7 @@ class EngineSettings:
     data_directory: str
     state_directory: str
     cache_bytes: int
+    sketch_key_file: str | None = None  # not the key, since settings are on a child's command line
 
     @property
     def results_directory(self) -> Path:

@@ -16,6 +16,7 @@ from typing import Any
 import structlog
 
 from fewround.passes.execution import run_request
+from fewround.passes.inference.cluster_sketch import read_sketch_key
 from fewround.passes.registry import decode_request, inspect_request
 from fewround.passes.row_cache import RowCache
 from fewround.passes.row_hashes import HashRequest
@@ -81,9 +82,15 @@ class _TaskRows:
 
 
 class TaskRunner:
-    def __init__(self, reader: BlockReader, results_directory: Path = Path(os.devnull)) -> None:
+    def __init__(
+        self,
+        reader: BlockReader,
+        results_directory: Path = Path(os.devnull),
+        sketch_key_file: str | None = None,
+    ) -> None:
         """The default `results_directory` stores nothing."""
         self._results_directory = results_directory
+        self._get_key = partial(read_sketch_key, sketch_key_file)
         self._reader = reader
         self._shared_cache = SharedCache()
         self._queue = CoreQueue()
@@ -191,7 +198,7 @@ class TaskRunner:
     ) -> Aggregate:
         try:
             rows.check_interrupt()
-            return run_request(request, rows, cache)
+            return run_request(request, rows, cache, self._get_key)
         finally:
             self._queue.reserve_core(rows.entry)
 

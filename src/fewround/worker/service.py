@@ -72,7 +72,9 @@ def _divide_resources(configuration: WorkerConfiguration) -> tuple[int, EngineSe
     available_count = max(min(count_usable_cores(), affordable_count), 1)
     core_count = min(configuration.thread_count or available_count, available_count)
     directories = configuration.data_directory, configuration.state_directory
-    return core_count, EngineSettings(configuration.name, *directories, cache_bytes // core_count)
+    return core_count, EngineSettings(
+        configuration.name, *directories, cache_bytes // core_count, configuration.sketch_key_file
+    )
 
 
 async def _serve_coordinators(
@@ -85,7 +87,9 @@ async def _serve_coordinators(
     logger.info("started", core_count=core_count, core_cache_bytes=settings.cache_bytes)
     pool = EnginePool(scanner, settings, children) if children else None
     engine: Engine = pool or TaskRunner(
-        BlockReader(scanner, settings.cache_bytes), settings.results_directory
+        BlockReader(scanner, settings.cache_bytes),
+        settings.results_directory,
+        settings.sketch_key_file,
     )
     idle_queue = IdleQueue(engine)
     inventories = InventoryService(scanner, idle_queue)

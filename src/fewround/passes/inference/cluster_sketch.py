@@ -1,43 +1,76 @@
-"""The signed sketch of the scores of clusters, whose rows may span workers."""
+"""The keyed sketch of the scores of clusters, whose rows may span workers."""
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Any
+from pathlib import Path
 
+import msgspec
 import numpy as np
 
-from fewround.columns.operations import can_be_zero, get_values
+from fewround.errors import RefusalError
 from fewround.model.design.design import EncodedBatch
 from fewround.model.design.encoding import Encoder
-from fewround.model.sketch import SketchShape, find_leaves, sum_collisions
-from fewround.passes.inference.clusters import HASH_BITS, ClusterRequest, encode_rows
+from fewround.model.sketch import SECTION_BUCKET_COUNT, SketchKey, rotate_buckets
+from fewround.passes.inference.clusters import ClusterRequest, encode_rows
 from fewround.passes.inference.dense_sums import add_dense_group_scores, compute_dense_scores
-from fewround.protocol.aggregate import FloatArray, Result
+from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.hash_samples import Hashes
 from fewround.protocol.rows import Batch
 
-_SLOT_BITS = 5  # of the hash after a fine bucket's, whose distinct values bound its cluster count
+_MINIMUM_KEY_LENGTH = 32
+
+
+def read_sketch_key(path: str | None = None) -> SketchKey:
+    """Return the key in a worker's `sketch_key_file`. A request without one is refused."""
+    if path is None:
+        problem = "has no sketch_key_file in its worker.toml"
+    else:
+        try:
+            if len(secret := Path(path).read_bytes().strip()) >= _MINIMUM_KEY_LENGTH:
+                return SketchKey(secret)
+            problem = f"has fewer than {_MINIMUM_KEY_LENGTH} characters in its sketch_key_file"
+        except OSError as error:
+            problem = f"cannot read its sketch_key_file ({error.strerror})"
+    message = (
+        f"Clustered errors need a key that all workers share, but a worker {problem}. Run"
+        " `fewround init` again, copy its worker/ directory to every worker, and restart them."
+    )
+    raise RefusalError("invalid_model", message)
 
 
 @dataclass(slots=True)
-class _Groups:
-    """The signed scores of one thread's fine buckets or, if it is exact, of its clusters."""
+class Sketch:
+    """The arrays have a row for each working parameter."""
 
-    sums: FloatArray  # a row for each group, times the inverse information
-    buckets: Hashes  # the fine bucket of each group, ascending
-    row_counts: FloatArray  # of the informative rows in each fine bucket
-    cluster_counts: FloatArray  # a lower bound on the clusters of those rows
+    buckets: FloatArray  # the rotated sums of the signed scores in each bucket
+    products: FloatArray  # of the scores of each task's own clusters, if `is_small`
+    task_count: int  # of those with selected rows
+    key_fingerprints: set[Label]
 
 
-class _ScoresRequest(ClusterRequest[Result], frozen=True):
+class SketchRequest(ClusterRequest[Sketch], frozen=True):
+    """A worker runs it as a `KeyedSketchRequest`."""
+
     estimate: FloatArray
-    inverse_information: FloatArray  # maps a score in working parameters to coefficients
-    shape: SketchShape
+    bucket_count: int
+    cluster_hashes: tuple[int, ...]  # ascending; if not empty, each cluster has its own bucket
+    is_small: bool  # a task can hold the scores of all clusters
     is_dense: bool  # a recomputation has no kernels, and an independent hash function
 
-    def add_groups(self, result: Result, groups: _Groups) -> None:
-        raise NotImplementedError
+    def create_result(self) -> Sketch:
+        size = len(self.estimate)
+        products = np.zeros((size, size) if self.is_small else 0)
+        return Sketch(np.zeros((size, self.bucket_count)), products, 0, set())
+
+    def bind_key(self, key: SketchKey) -> "KeyedSketchRequest":
+        return KeyedSketchRequest(**msgspec.structs.asdict(self), key=key)
+
+
+class KeyedSketchRequest(SketchRequest, frozen=True):
+    """It is not in the registry, so it is never part of a message."""
+
+    key: SketchKey
 
     def _get_functions(self) -> tuple[Callable[..., FloatArray], Callable[..., None]]:
         if self.is_dense:
@@ -47,86 +80,42 @@ class _ScoresRequest(ClusterRequest[Result], frozen=True):
         return compute_scores, add_group_scores
 
     @contextmanager
-    def accumulate(self, result: Result, row_count: int) -> Iterator[Callable[[Batch], None]]:
-        design, bucket_count, shift = self.design, 2**self.shape.depth, HASH_BITS - self.shape.depth
-        encoder = Encoder(design, checks_values=False)
+    def accumulate(self, result: Sketch, row_count: int) -> Iterator[Callable[[Batch], None]]:
+        design, encoder = self.design, Encoder(self.design, checks_values=False)
         compute_scores, add_group_scores = self._get_functions()
-        sums = np.zeros((len(self.estimate) + 1, bucket_count))
-        row_counts = np.zeros(bucket_count)
-        is_slot_used = np.zeros(bucket_count << _SLOT_BITS, np.bool_)
+        known_hashes = np.array(self.cluster_hashes, np.uint64)
+        # The salt is independent of `estimate`, so that a repeated fit has the same collisions.
+        salt = int.from_bytes(self.key.derive_bytes(b"salt %d" % self.is_dense, 7), "little")
+        section_size = min(self.bucket_count, SECTION_BUCKET_COUNT)
+        sums = np.zeros((len(self.estimate) + 1, self.bucket_count))
         retained: list[tuple[EncodedBatch, FloatArray, Hashes]] = []
 
         def add_batch(batch: Batch) -> None:
             if not (rows := encode_rows(encoder, batch)).row_count:
                 return
-            hashes = self.hash_clusters(batch, int(self.is_dense))
+            hashes = self.hash_clusters(batch, 0 if self.cluster_hashes else salt)
             scores = compute_scores(design, self.estimate, rows)
-            scores.view(np.uint64)[:] ^= hashes << np.uint64(63)  # the sign bit
-            buckets = (hashes >> np.uint64(shift)).astype(np.uint32)
-            counted: Any = slice(None)
-            if can_be_zero(rows.exposure) or can_be_zero(rows.weights):  # in a design of 0.3.0
-                factors = filter(None, (rows.exposure, rows.weights))
-                counted = np.logical_and.reduce([get_values(role) > 0 for role in factors])
-            row_counts[:] += np.bincount(buckets[counted], minlength=bucket_count)
-            is_slot_used[hashes[counted].view(np.int64) >> (shift - _SLOT_BITS)] = True
-            if self.shape.is_locally_exact:
+            words = known_hashes[:-1].searchsorted(hashes) * 2 if len(known_hashes) else hashes
+            words = words.view(np.uint64)
+            for start in range(0, self.bucket_count, section_size):
+                signed = (scores.view(np.uint64) ^ (words << np.uint64(63))).view(np.float64)
+                buckets = (words.astype(np.uint32) >> 1 & section_size - 1) + start
+                add_group_scores(design, rows, signed, buckets, sums)
+                words = words >> np.uint64(section_size.bit_length())
+            result.task_count = 1
+            if self.is_small:
                 retained.append((rows, scores, hashes))
-            else:
-                add_group_scores(design, rows, scores, buckets, sums)
 
         yield add_batch
-        group_buckets = np.arange(bucket_count, dtype=np.uint64)
+        result.key_fingerprints.add(self.key.fingerprint)
+        settings = (design.specification, self.bucket_count, self.is_dense, self.estimate.tolist())
+        context = msgspec.msgpack.encode(settings, order="deterministic")
+        result.buckets = rotate_buckets(sums[:-1], self.key, context)
+        result.buckets *= (section_size / self.bucket_count) ** 0.5
         if retained:
             clusters = np.unique(np.concatenate([hashes for *_, hashes in retained]))
-            sums, group_buckets = np.zeros((len(sums), len(clusters))), clusters >> np.uint64(shift)
+            sums = np.zeros((len(sums), len(clusters)))
             for rows, scores, hashes in retained:
-                indices = np.searchsorted(clusters, hashes).astype(np.uint32)
+                indices = clusters.searchsorted(hashes).astype(np.uint32)
                 add_group_scores(design, rows, scores, indices, sums)
-        if row_counts.any():
-            group_sums = sums[:-1].T @ self.inverse_information.T
-            cluster_counts = is_slot_used.reshape(bucket_count, -1).sum(axis=1, dtype=np.float64)
-            self.add_groups(result, _Groups(group_sums, group_buckets, row_counts, cluster_counts))
-
-
-@dataclass(slots=True)
-class Sketch:
-    """All fields are in the user's coefficients. `model.sketch` describes the buckets."""
-
-    fine: FloatArray
-    coarse: FloatArray
-    correction: FloatArray  # Σ over threads of the products of their groups, less their leaves'
-    squares: FloatArray  # the argument of `sum_collisions`
-    corrected_collisions: FloatArray  # those that `correction` removes
-
-
-class SketchRequest(_ScoresRequest[Sketch], frozen=True):
-    def create_result(self) -> Sketch:
-        size, shape = len(self.estimate), self.shape
-        row_counts = (2**shape.depth, 2 ** (shape.coarse_depth + 1), size, shape.depth + 1)
-        fine, coarse, correction, squares = (np.zeros((count, size)) for count in row_counts)
-        return Sketch(fine, coarse, correction, squares, np.zeros(size))
-
-    def add_groups(self, result: Sketch, groups: _Groups) -> None:
-        leaves = find_leaves(self.shape, groups.row_counts, groups.cluster_counts)[groups.buckets]
-        starts = np.flatnonzero(np.diff(leaves, prepend=0))
-        leaves, sums = leaves[starts], np.add.reduceat(groups.sums, starts)
-        is_fine = leaves >= len(result.fine)
-        result.fine[leaves[is_fine] - len(result.fine)] = sums[is_fine]
-        result.coarse[leaves[~is_fine]] = sums[~is_fine]
-        if len(sums) < len(groups.sums):
-            result.correction = groups.sums.T @ groups.sums - sums.T @ sums
-        depths = np.frexp(leaves)[1] - 1
-        result.squares = (depths == np.arange(len(result.squares))[:, None]) @ np.square(sums)
-        result.corrected_collisions = sum_collisions(self.shape, result.squares)
-
-
-class SketchProductRequest(_ScoresRequest[FloatArray], frozen=True):
-    """The product of the fine buckets of all rows with `totals`. No bucket leaves a worker."""
-
-    totals: FloatArray  # the result of `sum_overlapping_buckets`
-
-    def create_result(self) -> FloatArray:
-        return np.zeros((len(self.estimate),) * 2)
-
-    def add_groups(self, result: FloatArray, groups: _Groups) -> None:
-        result += groups.sums.T @ self.totals[groups.buckets]
+            result.products = sums[:-1] @ sums[:-1].T

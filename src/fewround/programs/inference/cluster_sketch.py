@@ -1,19 +1,16 @@
 """The clustered covariance from the workers' sketches, its random error, and the cluster count."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.errors import RefusalError, abbreviate_names
 from fewround.model.design.design import Design
-from fewround.model.sketch import (
-    choose_shape,
-    multiply_buckets,
-    sum_collisions,
-    sum_overlapping_buckets,
-)
-from fewround.passes.inference.cluster_sketch import SketchProductRequest, SketchRequest
+from fewround.model.sketch import MINIMUM_BUCKET_COUNT, choose_bucket_count
+from fewround.passes.inference.cluster_sketch import SketchRequest
 from fewround.passes.inference.clusters import (
     RANK_LIMIT,
     REGISTER_BITS,
@@ -24,6 +21,8 @@ from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.results import EXACT_CLUSTER_COUNT
 
+_SMALL_ROW_COUNT, _SMALL_VALUE_LIMIT = 2**18, 2**24  # of the cluster scores that one task holds
+
 
 @dataclass(frozen=True, slots=True)
 class Covariance:
@@ -31,6 +30,9 @@ class Covariance:
     # The largest relative standard deviation that the sketch gives a standard error.
     sketch_error: float | None = None
     cluster_count: int | None = None
+
+    def select_coefficients(self, is_kept: NDArray[np.bool_]) -> "Covariance":
+        return replace(self, matrix=np.where(np.outer(is_kept, is_kept), self.matrix, np.nan))
 
 
 def sketch_covariance(
@@ -40,37 +42,39 @@ def sketch_covariance(
     row_count: int,
     *,
     is_dense: bool,
-) -> Steps[tuple[FloatArray, FloatArray]]:
-    """Return the clustered covariance, and the relative deviation of each standard error.
+) -> Steps[Covariance]:
+    """Return the unbiased clustered covariance. `is_dense` selects a recomputation's formulas."""
+    cluster_count, hashes = yield from _count_clusters(design)
+    if cluster_count == 1:
+        name = design.specification.cluster or ""
+        message = f"The cluster column {name!r} has one value. Choose a column that has many."
+        raise RefusalError("invalid_model", message, [name])
+    if not hashes or len(hashes) > MINIMUM_BUCKET_COUNT:
+        hashes, bucket_count = (), choose_bucket_count(row_count, len(estimate))
+        is_small = row_count <= min(_SMALL_ROW_COUNT, _SMALL_VALUE_LIMIT // len(estimate))
+    else:
+        bucket_count, is_small = MINIMUM_BUCKET_COUNT, False
+    request = SketchRequest(design, estimate, bucket_count, hashes, is_small, is_dense)
+    sketch = yield from run_exchange("covariance", request)
+    if len(sketch.key_fingerprints) > 1:
+        fingerprints = abbreviate_names(sorted(map(str, sketch.key_fingerprints)))
+        message = (
+            "Clustered errors need a key that all workers share, but their sketch_key_file differs:"
+            f" its sha256sum starts with {fingerprints}. Copy one worker's file to all the others."
+        )
+        raise RefusalError("invalid_model", message)
+    if is_small and sketch.task_count == 1:
+        matrix = inverse_information @ sketch.products @ inverse_information.T
+        return Covariance((matrix + matrix.T) / 2, 0.0, cluster_count)
+    root = inverse_information @ sketch.buckets
+    return Covariance(root @ root.T, 0.0 if hashes else (2 * bucket_count) ** -0.5, cluster_count)
 
-    The matrix is unbiased, and may be indefinite. `is_dense` selects a recomputation's formulas.
+
+def _count_clusters(design: Design) -> Steps[tuple[int, tuple[int, ...]]]:
+    """Return the count, and the ascending hashes of up to about `EXACT_CLUSTER_COUNT` clusters.
+
+    A count without hashes has three significant digits.
     """
-    shape = choose_shape(row_count, len(estimate))
-    arguments = (design, estimate, inverse_information, shape, is_dense)
-    sketch = yield from run_exchange("covariance", SketchRequest(*arguments))
-    matrix = multiply_buckets(shape, sketch.coarse, sketch.fine)
-    collisions = sum_collisions(shape, sketch.squares) - sketch.corrected_collisions
-    excess = np.maximum(collisions, 0) / np.maximum(sketch.squares.sum(axis=0) ** 2, 1e-300)
-    if shape.is_refined and sketch.coarse.any() and (excess.any() or shape.base_probability):
-        # Of two leaves, the rows of each meet the other's sum. One product is in `matrix`.
-        totals = sum_overlapping_buckets(shape, sketch.coarse, sketch.fine)
-        product = yield from run_exchange("covariance", SketchProductRequest(*arguments, totals))
-        matrix = product + product.T - matrix
-    return matrix + sketch.correction, np.sqrt((excess + shape.base_probability) / 2)
-
-
-def select_semidefinite(matrix: FloatArray, is_kept: NDArray[np.bool_]) -> FloatArray:
-    """Return the kept block without the negative eigenvalues of a sketch, and NaN around it."""
-    block, result = np.ix_(is_kept, is_kept), np.full_like(matrix, np.nan)
-    errors = np.sqrt(np.maximum(np.abs(matrix[block].diagonal()), 1e-300))
-    values, vectors = np.linalg.eigh(matrix[block] / np.outer(errors, errors))
-    root = errors[:, None] * vectors * np.sqrt(np.maximum(values, 0.0))
-    result[block] = root @ root.T
-    return result
-
-
-def count_clusters(design: Design) -> Steps[int]:
-    """The count is exact up to `EXACT_CLUSTER_COUNT`, and has three significant digits beyond."""
     size = 2**REGISTER_BITS
     entries = yield from run_exchange("clusters", ClusterRegistersRequest(design))
     ranks = np.zeros(size, np.int64)
@@ -79,5 +83,6 @@ def count_clusters(design: Design) -> Steps[int]:
     if count < 3 * size and (empty_count := np.count_nonzero(ranks == 0)):
         count = size * math.log(size / empty_count)  # the estimate above is biased for so few
     if count > 1.1 * EXACT_CLUSTER_COUNT:
-        return int(float(f"{count:.3g}"))
-    return len((yield from run_exchange("clusters", ClusterHashesRequest(design))))
+        return int(float(f"{count:.3g}")), ()
+    hashes = yield from run_exchange("clusters", ClusterHashesRequest(design))
+    return len(hashes), tuple(sorted(cast(set[int], hashes)))

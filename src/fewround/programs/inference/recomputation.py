@@ -13,11 +13,7 @@ from fewround.model.families.families import get_family
 from fewround.passes.inference.dense_derivatives import check_family_is_supported
 from fewround.passes.inference.dense_sums import DenseSums, DenseSumsRequest
 from fewround.programs.binding.column_statistics import summarize_inputs
-from fewround.programs.inference.cluster_sketch import (
-    Covariance,
-    select_semidefinite,
-    sketch_covariance,
-)
+from fewround.programs.inference.cluster_sketch import Covariance, sketch_covariance
 from fewround.programs.newton.penalized_step import (
     SubspaceDecomposition,
     create_quadratic_model,
@@ -101,10 +97,9 @@ def _recompute_sandwich(
 ) -> Steps[Covariance | None]:
     if request.design.specification.cluster is not None:
         arguments = (request.design, request.estimate, inverse, sums.observation_count)
-        matrix, errors = yield from sketch_covariance(*arguments, is_dense=True)
+        covariance = yield from sketch_covariance(*arguments, is_dense=True)
         is_kept = np.array([item.get("standard_error") is not None for item in fit["coefficients"]])
-        error = float(errors.max(where=is_kept, initial=0.0))
-        return Covariance(select_semidefinite(matrix, is_kept), error)
+        return covariance.select_coefficients(is_kept)
     products = sums.score_products
     return None if products is None else Covariance(inverse @ products @ inverse.T)
 

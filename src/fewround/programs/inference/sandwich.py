@@ -15,12 +15,7 @@ from fewround.passes.binding.levels import InputQuery
 from fewround.passes.inference.score_products import RandomInformationRequest, ScoreProductsRequest
 from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.programs.binding.column_statistics import summarize_inputs
-from fewround.programs.inference.cluster_sketch import (
-    Covariance,
-    count_clusters,
-    select_semidefinite,
-    sketch_covariance,
-)
+from fewround.programs.inference.cluster_sketch import Covariance, sketch_covariance
 from fewround.programs.newton.accuracy import Solution
 from fewround.programs.newton.objective import Objective
 from fewround.protocol.aggregate import FloatArray
@@ -31,7 +26,6 @@ from fewround.protocol.specification import ModelSpecification
 # A sandwich has the inverse information twice. Beyond this bound on the logarithm of a model-based
 # standard error, the information of the last round is recomputed at the solution.
 _MAXIMUM_LOG_ERROR = 0.002
-_MAXIMUM_SKETCH_ERROR = 0.15
 # A sandwich with at least this share of the model-based variance in every direction lacks none.
 _SUSPECT_VARIANCE_RATIO = 0.1
 # An error is withheld if the sandwich cannot measure this share of its model-based variance.
@@ -74,26 +68,15 @@ def compute_covariance(objective: Objective, solution: Solution) -> Steps[Covari
         (sums,) = (yield from run_exchange("information", request)).queries
         decomposition = Decomposition(unpack_triangle(sums.hessians[-1]))
     inverse = transform @ decomposition.inverse_root @ decomposition.inverse_root.T
-    name, errors, cluster_count = design.specification.cluster, None, None
-    if name is None:
+    if design.specification.cluster is None:
         products = yield from run_exchange("covariance", ScoreProductsRequest(design, estimate))
         matrix = inverse @ unpack_triangle(products) @ inverse.T
+        covariance = Covariance((matrix + matrix.T) / 2)
     else:
-        if (cluster_count := (yield from count_clusters(design))) == 1:
-            message = f"The cluster column {name!r} has one value. Choose a column that has many."
-            raise RefusalError("invalid_model", message, [name])
         arguments = (design, estimate, inverse, objective.totals.observation_count)
-        matrix, errors = yield from sketch_covariance(*arguments, is_dense=False)
-    is_kept = yield from _find_measured_coefficients(objective, solution, matrix)
-    error = None if errors is None else float(errors.max(where=is_kept, initial=0.0))
-    if error and (error > _MAXIMUM_SKETCH_ERROR or (matrix.diagonal()[is_kept] < 0).any()):
-        message = (
-            f"Clustered standard errors would have a random error of {error:.0%}, because several"
-            " workers have so few rows that they send only a few sums. Put the rows on fewer"
-            " workers, or omit the cluster."
-        )
-        raise RefusalError("limit_exceeded", message, [name or ""])
-    return Covariance(select_semidefinite(matrix, is_kept), error, cluster_count)
+        covariance = yield from sketch_covariance(*arguments, is_dense=False)
+    is_kept = yield from _find_measured_coefficients(objective, solution, covariance.matrix)
+    return covariance.select_coefficients(is_kept)
 
 
 def _find_measured_coefficients(
