@@ -109,3 +109,44 @@ interpreter (15 ms), `re`, `json`, `argparse`, and `http.client` with `email`.
 Not tried: deferring `typing` and `pathlib` (18 million together, about 5 ms, in a dozen modules),
 and `httptools` on a socket (at most 51 million), which would need our own request writer again.
 The target needs about both. `tests/end_to_end/test_command_imports.py` fails if a slow module returns.
+
+## Fourth step (0.4.0): httptools for `http.client`
+
+Import times after `json` and `argparse`, three runs each on a busy machine:
+
+| Library | Import, ms | Decision |
+|---|---|---|
+| `http.client` | 30, 37, 39 | Replaced: `email` is most of it |
+| pycurl 7.49 | 32, 44, 29 | No gain: its package imports `dataclasses` and `inspect`, and the extension takes 11 ms |
+| httptools 0.9 with `socket` | 14, 12, 16 | Chosen. About 6 ms of that is `typing`, which the command loads anyway |
+
+pycurl was the first preference, since it is a whole client with TLS. With httptools the library
+parses the response, including chunks and truncation, but `Endpoint` formats the request line and
+five headers, and has the loop that sends and receives. In return the parser resumes after a socket
+timeout, so the thread of each request, its abort, and the entry point's hiding of `ssl` are deleted.
+The hiding of `typing_extensions` from msgspec stays.
+
+The other changes, by `-X importtime` on the busy machine; none was timed by itself from end to end:
+
+| No longer imported by a short fit | ms |
+|---|---|
+| `urllib.parse` with `ipaddress`: a plain name needs no percent-encoding | 3.3 |
+| `pathlib`, in five modules | 2.0 |
+| `threading` and `queue`, unless the client searches for the leader | 2.4 |
+| The IDNA codec, since the host is passed as bytes | Not measured |
+
+`benchmarks/command_start_up.py --repeats 15`, three alternating runs on 2 cores of an idle machine.
+Each cell has the runs' medians in ms. `--tls` uses a deployment with one coordinator.
+
+| Version | `Client.fit` | `fit --formula` | Difference | `fit --model` | Difference |
+|---|---|---|---|---|---|
+| 0.3.0 (82e27ff) | 22, 24, 23 | 105, 102, 109 | 83, 78, 86 | 107, 103, 112 | 85, 79, 89 |
+| e1a0527 | 19, 21, 24 | 63, 73, 77 | 44, 52, 53 | 69, 78, 79 | 50, 57, 55 |
+| 0.3.0, TLS | 36, 39, 35 | 124, 137, 124 | 88, 98, 89 | 126, 128, 127 | 90, 89, 92 |
+| e1a0527, TLS | 42, 39, 39 | 105, 102, 105 | 63, 63, 66 | 109, 107, 107 | 67, 68, 68 |
+
+`fit --formula` meets the 55 ms with little margin. A model file (`tomllib`) is at the limit, and TLS
+(`ssl` and its context) is above it. This machine ran 0.3.0 about 10 ms faster than the third step's.
+
+Not tried: formatting a fit without the table of job kinds, whose imports take about 5 ms on the busy
+machine, since it would be a second dispatch; and hiding `uuid` and `decimal` (9 ms) from msgspec.
