@@ -147,3 +147,28 @@ def test_existing_data_is_never_overwritten(tmp_path, name):
 def test_invalid_option_is_a_usage_error(tmp_path, option, message):
     assert message in run_command("synth", tmp_path / "data", option, exit_code=2).stderr
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("layout", ["policy-months", "monthly"])
+def test_policy_months_are_consecutive_and_follow_the_model(tmp_path, layout):
+    settings = replace(SETTINGS, row_count=120_005, file_row_count=40_000, layout=layout)
+    write_dataset(tmp_path, settings)
+    table = read_pooled_rows(tmp_path, "claims")
+    assert len(table) == 120_005
+    truth = Population(settings).compute_coefficients()
+    assert fit_pooled(table, truth).measure_drift(truth) < 4
+    months = np.array(table["month"].to_pylist(), "datetime64[M]").astype(int)
+    order = np.lexsort((months, table["policy_id"]))
+    is_same_policy = np.diff(table["policy_id"].to_numpy()[order]) == 0
+    assert np.all(np.diff(months[order])[is_same_policy] == 1)
+    assert 0.88 < is_same_policy.mean() < 0.93
+    changes = {
+        name: np.mean(np.diff(table[name].to_numpy()[order])[is_same_policy] != 0)
+        for name in ("vehicle_value", "credit_score")
+    }
+    assert 0.01 < changes["vehicle_value"] < 0.02
+    assert 0.005 < changes["credit_score"] < 0.02
+    if layout == "monthly":
+        assert len(list(tmp_path.glob("worker-000/claims/month=*"))) == 24
+    else:
+        assert np.all(np.diff(order)[is_same_policy] == 1)

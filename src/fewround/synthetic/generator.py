@@ -12,6 +12,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fewround.protocol.aggregate import FloatArray
+from fewround.synthetic.policies import MONTH_LABELS, draw_history
 from fewround.synthetic.portable import compute_exponential, compute_logarithm
 from fewround.synthetic.portfolio import (
     COVARIATES,
@@ -34,6 +35,7 @@ PARTIAL_MONTH_PROBABILITY = 0.2
 MINIMUM_LEVEL_CLAIM_COUNT = 100  # expected, for the default frequencies
 MINIMUM_RARE_SHARE = 1e-4
 CALIBRATION_ROW_COUNT = 2**15
+MONTH = Factor("month", dict.fromkeys(MONTH_LABELS, 0.0))
 
 
 def create_random(*key: int) -> np.random.Generator:
@@ -89,15 +91,18 @@ class Population:
         regions: Sequence[int] | None = None,
         worker_index: int = 0,
         claim_version: int = 0,
+        month: int | None = None,
     ) -> pa.Table:
         """Return the rows from index `first_row`, with text factors as dictionary arrays.
 
         `regions` restricts the levels of the region. Another `claim_version` gives the same
-        policies with other claims.
+        policies with other claims. In the monthly layout, equal `first_row` and `row_count` give
+        the same cohort of policies in each `month`.
         """
         seed = self.settings.seed
         feature_random = create_random(seed, first_row)
-        claim_random = create_random(seed, first_row, claim_version)
+        month_key = () if month is None else (month, 0)
+        claim_random = create_random(seed, first_row, claim_version, *month_key)
         intercept = self.baseline + self.compute_worker_effect(worker_index)
         quantiles = None
         if regions is not None:
@@ -105,7 +110,14 @@ class Population:
         columns: Columns = {}
         for start in range(0, row_count, CHUNK_ROW_COUNT):
             size = min(CHUNK_ROW_COUNT, row_count - start)
-            chunk = self.draw_features(feature_random, size, quantiles)
+            if self.settings.layout in ("policy-months", "monthly"):
+                history = draw_history(feature_random, size, month)
+                spells = self.draw_features(feature_random, len(history.spell_starts), quantiles)
+                chunk = history.select_rows(feature_random, spells)
+                chunk["policy_id"] += first_row + 1 + start * history.get_stride()
+            else:
+                chunk = self.draw_features(feature_random, size, quantiles)
+                chunk["policy_id"] = np.arange(size) + (first_row + 1 + start)
             rates = compute_exponential(self.compute_predictor(chunk) + intercept)
             counts = draw_claim_counts(claim_random, rates * chunk["exposure"])
             amounts = draw_claim_amounts(claim_random, counts, chunk[SEVERITY_FACTOR])
@@ -114,10 +126,11 @@ class Population:
             for name, values in chunk.items():
                 columns[name][start : start + size] = values
         labelled = {
-            factor.name: label_codes(factor, columns[factor.name]) for factor in self.factors
+            factor.name: label_codes(factor, columns[factor.name])
+            for factor in (*self.factors, MONTH)
+            if factor.name in columns
         }
-        policy_ids = np.arange(first_row + 1, first_row + row_count + 1)
-        return pa.table({"policy_id": policy_ids} | columns | labelled)
+        return pa.table({"policy_id": columns["policy_id"]} | columns | labelled)
 
     def compute_worker_effect(self, worker_index: int) -> float:
         uniform = create_random(self.settings.seed, worker_index, 0, 0).random()

@@ -6,7 +6,8 @@ from collections.abc import Sequence
 
 from msgspec import Struct, structs
 
-from fewround.synthetic.generator import Population, create_random
+from fewround.synthetic.generator import MONTH, Population, create_random
+from fewround.synthetic.policies import MONTH_COUNT, MONTH_LABELS
 from fewround.synthetic.portfolio import REGION
 from fewround.synthetic.settings import Settings
 
@@ -24,6 +25,9 @@ class FilePlan(Struct, frozen=True):
     row_count: int
     regions: tuple[int, ...] | None
     claim_version: int = 0
+    # In the monthly layout, the files of a cohort of policies have the same `first_row`.
+    month: int | None = None
+    cohort_size: int = 0  # the largest row count among those files
 
 
 def get_worker_name(worker_index: int) -> str:
@@ -51,7 +55,7 @@ def plan_segments(
 ) -> list[Segment]:
     """Divide one worker's rows by region, as the layout requires."""
     match settings.layout:
-        case "shuffled":
+        case "shuffled" | "policy-months" | "monthly":
             return [(row_count, None)]
         case "region":  # with fewer workers than regions, a worker has several
             step = settings.worker_count
@@ -77,6 +81,7 @@ def plan_files(population: Population) -> list[FilePlan]:
     spare_counts = divide_rows(settings.row_count - settings.worker_count, weights)
     plans = []
     first_row = 0
+    rows_per_group = settings.file_row_count * (MONTH_COUNT if settings.layout == "monthly" else 1)
     for worker_index, spare_count in enumerate(spare_counts):
         files = [
             (row_count, regions)
@@ -84,7 +89,7 @@ def plan_files(population: Population) -> list[FilePlan]:
                 settings, shares, worker_index, first_row, spare_count + 1
             )
             if count > 0
-            for row_count in divide_rows(count, [1] * math.ceil(count / settings.file_row_count))
+            for row_count in divide_rows(count, [1] * math.ceil(count / rows_per_group))
         ]
         for file_index, (row_count, regions) in enumerate(files):
             path = f"part-{worker_index:03d}-{file_index:05d}.parquet"
@@ -93,9 +98,25 @@ def plan_files(population: Population) -> list[FilePlan]:
             holders = select_holders(
                 worker_index, file_index, settings.worker_count, settings.replica_count
             )
-            plans.append(FilePlan(path, holders, first_row, row_count, regions))
+            plan = FilePlan(path, holders, first_row, row_count, regions)
+            plans += divide_by_month(plan) if settings.layout == "monthly" else [plan]
             first_row += row_count
     return plans
+
+
+def divide_by_month(cohort: FilePlan) -> list[FilePlan]:
+    """Return one file of `cohort` for the directory of each month."""
+    quotient, remainder = divmod(cohort.row_count, MONTH_COUNT)
+    return [
+        structs.replace(
+            cohort,
+            path=f"{MONTH.name}={MONTH_LABELS[month]}/{cohort.path}",
+            row_count=quotient + (month < remainder),
+            month=month,
+            cohort_size=quotient + (remainder > 0),
+        )
+        for month in range(min(MONTH_COUNT, cohort.row_count))
+    ]
 
 
 def plan_delivery(population: Population, night: int) -> list[FilePlan]:

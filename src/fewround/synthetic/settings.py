@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 from fewround.protocol.datasets import DatasetName
 
 Count = Annotated[int, Meta(ge=1)]
-Layout = Literal["shuffled", "sorted", "region", "hive"]
+Layout = Literal["shuffled", "sorted", "region", "hive", "policy-months", "monthly"]
 
 
 class Settings(Struct, frozen=True, kw_only=True):

@@ -124,11 +124,12 @@ def claim_data_root(data_root: Path, population: Population, night: int) -> None
 def encode_file(population: Population, plan: FilePlan) -> bytes:
     table = population.generate_rows(
         plan.first_row,
-        plan.row_count,
+        plan.cohort_size or plan.row_count,
         regions=plan.regions,
         worker_index=plan.holders[0],
         claim_version=plan.claim_version,
-    )
+        month=plan.month,
+    ).slice(0, plan.row_count)
     if population.settings.layout == "hive":
         table = table.drop_columns(REGION.name)
     if population.settings.layout == "sorted":
