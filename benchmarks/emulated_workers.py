@@ -1,13 +1,15 @@
 """Processes with many workers' connections, which compute each request once and repeat the reply.
 
-Every worker claims `FILE_COUNT` files of its own and those of its neighbour, and answers with the
-sums of one small real dataset. So they measure the coordinator's time only: no answer is right.
+Every worker reports its own files and those of its neighbour, and answers with the sums of one
+small real dataset. So they measure the coordinator's time only: no estimate is right. A night
+costs them only its delivery.
 """
 
 import asyncio
-import functools
+import multiprocessing
 import time
-from pathlib import Path
+from dataclasses import dataclass, field
+from typing import Any
 
 import aiohttp
 import numpy as np
@@ -16,85 +18,121 @@ import xxhash
 from msgspec.structs import replace
 
 from fewround.node import limit_library_threads
-from fewround.passes.registry import PROTOCOL_VERSION, decode_request
+from fewround.passes.registry import PROTOCOL_VERSION, inspect_request
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol import messages
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import encode_value
-from fewround.protocol.datasets import FileEntry, Inventory
-from fewround.protocol.hash_samples import HASH_LIMIT, HashSample
-from fewround.protocol.inventory_deltas import InventoryDeltas
-from fewround.protocol.packing import unpack_ranges
+from fewround.protocol.datasets import FileEntry
+from fewround.protocol.hash_samples import (
+    HASH_LIMIT,
+    LOWEST_HASH_COUNT,
+    HashSample,
+    add_rate_margin,
+)
 from fewround.storage.reader import BlockReader
 from fewround.storage.scanner import Scanner
 from fewround.tls import create_worker_context
 from fewround.worker.runner import TaskRunner
 
-FILE_COUNT = 40
-FILE_ROWS = 500  # of the real dataset
+_START_TIME = 1.7e9
+
+
+@dataclass(frozen=True)
+class EmulatedDataset:
+    """Each worker owns `initial_count` files, and one more for each night."""
+
+    worker_count: int
+    initial_count: int
+    initial_file_rows: int
+    delivered_file_rows: int
+    night: Any = field(default_factory=lambda: multiprocessing.Value("i", 0, lock=False))
+
+    @property
+    def row_count(self):
+        initial_rows = self.initial_count * self.initial_file_rows
+        return self.worker_count * (initial_rows + self.night.value * self.delivered_file_rows)
+
+    def create_file(self, owner, index):
+        block_id = f"{xxhash.xxh3_128_hexdigest(b'%d/%d' % (owner, index))[:28]}{owner:04x}"
+        rows = self.initial_file_rows if index < self.initial_count else self.delivered_file_rows
+        path = f"night-{index:05}/part-{owner:04}.parquet"
+        return FileEntry(path, block_id, rows, _START_TIME + index, None, _START_TIME + index)
+
+    def list_owners(self, worker_index):
+        return sorted({worker_index, (worker_index + 1) % self.worker_count})
+
+    def list_files(self, worker_index, start, stop):
+        """Return the worker's copies of each owner's files `start` to `stop`, in path order."""
+        owners = self.list_owners(worker_index)
+        return tuple(self.create_file(x, index) for index in range(start, stop) for x in owners)
+
+    def count_packed_rows(self, worker_index, packed):
+        bits = np.unpackbits(np.frombuffer(packed.file_bits, np.uint8))
+        boundary = self.initial_count * len(self.list_owners(worker_index))
+        return (
+            np.count_nonzero(bits[:boundary]) * self.initial_file_rows
+            + np.count_nonzero(bits[boundary:]) * self.delivered_file_rows
+            + messages.count_rows(packed.other_ranges)
+        )
 
 
 class SharedState:
     """What the emulated workers of one process share."""
 
-    def __init__(self, data_directory, state_directory, night, arguments):
-        self.night, self.task_seconds = night, arguments.task_seconds
-        self.worker_count, self.file_rows = arguments.workers, arguments.file_rows
-        Path(state_directory).mkdir()
-        scanner = Scanner(data_directory, Path(state_directory))
-        files = scanner.scan_dataset("claims").files
-        self.ranges = tuple((file.block_id, 0, file.row_count) for file in files)
-        self.runner = TaskRunner(BlockReader(scanner, 2**28))
-        self.replies = {}
-        self.lock = asyncio.Lock()
+    def __init__(self, data_directory, state_directory, dataset, task_seconds):
+        self.dataset, self.task_seconds = dataset, task_seconds
+        state_directory.mkdir()
+        scanner = Scanner(data_directory, state_directory)
+        self.inventory = scanner.scan_dataset("claims")
+        self.ranges = tuple((file.block_id, 0, file.row_count) for file in self.inventory.files)
+        self.runner = TaskRunner(BlockReader(scanner, 2**28), state_directory / "sums")
+        self.generator = np.random.default_rng()
+        self._replies = {}
+        self._lock = asyncio.Lock()
 
-    async def wait_for_turn(self, reply):
-        """Large replies are sent one at a time, so that the other workers' heartbeats continue."""
-        await asyncio.gather(asyncio.shield(reply), asyncio.sleep(self.task_seconds))
-        if reply.result().aggregate.sums.nbytes > 2**17:
-            async with self.lock:
-                await asyncio.sleep(0.001)
+    async def yield_to_heartbeats(self):
+        """Let one worker in each iteration of the event loop start a long computation."""
+        async with self._lock:
+            await asyncio.sleep(0)
 
     def compute_reply(self, task):
-        if task.token not in self.replies:
-            coroutine = self.runner.run_task(replace(task, ranges=self.ranges))
-            self.replies[task.token] = asyncio.ensure_future(coroutine)
-        return self.replies[task.token]
+        if task.token not in self._replies:
+            task = replace(task, ranges=self.ranges, packed_ranges=None)
+            self._replies[task.token] = asyncio.ensure_future(self.runner.run_task(task))
+        return self._replies[task.token]
 
 
-@functools.cache
-def create_file(owner, index, night, row_count):
-    """Each night restates the first file of each worker."""
-    block_id = xxhash.xxh3_128_hexdigest(f"{owner}/{index}/{night}".encode())
-    changed_at = time.time() - 3600 + night
-    path = f"part-{owner:04}-{index:03}.parquet"
-    return FileEntry(path, block_id, row_count, changed_at, None, 1e9 + night)
-
-
-@functools.cache
-def create_inventory(index, worker_count, night, file_rows):
-    owners = sorted({index, (index + 1) % worker_count})
-    files = (
-        create_file(o, i, 0 if i else night, file_rows) for o in owners for i in range(FILE_COUNT)
-    )
-    return Inventory(tuple(files))
-
-
-def create_sample(row_range, maximum_hash):
-    seed, count = int(row_range[0][:15], 16), row_range[2] * maximum_hash // HASH_LIMIT
-    hashes = np.sort(np.random.default_rng(seed).integers(maximum_hash, size=count, dtype="u8"))
-    return HashSample(maximum_hash, hashes.tobytes(), b"\1" * count, seed, HASH_LIMIT - 1, True)
+def create_samples(ranges, maximum_hash, generator):
+    """Return random samples, in which no two ranges share a row."""
+    row_counts = np.array([[stop - start] for _, start, stop in ranges])
+    mean = row_counts.max() * (maximum_hash / HASH_LIMIT)
+    gaps = generator.exponential(size=(len(ranges), int(mean + 6 * mean**0.5) + LOWEST_HASH_COUNT))
+    hashes = (np.minimum(gaps.cumsum(1) / row_counts, 0.999) * HASH_LIMIT).astype("u8")
+    hashes |= np.arange(hashes.shape[1], dtype="u8") % np.uint64(1024)
+    counts = (hashes <= maximum_hash).sum(1).tolist()
+    samples = []
+    for rows, row, count in zip(ranges, hashes, counts, strict=True):
+        arrays, digest = (row[:count].tobytes(), b"\1" * count), int(rows[0][:15], 16)
+        lowest = tuple(row[:LOWEST_HASH_COUNT].tolist())
+        sample = HashSample(maximum_hash, *arrays, digest, HASH_LIMIT - 1, True, lowest)
+        samples.append((rows, sample))
+    return samples
 
 
 class EmulatedWorker:
     def __init__(self, state, index, socket):
         self.state, self.index, self.socket = state, index, socket
-        self.deltas = InventoryDeltas()
+        self.sent_counts = {}  # by dataset, each owner's files in the last inventory
         self.tasks = asyncio.TaskGroup()
+        self.requests = set()  # the scans and tasks in progress
+        self.started_tasks = {}  # by token and index, the start time and the row count
 
     async def run(self):
         async with self.tasks:
             async for frame in self.socket:
+                if frame.type is not aiohttp.WSMsgType.BINARY:
+                    break
                 await self.handle_message(messages.decode_coordinator_message(frame.data))
             raise ConnectionError
 
@@ -103,49 +141,88 @@ class EmulatedWorker:
             case messages.RegistrationRequest():
                 await self.send_message(messages.Registration(None, ()))
                 self.tasks.create_task(self.send_idle_heartbeats())
-            case messages.Scan(scan_id, dataset, known_version, job_id):
-                version = str(self.state.night.value)
-                inventory = None if version == known_version else self.get_inventory(version)
-                reply = messages.ScanReply(
-                    scan_id, dataset, job_id, time.time(), version, inventory
-                )
-                await self.send_message(self.deltas.pack_reply(reply))
-            case messages.Task(token, index, ranges=ranges) if isinstance(
-                decode_request(message.request), HashRequest
-            ):
-                maximum_hash = decode_request(message.request).maximum_hash
-                samples = [(rows, create_sample(rows, maximum_hash)) for rows in ranges]
-                row_count, aggregate = messages.count_rows(ranges), Aggregate(samples=samples)
-                reply = messages.Contribution(token, index, row_count, 0.0, aggregate)
-                await self.send_message(reply)
-            case messages.Task():
-                self.tasks.create_task(self.run_task(message))
+            case messages.HeartbeatRequest():
+                await self.send_message(messages.Heartbeat())
+            case messages.Scan():
+                self.start_request(message.scan_id, self.answer_scan(message))
+            case messages.Task(token, index):
+                is_hashing = isinstance(inspect_request(message.request), HashRequest)
+                answer = self.answer_hash_request if is_hashing else self.run_task
+                self.start_request((token, index), answer(message))
 
-    def get_inventory(self, version):
-        return create_inventory(
-            self.index, self.state.worker_count, int(version), self.state.file_rows
+    def start_request(self, key, coroutine):
+        if key in self.requests:  # a retransmission
+            coroutine.close()
+            return
+        self.requests.add(key)
+        self.tasks.create_task(coroutine).add_done_callback(lambda _: self.requests.discard(key))
+        asyncio.get_running_loop().call_later(
+            messages.BUSY_HEARTBEAT_SECONDS, self.send_busy_heartbeat, key
+        )
+
+    async def answer_scan(self, scan):
+        dataset = self.state.dataset
+        if scan.dataset not in self.sent_counts:
+            await self.state.yield_to_heartbeats()
+        count = dataset.initial_count + dataset.night.value
+        reply = messages.ScanReply(
+            scan.scan_id, scan.dataset, scan.job_id, time.time(), str(count), None
+        )
+        if reply.version != scan.known_version:
+            start = self.sent_counts.get(scan.dataset, 0)
+            files = dataset.list_files(self.index, start, count)
+            reply = replace(reply, inventory=replace(self.state.inventory, files=files))
+            if start:
+                bits = np.packbits(np.ones(start * len(dataset.list_owners(self.index)), np.uint8))
+                reply = replace(reply, unchanged_files=(str(start), bits.tobytes()))
+            self.sent_counts[scan.dataset] = count
+        await self.send_message(reply)
+
+    async def answer_hash_request(self, task):
+        request, ranges = inspect_request(task.request), task.ranges
+        if len(ranges) > 10:
+            await self.state.yield_to_heartbeats()
+        if not request.reads_files:  # only the owner has saved a sample
+            ranges = [rows for rows in ranges if rows[0].endswith(f"{self.index:04x}")]
+        maximum_hash = add_rate_margin(request.maximum_hash)
+        samples = create_samples(ranges, maximum_hash, self.state.generator) if ranges else []
+        row_count, aggregate = messages.count_rows(task.ranges), Aggregate(samples=samples)
+        await self.send_message(
+            messages.Contribution(task.token, task.index, row_count, 0.0, aggregate)
         )
 
     async def run_task(self, task):
-        ranges = task.ranges
-        if packed := task.packed_ranges:
-            ranges = unpack_ranges(packed, self.get_inventory(packed.version))
-        reply = self.state.compute_reply(task)
-        row_count, start_time = messages.count_rows(ranges), time.monotonic()
-        finished = asyncio.create_task(self.state.wait_for_turn(reply))
-        while (await asyncio.wait([finished], timeout=messages.BUSY_HEARTBEAT_SECONDS))[1]:
+        row_count, seconds = messages.count_rows(task.ranges), self.state.task_seconds
+        if task.packed_ranges:
+            row_count = int(self.state.dataset.count_packed_rows(self.index, task.packed_ranges))
+        future = self.state.compute_reply(task)
+        if seconds:
+            self.started_tasks[task.token, task.index] = time.monotonic(), row_count
+            await asyncio.sleep(seconds)
+            del self.started_tasks[task.token, task.index]
+        reply = await asyncio.shield(future)
+        if reply.aggregate.sums.nbytes > 2**17:
+            await self.state.yield_to_heartbeats()
+        await self.send_message(
+            replace(reply, index=task.index, row_count=row_count, seconds=seconds)
+        )
+
+    def send_busy_heartbeat(self, key):
+        if key not in self.requests:
+            return
+        progress = []
+        for (token, index), (start_time, row_count) in self.started_tasks.items():
             seconds = min(time.monotonic() - start_time, self.state.task_seconds)
-            rows = int(row_count * seconds / (self.state.task_seconds or 1))
-            token = task.token
-            progress = messages.TaskProgress(
-                token.job_id, token.exchange_index, task.index, seconds, rows
-            )
-            await self.send_message(messages.Heartbeat((progress,)))
-        fields = {"index": task.index, "row_count": row_count, "seconds": self.state.task_seconds}
-        await self.send_message(replace(reply.result(), **fields))
+            done_count = int(row_count * seconds / self.state.task_seconds)
+            identity = token.job_id, token.exchange_index, index
+            progress.append(messages.TaskProgress(*identity, seconds, done_count))
+        self.tasks.create_task(self.send_message(messages.Heartbeat(tuple(progress))))
+        asyncio.get_running_loop().call_later(
+            messages.BUSY_HEARTBEAT_SECONDS, self.send_busy_heartbeat, key
+        )
 
     async def send_idle_heartbeats(self):
-        await asyncio.sleep(self.index / self.state.worker_count)
+        await asyncio.sleep(self.index / self.state.dataset.worker_count)
         while True:
             await self.send_message(messages.Heartbeat())
             await asyncio.sleep(messages.IDLE_HEARTBEAT_SECONDS)
@@ -156,21 +233,24 @@ class EmulatedWorker:
 
 async def maintain_connection(client, url, state, index):
     query = {"protocol": PROTOCOL_VERSION, "name": f"worker-{index:04}", "instance": "0"}
+    options = {"params": query, "max_msg_size": 0, "heartbeat": messages.PING_SECONDS}
     while True:
         try:
-            async with client.ws_connect(url + messages.CONNECT_PATH, params=query) as socket:
+            async with client.ws_connect(url + messages.CONNECT_PATH, **options) as socket:
                 await EmulatedWorker(state, index, socket).run()
         except* (OSError, aiohttp.ClientError):
-            await asyncio.sleep(0.2)
+            await asyncio.sleep(0.5)
 
 
-def run_workers(url, token, ca_file, indices, *state_arguments):
+def run_workers(urls, token, ca_file, indices, *state_arguments):
     async def serve():
         state = SharedState(*state_arguments)
         connector = aiohttp.TCPConnector(ssl=create_worker_context(ca_file), limit=0)
         headers = {"Authorization": f"Bearer {token}"}
         async with aiohttp.ClientSession(connector=connector, headers=headers) as client:
-            await asyncio.gather(*(maintain_connection(client, url, state, i) for i in indices))
+            await asyncio.gather(
+                *(maintain_connection(client, url, state, i) for url in urls for i in indices)
+            )
 
     limit_library_threads()
     uvloop.run(serve())

@@ -44,6 +44,12 @@ def simulate_nights(arguments, directory):
     return simulation.iterate_nights(arguments, directory)
 
 
+def emulate_nights(arguments, directory):
+    from nights import emulated  # it also imports internal modules
+
+    return emulated.iterate_nights(arguments, directory)
+
+
 CASES = {
     "large_files": create_command_case(SynthDeliveries, rows="5e7", workers=1, cores=1, nights=5),
     "small_files": create_command_case(
@@ -58,40 +64,50 @@ CASES = {
         fit_interval=30,
     ),
     "simulated_year": Case(simulate_nights, {"rows": "4e10"}),
+    "emulated": Case(emulate_nights, {"rows": "4e10", "workers": 800, "cores": 32, "nights": 5}),
     "spark": Case(spark.iterate_nights, {"rows": 180_000, "nights": 30}),
 }
 
 
 def print_night(night):
-    manifest = night.document["manifest"]
     steps = [f"{label} {timing.seconds:.3f} s" for label, timing in night.timings.items()]
-    figures = [f"{night.read_share:.2%} of the rows read", f"drift {night.drift:.1e} SE"]
+    figures = []
+    if night.drift is not None:
+        figures = [f"{night.read_share:.2%} of the rows read", f"drift {night.drift:.1e} SE"]
     print(f"Night {night.number}: {'; '.join([*steps, *figures, *night.events])}")
-    if steps:
-        megabytes = manifest["diagnostics"]["network_bytes"] / 1e6
+    if steps and night.document:
+        megabytes = night.document["manifest"]["diagnostics"]["network_bytes"] / 1e6
         print(f"  {describe_exchanges(night.document)}; {megabytes:.1f} MB")
 
 
 def print_summary(timings, read_shares, round_counts):
     for label, runs in timings.items():
         text = f"{label}: {describe_seconds([run.seconds for run in runs])}"
-        if runs[0].worker_seconds is not None:
+        if runs[0].coordinator_seconds is not None:
             coordinator = statistics.fmean(run.coordinator_seconds for run in runs)
-            workers = statistics.fmean(run.worker_seconds for run in runs)
-            text += f"; CPU time: coordinator {coordinator:.2f} s, workers {workers:.2f} s"
+            text += f"; CPU time: coordinator {coordinator:.2f} s"
+        if runs[0].worker_seconds is not None:
+            text += f", workers {statistics.fmean(run.worker_seconds for run in runs):.2f} s"
+        if runs[0].stall_seconds is not None:
+            text += f"; longest stall {max(run.stall_seconds for run in runs):.2f} s"
+            text += f"; peak {max(run.peak_bytes for run in runs) / 2**30:.2f} GiB"
         print(text)
-    print(
-        f"{len(read_shares)} nights: {np.mean(read_shares):.1%} of the rows read on average, median"
-        f" {np.median(read_shares):.2%}; {sum(x >= 1 for x in read_shares)} with a full pass;"
-        f" {np.mean(round_counts):.2f} rounds a night"
-    )
+    if read_shares:
+        print(
+            f"{len(read_shares)} nights: {np.mean(read_shares):.1%} of the rows read on average,"
+            f" median {np.median(read_shares):.2%}; {sum(x >= 1 for x in read_shares)} with a full"
+            f" pass; {np.mean(round_counts):.2f} rounds a night"
+        )
 
 
 def main():
     parser = create_parser(__doc__, None)
     parser.add_argument("case", choices=CASES)
     parser.add_argument("--nights", type=int, default=365)
-    parser.add_argument("--files", type=parse_count, default=40_000, help="of small_files")
+    parser.add_argument(
+        "--files", type=parse_count, default=40_000, help="of small_files and emulated"
+    )
+    parser.add_argument("--etcd", action="store_true", help="of emulated, with three coordinators")
     parser.add_argument("--fit-interval", type=int, default=0, help="nights between loaded fits")
     parser.add_argument("--python", type=Path, help="of the peers' environment, for spark")
     parser.set_defaults(repeats=1)
@@ -109,7 +125,7 @@ def main():
                     print_night(night)
                     for label, timing in night.timings.items():
                         timings[label].append(timing)
-                    if index:
+                    if index and night.read_share is not None:
                         read_shares.append(night.read_share)
                         round_counts.append(
                             night.document["manifest"]["diagnostics"]["round_count"]

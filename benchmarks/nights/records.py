@@ -8,6 +8,8 @@ class Timing:
     seconds: float
     coordinator_seconds: float | None = None  # CPU time, with its children
     worker_seconds: float | None = None  # CPU time of all workers
+    stall_seconds: float | None = None  # the longest of the leader's event loop
+    peak_bytes: int | None = None  # of the leader's memory, since its start
 
 
 @dataclass
@@ -15,9 +17,9 @@ class Night:
     """A checked result. The first of a run is its initial fit, and the others follow deliveries."""
 
     number: int
-    document: dict
-    drift: float  # in standard errors, from the pooled fit
-    read_share: float  # the rows that the job read, over those of its snapshot
+    document: dict | None  # None for a step without a fit
+    drift: float | None  # in standard errors, from the pooled fit; None with emulated workers
+    read_share: float | None  # the rows that the job read, over those of its snapshot
     timings: dict[str, Timing] = field(default_factory=dict)  # by the label of a step
     events: list[str] = field(default_factory=list)
 

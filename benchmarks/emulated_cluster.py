@@ -1,0 +1,140 @@
+"""Real coordinators with TLS, on SQLite or three etcd members, and emulated workers."""
+
+import contextlib
+import http.client
+import json
+import multiprocessing
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import psutil
+from emulated_workers import run_workers
+from support import generate_data
+
+from fewround import Client
+from fewround.cluster.deployment import Server, create_deployment, load_deployment
+from fewround.cluster.ports import reserve_ports
+from fewround.tls import create_client_context
+
+REAL_ROW_COUNT = 20_000  # of the dataset whose sums every worker returns
+_PROBE_SECONDS = 0.01
+
+
+class EmulatedCluster(contextlib.ExitStack):
+    def __init__(self, root, dataset, uses_etcd=False, relay_count=None):
+        super().__init__()
+        self.dataset, self.directory = dataset, root / "deployment"
+        self.config = self.directory / "cluster.json"
+        self.data_root, self.truth = generate_data(
+            root, rows=REAL_ROW_COUNT, workers=1, file_rows=REAL_ROW_COUNT, claim_rate=0.5
+        )
+        self.coordinators = {}  # the processes, by name
+        self.leader_name = None
+        ports = iter(self.enter_context(reserve_ports(9)))
+        self._servers = {
+            name: Server(name, "127.0.0.1", (next(ports),))
+            for name in (f"coordinator-{index}" for index in range(3 if uses_etcd else 1))
+        }
+        self._members = [
+            Server(f"etcd-{index}", "127.0.0.1", (next(ports), next(ports)))
+            for index in range(3 if uses_etcd else 0)
+        ]
+        create_deployment(self.directory, list(self._servers.values()), self._members)
+        for name in self._servers if relay_count is not None else ():
+            with (self.directory / name / "coordinator.toml").open("a") as file:
+                print(f"\nrelay_count = {relay_count}", file=file)
+
+    @property
+    def leader(self):
+        return self.coordinators[self.leader_name]
+
+    def start_nodes(self, process_count, task_seconds=0.0):
+        """Start the servers, and `process_count` processes that share the workers."""
+        self.callback(self._print_warnings)
+        for member in self._members:
+            path = self.directory / member.name / "etcd.json"
+            path.write_text(json.dumps(json.loads(path.read_text()) | {"data-dir": "data"}))
+            self._start_process(member.name, "etcd", "--config-file", path)
+        for name in self._servers:
+            self.start_coordinator(name)
+        deployment = load_deployment(self.directory)
+        access = deployment.coordinator_urls, deployment.worker_tokens[0], self.directory / "ca.pem"
+        for first in range(process_count):
+            directories = self.data_root / "worker-000", self.directory / f"state-{first}"
+            indices = range(first, self.dataset.worker_count, process_count)
+            arguments = *access, indices, *directories, self.dataset, task_seconds
+            process = multiprocessing.Process(target=run_workers, args=arguments)
+            process.start()
+            self.callback(process.kill)
+        self.wait_for_workers()
+
+    def start_coordinator(self, name):
+        words = "coordinator", "--state-dir", "state", "--config", "coordinator.toml"
+        self.coordinators[name] = self._start_process(
+            name, sys.executable, "-m", "fewround", *words
+        )
+
+    def wait_for_workers(self):
+        client = Client(self.config, timeout=300, on_notice=lambda _: None)
+        while True:
+            status = client.get_status()
+            ready_count = sum(worker["state"] == "ready" for worker in status["workers"])
+            if ready_count == self.dataset.worker_count:
+                self.leader_name = status["leader"]
+                return
+            time.sleep(0.2)
+
+    def replace_leader(self):
+        """Kill the leader. Without a standby, start it again."""
+        self.leader.kill()
+        self.coordinators.pop(self.leader_name).wait()
+        if not self.coordinators:
+            self.start_coordinator(self.leader_name)
+        self.wait_for_workers()
+
+    def get_peak_bytes(self):
+        """Return the highest resident memory that the leader has had."""
+        status = Path(f"/proc/{self.leader.pid}/status").read_text()
+        return 1024 * int(status.partition("VmHWM:")[2].split()[0])
+
+    @contextlib.contextmanager
+    def measure_stalls(self):
+        """Yield a list of the latencies of health checks, which need only the leader's loop."""
+        context = create_client_context(self.directory / "ca.pem")
+        port = self._servers[self.leader_name].ports[0]
+        connection = http.client.HTTPSConnection("127.0.0.1", port, context=context)
+        finished, latencies = threading.Event(), [0.0]
+
+        def send_requests():
+            while not finished.wait(_PROBE_SECONDS):
+                start_time = time.perf_counter()
+                connection.request("GET", "/healthz")
+                connection.getresponse().read()
+                latencies.append(time.perf_counter() - start_time)
+
+        with contextlib.closing(connection):
+            connection.connect()
+            thread = threading.Thread(target=send_requests)
+            thread.start()
+            try:
+                yield latencies
+            finally:
+                finished.set()
+                thread.join()
+
+    def _start_process(self, name, *command):
+        with (self.directory / f"{name}.log").open("a") as log:
+            process = psutil.Popen(
+                command, cwd=self.directory / name, stderr=log, stdin=subprocess.DEVNULL
+            )
+        self.callback(lambda: process.poll() is None and (process.kill(), process.wait()))
+        return process
+
+    def _print_warnings(self):
+        for name in self._servers:
+            lines = (self.directory / f"{name}.log").read_text().splitlines()
+            for line in [line for line in lines if '"level": "info"' not in line][:10]:
+                print(f"{name}: {line:.2000}")

@@ -1,0 +1,104 @@
+"""Nights of a real coordinator and command with emulated workers, for any number of files.
+
+Each night adds one file to each worker. Row counts are checked, and estimates are not.
+"""
+
+import json
+import shutil
+import subprocess
+import sys
+import time
+
+from emulated_cluster import EmulatedCluster
+from emulated_workers import EmulatedDataset
+from nights.records import Night, Timing
+from support import DATASET
+
+# A night of five years that reach 40 billion rows, whatever the number of committed files.
+DELIVERED_FILE_ROWS = 27_000
+_IDLE_CPU_SHARE = 0.3
+_IDLE_TIMEOUT_SECONDS = 120
+
+
+def wait_for_idle_coordinators(cluster):
+    deadline, before = time.monotonic() + _IDLE_TIMEOUT_SECONDS, None
+    while time.monotonic() < deadline:
+        after = [sum(process.cpu_times()[:2]) for process in cluster.coordinators.values()]
+        if before and max(x - y for x, y in zip(after, before, strict=True)) < _IDLE_CPU_SHARE:
+            return
+        before = after
+        time.sleep(1)
+
+
+def time_commands(cluster, *commands):
+    """The stall includes the work that the commands leave to the leader's idle time."""
+    with cluster.measure_stalls() as latencies:
+        start_cpu_seconds, start_time = sum(cluster.leader.cpu_times()[:2]), time.perf_counter()
+        for words in commands:
+            command = [sys.executable, "-m", "fewround", *map(str, words)]
+            process = subprocess.run(
+                [*command, "--config", cluster.config], capture_output=True, text=True, check=False
+            )
+            if process.returncode:
+                raise RuntimeError(f"{words}: {process.stdout[-2000:]}{process.stderr}")
+        seconds = time.perf_counter() - start_time
+        cpu_seconds = sum(cluster.leader.cpu_times()[:2]) - start_cpu_seconds
+        wait_for_idle_coordinators(cluster)
+    peak_bytes = cluster.get_peak_bytes()
+    return Timing(seconds, cpu_seconds, stall_seconds=max(latencies), peak_bytes=peak_bytes)
+
+
+def load_result(cluster, path):
+    document = json.loads(path.read_bytes())
+    manifest, expected = document["manifest"], cluster.dataset.row_count
+    row_counts = {manifest["snapshot_row_count"], *(x["row_count"] for x in manifest["rounds"])}
+    if row_counts != {expected}:
+        raise AssertionError(f"expected {expected} rows in every round: {row_counts}")
+    return document
+
+
+def iterate_nights(arguments, directory):
+    initial_count = max(arguments.files // arguments.workers, 1)
+    file_rows = arguments.rows // (initial_count * arguments.workers)
+    dataset = EmulatedDataset(arguments.workers, initial_count, file_rows, DELIVERED_FILE_ROWS)
+    previous_path, result_path = directory / "previous.json", directory / "result.json"
+    with EmulatedCluster(directory, dataset, arguments.etcd) as cluster:
+        cluster.start_nodes(max(arguments.cores // 4, 2))
+        print(f"Leader: process {cluster.leader.pid}")
+        commit = "dataset", "commit", DATASET
+        output = "--output", result_path
+        fit = "fit", DATASET, "--model", cluster.data_root / f"{DATASET}.toml", *output
+        refit = "refit", previous_path, *output
+
+        def run_step(label, *commands):
+            if result_path.exists():
+                result_path.replace(previous_path)
+            timing = time_commands(cluster, *commands)
+            document = load_result(cluster, result_path)
+            return Night(dataset.night.value, document, None, None, {label: timing})
+
+        def run_night(label):
+            dataset.night.value += 1
+            return run_step(label, (*commit, "--expect-rows", dataset.row_count), refit)
+
+        def run_command(label, *words):
+            timings = {label: time_commands(cluster, words)}
+            return Night(dataset.night.value, None, None, None, timings)
+
+        time_commands(
+            cluster, ("dataset", "create", DATASET, "--workers", arguments.workers, "--replicas", 2)
+        )
+        yield run_command("first commit", *commit)
+        yield run_step("first fit", fit)
+        yield run_step("first refit", refit)
+        for _ in range(arguments.nights):
+            yield run_night("night")
+        yield run_command("dataset show", "dataset", "show", DATASET)
+        yield run_command("status", "status")
+        shutil.copy(result_path, directory / "refit.json")
+        for _ in range(3):
+            yield run_step("loaded fit", fit)
+        (directory / "refit.json").replace(result_path)
+        cluster.replace_leader()
+        wait_for_idle_coordinators(cluster)
+        yield run_night("night after a failover")
