@@ -6,9 +6,10 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
+from fewround.protocol.block_table import get_identity
 from fewround.protocol.commit import BlockLocation, UnreadableFile
 from fewround.protocol.datasets import FileEntry, Inventory, Piece
-from fewround.store.records import DatasetRecord, HeldBlock, get_identity
+from fewround.store.records import DatasetRecord, HeldBlock
 
 
 class ReplicaIndex:

@@ -1,9 +1,7 @@
 """The rule of a commit that a column has one type, and an ordered column one order."""
 
-from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -17,6 +15,7 @@ from fewround.datasets.difference import Difference
 from fewround.datasets.obstacles import create_obstacle
 from fewround.errors import abbreviate_names, suggest_match
 from fewround.protocol.commit import Obstacle
+from fewround.protocol.file_table import find_file
 from fewround.protocol.schema import (
     ColumnDefinition,
     ColumnType,
@@ -172,10 +171,8 @@ class SchemaChange:
         paths = [*replicas.list_paths(block), *(x[1] for x in replicas.pieces.get(key, ()))]
         for inventory in map(replicas.inventories.__getitem__, block.holders):
             for path in paths if inventory.schemas else ():
-                index = bisect_left(inventory.files, path, key=attrgetter("path"))
-                for file in inventory.files[index : index + 1]:
-                    if file.block_id == block.id:
-                        return inventory.schemas[file.schema_index]
+                if (file := find_file(inventory.files, path)) and file.block_id == block.id:
+                    return inventory.schemas[file.schema_index]
         return b""
 
 

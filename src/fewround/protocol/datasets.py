@@ -1,10 +1,14 @@
 """Files as workers report them, and the datasets and snapshots made from them."""
 
+from collections.abc import Sequence
 from functools import cached_property
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
+from msgspec.structs import force_setattr
 
+from fewround.protocol.block_table import Block as Block
+from fewround.protocol.block_table import OrderedBlocks, PackedBlocks, get_identity
 from fewround.protocol.schema import Schema
 
 # One path component that is neither hidden nor a reference to a parent directory.
@@ -50,30 +54,68 @@ class FileProblem(Struct, frozen=True, array_like=True):
 class Inventory(Struct, frozen=True):
     """What one worker has of one dataset, in path order."""
 
-    files: tuple[FileEntry, ...] = ()
+    files: Sequence[FileEntry] = ()  # a `FileTable` on a coordinator
     problems: tuple[FileProblem, ...] = ()
     stall_reason: str = ""  # set if the scan makes no progress, so the files are unknown
     temporary_paths: tuple[str, ...] = ()  # of a writer that has not finished
     schemas: tuple[bytes, ...] = ()  # each distinct `Schema` of the files, encoded
 
+    def __post_init__(self) -> None:
+        if isinstance(self.files, list):
+            force_setattr(self, "files", tuple(self.files))
 
-class Block(Struct, frozen=True, array_like=True, gc=False):
-    id: str
-    path: str
-    row_count: int
+
+class BlockDifference(NamedTuple):
+    """A renamed block is both removed and added."""
+
+    removed: list[Block]
+    added: list[Block]
 
 
 class Snapshot(Struct, frozen=True, dict=True):
-    """An immutable list of blocks. Blocks with rows have distinct identities."""
+    """An immutable set of blocks. Blocks with rows have distinct identities.
+
+    Reading `blocks`, `block_indices`, `block_columns` or `ranges_by_block` visits every block.
+    """
 
     dataset: str
     id: str
-    blocks: tuple[Block, ...]
+    blocks: Sequence[Block]
     schema: Schema | None = None  # None if a release before 0.4.0 committed it
 
     @cached_property
+    def table(self) -> PackedBlocks[Block]:
+        if isinstance(self.blocks, OrderedBlocks):
+            return self.blocks.table
+        blocks = {get_identity(x.id, x.path, x.row_count): x for x in self.blocks}
+        return PackedBlocks(Block).apply_changes(blocks.items())
+
+    @property
+    def block_count(self) -> int:
+        return len(self.blocks)
+
+    @property
     def row_count(self) -> int:
-        return sum([block.row_count for block in self.blocks])
+        return self.table.row_count
+
+    @property
+    def digest(self) -> str:
+        """Of the blocks' ids, paths and row counts, in any order."""
+        return f"{self.table.digest:032x}"
+
+    def has_block(self, block_id: str) -> bool:
+        return block_id in self.table.entries or block_id in self.table.empty_ids
+
+    def get_block(self, block_id: str) -> Block | None:
+        """Return None also for a block without rows, whose id can have many paths."""
+        block: Block | None = self.table.entries.get(block_id)
+        return block
+
+    def compare_blocks(self, previous: "Snapshot") -> BlockDifference:
+        """Return what has changed since `previous`, in time proportional to the result."""
+        entries = self.table.entries.compare_entries(previous.table.entries)
+        pairs = [(old, new) for _, old, new in entries if old != new]
+        return BlockDifference([x for x, _ in pairs if x], [x for _, x in pairs if x])
 
     @cached_property
     def block_indices(self) -> dict[str, int]:

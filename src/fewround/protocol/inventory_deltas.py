@@ -1,57 +1,70 @@
 """Inventories as differences from the one that was last sent on the same connection."""
 
-from operator import attrgetter
+from collections.abc import Sequence
+from operator import lt
 
 from msgspec.structs import replace
 
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileEntry
-from fewround.protocol.messages import ScanReply
-from fewround.protocol.packing import pack_items, select_items
-
-_Files = tuple[FileEntry, ...]
+from fewround.protocol.file_table import FileTable, compare_files, compute_files_digest
+from fewround.protocol.messages import InventoryDelta, ScanReply
 
 
 class InventoryDeltas:
     """One end of a connection. Every scan reply must pass through both ends, in order."""
 
     def __init__(self) -> None:
-        self._previous: dict[str, tuple[str, _Files]] = {}  # by dataset, with the version
+        # By dataset, with the version.
+        self._sent: dict[str, tuple[str, Sequence[FileEntry]]] = {}
+        self._received: dict[str, tuple[str, FileTable]] = {}
 
     def pack_reply(self, reply: ScanReply) -> ScanReply:
         if reply.inventory is None:
             if reply.first_inventory and not _is_within_limit(reply):
-                self._previous.pop(reply.dataset, None)
+                self._sent.pop(reply.dataset, None)
             return reply
         files = reply.inventory.files
-        if previous := self._previous.pop(reply.dataset, None):
-            bits, new_files = pack_items(files, previous[1])
-            if _merge_files(previous[1], bits, new_files) == files:  # tasks rely on their order
-                inventory = replace(reply.inventory, files=new_files)
-                reply = replace(reply, inventory=inventory, unchanged_files=(previous[0], bits))
+        if (previous := self._sent.pop(reply.dataset, None)) and _is_in_path_order(files):
+            removed, added = compare_files(previous[1], files)
+            paths = tuple(file.path for file in removed)
+            delta = InventoryDelta(previous[0], paths, compute_files_digest(files))
+            inventory = replace(reply.inventory, files=tuple(added))
+            reply = replace(reply, inventory=inventory, delta=delta)
         if _is_within_limit(reply):
-            self._previous[reply.dataset] = reply.version, files
+            self._sent[reply.dataset] = reply.version, files
         return reply
 
     def unpack_reply(self, reply: ScanReply) -> ScanReply:
-        """Raise `ValueError` if `reply` refers to another inventory than the last."""
+        """Return `reply` with all files, as a `FileTable`.
+
+        Raise `ValueError` if its delta does not yield the worker's files. The connection then
+        closes, and the first inventory on the next one is whole.
+        """
         if (inventory := reply.inventory) is None:
             return reply
-        if reply.unchanged_files:
-            base_version, bits = reply.unchanged_files
-            version, files = self._previous.get(reply.dataset, (None, ()))
-            if version != base_version:
+        if delta := reply.delta:
+            version, files = self._received.get(reply.dataset, (None, FileTable()))
+            if version != delta.base_version:
                 raise ValueError("a scan reply refers to an unknown inventory")
-            inventory = replace(inventory, files=_merge_files(files, bits, inventory.files))
-        self._previous[reply.dataset] = reply.version, inventory.files
-        return replace(reply, inventory=inventory, unchanged_files=None)
+            files = files.apply_changes(delta.removed_paths, inventory.files)
+            if files.digest != delta.digest:
+                raise ValueError(f"the files of inventory {reply.version} differ from its digest")
+        else:
+            files = FileTable(inventory.files)
+        self._received[reply.dataset] = reply.version, files
+        if not (delta or _is_in_path_order(inventory.files)):
+            return reply
+        return replace(reply, inventory=replace(inventory, files=files), delta=None)
+
+
+def _is_in_path_order(files: Sequence[FileEntry]) -> bool:
+    """Tasks rely on the order of the files, so only these can become a `FileTable`."""
+    paths = [file.path for file in files]
+    return all(map(lt, paths, paths[1:]))
 
 
 def _is_within_limit(reply: ScanReply) -> bool:
     """A larger reply is replaced by an inventory without files, which is no base for a delta."""
     return len(encode_value(reply)) < MAXIMUM_MESSAGE_BYTES
-
-
-def _merge_files(previous: _Files, bits: bytes, new_files: _Files) -> _Files:
-    return tuple(sorted((*select_items(bits, previous), *new_files), key=attrgetter("path")))

@@ -115,6 +115,12 @@ class Release(_Message, frozen=True):
     ranges: tuple[RowRange, ...]
 
 
+class InventoryDelta(Struct, frozen=True, array_like=True):
+    base_version: str
+    removed_paths: tuple[str, ...]
+    digest: int  # `compute_files_digest` of all files of the new version
+
+
 class ScanReply(_Message, frozen=True):
     scan_id: int
     dataset: DatasetName
@@ -124,8 +130,7 @@ class ScanReply(_Message, frozen=True):
     inventory: Inventory | None  # None if `version` is the scan's `known_version`
     # On request: what the job's first scan found, under any leader, unless that is still current.
     first_inventory: Inventory | None = None
-    # On the wire: the version of an earlier inventory, and its files that `inventory` leaves out.
-    unchanged_files: tuple[str, bytes] | None = None
+    delta: InventoryDelta | None = None  # on the wire: `inventory` has only the added files
 
 
 class Contribution(_Message, frozen=True):

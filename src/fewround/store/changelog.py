@@ -7,15 +7,15 @@ import xxhash
 from msgspec import Struct
 from msgspec.structs import replace
 
+from fewround.protocol.block_table import OrderedBlocks, PackedBlocks, get_identity
 from fewround.protocol.commit import SnapshotSummary
-from fewround.protocol.datasets import Block, Snapshot
+from fewround.protocol.datasets import Snapshot
 from fewround.protocol.schema import Schema
 from fewround.store.records import (
     BlockChanges,
     DatasetRecord,
     HeldBlock,
     SnapshotRecord,
-    get_identity,
 )
 
 BlockTable = Mapping[str, HeldBlock]  # by identity
@@ -94,10 +94,8 @@ def replay_entries(entries: Iterable[bytes]) -> BlockTable:
 
 def create_snapshot(name: str, snapshot_id: str, blocks: BlockTable) -> Snapshot:
     """Return `blocks` in the order of path and id, which results refer to by index."""
-    ordered = sorted(blocks.values(), key=lambda block: f"{block.path}\0{block.id}")
-    return Snapshot(
-        name, snapshot_id, tuple(Block(block.id, block.path, block.row_count) for block in ordered)
-    )
+    table = PackedBlocks(HeldBlock).apply_changes(blocks.items())
+    return Snapshot(name, snapshot_id, OrderedBlocks(table))
 
 
 def count_rows(blocks: BlockTable) -> int:

@@ -5,6 +5,7 @@ from itertools import dropwhile
 import xxhash
 from msgspec import Struct
 
+from fewround.protocol.block_table import Block
 from fewround.protocol.commit import SnapshotSummary
 from fewround.protocol.schema import Schema
 
@@ -50,15 +51,12 @@ class Head(Struct, frozen=True, kw_only=True):
     staged_prefixes: tuple[str, ...] = ()  # blobs of a write that has not finished
 
 
-class HeldBlock(Struct, frozen=True, array_like=True, gc=False):
+class HeldBlock(Block, frozen=True, array_like=True, gc=False):
     """A block with the workers that hold it, or held it at the last commit.
 
     A location is a path, or `worker:path` in a dataset with worker-local paths.
     """
 
-    id: str
-    path: str
-    row_count: int
     holders: tuple[str, ...]
     locations: tuple[str, ...] = ()  # of its whole copies; empty stands for `path` alone
     former_locations: tuple[str, ...] = ()  # at earlier commits
@@ -115,14 +113,6 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
             lambda x: x.summary.id != snapshot_id, reversed(self.snapshots.values())
         )
         return next((record.schema for record in records if record.schema is not None), None)
-
-
-def get_identity(block_id: str, path: str, row_count: int) -> str:
-    """Return a block's unique key in a snapshot.
-
-    Empty files with one schema have equal bytes, so their identity includes the path.
-    """
-    return block_id if row_count else xxhash.xxh3_128_hexdigest(f"{block_id}/{path}".encode())
 
 
 def format_commit_key(name: str, idempotency_key: str) -> str:

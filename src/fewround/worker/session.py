@@ -192,7 +192,7 @@ def encode_message(message: WorkerMessage) -> bytes:
                 version="",  # a version must name the same files on both ends
                 inventory=Inventory(problems=problems),
                 first_inventory=None,
-                unchanged_files=None,
+                delta=None,
             )
         case Registration():
             message = replace(message, cached_block_ids=())

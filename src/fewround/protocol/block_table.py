@@ -1,0 +1,127 @@
+"""The blocks of a snapshot by identity, with totals that each update maintains."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from copy import copy
+from functools import cached_property
+from heapq import merge
+from itertools import islice
+from typing import Any, Generic, Self, TypeVar
+
+import xxhash
+from msgspec import Struct
+
+from fewround.packed_map import PackedMap
+
+_SORTED_RUN_LENGTH = 2**16  # one `sorted` call holds the interpreter lock throughout
+
+
+class Block(Struct, frozen=True, array_like=True, gc=False):
+    id: str
+    path: str
+    row_count: int
+
+
+_Block = TypeVar("_Block", bound=Block)
+
+
+def get_identity(block_id: str, path: str, row_count: int) -> str:
+    """Return a block's unique key in a snapshot.
+
+    Empty files with one schema have equal bytes, so their identity includes the path.
+    """
+    return block_id if row_count else xxhash.xxh3_128_hexdigest(f"{block_id}/{path}".encode())
+
+
+class PackedBlocks(Mapping[str, _Block], Generic[_Block]):
+    """Immutable. `digest` is the sum of a hash of each block's id, row count and path."""
+
+    def __init__(self, block_type: type[_Block]) -> None:
+        self.entries = PackedMap[_Block](block_type)
+        self.row_count = 0
+        self.digest = 0
+        self.empty_ids = Counter[str]()  # the ids of the blocks without rows
+
+    def __len__(self) -> int:
+        return len(self.entries)
+
+    def __contains__(self, identity: object) -> bool:
+        return identity in self.entries
+
+    def __getitem__(self, identity: str) -> _Block:
+        return self.entries[identity]
+
+    def get(self, identity: str, default: Any = None) -> Any:
+        return self.entries.get(identity, default)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self.entries)
+
+    def iterate_blocks(self) -> Iterator[_Block]:
+        return (block for _, block in self.entries.iterate_items())
+
+    def apply_changes(self, changes: Iterable[tuple[str, _Block | None]]) -> Self:
+        """Return the table with each identity set to its block, or removed if that is None.
+
+        An identity occurs at most once in `changes`.
+        """
+        table = copy(self)
+        table.empty_ids = self.empty_ids.copy()
+
+        def update_totals() -> Iterator[tuple[str, _Block | None]]:
+            for identity, block in changes:
+                if previous := self.entries.get(identity):
+                    table._add_to_totals(previous, -1)
+                if block:
+                    table._add_to_totals(block, 1)
+                yield identity, block
+
+        table.entries = self.entries.apply_changes(update_totals())
+        table.empty_ids = +table.empty_ids
+        return table
+
+    def _add_to_totals(self, block: Block, sign: int) -> None:
+        term = xxhash.xxh3_128_intdigest(f"{block.id}/{block.row_count}/{block.path}".encode())
+        self.digest = (self.digest + sign * term) % 2**128
+        self.row_count += sign * block.row_count
+        if not block.row_count:
+            self.empty_ids[block.id] += sign
+
+
+class OrderedBlocks(Sequence[Block]):
+    """The blocks of `table` in the order of path and id. The first access to one sorts them all."""
+
+    def __init__(self, table: PackedBlocks[Any]) -> None:
+        self.table: PackedBlocks[Block] = copy(table)
+        self.table.entries = table.entries.create_view(Block)
+
+    def __len__(self) -> int:
+        return len(self.table)
+
+    def __getitem__(self, index: Any) -> Any:
+        return self._blocks[index]
+
+    def __iter__(self) -> Iterator[Block]:
+        return iter(self._blocks)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Sequence) and self._blocks == tuple(other)
+
+    def __hash__(self) -> int:
+        return self.table.digest
+
+    @cached_property
+    def _blocks(self) -> tuple[Block, ...]:
+        return tuple(sort_blocks(self.table.iterate_blocks()))
+
+
+def sort_blocks(blocks: Iterable[_Block]) -> Iterator[_Block]:
+    """Yield `blocks` in the order of path and id. In a thread, it never blocks the event loop."""
+    remaining, runs = iter(blocks), []
+    while run := sorted(islice(remaining, _SORTED_RUN_LENGTH), key=_get_sort_key):
+        runs.append(run)
+    return iter(merge(*runs, key=_get_sort_key))
+
+
+def _get_sort_key(block: Block) -> str:
+    return f"{block.path}\0{block.id}"

@@ -1,0 +1,148 @@
+"""A coordinator's copy of a worker's files, and the difference between two versions of them."""
+
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from itertools import chain
+from operator import attrgetter
+from typing import Any, NamedTuple
+
+import msgspec
+import xxhash
+from msgspec import Struct
+
+from fewround.protocol.datasets import FileEntry
+
+_CHUNK_SIZE = 32  # files; a chunk has fewer than twice as many
+
+
+class FileChanges(NamedTuple):
+    """A file whose entry has changed in any field is both removed and added."""
+
+    removed: Sequence[FileEntry]
+    added: Sequence[FileEntry]
+
+
+class _Chunk(Struct, frozen=True, gc=False):
+    first_path: str
+    content: bytes  # the encoded entries
+    latest_change_time: float
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode_files = msgspec.msgpack.Decoder(list[FileEntry]).decode
+_get_path = attrgetter("path")
+_get_first_path = attrgetter("first_path")
+_get_change_time = attrgetter("changed_at")
+
+
+class FileTable(Sequence[FileEntry]):
+    """Immutable files in path order, encoded in chunks that its later versions share.
+
+    Iteration decodes every file, and so does an access by index.
+    """
+
+    def __init__(self, files: Iterable[FileEntry] = ()) -> None:
+        ordered = sorted(files, key=_get_path)
+        self._chunks = _create_chunks(ordered)
+        self._file_count = len(ordered)
+        self.digest = compute_files_digest(ordered)
+        self.latest_change_time = max(map(_get_change_time, ordered), default=0.0)
+        self._version = object()
+        self._last_changes: tuple[object, FileChanges] | None = None  # with the version before
+
+    def __len__(self) -> int:
+        return self._file_count
+
+    def __iter__(self) -> Iterator[FileEntry]:
+        return chain.from_iterable(map(_decode_chunk, self._chunks))
+
+    def __getitem__(self, index: Any) -> Any:
+        return tuple(self)[index]
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Sequence) and tuple(self) == tuple(other)
+
+    def __hash__(self) -> int:
+        return self.digest
+
+    def apply_changes(
+        self, removed_paths: Iterable[str], added: Sequence[FileEntry]
+    ) -> "FileTable":
+        """Return the next version. A file of `added` replaces the one at its path, if any."""
+        changes: defaultdict[int, dict[str, FileEntry | None]] = defaultdict(dict)
+        for path, file in chain(((x, None) for x in removed_paths), ((x.path, x) for x in added)):
+            changes[self._find_chunk(path)][path] = file
+        chunks, removed = list(self._chunks), []
+        for index in sorted(changes, reverse=True):
+            files, by_path = _decode_chunk(chunks[index]) if chunks else [], changes[index]
+            removed += [file for file in files if file.path in by_path]
+            files = [file for file in files if file.path not in by_path]
+            files += filter(None, by_path.values())
+            chunks[index : index + 1] = _create_chunks(sorted(files, key=_get_path))
+        table = FileTable()
+        table._chunks, table._file_count = chunks, len(self) - len(removed) + len(added)
+        table.digest = (
+            self.digest - compute_files_digest(removed) + compute_files_digest(added)
+        ) % 2**64
+        kept_time = self.latest_change_time
+        if removed:
+            kept_time = max((chunk.latest_change_time for chunk in chunks), default=0.0)
+        table.latest_change_time = max([kept_time, *map(_get_change_time, added)])
+        if len(removed) + len(added) <= 2 * _CHUNK_SIZE:  # more would take too much memory
+            table._last_changes = self._version, FileChanges(removed, added)
+        return table
+
+    def _find_chunk(self, path: str) -> int:
+        return max(bisect_right(self._chunks, path, key=_get_first_path) - 1, 0)
+
+
+def find_file(files: Sequence[FileEntry], path: str) -> FileEntry | None:
+    """`files` must be in path order."""
+    if isinstance(files, FileTable) and files:
+        files = _decode_chunk(files._chunks[files._find_chunk(path)])
+    index = bisect_left(files, path, key=_get_path)
+    return files[index] if index < len(files) and files[index].path == path else None
+
+
+def compare_files(previous: Sequence[FileEntry], files: Sequence[FileEntry]) -> FileChanges:
+    """Between versions of one `FileTable`, this takes time for the changed chunks only."""
+    if previous is files:
+        return FileChanges((), ())
+    if not previous:
+        return FileChanges((), files)
+    if isinstance(previous, FileTable) and isinstance(files, FileTable):
+        if files._last_changes and files._last_changes[0] is previous._version:
+            return files._last_changes[1]
+        old, new = previous, files
+        previous, files = _list_unshared_files(old, new), _list_unshared_files(new, old)
+    return FileChanges(_subtract_files(previous, set(files)), _subtract_files(files, set(previous)))
+
+
+def compute_files_digest(files: Iterable[FileEntry]) -> int:
+    """Return the sum of the files' hashes, so that a change updates it without the other files."""
+    return sum(map(xxhash.xxh3_64_intdigest, map(_encode, files))) % 2**64
+
+
+def _subtract_files(files: Iterable[FileEntry], others: Collection[FileEntry]) -> list[FileEntry]:
+    return [file for file in files if file not in others]
+
+
+def _list_unshared_files(table: FileTable, other: FileTable) -> list[FileEntry]:
+    shared = {chunk.content for chunk in other._chunks}
+    return [
+        x for chunk in table._chunks if chunk.content not in shared for x in _decode_chunk(chunk)
+    ]
+
+
+def _create_chunks(files: Sequence[FileEntry]) -> list[_Chunk]:
+    size = _CHUNK_SIZE if len(files) >= 2 * _CHUNK_SIZE else 2 * _CHUNK_SIZE
+    return [
+        # A copy, because the encoder leaves spare capacity in its result.
+        _Chunk(part[0].path, bytes(memoryview(_encode(part))), max(map(_get_change_time, part)))
+        for part in (files[start : start + size] for start in range(0, len(files), size))
+    ]
+
+
+def _decode_chunk(chunk: _Chunk) -> list[FileEntry]:
+    return _decode_files(chunk.content)
