@@ -18,9 +18,12 @@ ReasonCode = Literal[
     "unreachable_blocks",
     "uncommitted_changes",
     "limit_exceeded",
+    "commit_refused",
 ]
 
-RETRYABLE_CODES = frozenset({"unreadable_block", "unreachable_blocks", "uncommitted_changes"})
+RETRYABLE_CODES = frozenset(
+    {"unreadable_block", "unreachable_blocks", "uncommitted_changes", "commit_refused"}
+)
 
 
 class Reason(Struct, frozen=True):

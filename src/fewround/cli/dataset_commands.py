@@ -1,6 +1,6 @@
 """`fewround dataset create`, `commit`, `show`, `list` and `retire`."""
 
-from argparse import ArgumentParser, ArgumentTypeError, Namespace
+from argparse import ArgumentParser, ArgumentTypeError, Namespace, _ActionsContainer
 from collections import Counter
 from typing import Any
 
@@ -70,6 +70,13 @@ def run_dataset_create(arguments: Namespace) -> int:
 
 def add_dataset_commit_arguments(parser: ArgumentParser) -> None:
     add_dataset_show_arguments(parser)
+    add_commit_options(parser)
+    parser.add_argument(
+        "--idempotency-key", metavar="KEY", help="a repeated commit returns this one's snapshot"
+    )
+
+
+def add_commit_options(parser: _ActionsContainer) -> None:
     parser.add_argument("--dry-run", action="store_true", help="only print the changes")
     parser.add_argument(
         "--expect-rows", type=parse_row_count, metavar="N", help="the snapshot's total rows"
@@ -96,9 +103,6 @@ def add_dataset_commit_arguments(parser: ArgumentParser) -> None:
         metavar="SNAPSHOT",
         help="refuse if another snapshot is the latest; 'none' before the first commit",
     )
-    parser.add_argument(
-        "--idempotency-key", metavar="KEY", help="a repeated commit returns this one's snapshot"
-    )
 
 
 def parse_column_type(text: str) -> tuple[str, str]:
@@ -108,24 +112,28 @@ def parse_column_type(text: str) -> tuple[str, str]:
     return name, type_text
 
 
-def run_dataset_commit(arguments: Namespace) -> int:
-    files = None
-    if arguments.files is not None:
+def collect_commit_options(arguments: Namespace) -> dict[str, Any]:
+    """Return the arguments of `create_commit_request` that the command line sets."""
+    keys = ("expect_rows", "files", "remove", "reinstate", "allow_repeats", "parent")
+    options = {key: value for key in keys if (value := getattr(arguments, key)) not in (None, [])}
+    if "files" in options:
         from fewround.cli.input_files import read_file_list
 
-        files = read_file_list(arguments.files)
+        options["files"] = read_file_list(arguments.files)
+    if arguments.column_type:
+        options["column_types"] = dict(arguments.column_type)
+    return options
+
+
+def run_dataset_commit(arguments: Namespace) -> int:
+    return commit_and_print(arguments.name, arguments)
+
+
+def commit_and_print(dataset: str, arguments: Namespace) -> int:
+    options = collect_commit_options(arguments)
     try:
         outcome = create_client(arguments).commit_dataset(
-            arguments.name,
-            dry_run=arguments.dry_run,
-            expect_rows=arguments.expect_rows,
-            files=files,
-            remove=arguments.remove,
-            reinstate=arguments.reinstate,
-            allow_repeats=arguments.allow_repeats,
-            column_types=dict(arguments.column_type),
-            parent=arguments.parent,
-            idempotency_key=arguments.idempotency_key,
+            dataset, dry_run=arguments.dry_run, idempotency_key=arguments.idempotency_key, **options
         )
     except CommitRefusedError as error:
         outcome = error.outcome

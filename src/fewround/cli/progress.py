@@ -58,7 +58,7 @@ def describe_phase(job: JobStatus) -> str:
 
 def describe_progress(job: JobStatus) -> str:
     progress = job.progress
-    if progress is None:
+    if progress is None or not progress.row_count:
         return describe_phase(job)
     coverage = f"{progress.covered_row_count:,} of {progress.row_count:,} rows"
     return f"{describe_phase(job)}, {coverage}"

@@ -4,6 +4,7 @@ import json
 import sys
 from argparse import Namespace
 
+from fewround.cli.dataset_commands import format_commit
 from fewround.cli.output import (
     EXIT_FAILURE,
     EXIT_REFUSED,
@@ -29,6 +30,8 @@ def print_result(content: bytes, arguments: Namespace) -> int:
         print_json(json.loads(content))  # escapes the control characters that JSON allows
     elif arguments.json:
         sys.stdout.buffer.write(content + b"\n")
+    if header.commit and not arguments.json and not header.commit["obstacles"]:
+        print_text(f"{format_commit(header.commit)}\n")
     if header.status != "complete":
         print_notice(describe_unsuccessful_job(header))
         return EXIT_REFUSED if header.status == "refused" else EXIT_FAILURE
@@ -39,6 +42,8 @@ def print_result(content: bytes, arguments: Namespace) -> int:
 
 def describe_unsuccessful_job(header: Header) -> str:
     job = f"Job {header.job_id}"
+    if header.commit and header.commit["obstacles"]:
+        return f"{job} was refused (commit_refused). {format_commit(header.commit)}"
     if reason := header.reason:
         return f"{job} was refused ({reason['code']}): {reason['message']}"
     if header.status == "cancelled":

@@ -13,6 +13,7 @@ from fewround.client.frames import Description, Evaluation, TermTests
 from fewround.client.settings import create_transport
 from fewround.client.submissions import (
     check_setting_names,
+    create_commit_request,
     create_description,
     create_evaluation,
     create_fit_submission,
@@ -85,19 +86,26 @@ class Client:
         priority: int | None = None,
         idempotency_key: str | None = None,
         delay_timeout: float | None = None,
+        commit: bool = False,
+        **commit_options: Any,
     ) -> Document:
-        """Return the status of the refit of `fit`: a `Fit`, a job id or a result file's path."""
+        """Return the status of the refit of `fit`: a `Fit`, a job id or a result file's path.
+
+        With `commit`, the job first commits the dataset, with the `commit_options` of
+        `create_commit_request`. If that is refused, `get_fit` raises `CommitRefusedError`.
+        """
+        commit_request = create_commit_request(**commit_options)
+        if commit_options and not commit:
+            raise TypeError(f"{', '.join(commit_options)} can be used only with commit=True")
         if isinstance(fit, os.PathLike) or (isinstance(fit, str) and is_file_name(fit)):
             from fewround.client.fit import Fit
 
             fit = Fit.load(fit)
-        dataset = (
-            self.get_job(fit)["dataset"] if isinstance(fit, str) else fit.result.manifest.dataset
-        )
         submission = {
             "kind": "refit",
-            "dataset": dataset,
+            "dataset": self.get_fit_dataset(fit),
             "fit": encode_fit_reference(fit),
+            "commit": commit_request if commit else None,
             "snapshot": snapshot,
             "max_rate_change": max_rate_change,
             "max_delivery_ratio": max_delivery_ratio,
@@ -106,6 +114,10 @@ class Client:
             "delay_timeout": delay_timeout,
         }
         return self.submit(omit_null_values(submission))
+
+    def get_fit_dataset(self, fit: Fit | str) -> str:
+        """Return the name of the dataset of a fit or a job id."""
+        return self.get_job(fit)["dataset"] if isinstance(fit, str) else fit.result.manifest.dataset
 
     def get_fit(self, job_id: str) -> Fit:
         """Wait for a submitted fit. Raise `RefusalError` if it is refused."""
@@ -245,45 +257,20 @@ class Client:
         name: str,
         *,
         dry_run: bool = False,
-        expect_rows: int | None = None,
-        files: Mapping[str, str | None] | Iterable[str] | None = None,
-        remove: str | Iterable[str] = (),
-        reinstate: str | Iterable[str] = (),
-        allow_repeats: str | Iterable[str] = (),
-        column_types: Mapping[str, str] | None = None,
-        parent: str | None = None,
         idempotency_key: str | None = None,
+        **options: Any,
     ) -> Document:
         """Make the next snapshot. Raise `CommitRefusedError` if the commit is refused.
 
-        `files` lists paths, or maps each to its hash. `remove`, `reinstate` and `allow_repeats`
-        are globs. `parent` defaults to the snapshot that is the latest when the call begins.
-        `column_types` changes the types of columns, as in `{"zip": "text"}`.
+        `options` are those of `create_commit_request`.
         """
-        if isinstance(files, str | os.PathLike):
-            raise TypeError("files must be a list of paths, or a mapping from paths to hashes")
-        if files is not None:
-            hashes = files if isinstance(files, Mapping) else dict.fromkeys(files)
-            files = {os.fspath(path): digest for path, digest in hashes.items()}
-            if not files:
-                message = "files lists no path; it must have every path of the snapshot"
-                raise ClientError("invalid_request", message)
+        request = create_commit_request(**options)
         dataset_path = f"/v1/datasets/{quote_segment(name)}"
-        if parent is None:
-            parent = (
-                self._send_request("GET", f"{dataset_path}/snapshots/latest")["snapshot"] or "none"
-            )
-        request = {
-            "dry_run": dry_run,
-            "expect_rows": expect_rows,
-            "files": files,
-            "remove": list_strings(remove),
-            "reinstate": list_strings(reinstate),
-            "allow_repeats": list_strings(allow_repeats),
-            "column_types": dict(column_types or {}),
-            "parent": parent,
-            "idempotency_key": os.urandom(16).hex() if idempotency_key is None else idempotency_key,
-        }
+        if request["parent"] is None:
+            latest = self._send_request("GET", f"{dataset_path}/snapshots/latest")["snapshot"]
+            request["parent"] = latest or "none"
+        key = os.urandom(16).hex() if idempotency_key is None else idempotency_key
+        request |= {"dry_run": dry_run, "idempotency_key": key}
         outcome = self._send_request("POST", f"{dataset_path}/commits", request)
         if outcome["status"] == "refused":
             raise CommitRefusedError(outcome)

@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from fewround.client.errors import ClientError
+from fewround.client.errors import ClientError, CommitRefusedError
 from fewround.errors import RefusalError
 from fewround.protocol.results import FORMAT_VERSION, ResultType
 
@@ -22,6 +22,7 @@ class Header(msgspec.Struct):
     status: str = ""
     reason: dict[str, Any] | None = None
     error: str | None = None
+    commit: dict[str, Any] | None = None
 
 
 def decode_header(content: bytes, source: str = "The result") -> Header:
@@ -76,6 +77,8 @@ def require_complete_result(content: bytes) -> bytes:
     header = decode_header(content)
     if header.status == "complete":
         return content
+    if header.commit and header.commit["status"] == "refused":
+        raise CommitRefusedError(header.commit)
     if reason := header.reason:
         error = RefusalError(reason["code"], reason["message"], reason["terms"])
         error.job_id = header.job_id

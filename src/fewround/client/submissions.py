@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import TYPE_CHECKING, Any
+
+from fewround.client.errors import ClientError
 
 if TYPE_CHECKING:
     from fewround.client.fit import Fit
@@ -30,6 +32,39 @@ def encode_fit_reference(fit: Fit | FitResult | str | None) -> Document | str | 
     result = fit if isinstance(fit, FitResult) else fit.result
     document: Document = msgspec.to_builtins(extract_saved_fit(result))
     return document
+
+
+def create_commit_request(
+    *,
+    expect_rows: int | None = None,
+    files: Mapping[str, str | None] | Iterable[str] | None = None,
+    remove: str | Iterable[str] = (),
+    reinstate: str | Iterable[str] = (),
+    allow_repeats: str | Iterable[str] = (),
+    column_types: Mapping[str, str] | None = None,
+    parent: str | None = None,
+) -> Document:
+    """`files` lists paths, or maps each to its hash. `remove`, `reinstate` and `allow_repeats`
+    are globs. `parent` defaults to the snapshot that is the latest when the call begins.
+    `column_types` changes the types of columns, as in `{"zip": "text"}`.
+    """
+    if isinstance(files, str | os.PathLike):
+        raise TypeError("files must be a list of paths, or a mapping from paths to hashes")
+    if files is not None:
+        hashes = files if isinstance(files, Mapping) else dict.fromkeys(files)
+        files = {os.fspath(path): digest for path, digest in hashes.items()}
+        if not files:
+            message = "files lists no path; it must have every path of the snapshot"
+            raise ClientError("invalid_request", message)
+    return {
+        "expect_rows": expect_rows,
+        "files": files,
+        "remove": list_strings(remove),
+        "reinstate": list_strings(reinstate),
+        "allow_repeats": list_strings(allow_repeats),
+        "column_types": dict(column_types or {}),
+        "parent": parent,
+    }
 
 
 def create_evaluation(

@@ -1,13 +1,19 @@
 """The steps of a commit that involve workers: the scan, and the comparison of rows."""
 
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
 from fewround.coordinator.datasets import RowComparison, commit_dataset, record_members
 from fewround.coordinator.hash_samples import compute_salt
-from fewround.coordinator.leader import Leader
 from fewround.datasets.difference import Difference
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Inventory
+
+if TYPE_CHECKING:  # a leader's jobs commit too
+    from fewround.coordinator.leader import Leader
 
 
 async def run_commit(leader: Leader, name: str, request: CommitRequest) -> CommitOutcome:

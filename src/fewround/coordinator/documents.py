@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fewround.coordinator.core.events import AcceptedContribution, ResumeProgram
 from fewround.protocol.api import JobStatus
+from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import ROUND_NAME, Exchange
 from fewround.protocol.results import (
@@ -94,7 +95,7 @@ def abbreviate_status(status: JobStatus) -> JobStatus:
     return replace(status, reason=reason, error=error)
 
 
-def encode_unsuccessful_job(status: JobStatus) -> bytes:
+def encode_unsuccessful_job(status: JobStatus, commit: CommitOutcome | None = None) -> bytes:
     """Return the document of a refused, cancelled or failed job."""
     header = {
         "format_version": FORMAT_VERSION,
@@ -103,6 +104,7 @@ def encode_unsuccessful_job(status: JobStatus) -> bytes:
         "status": status.status,
         "reason": status.reason,
         "error": status.error,
+        "commit": commit,
     }
     return encode_json({key: value for key, value in header.items() if value})
 

@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Callable, Container, Coroutine, Set
+from collections.abc import Awaitable, Callable, Container, Coroutine, Set
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -22,7 +22,15 @@ from fewround.coordinator.levels_cache import LevelsCache
 from fewround.errors import Reason, RefusalError
 from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
 from fewround.programs.jobs import create_program
-from fewround.protocol.api import FINAL_STATES, AnySubmission, JobStatus
+from fewround.protocol.api import (
+    FINAL_STATES,
+    AnySubmission,
+    CommitRequest,
+    JobStatus,
+    Progress,
+    RefitSubmission,
+)
+from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.job_kinds import embed_fits, get_formula, get_job_kind
 from fewround.protocol.results import encode_json
@@ -42,6 +50,7 @@ _UNSUCCESSFUL_STATES = FINAL_STATES - {"complete"}
 logger = structlog.get_logger()
 
 CreateTask = Callable[[Coroutine[Any, Any, None]], asyncio.Task[None]]
+RunCommit = Callable[[str, CommitRequest], Awaitable[CommitOutcome]]
 
 
 @dataclass(slots=True)
@@ -50,6 +59,8 @@ class _ActiveJob:
     finished: asyncio.Event = field(default_factory=asyncio.Event)
     execution: Execution | None = None
     store_problem: Reason | None = None
+    is_committing: bool = False
+    commit: CommitOutcome | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -69,11 +80,14 @@ class JobService:
     A store error in a task made by `create_task` must end the leadership.
     """
 
-    def __init__(self, repository: Repository, driver: Driver, create_task: CreateTask) -> None:
+    def __init__(
+        self, repository: Repository, driver: Driver, create_task: CreateTask, run_commit: RunCommit
+    ) -> None:
         self.active: dict[str, _ActiveJob] = {}
         self._repository = repository
         self._driver = driver
         self._create_task = create_task
+        self._run_commit = run_commit
         self._levels = LevelsCache()
         self._latest_commits: dict[str, LatestCommit] = {}  # by dataset
         self._submission_lock = asyncio.Lock()
@@ -93,9 +107,12 @@ class JobService:
     async def submit_job(self, submission: AnySubmission) -> JobStatus:
         async with self._submission_lock:
             dataset = catalog.get_dataset(self._repository, submission.dataset)
-            status = _create_status(
-                submission, catalog.resolve_snapshot(dataset, submission.snapshot)
-            )
+            snapshot_id = catalog.resolve_snapshot(dataset, submission.snapshot)
+            if commit := _get_commit(submission):
+                # Like a delayed commit request, a resumed job must not undo a later commit.
+                commit = replace(commit, parent=commit.parent or snapshot_id or "none")
+                submission, snapshot_id = replace(submission, commit=commit), ""
+            status = _create_status(submission, snapshot_id)
             if earlier := self._find_equivalent_job(status):
                 return self.get_status(earlier.job_id)
             fits = await catalog.load_fits(self._repository, submission)
@@ -121,6 +138,8 @@ class JobService:
             return status
         if job.store_problem:
             return replace(status, status="delayed", reason=job.store_problem)
+        if job.is_committing:
+            return replace(status, status="running", progress=Progress("commit", 0, 0, 0))
         if job.execution:
             return abbreviate_status(job.execution.describe_progress(status))
         return status
@@ -183,22 +202,29 @@ class JobService:
         job.task.add_done_callback(lambda _: self.active.pop(status.job_id).finished.set())
 
     async def _run_job(self, status: JobStatus, submission: AnySubmission | None) -> None:
+        """`submission` is None for a job that an earlier leader accepted."""
         job = self.active[status.job_id]
         content = None
         try:
+            submission = submission or await self._repository.load_submission(status.job_id)
+            if commit := _get_commit(submission):
+                status = await self._commit_delivery(status, submission, commit)
+                submission = replace(submission, commit=None, snapshot=status.snapshot)
             job.execution = await self._prepare_execution(status, submission)
-            content = encode_json(await job.execution.run_job())
+            content = encode_json(replace(await job.execution.run_job(), commit=job.commit))
             status = replace(status, status="complete")
         except RefusalError as error:
             status = replace(status, status="refused", reason=error.reason)
         except (LeadershipLostError, StoreUnavailableError):
             raise
-        except (ApiError, JobFailedError) as error:
+        except (ApiError, ConflictError, JobFailedError, StoreFullError) as error:
+            if isinstance(error, ApiError) and error.code in ("not_leader", "store_behind"):
+                return None  # the next leader resumes the job
             status = replace(status, status="failed", error=str(error))
         except Exception as error:
             logger.exception("job_failed", job_id=status.job_id)
             status = replace(status, status="failed", error=f"Internal error: {error!r}")
-        content = content or encode_unsuccessful_job(status)
+        content = content or encode_unsuccessful_job(status, job.commit)
         while True:
             try:
                 return await self._save_final_status(status, content)
@@ -207,12 +233,33 @@ class JobService:
                 job.store_problem = Reason("limit_exceeded", message, True, ())
                 await asyncio.sleep(_FULL_STORE_RETRY_SECONDS)
 
-    async def _prepare_execution(
-        self, status: JobStatus, submission: AnySubmission | None
-    ) -> Execution:
-        """`submission` is None for a job that an earlier leader accepted."""
+    async def _commit_delivery(
+        self, status: JobStatus, submission: AnySubmission, request: CommitRequest
+    ) -> JobStatus:
+        """Return `status` with the commit's snapshot.
+
+        The commit has the job's key, so a resumed or repeated job gets the same snapshot.
+        """
+        job = self.active[status.job_id]
+        request = replace(request, idempotency_key=status.idempotency_key or status.job_id)
+        if status.snapshot:  # the commit is done, so files that have arrived since do not matter
+            request = replace(request, parent=None)
+        job.is_committing = True
+        try:
+            job.commit = outcome = await self._run_commit(status.dataset, request)
+        finally:
+            job.is_committing = False
+        if outcome.obstacles:
+            message = " ".join(obstacle.message for obstacle in outcome.obstacles)
+            paths = dict.fromkeys(path for obstacle in outcome.obstacles for path in obstacle.paths)
+            raise RefusalError("commit_refused", message, paths)
+        status = replace(status, snapshot=outcome.snapshot or "")
+        with suppress(StoreFullError):  # the final status has the snapshot too
+            await self._repository.save_job(status, submission)
+        return status
+
+    async def _prepare_execution(self, status: JobStatus, submission: AnySubmission) -> Execution:
         repository = self._repository
-        submission = submission or await repository.load_submission(status.job_id)
         if not status.snapshot:
             message = f"Nothing is committed yet. Run `fewround dataset commit {status.dataset}`."
             raise RefusalError("uncommitted_changes", message, [status.dataset])
@@ -266,6 +313,10 @@ class JobService:
             metrics.JOB_SECONDS.observe(time.time() - status.submitted_at)
             code = status.reason.code if status.reason else None
             logger.info("job_finished", job_id=status.job_id, status=status.status, code=code)
+
+
+def _get_commit(submission: AnySubmission) -> CommitRequest | None:
+    return submission.commit if isinstance(submission, RefitSubmission) else None
 
 
 def _create_status(submission: AnySubmission, snapshot_id: str) -> JobStatus:

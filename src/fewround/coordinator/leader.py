@@ -5,12 +5,14 @@ import time
 from collections import defaultdict
 from collections.abc import Mapping
 from enum import IntEnum, auto
+from functools import partial
 from typing import Literal
 
 import structlog
 from msgspec.structs import replace
 
 from fewround import __version__
+from fewround.coordinator.commits import run_commit
 from fewround.coordinator.connection import WorkerConnection
 from fewround.coordinator.core.events import (
     MessageReceived,
@@ -71,7 +73,9 @@ class Leader:
         self.repository = repository
         self.driver = Driver(repository.epoch, self._send_message)
         self._tasks = asyncio.TaskGroup()
-        self.jobs = JobService(repository, self.driver, self._tasks.create_task)
+        self.jobs = JobService(
+            repository, self.driver, self._tasks.create_task, partial(run_commit, self)
+        )
         self.hash_samples = HashSampleCollector(self.driver)
         self.commit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._name = name

@@ -18,6 +18,24 @@ JobState = Literal["queued", "running", "delayed", "complete", "refused", "cance
 FINAL_STATES = frozenset({"complete", "refused", "cancelled", "failed"})
 
 
+class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    dry_run: bool = False
+    expect_rows: RowCount | None = None
+    files: dict[str, str | None] | None = None  # each path with its expected hash, if known
+    remove: tuple[str, ...] = ()  # globs
+    reinstate: tuple[str, ...] = ()  # globs
+    allow_repeats: tuple[str, ...] = ()  # globs
+    column_types: dict[ColumnName, str] = {}  # each as `parse_definition` takes it
+    parent: Identifier | None = None  # the snapshot that must be the latest, or "none"
+    idempotency_key: IdempotencyKey | None = None
+
+    def __post_init__(self) -> None:
+        if self.files is not None and not self.files:
+            raise ValueError("`files` lists no path; it must have every path of the snapshot")
+        for text in self.column_types.values():
+            parse_definition(text)
+
+
 class Submission(Struct, frozen=True, kw_only=True, tag_field="kind", forbid_unknown_fields=True):
     """The fields that every kind of job has."""
 
@@ -50,6 +68,15 @@ class FitSubmission(LimitedSubmission, frozen=True, kw_only=True, tag="fit"):
 
 class RefitSubmission(LimitedSubmission, frozen=True, kw_only=True, tag="refit"):
     fit: FitReference
+    commit: CommitRequest | None = None  # the job first makes this commit, and refits its snapshot
+
+    def __post_init__(self) -> None:
+        if self.commit and self.snapshot:
+            raise ValueError("`commit` makes the refit's snapshot, so omit `snapshot`")
+        if self.commit and (self.commit.dry_run or self.commit.idempotency_key):
+            raise ValueError(
+                "A refit's `commit` has no `dry_run`, and its `idempotency_key` is that of the job"
+            )
 
 
 class EvaluationSubmission(Submission, frozen=True, kw_only=True, tag="evaluate"):
@@ -106,7 +133,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     job_id: str
     kind: str
     dataset: str
-    snapshot: str
+    snapshot: str  # empty until the job's own commit has made it
     status: JobState
     submitted_at: float  # Unix seconds
     finished_at: float | None = None
@@ -133,24 +160,6 @@ class DatasetCreation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
                 f"The replica count ({self.replica_count}) exceeds the worker count "
                 f"({self.worker_count}). Lower --replicas, or raise --workers."
             )
-
-
-class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    dry_run: bool = False
-    expect_rows: RowCount | None = None
-    files: dict[str, str | None] | None = None  # each path with its expected hash, if known
-    remove: tuple[str, ...] = ()  # globs
-    reinstate: tuple[str, ...] = ()  # globs
-    allow_repeats: tuple[str, ...] = ()  # globs
-    column_types: dict[ColumnName, str] = {}  # each as `parse_definition` takes it
-    parent: Identifier | None = None  # the snapshot that must be the latest, or "none"
-    idempotency_key: IdempotencyKey | None = None
-
-    def __post_init__(self) -> None:
-        if self.files is not None and not self.files:
-            raise ValueError("`files` lists no path; it must have every path of the snapshot")
-        for text in self.column_types.values():
-            parse_definition(text)
 
 
 class WorkerStatus(Struct, frozen=True):

@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Meta, Struct, field
 
 from fewround.errors import Reason
+from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.specification import ModelSpecification
 from fewround.protocol.spline_notes import describe_splines
 
@@ -20,6 +21,8 @@ EXACT_CLUSTER_COUNT = 1000  # a larger `cluster_count` may be an estimate
 Count = Annotated[int, Meta(ge=0, le=2**53)]
 UnixSeconds = Annotated[float, Meta(ge=0, le=1e11)]
 Label = str | int | float | bool | None
+# Why a refit could not use stored sums. Without a cause, it read the blocks that had none.
+FullReadCause = Literal["unsupported_model", "first_refit", "levels", "drift", "no_convergence"]
 
 
 class Record(Struct, omit_defaults=True, gc=False):
@@ -123,6 +126,7 @@ class RefitEntry(Record, kw_only=True):
     # By factor that lacks some levels of the first fit, all of them. A later refit restores them.
     approved_levels: dict[str, list[Label]] = {}
     basis: SavedBasis | None = None
+    full_read_cause: FullReadCause | None = None  # see `client.refit_text`
 
 
 class PilotEntry(Record, kw_only=True):
@@ -157,6 +161,7 @@ class FitManifest(Manifest, kw_only=True):
     excluded_row_count: Count
     pilot: PilotEntry
     refit: RefitEntry | None = None
+    next_basis: SavedBasis | None = None  # where idle workers compute the next refit's sums
 
 
 class Result(Record, kw_only=True, tag_field="kind"):
@@ -165,6 +170,7 @@ class Result(Record, kw_only=True, tag_field="kind"):
     format_version: int = field(default_factory=lambda: FORMAT_VERSION)
     job_id: str = ""  # set by the coordinator
     status: Literal["complete"] = field(default_factory=lambda: "complete")
+    commit: CommitOutcome | None = None  # of a refit that made its own snapshot
     manifest: Manifest
 
 

@@ -4,7 +4,7 @@ import msgspec
 import xxhash
 from msgspec import Struct, structs
 
-from fewround.protocol.api import AnySubmission
+from fewround.protocol.api import AnySubmission, CommitRequest
 from fewround.protocol.job_kinds import get_job_kind, list_fit_references
 from fewround.protocol.saved_fits import SavedFit
 
@@ -33,6 +33,8 @@ def _select_fields(struct: Struct) -> dict[str, object]:
         value = getattr(struct, field.name)
         if isinstance(value, SavedFit):  # a result file and its job are the same request
             value = value.job_id
+        elif isinstance(value, CommitRequest):  # a retry may have another `parent`
+            value = msgspec.to_builtins(structs.replace(value, parent=None), order="sorted")
         default = field.default
         if field.default_factory is not msgspec.NODEFAULT:
             default = field.default_factory()
