@@ -19,11 +19,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import psutil
-from main_job import create_unseen_formula
 from support import (
     DATASET,
     DRIFT_LIMIT,
+    add_layout_argument,
+    create_formulas,
     create_parser,
+    create_unseen_formula,
     describe_exchanges,
     describe_seconds,
     generate_data,
@@ -33,8 +35,6 @@ from support import (
 
 from fewround import Client, Fit
 
-HOT_TERM_COUNT = 4  # are in every model
-RAREST_TERM_SHARE = 0.15  # of the models; the shares of the other terms rise evenly to 1
 MAIN_MODEL = 0  # the index of the model with all terms
 HIGH_PRIORITY = 10
 
@@ -76,21 +76,6 @@ class Workload:
             model_index = (client_index + len(fits)) % len(self.formulas)
             fits.append(self.run_fit(client, model_index, generator))
         return fits
-
-
-def create_formulas(main_formula, count, seed):
-    generator = random.Random(seed)
-    response, _, right_side = main_formula.partition(" ~ ")
-    terms = right_side.split(" + ")
-    terms = generator.sample(terms, len(terms))
-    decrement = (1 - RAREST_TERM_SHARE) / (len(terms) - HOT_TERM_COUNT)
-    shares = [1 - decrement * (index + 1 - HOT_TERM_COUNT) for index in range(len(terms))]
-    formulas = [main_formula]
-    while len(formulas) < count:
-        subset = [t for t, share in zip(terms, shares, strict=True) if generator.random() < share]
-        if (formula := f"{response} ~ {' + '.join(subset)}") not in formulas:
-            formulas.append(formula)
-    return formulas
 
 
 def run_burst(workload, client_count, seconds):
@@ -195,6 +180,7 @@ def main():
     parser.add_argument("--truth", type=Path, help="written by synth")
     parser.add_argument("--dataset", default=DATASET)
     parser.add_argument("--size-skew", type=float, default=0, help="as in synth")
+    add_layout_argument(parser)
     parser.add_argument("--clients", type=int, default=20)
     parser.add_argument("--models", type=int, default=20)
     parser.add_argument("--seconds", type=float, default=20, help="in which clients submit fits")
@@ -207,7 +193,7 @@ def main():
             config, truth = arguments.config, json.loads(arguments.truth.read_text())
         else:
             directory = stack.enter_context(prepare_machine(arguments))
-            names = ("rows", "workers", "seed", "size_skew")
+            names = ("rows", "workers", "seed", "size_skew", "layout")
             data_root, truth = generate_data(directory, **{n: getattr(arguments, n) for n in names})
             config = stack.enter_context(start_cluster(data_root)).config
         measure_workload(Workload(config, truth, arguments), arguments)

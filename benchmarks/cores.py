@@ -16,12 +16,12 @@ from collections import defaultdict
 from pathlib import Path
 
 import psutil
-from main_job import fit_with_client
 from support import (
     DATASET,
     DRIFT_LIMIT,
     create_parser,
     describe_exchanges,
+    fit_with_client,
     generate_data,
     get_estimates,
     prepare_machine,

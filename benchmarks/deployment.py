@@ -13,8 +13,13 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
-from main_job import create_unseen_formula
-from support import DRIFT_LIMIT, Cluster, describe_exchanges, describe_seconds
+from support import (
+    DRIFT_LIMIT,
+    Cluster,
+    create_unseen_formula,
+    describe_exchanges,
+    describe_seconds,
+)
 
 from fewround import Client, Fit
 

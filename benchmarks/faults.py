@@ -15,6 +15,7 @@ from pathlib import Path
 from support import (
     DATASET,
     Cluster,
+    add_layout_argument,
     compare_fit,
     create_parser,
     generate_data,
@@ -87,12 +88,14 @@ def measure_faults(data_root, state, truth, repeats):
 
 def main():
     parser = create_parser(__doc__, 20_000_000)
+    add_layout_argument(parser)
     parser.set_defaults(repeats=20)
     arguments = parser.parse_args()
     with prepare_machine(arguments) as directory, tempfile.TemporaryDirectory() as state:
         data_root, truth = generate_data(
             directory,
             rows=arguments.rows,
+            layout=arguments.layout,
             workers=arguments.workers,
             replicas=2,
             file_rows=arguments.rows // arguments.workers // 8,

@@ -7,17 +7,32 @@ first-touch page faults. Cold compares a peer's load and fit; loaded compares it
 
 import json
 import os
+import random
 import statistics
 import subprocess
 import tempfile
+from collections import defaultdict
+from dataclasses import dataclass, field
 from pathlib import Path
 
-from main_job import INTERFACES, Measurements, check_measurements, measure_clusters
-from support import DATASET, create_parser, describe_seconds, generate_data, prepare_machine
+from jobs.references import References
+from support import (
+    DATASET,
+    INTERFACES,
+    add_layout_argument,
+    create_parser,
+    create_unseen_formula,
+    describe_exchanges,
+    describe_seconds,
+    generate_data,
+    prepare_machine,
+    start_cluster,
+)
 
 from fewround.synthetic.pooled import fit_pooled, list_pooled_files, read_pooled_rows
 from fewround.synthetic.portfolio import COVARIATES, FACTORS
 
+LOADED_FIT_COUNT = 3  # for each cluster
 PEER_DRIFT_LIMIT = 0.1  # standard errors: the loosest answer that an actuary accepts
 
 PEER_ENVIRONMENT = {
@@ -38,6 +53,32 @@ PEERS = [
     "h2o",
     "spark",
 ]
+
+
+@dataclass
+class Measurements:
+    seconds: dict = field(default_factory=lambda: defaultdict(list))  # by case and interface
+    documents: list = field(default_factory=list)
+
+    def print_summary(self):
+        for key, values in sorted(self.seconds.items()):
+            print(f"{', '.join(key):<15} {describe_seconds(values)}", flush=True)
+
+
+def measure_clusters(data_root, truth, measurements):
+    """Add a cold fit and several loaded fits to `measurements`, on a new cluster per interface."""
+    generator = random.Random(0)  # the same formulas on every cluster, which share pooled fits
+    cases = [("cold", truth["formula"])]
+    cases += [("loaded", create_unseen_formula(truth, generator)) for _ in range(LOADED_FIT_COUNT)]
+    for interface, run_fit in INTERFACES.items():
+        with start_cluster(data_root) as cluster:
+            measurements.seconds["commit", "command"].append(cluster.commit_seconds)
+            for case, formula in cases:
+                document, seconds = run_fit(cluster, formula)
+                measurements.seconds[case, interface].append(seconds)
+                measurements.documents.append(document)
+                exchanges = describe_exchanges(document)
+                print(f"  {case}, {interface}: {seconds:.3f} s ({exchanges})", flush=True)
 
 
 def run_peer(python, peer, data_root, repeat_count):
@@ -91,14 +132,18 @@ def main():
     parser.add_argument("--python", type=Path, required=True, help="of the peers' environment")
     parser.add_argument("--peers", nargs="+", default=PEERS, metavar="NAME[:SETTING=VALUE,...]")
     parser.add_argument("--peers-only", action="store_true", help="to compare a peer's settings")
+    add_layout_argument(parser)
     parser.set_defaults(repeats=3)
     arguments = parser.parse_args()
     with prepare_machine(arguments) as directory:
         data_root, truth = generate_data(
-            directory, rows=arguments.rows, workers=arguments.workers, seed=arguments.seed
+            directory,
+            rows=arguments.rows,
+            workers=arguments.workers,
+            seed=arguments.seed,
+            layout=arguments.layout,
         )
-        table = read_pooled_rows(data_root, DATASET)
-        pooled = fit_pooled(table, truth["coefficients"])
+        pooled = fit_pooled(read_pooled_rows(data_root, DATASET), truth["coefficients"])
         measurements = Measurements()
         accepted = {}
         for peer in arguments.peers:
@@ -110,7 +155,8 @@ def main():
                 measure_clusters(data_root, truth, measurements)
         if arguments.peers_only:
             return
-        print(f"fewround: drift {check_measurements(measurements, table, truth):.1e} SE")
+        drift = max(map(References(data_root).check_fit, measurements.documents))
+        print(f"fewround: drift {drift:.1e} SE")
     measurements.print_summary()
     for case in ("cold", "loaded"):
         seconds, peer = min((medians[case], peer) for peer, medians in accepted.items())

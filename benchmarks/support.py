@@ -6,6 +6,8 @@ import contextlib
 import json
 import os
 import platform
+import random
+import re
 import statistics
 import subprocess
 import sys
@@ -18,11 +20,15 @@ import psutil
 import pyarrow as pa
 
 import fewround
+from fewround import Client
 from fewround.synthetic.pooled import fit_pooled
 
 DATASET = "claims"
 DRIFT_LIMIT = 0.01  # standard errors
 STANDARD_ERROR_LIMIT = 0.01  # relative
+HOT_TERM_COUNT = 4  # are in every model
+RAREST_TERM_SHARE = 0.15  # of the models; the shares of the other terms rise evenly to 1
+ROW_LAYOUTS = ("shuffled", "policy-months", "monthly")  # independent rows, and policy-months
 
 
 def parse_count(text):
@@ -67,6 +73,10 @@ def run_command(*words):
     if process.returncode != 0:
         raise RuntimeError(f"{words} exited with {process.returncode}: {process.stderr.decode()}")
     return json.loads(process.stdout), seconds
+
+
+def add_layout_argument(parser):
+    parser.add_argument("--layout", choices=ROW_LAYOUTS, default="shuffled", help="as in synth")
 
 
 def generate_data(directory, **options):
@@ -158,6 +168,52 @@ def shuffle_terms(formula, generator):
     response, _, right_side = formula.partition(" ~ ")
     terms = right_side.split(" + ")
     return f"{response} ~ {' + '.join(generator.sample(terms, len(terms)))}"
+
+
+def list_levels(truth):
+    """Return the levels of each factor, apart from its reference."""
+    levels = {}
+    for name, label in re.findall(r"C\((\w+)\)\[T\.(.*?)\]", " ".join(truth["coefficients"])):
+        levels.setdefault(name, []).append(int(label) if label.isdecimal() else label)
+    return levels
+
+
+def create_unseen_formula(truth, generator):
+    """Return the same model with its terms in another order and other reference levels."""
+    formula = shuffle_terms(truth["formula"], generator)
+    for name, labels in list_levels(truth).items():
+        reference = generator.choice(labels)
+        formula = formula.replace(f"C({name})", f"C({name}, Treatment(reference={reference!r}))")
+    return formula
+
+
+def create_formulas(main_formula, count, seed):
+    generator = random.Random(seed)
+    response, _, right_side = main_formula.partition(" ~ ")
+    terms = right_side.split(" + ")
+    terms = generator.sample(terms, len(terms))
+    decrement = (1 - RAREST_TERM_SHARE) / (len(terms) - HOT_TERM_COUNT)
+    shares = [1 - decrement * (index + 1 - HOT_TERM_COUNT) for index in range(len(terms))]
+    formulas = [main_formula]
+    while len(formulas) < count:
+        subset = [t for t, share in zip(terms, shares, strict=True) if generator.random() < share]
+        if (formula := f"{response} ~ {' + '.join(subset)}") not in formulas:
+            formulas.append(formula)
+    return formulas
+
+
+def fit_with_command(cluster, formula):
+    return cluster.fit(formula, exposure="exposure")
+
+
+def fit_with_client(cluster, formula):
+    client, started_at = Client(cluster.config), time.perf_counter()
+    fit = client.fit(DATASET, formula, exposure="exposure")
+    seconds = time.perf_counter() - started_at
+    return fit.document, seconds
+
+
+INTERFACES = {"command": fit_with_command, "Python": fit_with_client}
 
 
 def describe_seconds(values):

@@ -139,6 +139,8 @@ GROUPS = {
         "sorted": Case(data=Data(synth={"layout": "sorted"})),
         "region": Case(data=Data(synth={"layout": "region"})),
         "hive": Case(data=Data(synth={"layout": "hive"})),
+        "policy_months": Case(data=Data(synth={"layout": "policy-months"})),
+        "monthly": Case(data=Data(synth={"layout": "monthly"})),
         "skewed": Case(data=Data(synth={"size_skew": 1})),
         "4000_files": Case(data=Data(file_count=4000)),
         "small_row_groups": Case(data=Data(writer={"row_group_size": 10_000})),

@@ -1,15 +1,9 @@
 """The measurements of features.py that need several clients or a worker's own settings."""
 
-import contextlib
 import functools
 import itertools
-import json
 import random
 import re
-import statistics
-import subprocess
-import sys
-import tempfile
 import threading
 import time
 from argparse import Namespace
@@ -19,15 +13,13 @@ from pathlib import Path
 
 import psutil
 from jobs.cases import CASES, LARGE_DATA
+from jobs.fit_cases import DECODED_ROW_BYTES
 from jobs.interfaces import run_with_client
-from support import DATASET, describe_exchanges, describe_seconds, start_cluster
-
-from fewround.cluster.formats import format_toml
-from fewround.cluster.state import load_cluster
+from jobs.workers import start_workers
+from support import describe_seconds, start_cluster
 
 CONCURRENT_CASES = ("poisson", "gaussian", "binomial", "tweedie", "where")
 MEMORY_CASES = ("poisson", "tweedie", "where")
-DECODED_ROW_BYTES = 32  # 11 factor codes, 5 float32 columns and a count
 
 
 class Fits:
@@ -80,25 +72,6 @@ def measure_concurrency(arguments):
         print(f"concurrency, {label}: {describe_seconds(values)}")
 
 
-def measure_streaming(arguments):
-    """Fit five and ten times the cache on one worker, which has all the cores."""
-    largest_row_count = arguments.rows or LARGE_DATA.row_count
-    cache_bytes = largest_row_count * DECODED_ROW_BYTES // 10
-    for row_count in (largest_row_count // 2, largest_row_count):
-        fits = Fits(arguments, rows=row_count, workers=1)
-        with start_limited_worker(fits.data_root, cache_bytes=cache_bytes) as (cluster, _):
-            first, *later = [
-                fits.time_fit(cluster, "poisson") for _ in range(1 + arguments.repeats)
-            ]
-        fits.check_results()
-        print(
-            f"streaming {row_count:,} rows, cache {cache_bytes / 2**20:.0f} MiB: "
-            f"cold {first:.3f} s, then {describe_seconds(later)}, "
-            f"{statistics.median(later) / row_count * 1e9:.0f} ns per row"
-            f"\n  {describe_exchanges(fits.documents['poisson'][-1])}"
-        )
-
-
 def measure_memory(arguments):
     """Measure one worker's peak beside a full cache, while three models are fitted at once."""
     fits, row_count = Fits(arguments, workers=1), arguments.rows or LARGE_DATA.row_count
@@ -106,47 +79,18 @@ def measure_memory(arguments):
         cache_bytes = int(row_count * (DECODED_ROW_BYTES + 8) * share)
         settings = {"cache_bytes": cache_bytes, "thread_count": thread_count}
         with (
-            start_limited_worker(fits.data_root, **settings) as (cluster, pid),
+            start_workers(fits.data_root, **settings) as workers,
             ThreadPoolExecutor(len(MEMORY_CASES)) as executor,
         ):
-            seconds = max(executor.map(functools.partial(fits.time_fit, cluster), MEMORY_CASES))
-            peak_bytes = measure_peak_bytes(pid)
+            workers.commit_dataset(fits.data_root)
+            time_fit = functools.partial(fits.time_fit, workers.cluster)
+            seconds = max(executor.map(time_fit, MEMORY_CASES))
+            peak_bytes = measure_peak_bytes(workers.processes[0].pid)
         print(
             f"memory, {thread_count} threads: {(peak_bytes - cache_bytes) / 2**20:,.0f} MiB beside "
             f"a cache of {cache_bytes / 2**20:,.0f} MiB, {seconds:.2f} s"
         )
     fits.check_results()
-
-
-@contextlib.contextmanager
-def start_limited_worker(data_root, **options):
-    """Yield a cluster whose only worker with data has these settings, and that worker's pid."""
-    with tempfile.TemporaryDirectory(dir=data_root.parent) as directory:
-        Path(directory, "data", "idle").mkdir(parents=True)
-        with start_cluster(Path(directory, "data")) as cluster:
-            layout = load_cluster(cluster.config.parent).layout
-            settings = {
-                "name": "limited",
-                "coordinators": layout.coordinator_urls,
-                "token": layout.worker_token,
-                "data_directory": str(next(data_root.glob(f"*/{DATASET}")).parent),
-                "state_directory": "state",
-                **options,
-            }
-            path = Path(directory, "worker.toml")
-            path.write_bytes(format_toml(settings))
-            command = [sys.executable, "-m", "fewround", "worker", "--config", path]
-            with subprocess.Popen(
-                command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
-            ) as worker:
-                try:
-                    while '"limited"' not in json.dumps(cluster.run_command("status")[0]):
-                        if worker.poll() is not None:
-                            raise RuntimeError(f"the worker exited with {worker.returncode}")
-                    cluster.commit_dataset(1)
-                    yield cluster, worker.pid
-                finally:
-                    worker.terminate()
 
 
 def measure_peak_bytes(pid):
@@ -160,6 +104,5 @@ def measure_peak_bytes(pid):
 
 WORKLOADS = {
     "concurrency": measure_concurrency,
-    "streaming": measure_streaming,
     "memory": measure_memory,
 }

@@ -34,6 +34,7 @@ class PooledFit(Struct, frozen=True):
     row_count: int
     estimates: dict[str, float]
     standard_errors: dict[str, float]
+    covariance: list[list[float]] = []  # in the order of `estimates`
 
     def measure_drift(self, estimates: Mapping[str, float]) -> float:
         """Return the largest difference from `estimates`, in standard errors."""
@@ -115,6 +116,7 @@ def fit_pooled(
                     len(table),
                     dict(zip(start, estimate.tolist(), strict=True)),
                     dict(zip(start, errors.tolist(), strict=True)),
+                    (dispersion * inverse).tolist(),
                 )
     raise ArithmeticError(f"The pooled fit did not converge in {MAXIMUM_ITERATION_COUNT} steps.")
 
