@@ -7,6 +7,7 @@ synced: a file that is missing, torn, damaged or written with another `key` is a
 
 import os
 import time
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -16,32 +17,39 @@ import xxhash
 
 from fewround.files import TEMPORARY_NAME, replace_file
 
-HEADER_BYTES = 64  # the payload of a memory-mapped file is aligned to a cache line
+HEADER_BYTES = 64  # a payload that is read into aligned memory starts at a cache line
 PRIVATE_DIRECTORY_MODE = 0o700
 _MAGIC = b"fewround cache 1"
 _ABANDONED_SECONDS = 3600.0  # no writer still uses a temporary file of this age
 
 _Value = TypeVar("_Value")
+_Bytes = bytes | memoryview
 
 
-def read_cache_file(path: str | Path, key: str) -> memoryview | None:
+def read_cache_file(
+    path: str | Path,
+    key: str,
+    allocate_buffer: Callable[[int], memoryview] = lambda size: memoryview(bytearray(size)),
+) -> memoryview | None:
     try:
         with open(path, "rb", buffering=0) as file:  # noqa: PTH123
-            content = file.readall()
+            content = unread = allocate_buffer(os.fstat(file.fileno()).st_size)
+            while unread and (byte_count := file.readinto(unread)):
+                unread = unread[byte_count:]
     except OSError:
         return None
-    payload = memoryview(content)[HEADER_BYTES:]
-    return payload if content.startswith(_create_header(key, payload)) else None
+    payload = content[HEADER_BYTES:]
+    is_valid = not unread and content[:HEADER_BYTES] == _create_header(key, [payload])
+    return payload if is_valid else None
 
 
 def write_cache_file(
-    path: str | Path, key: str, payload: bytes | memoryview, mode: int = 0o600
+    path: str | Path, key: str, payload: _Bytes | list[_Bytes], mode: int = 0o600
 ) -> bool:
-    """Return whether the file was written. Its directory must exist."""
+    """Return whether the file was written. Its directory must exist. A list is concatenated."""
+    parts = payload if isinstance(payload, list) else [payload]
     with suppress(OSError):
-        replace_file(
-            path, lambda file: file.writelines((_create_header(key, payload), payload)), mode
-        )
+        replace_file(path, lambda file: file.writelines((_create_header(key, parts), *parts)), mode)
         return True
     return False
 
@@ -68,6 +76,8 @@ def remove_abandoned_files(directory: Path) -> None:
                 path.unlink()
 
 
-def _create_header(key: str, payload: bytes | memoryview) -> bytes:
-    checksum = xxhash.xxh3_128_digest(payload, xxhash.xxh3_64_intdigest(key.encode()))
-    return (_MAGIC + checksum).ljust(HEADER_BYTES, b"\0")
+def _create_header(key: str, parts: Sequence[_Bytes]) -> bytes:
+    checksum = xxhash.xxh3_128(seed=xxhash.xxh3_64_intdigest(key.encode()))
+    for part in parts:
+        checksum.update(part)
+    return (_MAGIC + checksum.digest()).ljust(HEADER_BYTES, b"\0")

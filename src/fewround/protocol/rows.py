@@ -33,7 +33,7 @@ class Column:
     # True if every dictionary entry occurs in a row that is not null.
     is_dictionary_exact: bool = False
     # The exact minimum and maximum of a column without dictionary, nulls or NaN, if known.
-    bounds: tuple[float, float] | None = None
+    bounds: tuple[int | float, int | float] | None = None
     # True for the value of a Hive directory. Its kind is "integer" if `str(value)` is the text in
     # the path, otherwise "string". `convert_to_type` gives it its logical type.
     is_partition: bool = False

@@ -19,6 +19,7 @@ from fewround.storage.checksums import (
     open_regular_file,
 )
 from fewround.storage.decoder import FileDecoder, decode_small_files
+from fewround.storage.disk_cache import DiskCache
 from fewround.storage.file_index import FileIndex
 from fewround.storage.partitions import check_stored_partition, create_partition_column
 from fewround.storage.records import BlockFile
@@ -41,7 +42,11 @@ class BlockReader:
     """Thread-safe. `cache_bytes` of None selects a share of the machine's memory."""
 
     def __init__(
-        self, scanner: FileIndex, cache_bytes: int | None, hashed_types: ColumnTypes | None = None
+        self,
+        scanner: FileIndex,
+        cache_bytes: int | None,
+        hashed_types: ColumnTypes | None = None,
+        disk_cache: DiskCache | None = None,
     ) -> None:
         """With `hashed_types`, the columns are valid only as input to `hash_rows`.
 
@@ -49,6 +54,7 @@ class BlockReader:
         """
         self._hashed_types = hashed_types
         self.cache = ColumnCache(compute_default_capacity() if cache_bytes is None else cache_bytes)
+        self.disk_cache = disk_cache or DiskCache()
         self._scanner = scanner
         self._scanner_generation = scanner.generation
 

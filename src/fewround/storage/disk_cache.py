@@ -1,0 +1,213 @@
+"""Values that are derived from blocks, on the worker's disk. See journal/columns-on-disk.md.
+
+An entry is a cache file: the size of a MessagePack header, the header, and the value's arrays, each
+aligned to a cache line. It is copied into memory and checked there, never mapped: a mapped file
+could change after its check, and an I/O error would end the process.
+"""
+
+import os
+import shutil
+import threading
+import time
+from collections.abc import Set
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, NamedTuple, TypeVar
+
+import msgspec
+import numpy as np
+import xxhash
+
+from fewround.cache_files import (
+    HEADER_BYTES,
+    PRIVATE_DIRECTORY_MODE,
+    read_cache_file,
+    remove_abandoned_files,
+    write_cache_file,
+)
+from fewround.columns.memory import allocate_array
+from fewround.storage.block_results import compute_code_version
+
+_ALIGNMENT = 64
+_SIZE_BYTES = 8
+_ARRAY_EXTENSION, _LABELS_EXTENSION = 1, 2
+_MINIMUM_FREE_SHARE = 0.05  # of the file system
+_UNUSED_SECONDS = 3 * 86400.0  # a full cache evicts only older entries, so a scan keeps its share
+_RECOUNT_SECONDS = 10.0  # for which a full cache is not counted again
+_ALLOWANCE_SHARE = 1 / 16  # of the quota: what all processes may write between their counts
+
+_Value = TypeVar("_Value")
+
+
+class _Entry(NamedTuple):
+    use_time: float
+    byte_count: int
+    name: str
+
+
+class DiskCache:
+    """Thread-safe, and `process_count` processes may share `directory`.
+
+    It uses at most `capacity_bytes`, or by default no more than the space that it leaves free.
+    The caller must check that it still holds the rows of a value that it loads.
+    """
+
+    def __init__(
+        self, directory: Path | None = None, capacity_bytes: int | None = 0, process_count: int = 1
+    ) -> None:
+        self._directory = directory or Path(os.devnull)
+        self.is_enabled = directory is not None and capacity_bytes != 0
+        self._capacity_bytes = capacity_bytes
+        self._process_count = process_count
+        self._lock = threading.Lock()
+        self._quota_bytes = self._used_bytes = self._allowance_bytes = 0
+        self._counted_at = -_RECOUNT_SECONDS
+
+    def has_value(self, block_id: str, key: str) -> bool:
+        return self.is_enabled and os.access(self._get_path(block_id, key), os.R_OK)
+
+    def load_value(self, block_id: str, key: str, value_type: type[_Value]) -> _Value | None:
+        """Return None if the entry is absent, damaged or from another release."""
+        if not self.is_enabled:
+            return None
+        path = self._get_path(block_id, key)
+        payload = read_cache_file(path, _get_checksum_key(block_id, key), _allocate_buffer)
+        with suppress(OSError):
+            if payload is None:
+                os.unlink(path)  # noqa: PTH108  # so that `has_value` lets it be saved again
+            else:
+                os.utime(path)
+        return None if payload is None else _decode_value(payload, value_type)
+
+    def save_value(self, block_id: str, key: str, value: object, quota_share: float = 1.0) -> bool:
+        """Return False if the write fails, or if the cache would exceed `quota_share` of its quota.
+
+        `value` is what msgspec can encode, with any NumPy arrays of numbers or of strings.
+        """
+        if not self.is_enabled:
+            return False
+        parts = _encode_value(value)
+        with suppress(OSError):
+            if self._reserve_space(HEADER_BYTES + sum(map(len, parts)), quota_share):
+                path = self._get_path(block_id, key)
+                return write_cache_file(path, _get_checksum_key(block_id, key), parts)
+        return False
+
+    def evict_pages(self, block_id: str, key: str) -> None:
+        """Write an entry to the device and drop it from the page cache, to time the device."""
+        with suppress(OSError), open(self._get_path(block_id, key), "rb") as file:  # noqa: PTH123
+            os.fdatasync(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def retain_blocks(self, block_ids: Set[str]) -> None:
+        """Remove the entries of other blocks, and the least recently used beyond the quota."""
+        prefixes = set(map(_hash_text, block_ids))
+        with suppress(OSError):
+            remove_abandoned_files(self._directory)
+            entries = self._list_entries()
+            used_bytes = sum(entry.byte_count for entry in entries)
+            quota_bytes = self._compute_quota(used_bytes)
+            entries.sort(key=lambda entry: entry.name.partition("-")[0] in prefixes)
+            for entry in entries:
+                is_held = entry.name.partition("-")[0] in prefixes
+                if not entry.name.startswith(".") and (used_bytes > quota_bytes or not is_held):
+                    Path(self._directory, entry.name).unlink(missing_ok=True)
+                    used_bytes -= entry.byte_count
+
+    def _get_path(self, block_id: str, key: str) -> str:
+        return f"{self._directory}/{_hash_text(block_id)}-{_hash_text(key)}"
+
+    def _reserve_space(self, byte_count: int, quota_share: float) -> bool:
+        """Count the directory only when this process has written its allowance."""
+        with self._lock:
+            is_recent = time.monotonic() - self._counted_at < _RECOUNT_SECONDS
+            if is_recent and not self._has_space(byte_count, quota_share):
+                return False
+            if not is_recent or byte_count > self._allowance_bytes:
+                self._count_space(byte_count, quota_share)
+            if not self._has_space(byte_count, quota_share):
+                return False
+            self._used_bytes += byte_count
+            self._allowance_bytes -= byte_count
+            return True
+
+    def _has_space(self, byte_count: int, quota_share: float) -> bool:
+        limit = self._quota_bytes * (1 - _ALLOWANCE_SHARE) * quota_share
+        return self._used_bytes + byte_count <= limit
+
+    def _count_space(self, byte_count: int, quota_share: float) -> None:
+        self._directory.mkdir(PRIVATE_DIRECTORY_MODE, parents=True, exist_ok=True)
+        entries = self._list_entries()
+        self._used_bytes = sum(entry.byte_count for entry in entries)
+        self._quota_bytes = self._compute_quota(self._used_bytes)
+        self._allowance_bytes = int(self._quota_bytes * _ALLOWANCE_SHARE / self._process_count)
+        self._counted_at = time.monotonic()
+        for entry in entries:
+            is_unused = abs(time.time() - entry.use_time) > _UNUSED_SECONDS
+            if is_unused and not self._has_space(byte_count + self._allowance_bytes, quota_share):
+                Path(self._directory, entry.name).unlink(missing_ok=True)
+                self._used_bytes -= entry.byte_count
+
+    def _compute_quota(self, used_bytes: int) -> int:
+        disk = shutil.disk_usage(self._directory)
+        usable_bytes = used_bytes + disk.free - int(_MINIMUM_FREE_SHARE * disk.total)
+        if self._capacity_bytes is None:
+            return usable_bytes // 2
+        return min(usable_bytes, self._capacity_bytes)
+
+    def _list_entries(self) -> list[_Entry]:
+        """Return the files, least recently used first."""
+        entries = []
+        with os.scandir(self._directory) as items:
+            for item in items:
+                with suppress(OSError):  # another process has renamed or removed it
+                    status = item.stat()
+                    entries.append(_Entry(status.st_mtime, status.st_size, item.name))
+        return sorted(entries)
+
+
+def _hash_text(text: str) -> str:
+    return xxhash.xxh3_128_hexdigest(text.encode())
+
+
+def _get_checksum_key(block_id: str, key: str) -> str:
+    return f"{compute_code_version().hex()} {block_id} {key}"
+
+
+def _allocate_buffer(byte_count: int) -> memoryview:
+    return allocate_array(byte_count, np.uint8).data
+
+
+def _encode_value(value: object) -> list[bytes | memoryview]:
+    parts: list[bytes | memoryview] = []
+
+    def encode_array(array: Any) -> Any:
+        if isinstance(array, np.generic):
+            return array.item()
+        if array.dtype == object:
+            return msgspec.msgpack.Ext(_LABELS_EXTENSION, msgspec.msgpack.encode(array.tolist()))
+        location = (array.dtype.str, array.shape, sum(map(len, parts)))
+        content = np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
+        parts.extend((content, bytes(-len(content) % _ALIGNMENT)))
+        return msgspec.msgpack.Ext(_ARRAY_EXTENSION, msgspec.msgpack.encode(location))
+
+    header = msgspec.msgpack.encode(value, enc_hook=encode_array)
+    header = len(header).to_bytes(_SIZE_BYTES, "little") + header
+    return [header + bytes(-len(header) % _ALIGNMENT), *parts]
+
+
+def _decode_value(payload: memoryview, value_type: type[_Value]) -> _Value:
+    """The arrays are views of `payload`."""
+    header_stop = _SIZE_BYTES + int.from_bytes(payload[:_SIZE_BYTES], "little")
+    arrays_start = header_stop + -header_stop % _ALIGNMENT
+
+    def decode_array(code: int, content: memoryview) -> Any:
+        if code == _LABELS_EXTENSION:
+            return np.array(msgspec.msgpack.decode(content), object)
+        dtype, shape, offset = msgspec.msgpack.decode(content)
+        return np.ndarray(shape, dtype, payload, arrays_start + offset)
+
+    header = payload[_SIZE_BYTES:header_stop]
+    return msgspec.msgpack.decode(
+        header, type=value_type, ext_hook=decode_array, dec_hook=lambda _, array: array
+    )
