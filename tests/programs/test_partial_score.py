@@ -4,12 +4,10 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fewround.passes.newton.sums import Query, Run, SumsRequest
-from fewround.passes.pilot.drawn_rows import SEGMENT_COUNT, list_segment_ranges
+from fewround.passes.newton.sums import Query, SumsRequest, Thinned
 from fewround.passes.pilot.settings import Settings
 from fewround.passes.row_cache import RowCache
 from fewround.programs.fit import fit_model
-from fewround.programs.pilot.partial_score import RUN_DISTANCE
 from fewround.programs.pilot.sampling_interval import choose_sampling
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.specification import FitOptions, ModelSpecification
@@ -44,14 +42,6 @@ def fit_claims(frame):
     return result, names[names.index("pilot") + 1 :]
 
 
-@pytest.mark.parametrize("row_count", [1, 255, 256, 1001])
-@pytest.mark.parametrize("first_segment", [0, 100, 255])
-def test_segments_cover_each_row_once(row_count, first_segment):
-    ranges = list_segment_ranges(row_count, first_segment, 0, 200)
-    ranges += list_segment_ranges(row_count, first_segment, 200, SEGMENT_COUNT)
-    assert sorted(row for rows in ranges for row in range(*rows)) == list(range(row_count))
-
-
 @pytest.mark.parametrize(
     ("formula", "fields"), [(FORMULA, {}), ("y ~ bs(x, df=4)", {"where": "a > 0", "weights": "x"})]
 )
@@ -61,20 +51,20 @@ def test_runs_estimate_the_score_and_count_the_claims_exactly(formula, fields):
     source, size = create_source(frame, batch_row_count=25_001), len(design.parameter_names)
     sampling = choose_sampling(SPARSE, len(frame))
 
-    def compute_scores(intercept, run_length):
+    def compute_scores(intercept, share):
         estimate = np.append(intercept, np.zeros(size - 1))
-        row_sets = (Run(0, run_length), Run(RUN_DISTANCE, run_length), (0,))
-        queries = tuple(Query(estimate, rows, has_hessian=False) for rows in row_sets)
+        queries = tuple(Query(estimate, rows, has_hessian=False) for rows in (Thinned(share), (0,)))
         source.cache = RowCache()
-        *runs, exact = compute_result(SumsRequest(design, sampling, queries), source).queries
-        return np.array([run.gradient for run in runs]), exact.gradient
+        result = compute_result(SumsRequest(design, sampling, queries), source)
+        assert result.thinned_row_count < (share + 0.1) * len(frame)
+        return (query.gradient for query in result.queries)
 
-    gradients, exact = compute_scores(-3.0, RUN_DISTANCE)
-    assert gradients.mean(axis=0) == pytest.approx(exact)
-    gradients, exact = compute_scores(-60.0, 7)  # only the claims have a score
-    assert gradients == pytest.approx(np.array([exact, exact]))
-    gradients, exact = compute_scores(0.0, 16)
-    assert gradients[:, 0] == pytest.approx(exact[0], rel=0.02)
+    gradient, exact = compute_scores(-3.0, 1.0)
+    assert gradient == pytest.approx(exact)
+    gradient, exact = compute_scores(-60.0, 0.05)  # only the claims have a score
+    assert gradient == pytest.approx(exact)
+    gradient, exact = compute_scores(0.0, 0.125)
+    assert gradient[0] == pytest.approx(exact[0], rel=0.02)
 
 
 def test_corrected_pilot_is_certified_in_one_round():
@@ -83,8 +73,13 @@ def test_corrected_pilot_is_certified_in_one_round():
     assert 0 < result["manifest"]["pilot"]["score_share"] < 0.6
 
 
-def test_sorted_rows_are_detected_and_get_a_score_round():
-    result, names = fit_claims(create_claims(600_000, [0.6, 0.4]).sort_values("a", kind="stable"))
-    assert names == ["partial_score", "round", "round"]
-    assert result["manifest"]["pilot"]["is_first_hessian_sampled"]
-    assert result["manifest"]["pilot"]["score_share"] == 1
+@pytest.mark.parametrize("order", ["sorted", "policy_months"])
+def test_similar_adjacent_rows_give_their_exact_score(order):
+    frame = create_claims(600_000, [0.6, 0.4])
+    if order == "sorted":
+        frame = frame.sort_values("a", kind="stable")
+    else:
+        frame["x"] = frame.x.to_numpy()[::12].repeat(12)
+    result, names = fit_claims(frame)
+    assert names == ["partial_score", "round"]
+    assert result["manifest"]["pilot"]["score_share"] > 0.6

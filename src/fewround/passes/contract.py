@@ -50,11 +50,3 @@ class DesignRequest(BatchRequest[Result, EncodedBatch], frozen=True):
     """A pass over the selected rows of a bound design, in batches that are not empty."""
 
     design: Design
-
-    @contextmanager
-    def accumulate_seeded(
-        self, result: Result, row_count: int
-    ) -> Iterator[Callable[[EncodedBatch, int], None]]:
-        """As `accumulate`, but the function also takes the seed of the batch's sample."""
-        with self.accumulate(result, row_count) as add_batch:
-            yield lambda batch, _: add_batch(batch)

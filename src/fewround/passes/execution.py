@@ -11,6 +11,7 @@ from fewround.passes.contract import ColumnRequest, DesignRequest
 from fewround.passes.inference.cluster_sketch import SketchRequest, read_sketch_key
 from fewround.passes.pilot.sampling import SampleRequest
 from fewround.passes.pilot.tails import list_heavy_variables
+from fewround.passes.pilot.thinning import iterate_runs
 from fewround.passes.row_cache import RowCache
 from fewround.passes.stored_results import BlockRequest, run_block_request
 from fewround.protocol.aggregate import Aggregate, DataError, pack_result
@@ -77,14 +78,17 @@ def _read_encoded_rows(
         # Only a heavy-tailed fit reads its sample again after a pass without one.
         if cache.sample and not list_heavy_variables(design):
             cache.discard_sample()
-        with request.accumulate_seeded(result, source.row_count) as add_seeded_batch:
-            for seed, batch in cache.iterate_encoded_batches(source, design):
-                add_seeded_batch(batch, seed)
+        with request.accumulate(result, source.row_count) as add_batch:
+            for _, batch in cache.iterate_encoded_batches(source, design):
+                add_batch(batch)
         return pack_result(result)
     if request.reads_all_rows:
-        with request.accumulate_seeded(result, source.row_count) as add_seeded_batch:
-            sample = cache.load_sample(source, design, request.sampling, add_seeded_batch)
+        with request.accumulate(result, source.row_count) as add_batch:
+            sample = cache.load_sample(source, design, request.sampling, add_batch)
     else:
         sample = cache.load_sample(source, design, request.sampling)
     request.add_sample(result, sample, source.check_interrupt)
+    if share := request.thinned_share:
+        batches = cache.iterate_encoded_batches(source, design)
+        request.add_thinned_rows(result, iterate_runs(batches, sample, share))
     return pack_result(result)

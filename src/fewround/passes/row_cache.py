@@ -80,17 +80,17 @@ class RowCache:
         source: RowSource,
         design: Design,
         sampling: Sampling,
-        add_batch: Callable[[EncodedBatch, int], None] | None = None,
+        add_batch: Callable[[EncodedBatch], None] | None = None,
     ) -> Sample:
-        """`add_batch` receives every batch and its seed. A missing sample is drawn meanwhile."""
+        """`add_batch` receives every batch. A missing sample is drawn meanwhile."""
         key = get_encoding_key(design), sampling
         if self.sample is None or key != self.sample_key:
             self.discard_sample()
             self.sample = self._draw_sample(source, design, sampling, add_batch)
             self.sample_key = key
         elif add_batch:
-            for seed, batch in self.iterate_encoded_batches(source, design):
-                add_batch(batch, seed)
+            for _, batch in self.iterate_encoded_batches(source, design):
+                add_batch(batch)
         return self.sample
 
     def discard_sample(self) -> None:
@@ -101,7 +101,7 @@ class RowCache:
         source: RowSource,
         design: Design,
         sampling: Sampling,
-        add_batch: Callable[[EncodedBatch, int], None] | None,
+        add_batch: Callable[[EncodedBatch], None] | None,
     ) -> Sample:
         """Without `add_batch`, no column is read if the shared cache has all of the sample."""
         shared, key = self._shared, None
@@ -117,7 +117,7 @@ class RowCache:
         sampler = Sampler(design, sampling, source.row_count, shared)
         for seed, batch in self.iterate_encoded_batches(source, design):
             if add_batch:
-                add_batch(batch, seed)
+                add_batch(batch)
             sampler.add_batch(batch, seed)
         if shared is not None and key is not None:
             shared.put_value(key, tuple(sampler.seeds))

@@ -11,7 +11,7 @@ from fewround.columns.row_loops import find_true_indices, gather_entries
 from fewround.model.design.design import EncodedBatch
 from fewround.model.families.families import Family
 
-SEGMENT_COUNT = 256
+SEGMENT_COUNT = 256  # equal parts of a batch, of which `thinning` forms its runs
 
 
 class DrawnRows(NamedTuple):
@@ -20,7 +20,7 @@ class DrawnRows(NamedTuple):
     indices: RowIndices
     subsample_starts: tuple[int, ...]  # positions in `indices`, and then its length
     intervals: NDArray[Any]  # each row's inverse sampling probability
-    segments: NDArray[np.uint8]  # see `list_segment_ranges`
+    segments: NDArray[np.uint8]  # the one of `SEGMENT_COUNT` that has each row
 
 
 class AddedRows(NamedTuple):
@@ -31,7 +31,7 @@ class AddedRows(NamedTuple):
 
 
 def count_events(batch: EncodedBatch, family: Family) -> int:
-    return int(np.count_nonzero(_mark_events(family, batch)))
+    return int(np.count_nonzero(mark_events(family, batch)))
 
 
 def draw_rows(
@@ -44,18 +44,18 @@ def draw_rows(
 ) -> DrawnRows:
     """Draw one in `event_interval` events, and one in `interval` other rows."""
     generator = np.random.default_rng(seed)
-    indices = _draw_indices(batch.row_count, interval, generator)
+    indices = draw_indices(batch.row_count, interval, generator)
     events = indices[:0]
     if interval > 1:
-        is_event = _mark_events(family, batch)
+        is_event = mark_events(family, batch)
         indices = gather_entries(indices, find_true_indices(~gather_entries(is_event, indices)))
         events = find_true_indices(is_event)
     if event_interval > 1:
-        events = events[_draw_indices(len(events), event_interval, generator)]
+        events = events[draw_indices(len(events), event_interval, generator)]
     intervals = np.array([interval, event_interval], np.min_scalar_type(interval))
     intervals = intervals.repeat([len(indices), len(events)])
     indices = np.concatenate([indices, events])
-    return _assign_subsamples(indices, intervals, subsample_count, batch.row_count, seed)
+    return assign_subsamples(indices, intervals, subsample_count, batch.row_count, seed)
 
 
 def add_whole_rows(
@@ -69,40 +69,18 @@ def add_whole_rows(
     indices, subsample_count = find_true_indices(is_whole), len(drawn.subsample_starts) - 1
     intervals = np.ones(len(indices), np.uint8)
     return AddedRows(
-        _assign_subsamples(indices, intervals, subsample_count, batch.row_count, seed), positions
+        assign_subsamples(indices, intervals, subsample_count, batch.row_count, seed), positions
     )
 
 
-def draw_first_segment(seed: int) -> int:
-    return int(np.random.default_rng(seed).integers(SEGMENT_COUNT))
-
-
-def list_segment_ranges(
-    row_count: int, first_segment: int, start: int, stop: int
-) -> list[tuple[int, int]]:
-    """Return the row ranges of a batch's segments `start` to `stop`.
-
-    A batch has `SEGMENT_COUNT` segments of adjacent rows, numbered from `first_segment` on.
-    """
-    first = (start + first_segment) % SEGMENT_COUNT
-    last = first + stop - start
-    ranges = [(first, min(last, SEGMENT_COUNT)), (0, max(last - SEGMENT_COUNT, 0))]
-    ranges = [(_find_first_row(a, row_count), _find_first_row(b, row_count)) for a, b in ranges]
-    return [(a, b) for a, b in ranges if a < b]
-
-
-def _find_first_row(segment: int, row_count: int) -> int:
-    return -(-segment * row_count // SEGMENT_COUNT)
-
-
-def _draw_indices(count: int, interval: int, generator: np.random.Generator) -> RowIndices:
+def draw_indices(count: int, interval: int, generator: np.random.Generator) -> RowIndices:
     """Draw one random index per `interval` indices; a fixed stride could match periodic data."""
     indices = np.arange(0, count, interval, dtype=np.uint32)
     indices += generator.integers(interval, size=len(indices), dtype=np.uint32)
     return indices if indices[-1] < count else indices[:-1]
 
 
-def _mark_events(family: Family, batch: EncodedBatch) -> NDArray[np.bool_]:
+def mark_events(family: Family, batch: EncodedBatch) -> NDArray[np.bool_]:
     """If most binomial responses are not 0, the events are the rows with a response below 1."""
     if family.lower_boundary is None:
         return np.zeros(batch.row_count, np.bool_)
@@ -112,7 +90,7 @@ def _mark_events(family: Family, batch: EncodedBatch) -> NDArray[np.bool_]:
     return is_event
 
 
-def _assign_subsamples(
+def assign_subsamples(
     indices: RowIndices, intervals: NDArray[Any], subsample_count: int, row_count: int, seed: int
 ) -> DrawnRows:
     generator = np.random.default_rng(np.random.SeedSequence(seed, spawn_key=[len(indices)]))
@@ -125,5 +103,5 @@ def _assign_subsamples(
         indices,
         tuple(np.cumsum([0, *map(len, positions)]).tolist()),
         gather_entries(intervals, order),
-        segments - np.uint8(draw_first_segment(seed)),
+        segments,
     )

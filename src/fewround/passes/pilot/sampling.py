@@ -4,7 +4,7 @@ The sample only selects the starting point of the rounds, so it never affects th
 """
 
 import math
-from collections.abc import Callable, Hashable, Mapping
+from collections.abc import Callable, Hashable, Iterable, Mapping
 from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
@@ -20,7 +20,13 @@ from fewround.model.design.selection import restrict_column_types
 from fewround.model.families.families import Family, get_family
 from fewround.passes.contract import DesignRequest
 from fewround.passes.encoded_rows import count_informative_rows, sum_informative_weights
-from fewround.passes.pilot.drawn_rows import DrawnRows, add_whole_rows, count_events, draw_rows
+from fewround.passes.pilot.drawn_rows import (
+    SEGMENT_COUNT,
+    DrawnRows,
+    add_whole_rows,
+    count_events,
+    draw_rows,
+)
 from fewround.passes.pilot.sampled_inputs import SampledInputs
 from fewround.passes.pilot.tails import find_tail_rows, list_tails
 from fewround.passes.shared_cache import BatchValues, SharedCache, compute_key
@@ -65,13 +71,17 @@ class Subsample:
 
     batch: EncodedBatch  # its weights are already multiplied by `intervals`
     intervals: FloatArray  # each sampled row's inverse sampling probability
-    segments: NDArray[np.uint8]  # see `drawn_rows.list_segment_ranges`
+    segments: RowIndices  # numbered across the task's batches; see `drawn_rows.SEGMENT_COUNT`
 
 
 @dataclass(frozen=True, slots=True)
 class Sample:
     subsamples: list[Subsample | None]  # None for a subsample without rows
     totals: RowTotals
+
+
+# Rows, and the factor of their sums.
+WeightedBatch = tuple[EncodedBatch, float]
 
 
 class SampleRequest(DesignRequest[Result], frozen=True):
@@ -81,13 +91,21 @@ class SampleRequest(DesignRequest[Result], frozen=True):
 
     @property
     def reads_all_rows(self) -> bool:
-        """False skips `accumulate_seeded`, so that no row is read if the sample is cached."""
+        """False skips `accumulate`, so that no row is read if the sample is cached."""
         return False
 
     def add_sample(
         self, result: Result, sample: Sample, check_interrupt: Callable[[], None]
     ) -> None:
         """`check_interrupt` is to be called between steps that take as long as a batch."""
+        raise NotImplementedError
+
+    @property
+    def thinned_share(self) -> float:
+        """The least share of the rows that `add_thinned_rows` needs. 0 skips that step."""
+        return 0.0
+
+    def add_thinned_rows(self, result: Result, batches: Iterable[WeightedBatch]) -> None:
         raise NotImplementedError
 
 
@@ -216,7 +234,8 @@ class Sampler:
             values.load_value((key, input_key), gather, rows.indices)
             for input_key, gather in self._inputs.gathers
         ]
-        for parts, array in zip(self._parts, [*arrays, rows.intervals, rows.segments], strict=True):
+        segments = rows.segments + np.uint32(SEGMENT_COUNT * len(self.seeds))
+        for parts, array in zip(self._parts, [*arrays, rows.intervals, segments], strict=True):
             parts.append(array)
         self._subsample_starts.append(rows.subsample_starts)
 

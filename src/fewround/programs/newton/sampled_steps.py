@@ -3,14 +3,11 @@
 They have no certificate and only select the estimate of the next round, so a poor one costs time.
 """
 
-from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
-import numpy as np
-
 from fewround.model.matrices import Decomposition
-from fewround.passes.newton.sums import Query, Run, SumsRequest
+from fewround.passes.newton.sums import Query, SumsRequest, Thinned
 from fewround.passes.pilot.sampling import Sampling
 from fewround.programs.newton.newton_step import NewtonStep, compute_newton_step
 from fewround.programs.newton.objective import Objective
@@ -19,27 +16,28 @@ from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import ROUND_NAME, ExchangeDetails, Steps, run_exchange
 
 
-def compute_score_step(
+def take_score_step(
     name: str,
     objective: Objective,
     sampling: Sampling,
     estimate: FloatArray,
-    row_sets: Sequence[tuple[int, ...] | Run],
+    rows: tuple[int, ...] | Thinned,
     **options: Any,
-) -> Steps[tuple[NewtonStep, list[FloatArray]] | None]:
-    """Return the step of the mean score of `row_sets`, and each one's score; None without a step.
+) -> Steps[tuple[FloatArray, int]]:
+    """Return `estimate` after any step with the score of `rows`, and the count of thinned rows.
 
     `options` are fields of `Exchange`.
     """
-    queries = [Query(estimate, rows, has_hessian=False) for rows in row_sets]
-    request = SumsRequest(objective.design, sampling, (*queries, Query(estimate, "sample")))
-    *scores, sample = (yield from run_exchange(name, request, **options)).queries
+    queries = Query(estimate, rows, has_hessian=False), Query(estimate, "sample")
+    request = SumsRequest(objective.design, sampling, queries)
+    result = yield from run_exchange(name, request, **options)
+    score, sample = result.queries
     sums = convert_sums(estimate, sample, is_sampled=True)
-    if sums is None or any(score.overflow_count for score in scores):
-        return None
-    gradients = [score.gradient for score in scores]
-    step = compute_newton_step(objective, replace(sums, gradient=np.mean(gradients, axis=0)))
-    return (step, gradients) if step.decomposition.is_well_conditioned else None
+    if sums is not None and not score.overflow_count:
+        step = compute_newton_step(objective, replace(sums, gradient=score.gradient))
+        if step.decomposition.is_well_conditioned:
+            estimate = step.compute_trial_estimate()
+    return estimate, result.thinned_row_count
 
 
 def run_score_round(
@@ -47,10 +45,9 @@ def run_score_round(
 ) -> Steps[FloatArray]:
     """Return the estimate after a round that sums only the score over all rows."""
     details = ExchangeDetails((objective.transform @ estimate).tolist())
-    result = yield from compute_score_step(
-        ROUND_NAME, objective, sampling, estimate, [(0,)], details=details
-    )
-    return estimate if result is None else result[0].compute_trial_estimate()
+    return (
+        yield from take_score_step(ROUND_NAME, objective, sampling, estimate, (0,), details=details)
+    )[0]
 
 
 def correct_long_step(

@@ -1,0 +1,73 @@
+"""Thinned rows: a share of a batch whose weighted score is an unbiased estimate of the exact one.
+
+Cached rows are thinned to runs of adjacent rows, because gathering single rows costs as much as
+the exact score. See journal/one-decode.md.
+"""
+
+import math
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+
+from fewround.columns.row_loops import find_true_indices, gather_entries
+from fewround.kernels.selection import select_rows, slice_rows
+from fewround.model.design.deferred_columns import list_stored_columns
+from fewround.model.design.design import EncodedBatch
+from fewround.passes.pilot.drawn_rows import SEGMENT_COUNT
+from fewround.passes.pilot.sampling import Sample, WeightedBatch
+from fewround.protocol.aggregate import FloatArray
+
+_RUN_COUNT = 4  # each in its own part of a batch
+_PART_SEGMENT_COUNT = SEGMENT_COUNT // _RUN_COUNT
+_PROBE_COUNT, _PROBE_ROW_COUNT = 32, 128
+# Of the variance of the probes' means over that of independent rows. Chance rarely exceeds it.
+_VARIANCE_RATIO_LIMIT = 3.0
+# For exposures, offsets and weights, which cause a small part of the variance of a row's score.
+_ROLE_RATIO_LIMIT = 10.0
+
+
+def iterate_runs(
+    batches: Iterable[tuple[int, EncodedBatch]], sample: Sample, share: float
+) -> Iterator[WeightedBatch]:
+    """Yield `share` of each batch, or all of it if its adjacent rows are similar.
+
+    The last parts come from `sample`, and give each row that it keeps whole a total weight of 1.
+    """
+    length = math.ceil(share * _PART_SEGMENT_COUNT)
+    run_weight = _PART_SEGMENT_COUNT / length
+    segment_weights: list[FloatArray] = []
+    for seed, batch in batches:
+        if has_similar_neighbors(batch):
+            segment_weights.append(np.ones(SEGMENT_COUNT))
+            yield batch, 1.0
+            continue
+        starts = np.random.default_rng(seed).integers(_PART_SEGMENT_COUNT, size=(_RUN_COUNT, 1))
+        is_in_run = (
+            (np.arange(_PART_SEGMENT_COUNT) - starts) % _PART_SEGMENT_COUNT < length
+        ).ravel()
+        segment_weights.append(np.where(is_in_run, run_weight, 0.0))
+        edges = np.flatnonzero(np.diff(is_in_run, prepend=False, append=False))
+        for start, stop in (-(-edges * batch.row_count // SEGMENT_COUNT)).reshape(-1, 2).tolist():
+            yield slice_rows(batch, start, stop - start), run_weight
+    for subsample in filter(None, sample.subsamples):
+        weights = gather_entries(np.concatenate(segment_weights), subsample.segments)
+        for weight in (0.0, run_weight):
+            indices = find_true_indices((subsample.intervals == 1) & (weights == weight))
+            if len(indices):
+                yield select_rows(subsample.batch, indices), 1 - weight
+
+
+def has_similar_neighbors(batch: EncodedBatch) -> bool:
+    """Return whether a run would be worth far fewer rows, as in sorted files and policy-months."""
+    stride = batch.row_count // _PROBE_COUNT
+    if stride < 2 * _PROBE_ROW_COUNT:
+        return True
+    predictors = [*batch.factors, *list_stored_columns(batch.variables)]
+    roles = list(filter(None, (batch.exposure, batch.offset, batch.weights)))
+    probes = np.empty((len(predictors) + len(roles), _PROBE_COUNT, _PROBE_ROW_COUNT))
+    for rows, column in zip(probes, predictors + roles, strict=True):
+        rows[:] = column.values[: stride * _PROBE_COUNT].reshape(-1, stride)[:, :_PROBE_ROW_COUNT]
+        rows -= rows[0, 0]  # so that a constant column has no rounding error
+    limits = np.repeat([_VARIANCE_RATIO_LIMIT, _ROLE_RATIO_LIMIT], [len(predictors), len(roles)])
+    between = _PROBE_ROW_COUNT * probes.mean(axis=2).var(axis=1)
+    return bool((between > limits * probes.var(axis=(1, 2))).any())
