@@ -170,12 +170,12 @@ def time_entries(block_count, stratum_count, order, size=56):
     byte_count = 8 * math.comb(size + 2, 2) + (order == 3) * 4 * math.comb(size + 2, 3)
     content = np.ones(stratum_count * byte_count // 4, np.float32).tobytes()
     with tempfile.TemporaryDirectory(dir=os.environ.get("TMPDIR")) as directory:
-        results = BlockResults(Path(directory), b"", lambda _: True)
+        results = BlockResults(Path(directory), b"", b"", lambda _: True)
         ranges = [(str(index), 0, 1) for index in range(block_count)]
-        assert all(results.save_entry(row_range, content) for row_range in ranges)
+        assert all(results.save_segment(0, [row_range], content) for row_range in ranges)
         started_at, total = time.process_time(), np.zeros(len(content) // 4)
-        for row_range in ranges:
-            total += np.frombuffer(results.load_entry(row_range), np.float32)
+        for segment, _ in results.take_segments(dict.fromkeys(ranges)):
+            total += np.frombuffer(segment.content, np.float32)
         seconds = time.process_time() - started_at
     mebibytes = block_count * len(content) / 2**20
     print(

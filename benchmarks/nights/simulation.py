@@ -16,7 +16,9 @@ from fewround.passes.execution import run_request
 from fewround.passes.row_cache import RowCache
 from fewround.programs.fit import fit_model
 from fewround.programs.refit.changes import Bounds
+from fewround.programs.refit.preparation import list_next_requests
 from fewround.programs.refit.refit import refit_model
+from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import Block
 from fewround.protocol.limits import list_broken_limits
 from fewround.protocol.results import convert_to_document
@@ -28,8 +30,9 @@ from fewround.storage.block_results import BlockResults
 
 class Source:
     def __init__(self, patterns, files, directory):
-        self.ranges = [(key, 0, len(file.patterns)) for key, file in files.items()]
-        self.row_count = sum(stop for _, _, stop in self.ranges)
+        # The ranges have the rows that the files stand for, which decide what shares a segment.
+        self.ranges = [(key, 0, min(round(x.row_count), 2**22)) for key, x in files.items()]
+        self.row_count = sum(len(file.patterns) for file in files.values())
         self._patterns, self._files, self._directory = patterns, files, directory
 
     def iterate_batches(self, column_names, merges_blocks):
@@ -52,16 +55,18 @@ class Source:
 
     start_read = check_interrupt
 
-    def select_range(self, row_range, next_range):
-        return self.select_blocks(row_range[:1])
+    borrowed_block_ids = ()
 
-    def open_results(self, key):
-        return BlockResults(self._directory, key, lambda _: True)
+    def select_ranges(self, ranges, next_range):
+        return self.select_blocks(block_id for block_id, _, _ in ranges)
+
+    def open_results(self, purpose, key):
+        return BlockResults(self._directory, purpose, key, lambda _: True)
 
 
-def run_program(program, source):
+def run_program(program, source, exchanges=None):
     """Return the result, and the ids of the blocks read, once for each pass."""
-    aggregate, exchanges = None, []
+    aggregate, exchanges = None, [] if exchanges is None else exchanges
     while True:
         try:
             exchanges.append(exchange := program.send(aggregate))
@@ -80,6 +85,16 @@ def run_program(program, source):
         for item in exchanges
     ]
     return result, [block_id for block_ids in reads for block_id in block_ids]
+
+
+def prepare_sums(result, exchanges, source):
+    """Do the work of idle workers. Return the events of the night."""
+    requests = run_program(list_next_requests(result, exchanges), source)[0]
+    for request in requests:
+        run_request(request, source, RowCache())
+        keys = map(encode_value, (request.get_purpose(), request.get_key()))
+        source.open_results(*keys).mark_prepared()
+    return ["a pass in idle time"] if requests else []
 
 
 def convert_patterns(scenario):
@@ -106,10 +121,12 @@ def iterate_nights(arguments, directory):
         known, files = files, list_blocks(scenario)
         if result:
             program = create_refit(result, files, known)
-        result, read_ids = run_program(program, Source(patterns, files, directory))
+        source, exchanges = Source(patterns, files, directory), []
+        result, read_ids = run_program(program, source, exchanges)
         if night and (broken := list_broken_limits(result.changes)):
             raise AssertionError(f"night {night} raised a false alarm: {broken}")
         document = convert_to_document(result)
         read_share = sum(files[key].row_count for key in read_ids) / scenario.count_rows()
-        yield Night(night, document, scenario.check_fit(document), read_share)
+        events = prepare_sums(result, exchanges, source)
+        yield Night(night, document, scenario.check_fit(document), read_share, events=events)
         scenario.deliver_night()

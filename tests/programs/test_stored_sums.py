@@ -10,13 +10,18 @@ import pandas as pd
 import pytest
 
 from fewround import Fit, RefusalError
+from fewround.programs.fit import fit_model
+from fewround.programs.refit import stored_rounds
+from fewround.programs.refit.preparation import list_next_requests
 from fewround.programs.refit.refit import refit_model
+from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import Block
 from fewround.protocol.results import FitResult
 from fewround.protocol.saved_fits import extract_saved_fit
+from fewround.protocol.specification import FitOptions, ModelSpecification
 from fewround.storage import block_results
 from tests.support.fits import complete_document, create_policies, fit_locally
-from tests.support.rows import create_source, run_program
+from tests.support.rows import compute_reply, create_source, run_program
 
 TERMS = "C(area) + fuel + age + C(year)"
 Night = namedtuple("Night", "document names read_ids")
@@ -31,12 +36,16 @@ def create_block(seed, row_count=20_000, year=2030):
 class Site:
     """Blocks by id, with one store, and the latest result."""
 
-    def __init__(self, directory, terms=TERMS, blocks=(), **settings):
+    def __init__(self, directory, terms=TERMS, blocks=(), is_idle=False, **settings):
         self.directory = directory
         self.blocks = {f"old-{n}": create_block(n, year=2028 + n // 2) for n in range(6)}
         self.blocks.update(blocks)
         self.model = f"claims ~ {terms}", {"exposure": "exposure", **settings}
-        self.document = self.fit_rows(0.01)
+        self.exchanges = []
+        specification = ModelSpecification(formula=self.model[0], **self.model[1])
+        self._run_job(fit_model(specification, FitOptions()))
+        if is_idle:
+            self.prepare_sums()
         self._known_ids = set(self.blocks)
         self.first_night = self.refit()
 
@@ -47,17 +56,35 @@ class Site:
     def pool_rows(self, block_ids):
         return pd.concat([self.blocks[key] for key in block_ids], ignore_index=True)
 
-    def refit(self):
-        """Refit, and check the result against a fit from the rows."""
+    def create_sources(self):
         sources = [create_source(frame, key, 8192) for key, frame in self.blocks.items()]
         for source in sources:
             source.results_directory = self.directory
+        return sources
+
+    def prepare_sums(self):
+        """Do the work of idle workers."""
+        sources = self.create_sources()
+        for request in run_program(list_next_requests(self._parse_fit(), self.exchanges), sources):
+            for source in sources:
+                compute_reply(request, source)
+            keys = map(encode_value, (request.get_purpose(), request.get_key()))
+            sources[0].open_results(*keys).mark_prepared()
+
+    def _parse_fit(self):
+        return msgspec.json.decode(json.dumps(self.document), type=FitResult)
+
+    def _run_job(self, program):
+        self.exchanges = []
+        document = run_program(program, self.create_sources(), self.exchanges)
+        self.document = complete_document(document)
+
+    def refit(self):
+        """Refit, and check the result against a fit from the rows."""
         new_ids = sorted(self.blocks.keys() - self._known_ids)
         new_blocks = [Block(key, key, len(self.blocks[key])) for key in new_ids]
-        previous = msgspec.json.decode(json.dumps(self.document), type=FitResult)
-        exchanges = []
-        program = refit_model(extract_saved_fit(previous), new_blocks)
-        self.document = complete_document(run_program(program, sources, exchanges))
+        self._run_job(refit_model(extract_saved_fit(self._parse_fit()), new_blocks))
+        exchanges = self.exchanges
         self._known_ids = set(self.blocks)
         self._check_result()
         names = [exchange.details.name or exchange.name for exchange in exchanges]
@@ -84,7 +111,7 @@ class Site:
         assert document["merged_levels"] == list(map(pytest.approx, reference["merged_levels"]))
 
     def list_entries(self):
-        return sorted(self.directory.glob("*/*-*"))
+        return sorted(self.directory.glob("*/0-*"))
 
 
 @pytest.mark.parametrize(
@@ -100,9 +127,10 @@ class Site:
         ("1", {}),
     ],
 )
-def test_second_refit_reads_only_the_new_block(tmp_path, terms, settings):
-    site = Site(tmp_path, terms, **settings)
-    assert site.first_night.read_ids == site.blocks.keys()
+@pytest.mark.parametrize("is_idle", [False, True])
+def test_refit_reads_only_the_new_block(tmp_path, terms, settings, is_idle):
+    site = Site(tmp_path, terms, is_idle=is_idle, **settings)
+    assert site.first_night.read_ids == (set() if is_idle else site.blocks.keys())
     assert site.refit().read_ids == set()
     for seed in (10, 11):
         site.blocks[f"new-{seed}"] = create_block(seed, 100)
@@ -154,6 +182,45 @@ def test_large_change_moves_the_basis(tmp_path):
     site.blocks["shock"] = new.assign(claims=new.claims * np.where(new.fuel == "diesel", 3, 1))
     assert site.refit().read_ids == site.blocks.keys()
     assert site.refit().read_ids == set()
+
+
+@pytest.mark.parametrize("is_idle", [False, True])
+def test_gradual_change_needs_a_full_read_only_without_idle_time(tmp_path, is_idle):
+    site, causes = Site(tmp_path, "fuel + age"), []
+    for seed in range(10, 18):
+        new = create_block(seed, 200)
+        site.blocks[f"new-{seed}"] = new.assign(claims=new.claims + (new.fuel == "diesel"))
+        if site.refit().read_ids != {f"new-{seed}"}:
+            causes.append(site.document["manifest"]["refit"]["full_read_cause"])
+        if is_idle:
+            site.prepare_sums()
+    assert set(causes) == (set() if is_idle else {"drift"})
+
+
+def test_unprepared_basis_is_not_used_and_stays_requested(tmp_path, monkeypatch):
+    site = Site(tmp_path)
+    monkeypatch.setattr(stored_rounds, "_RENEWAL_SHARE", 0.0)
+    site.blocks["new"] = create_block(10, 100)
+    manifest = site.refit().document["manifest"]
+    night = site.refit()
+    assert (night.names[0], night.read_ids) == ("stored_sums", set())
+    assert night.document["manifest"]["refit"]["basis"] == manifest["refit"]["basis"]
+    assert night.document["manifest"]["next_basis"] == manifest["next_basis"]
+    site.prepare_sums()
+    night = site.refit()
+    assert (night.names, night.read_ids) == (["round"], set())
+    assert night.document["manifest"]["refit"]["basis"] == manifest["next_basis"]
+
+
+def test_new_label_of_a_factor_with_a_fallback_needs_no_full_read(tmp_path):
+    site = Site(tmp_path, "C(area, fallback='B') + age")
+    site.blocks["new"] = create_block(10, 100).assign(area="Unknown")
+    site._check_result = lambda: None  # a fit would give the label a coefficient
+    night = site.refit()
+    assert night.read_ids == {"new"}
+    assert [(x["level"], x["row_count"]) for x in night.document["merged_levels"]] == [
+        ("Unknown", 100)
+    ]
 
 
 def test_rolled_back_block_is_taken_from_its_own_entry(tmp_path):
@@ -280,4 +347,6 @@ def test_random_nights_give_the_pooled_fit(tmp_path, seed):
         if generator.random() < 0.3:
             for path in generator.choice(site.list_entries(), 2):
                 path.write_bytes(b"damaged")
+        if generator.random() < 0.5:
+            site.prepare_sums()
         site.refit()

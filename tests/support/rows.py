@@ -59,15 +59,17 @@ class TableSource:
 
     start_read = check_interrupt
 
-    def select_range(self, row_range, next_range):
-        assert [row_range] == self.ranges
+    borrowed_block_ids = ()
+
+    def select_ranges(self, ranges, next_range):
+        assert ranges == self.ranges
         return self
 
-    def open_results(self, key):
+    def open_results(self, purpose, key):
         if self.results_directory is None:
             self.results_directory = Path(tempfile.mkdtemp())
             weakref.finalize(self, shutil.rmtree, self.results_directory, ignore_errors=True)
-        return BlockResults(self.results_directory, key, lambda _: True)
+        return BlockResults(self.results_directory, purpose, key, lambda _: True)
 
 
 def create_source(table, block_id=None, batch_row_count=2**20):

@@ -4,7 +4,7 @@ from hypothesis import strategies as st
 
 from fewround.passes.stored_results import ENTRY_ROW_COUNT, split_ranges
 from fewround.protocol.messages import count_rows
-from fewround.worker.assignment import RowAssignment, align_parts
+from fewround.worker.assignment import RowAssignment, divide_stored_ranges
 
 MILLION = 10**6
 
@@ -110,6 +110,14 @@ def test_entries_of_stored_results_are_never_cut():
     entries = list(split_ranges(ranges))
     assert [start for _, start, _ in entries] == [5, ENTRY_ROW_COUNT, 2 * ENTRY_ROW_COUNT, 0]
     for child_count in (2, 3, 8):
-        parts = align_parts(RowAssignment(child_count, lambda _: ()).divide_ranges(ranges), entries)
+        parts = divide_stored_ranges(create_assignment(child_count), ranges)
         assert sorted(rows for part in parts for rows in part) == entries
         assert sum(map(bool, parts)) > 1
+
+
+def test_small_stored_ranges_keep_their_children_after_a_restart():
+    ranges, assignment = create_ranges(range(200), 1000), create_assignment(4)
+    divide_stored_ranges(assignment, ranges[50:])
+    parts = divide_stored_ranges(assignment, ranges)
+    assert parts == divide_stored_ranges(create_assignment(4), ranges)
+    assert min(map(len, parts)) > 25

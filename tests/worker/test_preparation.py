@@ -7,7 +7,7 @@ from msgspec import Raw
 
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.protocol.codec import encode_value
-from fewround.protocol.messages import Task, Token
+from fewround.protocol.messages import PreparationRequest, Task, Token
 from fewround.storage.block_results import BlockResults
 from fewround.worker import preparation
 from fewround.worker.idle import IdleQueue
@@ -17,8 +17,42 @@ from tests.support.designs import create_levels_request
 from tests.support.stores import run_in_event_loop
 
 
+def open_results(root, request):
+    purpose, key = map(encode_value, (request.get_purpose(), request.get_key()))
+    return BlockResults(root, DATASET.encode() + purpose, key, lambda _: True)
+
+
 @run_in_event_loop
-async def test_every_finished_jobs_entries_are_stored_for_all_blocks(tmp_path, monkeypatch):
+async def test_requested_entries_keep_own_blocks_apart_from_replicas(tmp_path, monkeypatch):
+    monkeypatch.setattr(preparation, "_DELAY_SECONDS", 0.0)
+    data, root = DataDirectory(tmp_path), tmp_path / "sums"
+    for index in range(6):
+        data.write_file(str(index), {"y": np.ones(10), "x": np.arange(10) + index})
+    ranges = tuple((entry.block_id, 0, 10) for entry in data.scan_files().values())
+    queue = IdleQueue(TaskRunner(data.reader, root))
+    service, levels = (
+        preparation.Preparation(data.scanner, queue, root),
+        create_levels_request("y ~ x"),
+    )
+    request = StoredBindingRequest(levels)
+    service.retain_jobs({"fit"})
+    service.record_task(
+        Task(Token(1, "fit", 0, ""), 0, (0, 0.0), DATASET, ranges[::2], Raw(encode_value(levels)))
+    )
+    service.record_request(PreparationRequest("fit", DATASET, (Raw(encode_value(request)),)))
+    service.retain_jobs(set())
+    store = open_results(root, request)
+    async with asyncio.timeout(60):
+        while store.list_missing_ranges(ranges):
+            await asyncio.sleep(0.01)
+    assert store.is_prepared
+    assert store.list_missing_ranges(ranges[::2]) == []
+    restarted = preparation.Preparation(data.scanner, queue, root)
+    assert restarted.list_own_blocks() == [block_id for block_id, _, _ in ranges[::2]]
+
+
+@run_in_event_loop
+async def test_every_finished_jobs_entries_are_stored_for_the_other_blocks(tmp_path, monkeypatch):
     monkeypatch.setattr(preparation, "_DELAY_SECONDS", 0.0)
     data, root = DataDirectory(tmp_path), tmp_path / "sums"
     for index in range(3):
@@ -34,10 +68,9 @@ async def test_every_finished_jobs_entries_are_stored_for_all_blocks(tmp_path, m
         service.record_task(
             Task(Token(1, job_id, 0, ""), 0, (0, 0.0), DATASET, (ranges[0],), content)
         )
-        key = DATASET.encode() + encode_value(request.get_key())
-        stores.append(BlockResults(root, key, lambda _: True))
+        stores.append(open_results(root, request))
     service.retain_jobs(set())
     async with asyncio.timeout(60):
-        while not all(store.load_entry(rows) for store in stores for rows in ranges):
+        while any(store.list_missing_ranges(ranges[1:]) for store in stores):
             await asyncio.sleep(0.01)
     assert data.reader.list_cached_blocks() == set()

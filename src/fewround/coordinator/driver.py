@@ -23,6 +23,7 @@ from fewround.coordinator.core.events import (
     StartProgram,
 )
 from fewround.coordinator.core.machine import Core
+from fewround.coordinator.core.worker_registry import Liveness
 from fewround.coordinator.errors import ApiError, JobFailedError
 from fewround.errors import RefusalError
 from fewround.protocol.datasets import Inventory
@@ -84,6 +85,11 @@ class Driver:
             self._scans.popitem()[1].set_exception(
                 ApiError("not_leader", "the leadership has ended")
             )
+
+    def broadcast_message(self, message: CoordinatorMessage) -> None:
+        """Send `message`, which has no reply, to the workers that are ready."""
+        for worker in () if self._is_aborted else self.core.registry.list_workers(Liveness.READY):
+            self._send_message(worker, message)
 
     def open_job(self, job: JobOpened) -> None:
         self._replies[job.job_id] = asyncio.Queue()

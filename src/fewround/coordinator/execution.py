@@ -3,8 +3,11 @@
 import asyncio
 import time
 from collections.abc import Set
+from functools import partial
+from typing import cast
 
 import xxhash
+from msgspec import Raw
 from msgspec.structs import replace
 
 from fewround.coordinator import metrics
@@ -16,14 +19,17 @@ from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.passes.binding.levels import LevelsRequest
 from fewround.programs.execution import complete_result, resume_program
+from fewround.programs.refit.preparation import list_next_requests
 from fewround.protocol.aggregate import NO_SUMS, Aggregate, merge_aggregates, pack_result
 from fewround.protocol.api import JobStatus, Progress
 from fewround.protocol.codec import encode_value
 from fewround.protocol.exchange import ROUND_NAME, Exchange, Program
-from fewround.protocol.results import ExchangeEntry, Result
+from fewround.protocol.messages import PreparationRequest
+from fewround.protocol.results import ExchangeEntry, FitResult, Result
 from fewround.protocol.tokens import compute_estimate_digest
 
 _MAXIMUM_TASK_REQUEST_BYTES = MAXIMUM_MESSAGE_BYTES * 7 // 8  # the rest is for row ranges
+_PREPARATION_DELAY_SECONDS = 0.5  # so that saving and sending the result come first
 
 
 class Execution:
@@ -83,12 +89,17 @@ class Execution:
             raise RefusalError("invalid_value", message, [snapshot.dataset])
 
         records: list[ExchangeRecord] = []
+        steps: list[Exchange] = []
         while isinstance(step, Exchange):
+            steps.append(step)
             aggregates = await self._collect_replies(step, records)
             step = await asyncio.to_thread(resume_program, self._program, aggregates, snapshot)
             for entry in records[-1].result.contributions if records else ():
                 entry.aggregate.sums = NO_SUMS  # the records outlive the arrays, which can be large
 
+        if isinstance(step, FitResult) and step.manifest.next_basis:
+            request = partial(self._request_preparation, step, steps)
+            asyncio.get_running_loop().call_later(_PREPARATION_DELAY_SECONDS, request)
         exchanges, rounds = describe_exchanges(records, snapshot)
         network_bytes = self._driver.byte_counts[job.job_id]
         return complete_result(
@@ -103,6 +114,15 @@ class Execution:
             rounds=rounds,
             diagnostics=replace(step.manifest.diagnostics, network_bytes=network_bytes),
         )
+
+    def _request_preparation(self, fit: FitResult, steps: list[Exchange]) -> None:
+        snapshot = self._job.snapshot
+        requests = resume_program(cast(Program, list_next_requests(fit, steps)), None, snapshot)
+        if isinstance(requests, list):  # a snapshot without a schema would need an exchange
+            encoded = tuple(Raw(encode_value(request)) for request in requests)
+            self._driver.broadcast_message(
+                PreparationRequest(self._job.job_id, snapshot.dataset, encoded)
+            )
 
     async def _collect_replies(
         self, exchange: Exchange, records: list[ExchangeRecord]

@@ -1,23 +1,33 @@
-"""Passes that keep a result for each block, and read only the blocks that have none."""
+"""Passes that keep results for segments of blocks, and read only the blocks that are in none.
 
-from collections.abc import Iterable, Iterator, Sequence
+See journal/segments.md.
+"""
+
+from collections import defaultdict
+from collections.abc import Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import pairwise
+from itertools import zip_longest
 from typing import Any, Generic, Protocol, TypeVar, cast
 
 from fewround.protocol.aggregate import Aggregate, Label, Result
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.exchange import Request
+from fewround.protocol.messages import count_rows
 from fewround.protocol.rows import RowSource
 from fewround.storage.block_results import BlockResults
+from fewround.storage.records import MINIMUM_SEGMENT_ROWS
 
 Entry = TypeVar("Entry")
 
 # A block with more rows has several entries, which cores and holders compute in parallel.
 ENTRY_ROW_COUNT = 2**22
+# Smaller ranges are read together, and share an entry. If one leaves, the others are read again.
+SMALL_ROW_COUNT = MINIMUM_SEGMENT_ROWS
+_SHARED_ROW_COUNT = 2**16
+_MEMBER_COUNT = 32  # the small ranges of an entry, and the entries of a subtotal
 # An entry that exceeds both limits would cost about as much to load as its rows.
-_MAXIMUM_SMALL_ENTRY_BYTES = 2**18
+_MAXIMUM_ENTRY_BYTES_PER_RANGE = 2**18
 _MAXIMUM_ENTRY_BYTES_PER_ROW = 4
 
 
@@ -27,13 +37,16 @@ class BlockSource(RowSource, Protocol):
     @property
     def ranges(self) -> Sequence[RowRange]: ...
 
-    def select_range(self, row_range: RowRange, next_range: RowRange | None) -> RowSource:
+    @property
+    def borrowed_block_ids(self) -> Sequence[str]: ...
+
+    def select_ranges(self, ranges: Sequence[RowRange], next_range: RowRange | None) -> RowSource:
         """`next_range` will be read afterwards, so it is worth prefetching."""
 
     def start_read(self) -> None:
         """Like `check_interrupt`, and start the timeout of a read from the store."""
 
-    def open_results(self, key: bytes) -> BlockResults: ...
+    def open_results(self, purpose: bytes, key: bytes) -> BlockResults: ...
 
 
 @dataclass(slots=True)
@@ -45,11 +58,16 @@ class ReadRows:
 
 
 class BlockRequest(Request[Result], Generic[Result, Entry], frozen=True):
-    """A pass that computes an entry for each row range, and combines the entries."""
+    """A pass that computes an entry for each segment of row ranges, and combines the entries."""
 
     @property
     def is_stored(self) -> bool:
         return True
+
+    @property
+    def uses_segments(self) -> bool:
+        """Whether an entry may cover several ranges, which requires `merge_entries`."""
+        return False
 
     def get_entry_type(self) -> type[Entry]:
         raise NotImplementedError
@@ -59,20 +77,37 @@ class BlockRequest(Request[Result], Generic[Result, Entry], frozen=True):
         raise NotImplementedError
 
     def get_purpose(self) -> Any:
-        """Of a job's requests with the same purpose, only the last has entries worth keeping."""
+        """Of the requests with the same purpose, only the latest have entries worth keeping."""
         return self.get_key()
+
+    def classify_blocks(self, block_ids: Sequence[str]) -> Sequence[Hashable]:
+        """Return the class of each block. The blocks of an entry have the same class."""
+        return [None] * len(block_ids)
+
+    def create_unprepared_reply(self) -> Aggregate | None:
+        """Return the reply of a worker that has not prepared its entries, or None to read rows."""
+        return None
 
     def compute_entry(self, source: RowSource) -> tuple[Entry, bool]:
         """Return the entry of `source`, and whether it may be stored."""
         raise NotImplementedError
 
-    def combine_entries(self, entries: Iterable[tuple[str, Entry]], read: ReadRows) -> Aggregate:
-        """`entries` come with their block ids. `read` is complete once they are exhausted."""
+    def merge_entries(self, entries: Sequence[Entry]) -> Entry | None:
+        """Return the entry of the rows of storable `entries`, or None if it cannot be stored."""
+        raise NotImplementedError
+
+    def combine_entries(
+        self, entries: Iterable[tuple[str, Hashable, Entry]], read: ReadRows
+    ) -> Aggregate:
+        """Each of `entries` follows the id and the class of its first block, and is read-only.
+
+        `read` is complete once they are exhausted.
+        """
         raise NotImplementedError
 
 
 def split_ranges(ranges: Iterable[RowRange]) -> Iterator[RowRange]:
-    """Yield the range of each entry."""
+    """Yield ranges that no entry divides."""
     for block_id, start, stop in ranges:
         while start < stop:
             end = min(start - start % ENTRY_ROW_COUNT + ENTRY_ROW_COUNT, stop)
@@ -81,33 +116,80 @@ def split_ranges(ranges: Iterable[RowRange]) -> Iterator[RowRange]:
 
 
 def run_block_request(request: BlockRequest[Any, Any], all_rows: RowSource) -> Aggregate:
-    source, read = cast(BlockSource, all_rows), ReadRows()
-    results = source.open_results(encode_value(request.get_key()))
-    decode_entry = create_decoder(request.get_entry_type()).decode
-    ranges = list(split_ranges(source.ranges))
+    source = cast(BlockSource, all_rows)
+    source.start_read()
+    results = source.open_results(*map(encode_value, (request.get_purpose(), request.get_key())))
+    if not results.is_prepared and (reply := request.create_unprepared_reply()):
+        return reply
+    run = _BlockRun(request, source, results)
+    return request.combine_entries(run.iterate_entries(), run.read)
 
-    def iterate_entries() -> Iterator[tuple[str, Any]]:
-        source.start_read()
-        next_ranges = dict(pairwise(results.prefetch_entries(ranges)))
-        for row_range in ranges:
+
+class _BlockRun:
+    """Loads the stored segments within a task, computes the others, and saves subtotals."""
+
+    def __init__(
+        self, request: BlockRequest[Any, Any], source: BlockSource, results: BlockResults
+    ) -> None:
+        self.read = ReadRows()
+        self._request, self._source, self._results = request, source, results
+        # A borrowed block leaves again, and would invalidate a segment that it shared.
+        self._borrowed_ids = set(source.borrowed_block_ids)
+        self._members: defaultdict[Hashable, list[tuple[Sequence[RowRange], Any]]]
+        self._members = defaultdict(list)  # of the next subtotal of each level and class
+
+    def iterate_entries(self) -> Iterator[tuple[str, Hashable, Any]]:
+        request, source = self._request, self._source
+        decode_entry = create_decoder(request.get_entry_type()).decode
+        ranges = list(split_ranges(source.ranges))
+        block_classes = request.classify_blocks([rows[0] for rows in ranges])
+        classes = dict(zip(ranges, block_classes, strict=True))
+        for segment, block_class in self._results.take_segments(classes):
+            entry = decode_entry(segment.content)
+            self._add_member(segment.level, block_class, segment.ranges, entry)
+            yield segment.ranges[0][0], block_class, entry
             source.start_read()
-            block_id, start, stop = row_range
-            if (content := results.load_entry(row_range)) is not None:
-                yield block_id, decode_entry(content)
+        self.read.block_ids.update(rows[0] for rows in classes)
+        self.read.row_count = count_rows(classes)
+        groups = self._group_ranges(classes)
+        for group, next_group in zip_longest(groups, groups[1:]):
+            source.start_read()
+            rows = source.select_ranges(group, next_group[0] if next_group else None)
+            entry, is_storable = request.compute_entry(rows)
+            limit = max(
+                _MAXIMUM_ENTRY_BYTES_PER_RANGE * len(group),
+                _MAXIMUM_ENTRY_BYTES_PER_ROW * rows.row_count,
+            )
+            if is_storable and len(content := encode_value(entry)) <= limit:
+                self._results.save_segment(0, group, content)
+                self._add_member(0, classes[group[0]], group, entry)
+            yield group[0][0], classes[group[0]], entry
+
+    def _group_ranges(self, classes: dict[RowRange, Hashable]) -> list[list[RowRange]]:
+        groups: list[list[RowRange]] = []
+        open_groups: dict[Hashable, list[RowRange]] = {}
+        for rows, block_class in classes.items():
+            if rows[2] - rows[1] >= SMALL_ROW_COUNT or not self._request.uses_segments:
+                groups.append([rows])
                 continue
-            read.block_ids.add(block_id)
-            read.row_count += stop - start
-            rows = source.select_range(row_range, next_ranges.get(row_range))
-            yield block_id, _create_entry(request, rows, results, row_range)
+            key = block_class, rows[0] in self._borrowed_ids
+            if not (group := open_groups.setdefault(key, [])):
+                groups.append(group)
+            group.append(rows)
+            if len(group) == _MEMBER_COUNT or count_rows(group) >= _SHARED_ROW_COUNT:
+                del open_groups[key]
+        return groups
 
-    return request.combine_entries(iterate_entries(), read)
-
-
-def _create_entry(
-    request: BlockRequest[Any, Any], rows: RowSource, results: BlockResults, row_range: RowRange
-) -> Any:
-    entry, is_storable = request.compute_entry(rows)
-    limit = max(_MAXIMUM_SMALL_ENTRY_BYTES, _MAXIMUM_ENTRY_BYTES_PER_ROW * rows.row_count)
-    if is_storable and len(content := encode_value(entry)) <= limit:
-        results.save_entry(row_range, content)
-    return entry
+    def _add_member(
+        self, level: int, block_class: Hashable, ranges: Sequence[RowRange], entry: Any
+    ) -> None:
+        if not self._request.uses_segments or ranges[0][0] in self._borrowed_ids:
+            return
+        members = self._members[level, block_class]
+        members.append((ranges, entry))
+        if len(members) == _MEMBER_COUNT:
+            del self._members[level, block_class]
+            if (subtotal := self._request.merge_entries([x for _, x in members])) is not None:
+                ranges = [rows for member_ranges, _ in members for rows in member_ranges]
+                self._results.save_segment(level + 1, ranges, encode_value(subtotal))
+                self._add_member(level + 1, block_class, ranges, subtotal)

@@ -40,6 +40,7 @@ from fewround.programs.pilot.summary import bind_objective
 from fewround.programs.review.metrics import evaluate_holdout
 from fewround.programs.selection.cross_validation import cross_validate
 from fewround.programs.selection.penalty_path import select_alpha
+from fewround.programs.stored_basis import create_first_basis
 from fewround.protocol.exchange import Program, Steps
 from fewround.protocol.results import (
     CrossValidation,
@@ -109,7 +110,9 @@ def fit_design(
         convergence, shape_estimate = yield from estimate_shape(*arguments)
     else:
         convergence = yield from run_rounds(*arguments, pilot.hessian_sampling, pilot.tail_sampling)
-    return (yield from describe_fit(bound, convergence, entry, options, shape_estimate, validation))
+    fit = yield from describe_fit(bound, convergence, entry, options, shape_estimate, validation)
+    fit.manifest.next_basis = create_first_basis(convergence)
+    return fit
 
 
 def describe_fit(

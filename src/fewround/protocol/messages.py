@@ -74,6 +74,14 @@ class Task(_Message, frozen=True):
     borrowed_block_ids: tuple[str, ...] = ()
 
 
+class PreparationRequest(_Message, frozen=True):
+    """Stored passes for a worker to compute in idle time, for the next refit of a job's result."""
+
+    job_id: str
+    dataset: DatasetName
+    requests: tuple[Raw, ...]
+
+
 class ReleaseRequest(_Message, frozen=True):
     """Asks a task to leave out those of `ranges` that it has not started. `Release` answers."""
 
@@ -169,6 +177,7 @@ CoordinatorMessage = (
     | Task
     | Cancellation
     | ReleaseRequest
+    | PreparationRequest
 )
 WorkerMessage = (
     Registration | Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest | Release

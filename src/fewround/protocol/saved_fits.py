@@ -28,6 +28,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     coefficients: list[SavedCoefficient]
     approved_levels: dict[str, list[Label]] = {}  # see `RefitEntry`
     basis: SavedBasis | None = None
+    next_basis: SavedBasis | None = None
     recent_deliveries: list[Delivery] = []  # see `RefitChanges`
 
 
@@ -44,5 +45,6 @@ def extract_saved_fit(fit: FitResult) -> SavedFit:
         coefficients=[SavedCoefficient(entry.name, entry.estimate) for entry in fit.coefficients],
         approved_levels=manifest.refit.approved_levels if manifest.refit else {},
         basis=manifest.refit.basis if manifest.refit else None,
+        next_basis=manifest.next_basis,
         recent_deliveries=fit.changes.recent_deliveries if fit.changes else [],
     )

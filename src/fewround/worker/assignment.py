@@ -4,7 +4,10 @@ from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from itertools import pairwise
 
+import xxhash
+
 from fewround.lru import LruCache
+from fewround.passes.stored_results import SMALL_ROW_COUNT, split_ranges
 from fewround.protocol.messages import RowRange, count_rows
 
 Ranges = tuple[RowRange, ...]
@@ -182,7 +185,21 @@ def group_segments(
     return [tuple(group.values()) for group in groups]
 
 
-def align_parts(parts: Sequence[Ranges], ranges: Iterable[RowRange]) -> list[Ranges]:
+def divide_stored_ranges(assignment: RowAssignment, ranges: Ranges) -> list[Ranges]:
+    """Divide a stored request's task without cutting an entry.
+
+    Small ranges share entries, so their child depends only on their block, even after a restart.
+    """
+    entries = list(split_ranges(ranges))
+    large = tuple(rows for rows in entries if rows[2] - rows[1] >= SMALL_ROW_COUNT)
+    parts = list(map(list, _align_parts(assignment.divide_ranges(large), large)))
+    for rows in entries:
+        if rows[2] - rows[1] < SMALL_ROW_COUNT:
+            parts[xxhash.xxh3_64_intdigest(rows[0].encode()) % len(parts)].append(rows)
+    return list(map(tuple, parts))
+
+
+def _align_parts(parts: Sequence[Ranges], ranges: Iterable[RowRange]) -> list[Ranges]:
     """Give each of `ranges`, uncut, to the child whose part has its middle row."""
     intervals: dict[str, list[tuple[int, int, int]]] = {}
     for child, part in enumerate(parts):

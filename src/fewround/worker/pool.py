@@ -14,11 +14,10 @@ from msgspec.structs import replace
 from fewround.children.calls import CallChannel, ChannelClosedError
 from fewround.children.supervisor import ChildProcess, supervise_child
 from fewround.passes.registry import inspect_request
-from fewround.passes.stored_results import split_ranges
 from fewround.protocol.aggregate import merge_aggregates
 from fewround.protocol.messages import Contribution, Task, TaskFailure
 from fewround.storage.scanner import Scanner
-from fewround.worker.assignment import Ranges, RowAssignment, align_parts, group_segments
+from fewround.worker.assignment import Ranges, RowAssignment, divide_stored_ranges, group_segments
 from fewround.worker.child import HEARTBEAT_SECONDS, FilesByBlock, spawn_replacement
 from fewround.worker.engine import EngineSettings
 
@@ -76,7 +75,8 @@ class EnginePool:
         self._generation = scanner.generation
 
     def balance_task(self, task: Task) -> None:
-        if inspect_request(task.request).uses_column_cache:
+        request = inspect_request(task.request)
+        if request.uses_column_cache and not request.is_stored:
             self._get_assignment(task.dataset).balance_ranges(task.ranges)
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
@@ -125,9 +125,11 @@ class EnginePool:
             groups = iter(group_segments(task.ranges, group_count, list_boundaries))
             first_groups = zip(range(len(self._children)), groups, strict=False)
             return {index: chain([group], groups) for index, group in first_groups}
-        parts = self._get_assignment(task.dataset).divide_ranges(task.ranges)
+        assignment = self._get_assignment(task.dataset)
         if inspect_request(task.request).is_stored:
-            parts = align_parts(parts, split_ranges(task.ranges))
+            parts = divide_stored_ranges(assignment, task.ranges)
+        else:
+            parts = assignment.divide_ranges(task.ranges)
         return {
             index: iter([part])
             for index, part in enumerate(parts)

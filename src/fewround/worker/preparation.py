@@ -1,26 +1,42 @@
-"""After a refit, computes the stored results of the blocks that other holders read in it.
+"""Computes stored results while the worker is idle, so that later refits read only new blocks.
 
-With them, a worker that takes over a lost or restarted holder's blocks reads none of their rows.
+After a job, those are the results of the blocks that other holders read in it, for a takeover, and
+the results that the coordinator requests for the next refit.
 """
 
 import asyncio
-from collections.abc import Iterator, Set
+from collections import deque
+from collections.abc import Hashable, Iterator, Sequence, Set
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
-from msgspec.structs import replace
+from msgspec import Raw
 
+from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.passes.registry import decode_request, inspect_request
-from fewround.passes.stored_results import BlockRequest, split_ranges
+from fewround.passes.stored_results import SMALL_ROW_COUNT, BlockRequest, split_ranges
 from fewround.protocol.codec import encode_value
-from fewround.protocol.messages import RowRange, Task
+from fewround.protocol.messages import PreparationRequest, RowRange, Task, Token
 from fewround.storage.block_results import BlockResults, prefetch_store
 from fewround.storage.scanner import Scanner
 from fewround.worker.engine import PREPARATION_JOB_ID
 from fewround.worker.idle import IdleQueue
 
 _DELAY_SECONDS = 2.0  # so that a script's next command has the cores and the disk to itself
-_TASK_ROW_COUNT = 2**24  # between tasks, `_prepare_entries` stops if the store is full
+_TASK_ROW_COUNT = 2**24  # between tasks, `_prepare_entries` stops if the disk is full
+_MAXIMUM_PENDING_FIT_COUNT = 8
+_TOKEN = Token(0, PREPARATION_JOB_ID, 0, "")
+_OWN_BLOCKS_KEY = "own blocks 1"
+
+
+@dataclass(slots=True)
+class _Job:
+    dataset: str
+    largest_task: Task | None = None
+    stored_requests: list[Raw] = field(default_factory=list)  # of its tasks
+    next_requests: Sequence[Raw] = ()
+    has_ended: bool = False
 
 
 class Preparation:
@@ -28,50 +44,129 @@ class Preparation:
         self._scanner = scanner
         self._queue = queue
         self._root = results_directory
-        self._tasks: dict[str, list[Task]] = {}  # by active job
+        self._jobs: dict[str, _Job] = {}
+        self._active_ids: Set[str] = frozenset()
+        self._fit_keys: deque[list[Hashable]] = deque()  # of the work of each of the latest fits
+        self._own_path = results_directory.with_name("own-blocks.msgpack")
+        self._own_block_ids = (  # by dataset
+            load_cached_value(self._own_path, _OWN_BLOCKS_KEY, dict[str, list[str]]) or {}
+        )
         prefetch = partial(asyncio.to_thread, prefetch_store, results_directory)
         queue.submit_work("prefetch", prefetch, is_concurrent=True)
 
+    def list_own_blocks(self) -> list[str]:
+        """Return the small blocks that share this worker's segments, and should stay with it."""
+        return [block_id for block_ids in self._own_block_ids.values() for block_id in block_ids]
+
     def record_task(self, task: Task) -> None:
+        job = self._jobs.setdefault(task.token.job_id, _Job(task.dataset))
+        if job.largest_task is None or len(task.ranges) >= len(job.largest_task.ranges):
+            job.largest_task = task
         if inspect_request(task.request).is_stored:
-            self._tasks.setdefault(task.token.job_id, []).append(replace(task, ranges=()))
+            job.stored_requests.append(task.request)
+
+    def record_request(self, message: PreparationRequest) -> None:
+        job = self._jobs.setdefault(message.job_id, _Job(message.dataset))
+        job.next_requests = message.requests
+        if message.job_id not in self._active_ids:
+            self._end_job(message.job_id)
 
     def retain_jobs(self, job_ids: Set[str]) -> None:
-        for job_id in self._tasks.keys() - job_ids:
-            work = partial(self._submit_entries, self._tasks.pop(job_id))
-            self._queue.submit_work(job_id, work, _DELAY_SECONDS, is_concurrent=True)
+        self._active_ids = job_ids
+        for job_id in self._jobs.keys() - job_ids:
+            self._end_job(job_id)
 
-    async def _submit_entries(self, tasks: list[Task]) -> None:
-        latest: dict[bytes, tuple[Task, bytes]] = {}
-        for task in tasks:
-            request = decode_request(task.request)
-            assert isinstance(request, BlockRequest)
-            latest[encode_value(request.get_purpose())] = task, encode_value(request.get_key())
-        for task, key in latest.values():
-            work = partial(self._prepare_entries, task, key)
-            self._queue.submit_work((PREPARATION_JOB_ID, task.dataset, hash(key)), work)
+    def _end_job(self, job_id: str) -> None:
+        if not self._jobs[job_id].has_ended:
+            self._jobs[job_id].has_ended = True
+            work = partial(self._submit_work, job_id)
+            self._queue.submit_work((job_id, object()), work, _DELAY_SECONDS, is_concurrent=True)
 
-    async def _prepare_entries(self, task: Task, key: bytes) -> None:
-        results = BlockResults(
-            self._root, task.dataset.encode() + key, partial(self._is_listed, task.dataset)
-        )
-        ranges = await asyncio.to_thread(self._list_missing_ranges, task.dataset, results)
-        token = replace(task.token, job_id=PREPARATION_JOB_ID)
-        task = replace(task, token=token, packed_ranges=None, borrowed_block_ids=())
-        for part in _group_ranges(ranges):
-            await self._queue.run_task(replace(task, ranges=part))
-            if not await asyncio.to_thread(any, map(results.has_entry, part)):
-                return  # the store is full, or these entries are too large to keep
+    async def _submit_work(self, job_id: str) -> None:
+        """Newer work replaces unfinished work with the same purpose."""
+        job = self._jobs.pop(job_id)
+        if not (job.stored_requests or job.next_requests):
+            return
+        dataset, own_ranges = job.dataset, await asyncio.to_thread(self._save_own_ranges, job)
+        used = {self._get_purpose(request): request for request in job.stored_requests}
+        prepared = {self._get_purpose(request): request for request in job.next_requests}
+        is_fit = used.keys().isdisjoint(prepared)
+        for request in used.values():
+            await asyncio.to_thread(self._open_results(dataset, request).mark_used)
+        keys: list[Hashable] = []
+        for stage, prepare, requests in (
+            (("own", is_fit), self._prepare_own_rows, prepared),
+            ("replicas", self._prepare_replicas, used),
+            (("replicas", is_fit), self._prepare_replicas, prepared),
+        ):
+            for purpose, request in requests.items():
+                key = dataset, purpose, stage
+                if is_fit and requests is prepared:
+                    keys.append(key)
+                self._queue.submit_work(key, partial(prepare, dataset, request, own_ranges))
+        if keys:
+            self._limit_fits(keys)
 
-    def _list_missing_ranges(self, dataset: str, results: BlockResults) -> list[RowRange]:
-        results.remove_unheld_entries()
+    def _limit_fits(self, keys: list[Hashable]) -> None:
+        """Most fits are never refitted, so a backlog of them must not delay a refit's work."""
+        if keys in self._fit_keys:
+            self._fit_keys.remove(keys)
+        self._fit_keys.append(keys)
+        if len(self._fit_keys) > _MAXIMUM_PENDING_FIT_COUNT:
+            for key in set(self._fit_keys.popleft()).difference(*self._fit_keys):
+                self._queue.cancel_work(key)
+
+    def _save_own_ranges(self, job: _Job) -> list[RowRange]:
+        if (task := job.largest_task) is None:
+            return []
+        borrowed_ids = set(task.borrowed_block_ids)
+        ranges = list(split_ranges(rows for rows in task.ranges if rows[0] not in borrowed_ids))
+        block_ids = [block_id for block_id, start, stop in ranges if stop - start < SMALL_ROW_COUNT]
+        if block_ids != self._own_block_ids.get(job.dataset, []):
+            self._own_block_ids = self._own_block_ids | {job.dataset: block_ids}
+            save_cached_value(self._own_path, _OWN_BLOCKS_KEY, self._own_block_ids)
+        return ranges
+
+    async def _prepare_own_rows(self, dataset: str, request: Raw, own: list[RowRange]) -> None:
+        held = [rows for rows in own if self._scanner.find_files(dataset, rows[0])]
+        if await self._prepare_entries(dataset, request, held):
+            await asyncio.to_thread(self._open_results(dataset, request).mark_prepared)
+
+    async def _prepare_replicas(self, dataset: str, request: Raw, own: list[RowRange]) -> None:
+        await asyncio.to_thread(self._open_results(dataset, request).remove_unheld_segments)
+        ranges = await asyncio.to_thread(self._list_other_ranges, dataset, own)
+        await self._prepare_entries(dataset, request, ranges)
+
+    async def _prepare_entries(self, dataset: str, request: Raw, ranges: list[RowRange]) -> bool:
+        """Return False if the disk is full, or the entries are too large to keep."""
+        list_missing = self._open_results(dataset, request).list_missing_ranges
+        for part in _group_ranges(await asyncio.to_thread(list_missing, ranges)):
+            await self._queue.run_task(Task(_TOKEN, 0, (0, 0.0), dataset, part, request))
+            if len(await asyncio.to_thread(list_missing, part)) == len(part):
+                return False
+        return True
+
+    def _list_other_ranges(self, dataset: str, own_ranges: Sequence[RowRange]) -> list[RowRange]:
         block_ids = {file.block_id for file in self._scanner.list_files()}
         files = [file for key in block_ids for file in self._scanner.find_files(dataset, key)]
-        ranges = split_ranges(sorted({(file.block_id, file.start, file.stop) for file in files}))
-        return [row_range for row_range in ranges if not results.has_entry(row_range)]
+        files.sort(key=lambda file: file.path)
+        ranges = split_ranges(dict.fromkeys((x.block_id, x.start, x.stop) for x in files))
+        excluded = set(own_ranges)
+        return [rows for rows in ranges if rows not in excluded]
 
-    def _is_listed(self, dataset: str, row_range: RowRange) -> bool:
-        return bool(self._scanner.find_files(dataset, row_range[0]))
+    def _open_results(self, dataset: str, encoded: Raw) -> BlockResults:
+        request = decode_request(encoded)
+        assert isinstance(request, BlockRequest)
+        purpose = dataset.encode() + encode_value(request.get_purpose())
+        key = encode_value(request.get_key())
+        return BlockResults(
+            self._root, purpose, key, lambda rows: bool(self._scanner.find_files(dataset, rows[0]))
+        )
+
+    def _get_purpose(self, encoded: Raw) -> bytes:
+        request = decode_request(encoded)
+        assert isinstance(request, BlockRequest)
+        return encode_value(request.get_purpose())
 
 
 def _group_ranges(ranges: list[RowRange]) -> Iterator[tuple[RowRange, ...]]:

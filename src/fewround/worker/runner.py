@@ -51,16 +51,16 @@ class _TaskRows:
     entry: QueueEntry
     check_interrupt: Callable[[], None]
     results_directory: Path
+    borrowed_block_ids: Sequence[str]
     next_range: RowRange | None = None
 
-    def select_range(self, row_range: RowRange, next_range: RowRange | None) -> "_TaskRows":
-        row_count = count_rows([row_range])
-        return replace(self, ranges=(row_range,), row_count=row_count, next_range=next_range)
+    def select_ranges(self, ranges: Sequence[RowRange], next_range: RowRange | None) -> "_TaskRows":
+        return replace(self, ranges=ranges, row_count=count_rows(ranges), next_range=next_range)
 
-    def open_results(self, key: bytes) -> BlockResults:
+    def open_results(self, purpose: bytes, key: bytes) -> BlockResults:
         is_held = partial(self.reader.has_unchanged_rows, self.dataset)
         return BlockResults(
-            self.results_directory, self.dataset.encode() + key, lambda x: is_held(*x)
+            self.results_directory, self.dataset.encode() + purpose, key, lambda x: is_held(*x)
         )
 
     def start_read(self) -> None:
@@ -187,6 +187,7 @@ class TaskRunner:
             entry,
             partial(self._queue.wait_for_core, entry),
             self._results_directory,
+            task.borrowed_block_ids,
         )
         cache = self._row_caches[task.token.job_id].setdefault(ranges, RowCache(self._shared_cache))
         return asyncio.wrap_future(

@@ -26,6 +26,7 @@ from fewround.protocol.messages import (
     Heartbeat,
     HeartbeatRequest,
     LeaderState,
+    PreparationRequest,
     Registration,
     RegistrationRequest,
     ReleaseRequest,
@@ -97,14 +98,16 @@ class Session:
                     await self._send_message(release)
             case LeaderState():
                 self._record_leader_state(message)
+            case PreparationRequest():
+                worker.preparation.record_request(message)
             case HeartbeatRequest():
                 await self._send_message(Heartbeat())
             case RegistrationRequest():
-                cached_block_ids = tuple(await worker.engine.list_cached_blocks())
+                block_ids = await worker.engine.list_cached_blocks()
                 await self._send_message(
                     Registration(
                         worker.revision_file.latest,
-                        cached_block_ids,
+                        tuple(block_ids.union(worker.preparation.list_own_blocks())),
                         worker.tasks.warm_up.cache_row_count,
                     )
                 )

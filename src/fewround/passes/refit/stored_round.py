@@ -1,8 +1,8 @@
 """A round of a refit, with its validation, from the stored sums of each block."""
 
 import math
-from collections.abc import Iterable
-from dataclasses import dataclass, field
+from collections.abc import Hashable, Iterable, Sequence
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -30,7 +30,7 @@ from fewround.protocol.aggregate import (
     pack_result,
     unpack_result,
 )
-from fewround.protocol.rows import RowSource
+from fewround.protocol.rows import MERGED_ID_PREFIX, RowSource
 
 # Scaling a stratum's stored sums by exp(shift) multiplies rounding errors by up to exp(|shift|).
 _MAXIMUM_SHIFT = 12.0
@@ -68,6 +68,7 @@ class StoredRoundResult:
     new_actual: float = 0.0
     new_expected: float = 0.0
     failure_count: int = 0  # if it is positive, only `validation` and `read` are complete
+    unprepared_count: int = 0  # if it is positive, no field is complete
     read: ReadRows = field(default_factory=ReadRows)
 
 
@@ -80,6 +81,11 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
     basis: SumsBasis
     effects: Effects
     previous: PreviousFit | None
+    needs_preparation: bool = False  # a worker that has not prepared the basis reads no row
+
+    @property
+    def uses_segments(self) -> bool:
+        return True
 
     def create_result(self) -> StoredRoundResult:
         size = len(self.basis.estimate) + len(self.effects.columns)
@@ -93,9 +99,26 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
         return self.validation, self.basis
 
     def get_purpose(self) -> Any:
-        return "round"
+        return "round", self.basis.design.specification
+
+    def classify_blocks(self, block_ids: Sequence[str]) -> Sequence[Hashable]:
+        """Return whether each block is new."""
+        content = self.previous.new_block_hashes if self.previous else b""
+        hashes = {content[i : i + _HASH_BYTES] for i in range(0, len(content), _HASH_BYTES)}
+        return [xxhash.xxh3_64_digest(block_id.encode()) in hashes for block_id in block_ids]
+
+    def create_unprepared_reply(self) -> Aggregate | None:
+        if not self.needs_preparation:
+            return None
+        return pack_result(replace(self.create_result(), unprepared_count=1))
 
     def compute_entry(self, source: RowSource) -> tuple[BlockSums, bool]:
+        entry = self._read_rows(source, True)
+        if any(error.block_id.startswith(MERGED_ID_PREFIX) for error in entry.validation.errors):
+            entry = self._read_rows(source, False)  # so that each error names its file
+        return entry, entry.is_complete
+
+    def _read_rows(self, source: RowSource, merges_blocks: bool) -> BlockSums:
         """Validate and sum in one pass, so that no column is decoded twice."""
         result, accumulator = self.validation.create_result(), StratumAccumulator(self.basis)
         factors, queries = self.basis.design.factors, self.validation.queries
@@ -106,7 +129,7 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
         labels = {i: levels.get(factors[i].name, set()) for i in self.basis.stratified_indices}
         is_complete = True
         with self.validation.accumulate(result, source.row_count) as validate_batch:
-            for batch in source.iterate_batches(self.validation.list_columns(), False):
+            for batch in source.iterate_batches(self.validation.list_columns(), merges_blocks):
                 validate_batch(batch)
                 is_complete = (
                     is_complete
@@ -118,21 +141,30 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
         validation = pack_result(result)
         is_complete = is_complete and validation.is_finite()
         is_complete = is_complete and are_finite([np.append(sums, totals)])
-        return BlockSums(validation, list(accumulator.sums), sums, totals, is_complete), is_complete
+        return BlockSums(validation, list(accumulator.sums), sums, totals, is_complete)
+
+    def merge_entries(self, entries: Sequence[BlockSums]) -> BlockSums | None:
+        by_stratum: dict[Stratum, FloatArray] = {}
+        for entry in entries:
+            for stratum, sums in zip(entry.strata, entry.sums, strict=True):
+                by_stratum[stratum] = by_stratum.get(stratum, 0.0) + sums
+        validation = merge_aggregates([entry.validation for entry in entries])
+        sums, totals = np.array(list(by_stratum.values())), np.sum([x.totals for x in entries], 0)
+        if not (validation.is_finite() and are_finite([np.append(sums, totals)])):
+            return None
+        return BlockSums(validation, list(by_stratum), sums, totals, True)
 
     def combine_entries(
-        self, entries: Iterable[tuple[str, BlockSums]], read: ReadRows
+        self, entries: Iterable[tuple[str, Hashable, BlockSums]], read: ReadRows
     ) -> Aggregate:
         result, validations = self.create_result(), []
-        content = self.previous.new_block_hashes if self.previous else b""
-        hashes = {content[i : i + _HASH_BYTES] for i in range(0, len(content), _HASH_BYTES)}
         by_stratum: dict[tuple[Stratum, bool], FloatArray] = {}  # by (stratum, is_new_block)
-        for block_id, entry in entries:
+        for _, block_class, entry in entries:
             validations.append(entry.validation)
             if not entry.is_complete:
                 result.failure_count += 1
                 continue
-            is_new = hash_block_ids([block_id]) in hashes
+            is_new = bool(block_class)
             result.totals += entry.totals
             result.new_actual += is_new * entry.totals[ACTUAL]
             for stratum, sums in zip(entry.strata, entry.sums, strict=True):

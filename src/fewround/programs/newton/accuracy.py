@@ -43,11 +43,13 @@ class Solution:
     penalized: PenalizedStep | None = None
     credibility_dispersion: float | None = None  # at which strengths were estimated
 
-    def is_accurate(self, tolerance: float) -> bool:
+    def is_accurate(self, tolerance: float, share: float = 1.0) -> bool:
+        """Return whether each bound is within `share` of its limit."""
+        deviance_tolerance = get_deviance_tolerance(self.deviance, self.dispersion)
         return self.is_exact_fit or (
-            self.drift_bound <= tolerance
-            and self.log_standard_error_bound <= MAXIMUM_LOG_ERROR
-            and self.deviance_error_bound <= get_deviance_tolerance(self.deviance, self.dispersion)
+            self.drift_bound <= share * tolerance
+            and self.log_standard_error_bound <= share * MAXIMUM_LOG_ERROR
+            and self.deviance_error_bound <= share * deviance_tolerance
         )
 
 

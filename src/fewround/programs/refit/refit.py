@@ -19,12 +19,12 @@ from fewround.programs.binding.refit_levels import (
 )
 from fewround.programs.fit import fit_design
 from fewround.programs.refit.changes import NO_BOUNDS, Bounds, describe_changes
-from fewround.programs.refit.stored_basis import supports_stored_sums
 from fewround.programs.refit.stored_refit import StoredRefit
+from fewround.programs.stored_basis import supports_stored_sums
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Program, Steps
-from fewround.protocol.results import FitResult, MergedLevel, RefitEntry
+from fewround.protocol.results import FitResult, FullReadCause, MergedLevel, RefitEntry
 from fewround.protocol.saved_fits import SavedFit
 
 # With more expected claims, having none has a probability below 1 in 20,000. The claims are then
@@ -40,11 +40,13 @@ def refit_model(
     frozen = restore_levels(design, previous.approved_levels)
     start = _add_defaults(previous, design)
     fit = basis = totals = inverse_root = None
+    cause: FullReadCause | None = "unsupported_model"
     if supports_stored_sums(replace(design, specification=previous.model)):
         stored = StoredRefit(previous, start, new_blocks)
         bound = yield from stored.bind_design(frozen)
         fit = yield from stored.fit_design(bound)
         basis, totals, inverse_root = stored.basis, stored.totals, stored.inverse_root
+        cause = stored.full_read_cause
     else:
         bound = yield from bind_design(previous.model, frozen, follows_data=True)
     if fit is None:
@@ -58,6 +60,7 @@ def refit_model(
         snapshot=previous.snapshot,
         approved_levels=list_approved_levels(frozen, bound.design),
         basis=basis.save() if basis else None,
+        full_read_cause=cause,
     )
     return replace(fit, changes=changes, manifest=replace(fit.manifest, refit=entry))
 

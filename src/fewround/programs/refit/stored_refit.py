@@ -31,12 +31,12 @@ from fewround.programs.pilot.sampling_interval import choose_sampling
 from fewround.programs.pilot.start import convert_start
 from fewround.programs.pilot.summary import summarize_rows
 from fewround.programs.refit.changes import PreviousTotals
-from fewround.programs.refit.stored_basis import create_basis, keep_scalings, supports_stored_sums
 from fewround.programs.refit.stored_rounds import StoredRound, run_stored_rounds
+from fewround.programs.stored_basis import create_basis, keep_scalings, supports_stored_sums
 from fewround.protocol.aggregate import FloatArray, Result
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import ROUND_NAME, ExchangeDetails, Request, Steps, run_exchange
-from fewround.protocol.results import FitResult, PilotEntry
+from fewround.protocol.results import FitResult, FullReadCause, PilotEntry, SavedBasis
 from fewround.protocol.saved_fits import SavedFit
 
 # The previous fit's totals are expanded to second order, which then errs by less than 0.004%.
@@ -51,22 +51,33 @@ class StoredRefit:
         self, previous: SavedFit, start: SavedFit, new_blocks: Sequence[Block] | None
     ) -> None:
         self.basis: SumsBasis | None = None  # that of the fit, once there is one
+        self._next_basis: SavedBasis | None = None
+        # Why workers may have had no sums, unless they have lost them.
+        self.full_read_cause: FullReadCause | None = None if previous.basis else "first_refit"
         self.inverse_root: FloatArray | None = None  # of the fit's information
         self.totals: PreviousTotals | None = None
         self._previous, self._start = previous, start
         self._design, coefficients = load_model(previous)
         self._estimate = convert_to_working(self._design, coefficients)
-        self._loaded = previous.basis and load_basis(self._design, previous.basis)
+        self._first_basis: SumsBasis | None = None  # the saved one that had the first round
+        self._has_first_design = False  # whether that basis still fits the bound design
         is_listed = new_blocks is not None and len(new_blocks) <= _MAXIMUM_LISTED_BLOCK_COUNT
         self._new_ids = [block.id for block in new_blocks or ()] if is_listed else None
         self._rounds: list[StoredRound] = []
 
     def bind_design(self, frozen: Design) -> Steps[BoundDesign]:
         """Bind the model from stored results. With a saved basis, the validation joins a round."""
-        if self._loaded:
-            basis, mapping = self._loaded
+        saved = filter(None, (self._previous.next_basis, self._previous.basis))
+        candidates = list(filter(None, (load_basis(self._design, item) for item in saved)))
+        for index, (basis, mapping) in enumerate(candidates, 1):
             estimate = mapping.project_estimate(basis, self._estimate)
-            yield from self._run_round(self._design, basis, mapping, estimate)
+            has_fallback = index < len(candidates)
+            first = yield from self._run_round(self._design, basis, mapping, estimate, has_fallback)
+            if not first.result.unprepared_count:
+                self._first_basis = basis
+                break
+            _exclude_round(self._rounds.pop())
+            self._next_basis = self._previous.next_basis  # the workers continue to prepare it
         model = self._previous.model
         return (yield from bind_design(model, frozen, follows_data=True, run=self._run_binding))
 
@@ -87,21 +98,30 @@ class StoredRefit:
         design, fit = keep_scalings(bound.design, self._design), None
         counted: list[StoredRound] = []
         if supports_stored_sums(design) and (
-            convergence := (yield from self._run_rounds(design, bound.observation_count))
+            outcome := (yield from self._run_rounds(design, bound.observation_count))
         ):
+            convergence, proposed = outcome
             counted = self._rounds[-len(convergence.rounds) :]
             pilot = PilotEntry(method="start", order=None, start=self._start.job_id)
             pilot.estimate = counted[0].details.estimate or []
             fit = yield from describe_fit(bound, convergence, pilot, self._previous.options)
             self.basis = counted[-1].request.basis
+            if self.basis is not self._first_basis or not self._next_basis:
+                self._next_basis = proposed.save() if proposed else None
+            fit.manifest.next_basis = self._next_basis
             self.inverse_root = convergence.solution.decomposition.inverse_root
         for entry in self._rounds[: len(self._rounds) - len(counted)]:
-            # Its design is not that of the result.
-            entry.details.name, entry.details.estimate = "stored_sums", None
+            _exclude_round(entry)
+        if fit is None:
+            self.full_read_cause = "no_convergence"
+        elif self.basis is not self._first_basis and self._has_first_design:
+            self.full_read_cause = "drift"
         self.totals = self._get_totals(design)
         return fit
 
-    def _run_rounds(self, design: Design, row_count: int) -> Steps[Convergence | None]:
+    def _run_rounds(
+        self, design: Design, row_count: int
+    ) -> Steps[tuple[Convergence, SumsBasis | None] | None]:
         if (first := (yield from self._start_rounds(design, row_count))) is None:
             return None
         run_round, tolerance = partial(self._run_round, design), self._previous.options.tolerance
@@ -111,13 +131,15 @@ class StoredRefit:
         self, design: Design, row_count: int
     ) -> Steps[tuple[SumsBasis, CoreMapping, StoredRound] | None]:
         """Return the first round for `design`, which may be the one that validated the rows."""
-        loaded = self._previous.basis and load_basis(design, self._previous.basis)
-        if loaded and self._loaded and loaded[0].design == self._loaded[0].design:
-            basis, mapping = self._loaded[0], loaded[1]
+        basis = self._first_basis
+        loaded = basis and load_basis(design, basis.save())
+        if basis and loaded and loaded[0].design == basis.design:
+            mapping, self._has_first_design = loaded[1], True
             if (design.factors, design.terms) == (self._design.factors, self._design.terms):
                 return basis, mapping, self._rounds[0]
             estimate = mapping.project_estimate(basis, convert_start(design, self._start))
         else:
+            self.full_read_cause = "levels" if basis else "first_refit"
             summary = yield from summarize_rows(design, choose_sampling(Settings(), row_count))
             if not (summary.response_total > 0 and summary.weight_total > 0):
                 return None
@@ -129,12 +151,17 @@ class StoredRefit:
         return basis, mapping, (yield from self._run_round(design, basis, mapping, estimate))
 
     def _run_round(
-        self, design: Design, basis: SumsBasis, mapping: CoreMapping, estimate: FloatArray
+        self,
+        design: Design,
+        basis: SumsBasis,
+        mapping: CoreMapping,
+        estimate: FloatArray,
+        needs_preparation: bool = False,
     ) -> Steps[StoredRound]:
         validation = yield from create_validation_request(design.specification, basis.design)
         previous = None if self._rounds else self._describe_previous_fit(basis)
         effects = mapping.compute_effects(basis, estimate)
-        request = StoredRoundRequest(validation, basis, effects, previous)
+        request = StoredRoundRequest(validation, basis, effects, previous, needs_preparation)
         details = ExchangeDetails((get_coefficient_transform(design) @ estimate).tolist())
         result = yield from run_exchange(ROUND_NAME, request, details=details)
         _record_reads(details, result.read)
@@ -165,6 +192,11 @@ class StoredRefit:
             return None
         new = None if self._new_ids is None else (result.new_actual, result.new_expected)
         return PreviousTotals((float(result.totals[ACTUAL]), result.previous_expected), new)
+
+
+def _exclude_round(entry: StoredRound) -> None:
+    """List it among the other exchanges, since the result does not follow from it."""
+    entry.details.name, entry.details.estimate = "stored_sums", None
 
 
 def _record_reads(details: ExchangeDetails, read: ReadRows) -> None:

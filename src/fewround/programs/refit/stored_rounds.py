@@ -22,14 +22,14 @@ from fewround.passes.refit.stratum_sums import (
     NULL_MODEL,
     SATURATED_LOG_LIKELIHOOD,
 )
-from fewround.programs.newton.accuracy import AccuracyRule, assess_step
+from fewround.programs.newton.accuracy import AccuracyRule, Solution, assess_step
 from fewround.programs.newton.driver import Iteration, State, SumsSource, run_newton
 from fewround.programs.newton.newton_step import NewtonStep, compute_newton_step
 from fewround.programs.newton.null_model import NullFit, complete_null_fit, update_null_fit
 from fewround.programs.newton.objective import Objective, ResponseTotals, create_objective
 from fewround.programs.newton.round_sums import RoundSums, correct_intercept
 from fewround.programs.newton.rounds import Convergence
-from fewround.programs.refit.stored_basis import create_basis
+from fewround.programs.stored_basis import create_basis
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import ExchangeDetails, Steps
 
@@ -38,6 +38,8 @@ _MAXIMUM_BASIS_COUNT = 4  # new ones in a refit; the general path has a line sea
 # Above this change of a predictor, the effects of strata are solved before anything is predicted.
 _LARGE_SHIFT = 0.05
 _MAXIMUM_SMALL_SHIFT_COUNT = 2
+# Once an error bound exceeds this share of its limit, idle workers prepare a new basis.
+_RENEWAL_SHARE = 0.5
 _CLAIM_FREE_RATIO = 1e-9  # of actual to expected
 
 
@@ -60,8 +62,11 @@ def run_stored_rounds(
     first: StoredRound,
     run_round: RoundRunner,
     tolerance: float,
-) -> Steps[Convergence | None]:
-    """Iterate from the round `first`. Return None if the fit needs the rounds over all rows."""
+) -> Steps[tuple[Convergence, SumsBasis | None] | None]:
+    """Iterate from the round `first`. Return None if the fit needs the rounds over all rows.
+
+    The second value is a basis at the solution, if the last round's will soon be too far from it.
+    """
     totals = first.result.totals
     count, actual = round(totals[INFORMATIVE_ROWS]), float(totals[ACTUAL])
     if first.result.failure_count or not actual > 0 or count <= len(design.parameter_names):
@@ -81,7 +86,9 @@ def run_stored_rounds(
     if iteration.state is State.FAILED or rule.solution is None:
         return None
     null_fit = yield from complete_null_fit(objective, source.fit_null_model(objective))
-    return Convergence(objective, rule.solution, null_fit.deviance, iteration.rounds)
+    convergence = Convergence(objective, rule.solution, null_fit.deviance, iteration.rounds)
+    assert iteration.step is not None
+    return convergence, source.propose_basis(iteration.step, rule.solution.estimate)
 
 
 @dataclass(slots=True)
@@ -112,27 +119,44 @@ class _StoredSource(SumsSource[Iteration]):
         sums = self.latest.result.totals[NULL_MODEL:].tolist()
         return update_null_fit(objective, NullFit(self.basis.null_intercept), sums)
 
+    def propose_basis(self, step: NewtonStep, target: FloatArray) -> SumsBasis | None:
+        estimate = self._project_estimate(step, target)
+        solution = _predict_solution(step, estimate, target)
+        if solution and solution.is_accurate(self.tolerance, _RENEWAL_SHARE):
+            return None
+        return self._create_basis(step, target)[0]
+
+    def _project_estimate(self, step: NewtonStep, target: FloatArray) -> FloatArray:
+        return self.mapping.project_estimate(self.basis, target, step.decomposition.inverse_root)
+
+    def _create_basis(self, step: NewtonStep, target: FloatArray) -> tuple[SumsBasis, CoreMapping]:
+        intercept = self.fit_null_model(step.objective).intercept
+        return create_basis(step.objective.design, target, step.sums.hessian, intercept)
+
     def _choose_estimate(self, step: NewtonStep, target: FloatArray) -> FloatArray | None:
         """Return the estimate near `target` that the basis expresses, or else renew the basis."""
         if not step.decomposition.is_well_conditioned:
             return None
-        objective, sums = step.objective, step.sums
-        estimate = self.mapping.project_estimate(
-            self.basis, target, step.decomposition.inverse_root
-        )
-        if objective.bound_change(estimate - sums.estimate) > _LARGE_SHIFT:
+        estimate = self._project_estimate(step, target)
+        if step.objective.bound_change(estimate - step.sums.estimate) > _LARGE_SHIFT:
             return estimate
         self.small_shift_count += 1
-        # The quadratic model predicts whether a round at `estimate` would end the refit.
-        predicted = replace(sums, estimate=estimate, gradient=sums.hessian @ (target - estimate))
-        solution = assess_step(compute_newton_step(objective, predicted))
+        solution = _predict_solution(step, estimate, target)
         would_end = solution is not None and solution.is_accurate(self.tolerance)
         if would_end and self.small_shift_count <= _MAXIMUM_SMALL_SHIFT_COUNT:
             return estimate
-        intercept = self.fit_null_model(objective).intercept
-        self.basis, self.mapping = create_basis(objective.design, target, sums.hessian, intercept)
+        self.basis, self.mapping = self._create_basis(step, target)
         self.basis_count, self.small_shift_count = self.basis_count + 1, 0
         return target if self.basis_count <= _MAXIMUM_BASIS_COUNT else None
+
+
+def _predict_solution(
+    step: NewtonStep, estimate: FloatArray, target: FloatArray
+) -> Solution | None:
+    """Return what the quadratic model predicts for a round at `estimate`."""
+    gradient = step.sums.hessian @ (target - estimate)
+    sums = replace(step.sums, estimate=estimate, gradient=gradient)
+    return assess_step(compute_newton_step(step.objective, sums))
 
 
 def _convert_sums(entry: StoredRound, mapping: CoreMapping) -> RoundSums:

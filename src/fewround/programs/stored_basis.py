@@ -13,7 +13,9 @@ from fewround.model.design.strata import (
     list_stratified_factors,
     map_design,
 )
+from fewround.programs.newton.rounds import Convergence
 from fewround.protocol.aggregate import FloatArray, Label
+from fewround.protocol.results import SavedBasis
 from fewround.protocol.specification import ModelSpecification
 
 # An entry grows with the square of this, and at 500 it would be as large as its block's columns.
@@ -55,6 +57,16 @@ def keep_scalings(design: Design, previous: Design) -> Design:
         for new, old in zip(design.variables, previous.variables, strict=True)
     )
     return replace(design, variables=variables)
+
+
+def create_first_basis(convergence: Convergence) -> SavedBasis | None:
+    """Return the basis at the solution of a fit over all rows, if its refits can store sums."""
+    objective, solution = convergence.objective, convergence.solution
+    if not supports_stored_sums(objective.design):
+        return None
+    root = np.linalg.inv(solution.decomposition.inverse_root)
+    intercept = objective.totals.null_intercept
+    return create_basis(objective.design, solution.estimate, root.T @ root, intercept)[0].save()
 
 
 def create_basis(
