@@ -8,12 +8,13 @@ import pandas as pd
 import pytest
 
 from fewround import Fit, RefusalError
+from fewround.passes.stored_results import SMALL_ROW_COUNT
 from tests.support.cluster import run_cluster, wait_until
 from tests.support.fits import create_policies, fit_statsmodels
 
 TERMS = "C(area) + fuel + age"
 WORKERS = ("first", "second")
-OLD = {f"old-{seed}": create_policies(20_000, seed) for seed in range(4)}
+OLD = {f"old-{seed}": create_policies(SMALL_ROW_COUNT, seed) for seed in range(4)}
 
 
 @pytest.fixture(scope="module")
@@ -26,14 +27,20 @@ def cluster(tmp_path_factory):
 
 
 class Site:
-    """A dataset of which both workers hold every file, after a fit and a first refit."""
+    """A dataset of which both workers hold every file, after a fit and a first refit.
 
-    def __init__(self, cluster, dataset):
+    With `is_idle`, the workers' preparation replaces that refit.
+    """
+
+    def __init__(self, cluster, dataset, frames=OLD, is_idle=False):
         self.cluster, self.dataset, self.frames = cluster, dataset, {}
         self._other_directories = {x for name in WORKERS for x in self.get_store(name).glob("*")}
         cluster.client.create_dataset(dataset, 2)
-        self.deliver(OLD)
+        self.deliver(frames)
         self.fit = cluster.client.fit(dataset, f"claims ~ {TERMS}", exposure="exposure")
+        if is_idle:
+            wait_until(lambda: all(self.list_entries(x, ".prepared") for x in WORKERS), 30)
+            return
         assert self.refit() == set(OLD)
         wait_until(lambda: all(len(self.list_entries(x)) == len(OLD) for x in WORKERS), 30)
 
@@ -43,8 +50,8 @@ class Site:
     def get_path(self, worker, name):
         return self.cluster.data_root / worker / self.dataset / f"{name}.parquet"
 
-    def list_entries(self, worker):
-        paths = self.get_store(worker).glob("*/*[0-9]")
+    def list_entries(self, worker, pattern="0-*"):
+        paths = self.get_store(worker).glob(f"*/{pattern}")
         return [path for path in paths if path.parent not in self._other_directories]
 
     def deliver(self, frames):
