@@ -141,6 +141,9 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     priority: int = 0
     idempotency_key: str | None = None
     submission_digest: str = ""  # detects a key that is reused for another request
+    # Of a complete job: a log, and its entry for each exchange that lists contributions.
+    assignment_log: str = ""
+    assignment_indices: tuple[int, ...] = ()
     progress: Progress | None = None
     reason: Reason | None = None  # of a delayed or refused job; the result has it in full
     error: str | None = None  # of a failed job
