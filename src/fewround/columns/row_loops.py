@@ -25,7 +25,7 @@ _DECIMAL_SCALES = np.array([float(10**exponent) for exponent in range(23)])[
 ]
 
 
-def _view_bits(array: NDArray[Any]) -> NDArray[Any]:
+def view_bits(array: NDArray[Any]) -> NDArray[Any]:
     """Return a read-only unsigned view, so that a loop is compiled once for each item size."""
     view = array.view(f"u{array.itemsize}")
     view.flags.writeable = False
@@ -41,40 +41,40 @@ def gather_entries(
     output = allocate(len(indices), entries.dtype)
     is_sparse = indices.itemsize == 4 and len(entries) > _SPARSE_INTERVAL * len(indices)
     gather = _gather_sparse if is_sparse else _gather_entries
-    gather(_view_bits(entries), _view_bits(indices), output.view(f"u{entries.itemsize}"))
+    gather(view_bits(entries), view_bits(indices), output.view(f"u{entries.itemsize}"))
     return output
 
 
 def find_true_indices(mask: NDArray[np.bool_]) -> NDArray[np.uint32]:
     """Return `np.flatnonzero(mask)` for a contiguous `mask` of fewer than 2**32 entries."""
     indices = np.empty(np.count_nonzero(mask) + 1, np.uint32)
-    _list_true_indices(_view_bits(mask), _view_bits(mask[: len(mask) & -8].view("u8")), indices)
+    _list_true_indices(view_bits(mask), view_bits(mask[: len(mask) & -8].view("u8")), indices)
     return indices[:-1]
 
 
 def find_used_entries(indices: NDArray[Any], entry_count: int) -> NDArray[np.bool_]:
     is_used = np.zeros(entry_count, np.bool_)
-    _mark_entries(_view_bits(indices), is_used)
+    _mark_entries(view_bits(indices), is_used)
     return is_used
 
 
 def compute_hashes(bits: NDArray[np.uint64], seed: int) -> NDArray[np.uint32]:
     """Return the upper half of SplitMix64's output number `seed` from each state in `bits`."""
     hashes = np.empty(len(bits), np.uint32)
-    _mix_bits(_view_bits(bits), np.uint64(0x9E3779B97F4A7C15 * (seed + 1) % 2**64), hashes)
+    _mix_bits(view_bits(bits), np.uint64(0x9E3779B97F4A7C15 * (seed + 1) % 2**64), hashes)
     return hashes
 
 
 def mix_words(words: NDArray[np.uint64], increment: int) -> NDArray[np.uint64]:
     """Return SplitMix64's output for each of the states `words + increment`."""
     hashes = np.empty(len(words), np.uint64)
-    _mix_bits(_view_bits(words), np.uint64(increment), hashes)
+    _mix_bits(view_bits(words), np.uint64(increment), hashes)
     return hashes
 
 
 def add_entries(entries: NDArray[np.uint64], indices: NDArray[Any], totals: NDArray[Any]) -> None:
     """Compute `totals += entries[indices]` for valid, unsigned `indices`."""
-    _add_entries(_view_bits(entries), _view_bits(indices), totals)
+    _add_entries(view_bits(entries), view_bits(indices), totals)
 
 
 def add_float_hashes(values: NDArray[Any], increment: int, totals: NDArray[np.uint64]) -> None:
@@ -96,7 +96,7 @@ def narrow_short_decimals(values: NDArray[Any]) -> NDArray[Any]:
 def digest_texts(offsets: NDArray[np.int64], content: NDArray[np.uint8]) -> NDArray[np.uint64]:
     """Return a digest of each text. That of a whole number, as `str` writes it, is its value."""
     digests = np.empty(len(offsets) - 1, np.uint64)
-    _digest_texts(_view_bits(offsets), _view_bits(content), digests)
+    _digest_texts(view_bits(offsets), view_bits(content), digests)
     return digests
 
 
@@ -145,7 +145,7 @@ def _add_entries(entries: NDArray[Any], indices: NDArray[Any], totals: NDArray[A
 
 
 @intrinsic  # type: ignore[untyped-decorator]
-def _prefetch_entry(_: Any, entries: Any, _index: Any) -> Any:
+def prefetch_entry(_: Any, entries: Any, _index: Any) -> Any:
     def generate(context: Any, builder: Any, _: Any, arguments: Any) -> None:
         data = context.make_array(entries)(context, builder, arguments[0]).data
         address = builder.ptrtoint(builder.gep(data, [arguments[1]]), cgutils.intp_t)
@@ -157,7 +157,7 @@ def _prefetch_entry(_: Any, entries: Any, _index: Any) -> Any:
 @define_kernel
 def _gather_sparse(entries: NDArray[Any], indices: NDArray[Any], output: NDArray[Any]) -> None:
     for row in range(len(indices)):
-        _prefetch_entry(entries, indices[min(row + _PREFETCH_DISTANCE, len(indices) - 1)])
+        prefetch_entry(entries, indices[min(row + _PREFETCH_DISTANCE, len(indices) - 1)])
         output[row] = entries[indices[row]]
 
 

@@ -20,6 +20,7 @@ from fewround.passes.inference.clusters import (
 from fewround.passes.inference.dense_sums import DenseSumsRequest
 from fewround.passes.inference.likelihood import LikelihoodRequest
 from fewround.passes.inference.score_products import RandomInformationRequest, ScoreProductsRequest
+from fewround.passes.layouts.request import LayoutRequest
 from fewround.passes.newton.diagnosis import DiagnosisRequest
 from fewround.passes.newton.separation import SeparationRequest
 from fewround.passes.newton.shape import ShapeRequest
@@ -46,6 +47,7 @@ AnyRequest = (
     | DistinctValuesRequest
     | GroupTotalsRequest
     | HashRequest
+    | LayoutRequest
     | LevelsRequest
     | LikelihoodRequest
     | MomentsRequest

@@ -3,8 +3,9 @@
 import itertools
 import threading
 import time
-from collections.abc import Set
+from collections.abc import Hashable, Set
 from dataclasses import dataclass
+from typing import Any
 
 from fewround.columns.construction import count_column_bytes
 from fewround.lru import LruCache
@@ -12,7 +13,8 @@ from fewround.protocol.rows import Column
 from fewround.resources import read_memory_limit
 
 # A block's identity, a start and a stop row or the id of a merged batch, and a column's name.
-CacheKey = tuple[str, int, int, str] | tuple[str, str, str]
+# Another value has the identity of one of its blocks, and a key of its own.
+CacheKey = tuple[str, int, int, str] | tuple[str, str, str] | tuple[str, Hashable]
 
 _ENTRY_OVERHEAD_BYTES = 1024  # the Python objects of an entry
 _MAXIMUM_REJECTED_KEYS = 200_000
@@ -22,7 +24,7 @@ _WORKING_MEMORY_BYTES = 2**30  # a worker's memory apart from this cache
 
 @dataclass(slots=True)
 class _Entry:
-    column: Column
+    value: Any
     byte_count: int
     used_at: int  # a value of `ColumnCache._clock`
     use_time: float  # monotonic seconds
@@ -65,10 +67,14 @@ class ColumnCache:
             self._borrowed_block_ids |= borrowed_ids
 
     def get_column(self, key: CacheKey) -> Column | None:
+        column: Column | None = self.get_value(key)
+        return column
+
+    def get_value(self, key: CacheKey) -> Any:
         if (entry := self._entries.get_value(key)) is None:
             return None
         entry.used_at, entry.use_time = next(self._clock), time.monotonic()
-        return entry.column
+        return entry.value
 
     def put_column(self, key: CacheKey, column: Column) -> None:
         byte_count = count_column_bytes(column) + _ENTRY_OVERHEAD_BYTES
@@ -82,6 +88,23 @@ class ColumnCache:
                 self._entries.put_value(key, _Entry(column, byte_count, now, time.monotonic()))
             else:
                 self._rejected_at.put_value(hash(key), now)
+
+    def put_value(self, key: CacheKey, value: Any, byte_count: int, is_evicting: bool) -> bool:
+        """Return whether `value` was stored. Only with `is_evicting` does it replace any entry."""
+        with self._lock:
+            # Otherwise it leaves room for a few more columns.
+            limit = (
+                self.capacity_bytes if is_evicting else 0.9 * self.capacity_bytes - self.used_bytes
+            )
+            now = next(self._clock)
+            if byte_count > limit or not self._evict_entries(byte_count, now, False):
+                return False
+            self._entries.put_value(key, _Entry(value, byte_count, now, time.monotonic()))
+            return True
+
+    def remove_value(self, key: CacheKey) -> None:
+        with self._lock:
+            self._entries.pop_value(key)
 
     def retain_blocks(self, block_ids: set[str]) -> None:
         with self._lock:

@@ -7,7 +7,7 @@ from contextlib import nullcontext
 import structlog
 from msgspec.structs import replace
 
-from fewround.protocol.messages import Task
+from fewround.protocol.messages import Contribution, Task, TaskFailure
 from fewround.worker.engine import Engine
 
 _IDLE_RANK = (2**31, 0.0)  # below the rank of every job
@@ -52,6 +52,6 @@ class IdleQueue:
         if call := self._calls.pop(key, None):
             call.cancel()
 
-    async def run_task(self, task: Task) -> None:
+    async def run_task(self, task: Task) -> Contribution | TaskFailure:
         """Run `task` for its effect on caches. It pauses between batches while a job has a task."""
-        await self.engine.run_task(replace(task, rank=_IDLE_RANK))
+        return await self.engine.run_task(replace(task, rank=_IDLE_RANK))

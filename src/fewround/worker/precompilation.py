@@ -15,6 +15,7 @@ from contextlib import ExitStack, contextmanager, suppress
 import scipy.special  # noqa: F401  # the families import it on first use, which a job would wait for
 import structlog
 
+from fewround.columns.duplicates import compile_duplicates
 from fewround.columns.row_loops import compile_row_loops
 from fewround.expressions.splines import compile_splines
 from fewround.jit import get_cache_directory, read_cache_entry, write_cache_entry
@@ -38,6 +39,7 @@ _STEPS = (
     compile_splines,
     compile_quantiles,
     compile_partition,
+    compile_duplicates,
 )
 _MAXIMUM_PROCESS_COUNT = 6
 _CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}  # its idle threads spin after the import

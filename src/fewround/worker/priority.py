@@ -23,6 +23,10 @@ class QueueEntry:
     is_cancelled: bool = field(default=False, compare=False)
     may_proceed: threading.Event = field(default_factory=threading.Event, compare=False)
 
+    def check_cancellation(self) -> None:
+        if self.is_cancelled:
+            raise TaskCancelledError
+
 
 class CoreQueue:
     """The entry with the lowest `rank` runs. The others pause before their next batch."""
@@ -63,8 +67,7 @@ class CoreQueue:
             start_time = time.perf_counter()
             entry.may_proceed.wait()
             entry.waited_seconds += time.perf_counter() - start_time
-        if entry.is_cancelled:
-            raise TaskCancelledError
+        entry.check_cancellation()
 
     def _grant_core(self) -> None:
         for entry in self._entries[1:2]:  # the only other entry that can have `may_proceed` set

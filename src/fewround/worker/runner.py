@@ -17,6 +17,7 @@ import structlog
 
 from fewround.passes.execution import run_request
 from fewround.passes.inference.cluster_sketch import read_sketch_key
+from fewround.passes.layouts.request import LayoutRequest
 from fewround.passes.registry import decode_request, inspect_request
 from fewround.passes.row_cache import RowCache
 from fewround.passes.row_hashes import HashRequest
@@ -30,6 +31,7 @@ from fewround.storage.merging import iterate_block_batches, iterate_merged_batch
 from fewround.storage.reader import BlockReader, BlockUnavailableError
 from fewround.storage.reservation import extend_reservation
 from fewround.worker.engine import PREPARATION_JOB_ID
+from fewround.worker.layout_cache import LayoutCache
 from fewround.worker.priority import CoreQueue, QueueEntry
 from fewround.worker.read_timeout import READ_TIMEOUT_SECONDS, wait_for_reader
 
@@ -93,6 +95,7 @@ class TaskRunner:
         self._get_key = partial(read_sketch_key, sketch_key_file)
         self._reader = reader
         self._shared_cache = SharedCache()
+        self._layouts = LayoutCache(reader)
         self._queue = CoreQueue()
         # Paused tasks keep their threads, so with a limit the first entry could have none.
         self._executor = ThreadPoolExecutor(sys.maxsize)
@@ -120,7 +123,9 @@ class TaskRunner:
             pass
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
-        if _uses_column_cache(task):
+        if _uses_column_cache(task) and not isinstance(
+            inspect_request(task.request), LayoutRequest
+        ):
             self._activate_blocks(task)
         entry = self._queue.add_entry(task.rank)
         self._release_entries(self._reserved_entries.pop(task.token.job_id, []))
@@ -197,9 +202,17 @@ class TaskRunner:
     def _compute_aggregate(
         self, request: Request[Any], rows: _TaskRows, cache: RowCache
     ) -> Aggregate:
+        def read_rows(request: Request[Any], ranges: Sequence[RowRange]) -> Aggregate:
+            if ranges is rows.ranges:
+                return run_request(request, rows, cache, self._get_key)
+            others = replace(rows, ranges=ranges, row_count=count_rows(ranges))
+            return run_request(request, others, RowCache(self._shared_cache), self._get_key)
+
+        if isinstance(request, LayoutRequest) and request.is_concurrent:
+            rows = replace(rows, check_interrupt=rows.entry.check_cancellation)
         try:
             rows.check_interrupt()
-            return run_request(request, rows, cache, self._get_key)
+            return self._layouts.run_request(request, rows.dataset, rows.ranges, rows, read_rows)
         finally:
             self._queue.reserve_core(rows.entry)
 

@@ -7,7 +7,7 @@ result covers exactly its ranges, and a range that is in no step yet can be rele
 import asyncio
 import time
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -26,6 +26,7 @@ from fewround.protocol.messages import (
     count_rows,
 )
 from fewround.worker.engine import Engine
+from fewround.worker.layout_plans import LayoutPlanner, Ranges
 from fewround.worker.warm_up import WarmUp
 
 _MINIMUM_STEP_ROWS_PER_CORE = 2_000_000  # a step's fixed cost is about 3% of a round over these
@@ -66,6 +67,7 @@ class TaskService:
         self._on_task = on_task
         self._engine = engine
         self.warm_up = warm_up
+        self._layouts = LayoutPlanner(warm_up.idle_queue)
         self._minimum_step_rows = core_count * _MINIMUM_STEP_ROWS_PER_CORE
         self._running: dict[tuple[Token, int], _RunningTask] = {}
         self._accounted_at = 0.0
@@ -80,10 +82,12 @@ class TaskService:
         try:
             if is_long and request.is_divisible:
                 running.pending.extend(task.ranges)
-                reply = await self._run_steps(running)
+                reply = await self._run_steps(running, self._layouts.list_groups(task, request))
             else:
                 reply = await self._engine.run_task(task)
             is_whole = not running.released
+            if isinstance(reply, Contribution):
+                self._layouts.record_task(task, request)
             return reply
         finally:
             self._account_time()
@@ -105,14 +109,18 @@ class TaskService:
         running.pending = deque(rows for rows in running.pending if rows not in offered)
         return Release(request.token, request.index, tuple(running.released))
 
-    async def _run_steps(self, running: _RunningTask) -> Contribution | TaskFailure:
+    async def _run_steps(
+        self, running: _RunningTask, groups: list[Ranges]
+    ) -> Contribution | TaskFailure:
         """The next step always waits in the engine, so that no other job starts a batch between."""
         steps: deque[tuple[int, asyncio.Task[Contribution | TaskFailure]]] = deque()
         replies: list[Contribution] = []
+        group_by_range = {rows: group for group in groups for rows in group}
         try:
             while running.pending or steps:
                 while running.pending and len(steps) < 2:
-                    step = replace(running.task, ranges=tuple(self._take_step(running.pending)))
+                    ranges = tuple(self._take_step(running.pending, group_by_range))
+                    step = replace(running.task, ranges=ranges)
                     steps.append(
                         (count_rows(step.ranges), asyncio.create_task(self._engine.run_task(step)))
                     )
@@ -134,11 +142,20 @@ class TaskService:
             released_ranges=tuple(running.released),
         )
 
-    def _take_step(self, pending: deque[RowRange]) -> Iterable[RowRange]:
+    def _take_step(
+        self, pending: deque[RowRange], groups: Mapping[RowRange, Ranges]
+    ) -> Iterable[RowRange]:
+        """A step includes the whole group of each of its ranges, since a group has one layout."""
         row_count = max(_STEP_SHARE * count_rows(pending), self._minimum_step_rows)
         while pending and row_count > 0:
-            row_count -= pending[0][2] - pending[0][1]
-            yield pending.popleft()
+            ranges = [pending.popleft()]
+            if group := set(groups.get(ranges[0], ())):
+                ranges += filter(group.__contains__, pending)
+                others = [rows for rows in pending if rows not in group]
+                pending.clear()
+                pending.extend(others)
+            row_count -= count_rows(ranges)
+            yield from ranges
 
     def _account_time(self) -> None:
         """Charge the time since the last call to the task that the engine runs first."""

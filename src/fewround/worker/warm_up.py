@@ -23,7 +23,7 @@ class WarmUp:
     """Repeats the first task of the latest fit, and discards its result."""
 
     def __init__(self, queue: IdleQueue, scanner: Scanner, path: Path, cache_bytes: int) -> None:
-        self._queue = queue
+        self.idle_queue = queue
         self._scanner = scanner
         self._path = path
         self.cache_row_count = cache_bytes // _CACHED_BYTES_PER_ROW
@@ -49,11 +49,11 @@ class WarmUp:
             None, save_cached_value, self._path, PROTOCOL_VERSION, task
         )
         if is_whole:
-            self._queue.cancel_work(_TOKEN.job_id)
+            self.idle_queue.cancel_work(_TOKEN.job_id)
         else:
             self._submit_task(task)
 
     def _submit_task(self, task: Task) -> asyncio.Task[None] | None:
         ranges = [rows for rows in task.ranges if self._scanner.find_files(task.dataset, rows[0])]
-        work = partial(self._queue.run_task, replace(task, ranges=tuple(ranges)))
-        return self._queue.submit_work(_TOKEN.job_id, work) if ranges else None
+        work = partial(self.idle_queue.run_task, replace(task, ranges=tuple(ranges)))
+        return self.idle_queue.submit_work(_TOKEN.job_id, work) if ranges else None

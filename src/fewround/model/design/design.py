@@ -7,7 +7,7 @@ Kernels and solvers use working parameters, in which each variable is `(value - 
 import itertools
 import math
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal
 
 import numpy as np
@@ -145,6 +145,8 @@ class EncodedBatch:
     exposure: Column | None  # zero only on rows that add nothing
     offset: Column | None
     weights: Column | None
+    # The indices of factors whose level seldom changes between rows. They affect only speed.
+    sorted_factors: frozenset[int] = field(default=frozenset(), kw_only=True)
 
 
 def has_basis_column(design: Design, term: Term) -> bool:

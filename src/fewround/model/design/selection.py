@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from fewround.columns.operations import (
     NUMERIC_KINDS,
+    RowIndices,
     can_be_zero,
     count_rows,
     get_entries,
@@ -92,6 +93,7 @@ class Selection:
         self._block_id = batch.block_id
         self._columns: dict[str, Column] = {}
         self._unusable_names: set[str] = set()
+        self.row_indices: RowIndices | None = None  # in the batch; None for all of its rows
         row_indices = None
         if plan.roles.where is not None:
             is_selected = self._select_rows(batch, plan)
@@ -106,8 +108,11 @@ class Selection:
             if self.row_count and not self.errors:
                 self._remove_zero_rows(item, plan.roles)
 
-    def _keep_rows(self, row_indices: NDArray[np.integer[Any]]) -> None:
+    def _keep_rows(self, row_indices: RowIndices) -> None:
         self.row_count = len(row_indices)
+        self.row_indices = (
+            row_indices if self.row_indices is None else self.row_indices[row_indices]
+        )
         self._columns = {
             name: select_rows(column, row_indices) for name, column in self._columns.items()
         }

@@ -1,0 +1,229 @@
+"""Builds the parts of a `RowLayout`: merges equal rows by adding their weights, then sorts."""
+
+import math
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fewround.columns.construction import concatenate_columns
+from fewround.columns.duplicates import merge_duplicates
+from fewround.columns.operations import (
+    RowIndices,
+    find_nonzero_rows,
+    get_float_values,
+    get_values,
+    index_column,
+    select_rows,
+)
+from fewround.expressions.nodes import list_columns
+from fewround.kernels.partition import sort_by_group
+from fewround.model.design.design import Design
+from fewround.model.design.selection import ColumnPlan, Selection
+from fewround.model.families.families import get_family
+from fewround.passes.layouts.row_layout import (
+    EXPOSURE,
+    OFFSET,
+    RESPONSE,
+    WEIGHTS,
+    Columns,
+    LayoutPart,
+    is_linear_in_exposure,
+)
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.rows import Batch, Column
+
+_MAXIMUM_MERGED_OFFSET = 50.0  # in magnitude; its exponential becomes a factor of the weight
+_MAXIMUM_DICTIONARY_SIZE = 1024  # a numeric column with a larger dictionary is stored plain
+_MINIMUM_RUN_ROW_COUNT = 1024  # the mean length of the runs of a sorted part
+_MINIMUM_UNSORTED_FACTOR_COUNT = 2  # these share one table, so sorting by them saves no update
+
+
+class UnsupportedRowsError(Exception):
+    """The rows have no layout, as when files store one column with different types."""
+
+
+@dataclass(slots=True)
+class _Rows:
+    columns: dict[str | int, Column]
+    weights: FloatArray
+
+    def count_bytes(self) -> int:
+        return self.weights.nbytes + sum(item.values.nbytes for item in self.columns.values())
+
+
+@dataclass(slots=True)
+class _Merger:
+    """Collects rows that have the same columns."""
+
+    check_interrupt: Callable[[], None]
+    batches: list[_Rows] = field(default_factory=list)
+    is_merged: bool = True  # whether `batches` has nothing but the result of `merge_batches`
+    has_local_duplicates: bool = True  # merging each batch alone is faster, as long as it gains
+
+    def add_rows(self, rows: _Rows) -> None:
+        if self.has_local_duplicates:
+            row_count, rows = len(rows.weights), self._merge_rows(rows)
+            self.has_local_duplicates = 2 * len(rows.weights) <= row_count
+        if len(rows.weights):
+            self.batches.append(rows)
+            self.is_merged = False
+
+    def merge_batches(self) -> None:
+        if self.is_merged:
+            return
+        columns = {}
+        for key in list(self.batches[0].columns):
+            self.check_interrupt()
+            columns[key] = _join_columns([rows.columns.pop(key) for rows in self.batches])
+        self.batches = [_Rows(columns, np.concatenate([rows.weights for rows in self.batches]))]
+        self.batches, self.is_merged = [self._merge_rows(self.batches[0])], True
+
+    def _merge_rows(self, rows: _Rows) -> _Rows:
+        arrays = [x for c in rows.columns.values() for x in (c.values, c.nulls) if x is not None]
+        indices = merge_duplicates(arrays, rows.weights, self.check_interrupt)
+        arrays.clear()  # so that each column is freed as soon as it is replaced
+        for key, column in rows.columns.items():
+            self.check_interrupt()
+            rows.columns[key] = select_rows(column, indices)
+        return _Rows(rows.columns, rows.weights[indices])
+
+
+class LayoutBuilder:
+    """Rows with a zero response are kept apart, since the Poisson family merges their exposures.
+
+    Between two calls of `add_batch`, the rows occupy less than twice `maximum_byte_count`.
+    """
+
+    def __init__(
+        self,
+        design: Design,
+        names: Iterable[str],
+        maximum_byte_count: int,
+        check_interrupt: Callable[[], None],
+    ) -> None:
+        self._design, self._names = design, sorted(names)
+        self._plan = ColumnPlan(design.roles, ())
+        self.column_names = list(dict.fromkeys([*self._plan.names, *self._names]))
+        self.selected_row_count = 0
+        self._maximum_byte_count = maximum_byte_count
+        self._check_interrupt = check_interrupt
+        self._mergers = _Merger(check_interrupt), _Merger(check_interrupt)  # zeros, then events
+        self._merged_byte_count = 0
+
+    def add_batch(self, batch: Batch) -> bool:
+        """Return whether the merged rows are full, so that `take_parts` should follow."""
+        selection = Selection(batch, self._plan, checks_values=False)
+        if selection.errors:
+            raise UnsupportedRowsError
+        if selection.row_count:
+            self._add_selection(batch, selection)
+        self.selected_row_count += selection.row_count
+        if self._count_bytes() < max(self._maximum_byte_count, 2 * self._merged_byte_count):
+            return False
+        for merger in self._mergers:
+            merger.merge_batches()
+        self._merged_byte_count = self._count_bytes()
+        return self._merged_byte_count > 0.9 * self._maximum_byte_count
+
+    def take_parts(self) -> list[LayoutPart]:
+        """Return the rows since the last call."""
+        parts = []
+        for merger in self._mergers:
+            merger.merge_batches()
+            if merger.batches and len((rows := merger.batches.pop()).weights):
+                parts.append(self._create_part(rows))
+        self._merged_byte_count = 0
+        return parts
+
+    def _count_bytes(self) -> int:
+        return sum(rows.count_bytes() for merger in self._mergers for rows in merger.batches)
+
+    def _add_selection(self, batch: Batch, selection: Selection) -> None:
+        roles = selection.evaluate_roles(self._design.roles, get_family(self._design.specification))
+        response, exposure, offset, prior_weights = roles
+        if response is None or selection.errors or not batch.columns.keys() >= set(self._names):
+            raise UnsupportedRowsError
+        columns: dict[str | int, Column] = {name: batch.columns[name] for name in self._names}
+        if selection.row_indices is not None:
+            columns = _select_columns(columns, selection.row_indices)
+        for role, column in ((EXPOSURE, exposure), (OFFSET, offset)):
+            if column is not None:
+                columns[role] = column
+        weights = np.ones(selection.row_count)
+        if prior_weights is not None:
+            weights[:] = get_values(prior_weights)
+        events = find_nonzero_rows(response)
+        if len(events):
+            event_columns = _select_columns(columns | {RESPONSE: response}, events)
+            self._mergers[1].add_rows(_Rows(event_columns, weights[events]))
+        if len(events) < selection.row_count:
+            weights[events] = 0.0
+            if is_linear_in_exposure(self._design):
+                _multiply_weights(weights, columns.pop(EXPOSURE, None), columns.pop(OFFSET, None))
+            self._mergers[0].add_rows(_Rows(columns, weights))
+
+    def _create_part(self, rows: _Rows) -> LayoutPart:
+        columns, row_count = rows.columns, len(rows.weights)
+        columns[WEIGHTS] = Column("float", _narrow_weights(rows.weights))
+        sizes = _choose_sorted_columns(self._design, columns, row_count)
+        groups = np.zeros(row_count, np.uint16)
+        for name, size in sizes.items():
+            groups *= size
+            groups += columns[name].values
+        reorder_column, _ = sort_by_group(groups, math.prod(sizes.values()))
+        for key, column in columns.items():
+            self._check_interrupt()
+            columns[key] = reorder_column(column)
+        return LayoutPart(row_count, columns, frozenset(sizes))
+
+
+def _select_columns(columns: Columns, indices: RowIndices) -> dict[str | int, Column]:
+    return {key: select_rows(column, indices) for key, column in columns.items()}
+
+
+def _multiply_weights(weights: FloatArray, exposure: Column | None, offset: Column | None) -> None:
+    if exposure is not None:
+        weights *= get_values(exposure)
+    if offset is not None:
+        values = get_float_values(offset)
+        if not np.abs(values).max() <= _MAXIMUM_MERGED_OFFSET:
+            raise UnsupportedRowsError
+        weights *= np.exp(values)
+
+
+def _join_columns(parts: Sequence[Column]) -> Column:
+    column = concatenate_columns([replace(part, nulls=None) for part in parts])
+    if column is None:
+        raise UnsupportedRowsError
+    sizes = [math.inf if part.dictionary is None else len(part.dictionary) for part in parts]
+    if max(sizes) <= _MAXIMUM_DICTIONARY_SIZE:
+        column = index_column(column)
+    if all(part.nulls is None for part in parts):
+        return column
+    nulls = [np.zeros(len(x.values), np.bool_) if x.nulls is None else x.nulls for x in parts]
+    is_null = np.concatenate(nulls)  # each file fills these rows with another value
+    values = np.where(is_null, column.values[0], column.values)
+    return replace(column, values=values, nulls=is_null)
+
+
+def _narrow_weights(weights: FloatArray) -> NDArray[Any]:
+    narrowed = weights.astype(np.float32)
+    return narrowed if np.array_equal(narrowed, weights) else weights
+
+
+def _choose_sorted_columns(design: Design, columns: Columns, row_count: int) -> dict[str, int]:
+    """Return the dictionary sizes of the largest factors' columns that leave long runs."""
+    sizes = {
+        name: len(dictionary)
+        for name in list_columns(*(factor.expression for factor in design.factors))
+        if (dictionary := columns[name].dictionary) is not None and columns[name].nulls is None
+    }
+    chosen: dict[str, int] = {}
+    run_limit = min(row_count // _MINIMUM_RUN_ROW_COUNT, 2**15)
+    for name in sorted(sizes, key=lambda name: -sizes[name])[:-_MINIMUM_UNSORTED_FACTOR_COUNT]:
+        if sizes[name] * math.prod(chosen.values()) <= run_limit:
+            chosen[name] = sizes[name]
+    return chosen

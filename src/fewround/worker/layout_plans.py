@@ -1,0 +1,169 @@
+"""Decides which row layouts a worker's cores build, and when. See journal/row-layouts.md."""
+
+import math
+import time
+from collections import deque
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+
+from msgspec import Raw
+from msgspec.structs import replace
+
+from fewround.lru import LruCache
+from fewround.model.design.design import Design
+from fewround.passes.layouts.request import LayoutRequest, LayoutResult
+from fewround.passes.layouts.row_layout import (
+    accepts_layouts,
+    compute_layout_key,
+    list_predictor_columns,
+)
+from fewround.protocol.aggregate import unpack_result
+from fewround.protocol.codec import encode_value
+from fewround.protocol.messages import Contribution, RowRange, Task, Token, count_rows
+from fewround.worker.idle import IdleQueue
+from fewround.worker.layout_cache import COMPACT_ROW_SHARE
+
+Ranges = tuple[RowRange, ...]
+
+_TOKEN = Token(0, "layout", 0, "")
+_MINIMUM_ROW_COUNT = 500_000  # a round over fewer takes less than 5 ms
+_MAXIMUM_UNCOVERED_SHARE = 1 / 16  # of a task's rows, before its layouts are built again
+_DELAY_SECONDS = 0.25  # so that the fit's remaining exchanges come first
+# A build costs about this many rounds. If the cores are not idle by then, it runs beside the jobs.
+_BUILD_ROUND_COUNT = 8
+_CHECK_INTERVAL_SECONDS = 15.0  # after it, a round has evicted layouts built again
+_RETRY_INTERVAL_SECONDS = 600.0  # after a rejected layout
+_MAXIMUM_PLAN_COUNT = 4  # for each key
+_MAXIMUM_KEY_COUNT = 16
+
+
+@dataclass(slots=True)
+class _Plan:
+    """The layouts of one set of columns. Each core has one for its part of each group."""
+
+    names: frozenset[str]
+    groups: list[Ranges] = field(default_factory=list)
+    row_share: float = 1.0  # layout rows per source row
+    is_rejected: bool = False
+    next_check_time: float = -math.inf
+
+
+class LayoutPlanner:
+    def __init__(self, queue: IdleQueue) -> None:
+        self._queue = queue
+        self._plans = LruCache[tuple[str, bytes], list[_Plan]](_MAXIMUM_KEY_COUNT)
+        self._pending: tuple[Task, Design] | None = None  # whose layouts are being built
+        self._round_count = 0  # that have needed a build since `_pending` was set
+
+    def list_groups(self, task: Task, request: object) -> list[Ranges]:
+        """Return the sets of ranges that a step must not divide, or it would have no layout."""
+        if not accepts_layouts(request):
+            return []
+        plan = self._find_plan(task.dataset, request.design)
+        return plan.groups if plan else []
+
+    def record_task(self, task: Task, request: object) -> None:
+        """Schedule the layouts from which a task like this one, which has ended, would gain."""
+        if not accepts_layouts(request) or request.sampling:
+            return
+        borrowed_ids, design = set(task.borrowed_block_ids), request.design
+        ranges = tuple(rows for rows in task.ranges if rows[0] not in borrowed_ids)
+        if count_rows(ranges) < _MINIMUM_ROW_COUNT or not design.terms[1:]:
+            return
+        plan = self._find_plan(task.dataset, design)
+        is_recent = plan and time.monotonic() < plan.next_check_time
+        if plan and is_recent and (plan.is_rejected or not _regroup_ranges(plan, ranges)[1]):
+            return
+        if self._pending is None:
+            self._pending = Task(_TOKEN, 0, (0, 0.0), task.dataset, ranges, task.request), design
+            self._round_count = 0
+        self._round_count += 1
+        if self._round_count in (1, _BUILD_ROUND_COUNT):
+            is_concurrent = self._round_count > 1
+            work = partial(self._build_layouts, *self._pending, is_concurrent)
+            delay_seconds = 0.0 if is_concurrent else _DELAY_SECONDS
+            self._queue.submit_work(_TOKEN.job_id, work, delay_seconds, is_concurrent)
+
+    def _list_plans(self, dataset: str, design: Design) -> list[_Plan]:
+        """Return the list that is stored, sorted with the most compact plan first."""
+        key = dataset, compute_layout_key(design)
+        if (plans := self._plans.get_value(key)) is None:
+            self._plans.put_value(key, plans := [])
+        plans.sort(key=lambda plan: plan.row_share)
+        return plans
+
+    def _find_plan(self, dataset: str, design: Design) -> _Plan | None:
+        names = list_predictor_columns(design)
+        return next((x for x in self._list_plans(dataset, design) if x.names >= names), None)
+
+    def _create_plan(self, dataset: str, design: Design) -> _Plan:
+        """It extends the most compact plan, so that a sequence of formulas needs few builds."""
+        plans, plan = self._list_plans(dataset, design), _Plan(list_predictor_columns(design))
+        if plans and not plans[0].is_rejected:
+            plan.names |= plans[0].names
+        kept = [item for item in plans if item.row_share < COMPACT_ROW_SHARE]
+        plans[:] = [*sorted(kept, key=lambda x: x.next_check_time)[1 - _MAXIMUM_PLAN_COUNT :], plan]
+        return plan
+
+    async def _build_layouts(self, task: Task, design: Design, is_concurrent: bool) -> None:
+        try:
+            plan = self._find_plan(task.dataset, design) or self._create_plan(task.dataset, design)
+            others = [x.names for x in self._list_plans(task.dataset, design) if x is not plan]
+            request = LayoutRequest(design, plan.names, tuple(others), False, is_concurrent)
+            plan.is_rejected = not await self._build_groups(task, request, plan)
+            interval = _RETRY_INTERVAL_SECONDS if plan.is_rejected else _CHECK_INTERVAL_SECONDS
+            plan.next_check_time = time.monotonic() + interval
+        finally:
+            if is_concurrent or self._round_count < _BUILD_ROUND_COUNT:  # or it has been replaced
+                self._pending = None
+
+    async def _build_groups(self, task: Task, request: LayoutRequest, plan: _Plan) -> bool:
+        """Return whether every layout is cached. New ranges are first tried as one group."""
+        plan.groups, new_ranges = _regroup_ranges(plan, task.ranges)
+        groups = deque(filter(None, (*plan.groups, new_ranges)))
+        source_row_count = layout_row_count = 0
+        while groups:
+            group = groups.popleft()
+            encoded = Raw(encode_value(replace(request, is_splittable=group is new_ranges)))
+            reply = await self._queue.run_task(replace(task, ranges=group, request=encoded))
+            result = LayoutResult(rejected_count=1)
+            if isinstance(reply, Contribution):
+                result = unpack_result(reply.aggregate, LayoutResult())
+            if result.rejected_count:
+                return False
+            if result.part_row_count:
+                groups.extend(_split_ranges(group, result.part_row_count))
+                continue
+            if group not in plan.groups:
+                plan.groups.append(group)
+            source_row_count += count_rows(group)
+            layout_row_count += result.layout_row_count
+            plan.row_share = layout_row_count / source_row_count
+        return True
+
+
+def _regroup_ranges(plan: _Plan, ranges: Ranges) -> tuple[list[Ranges], Ranges]:
+    """Return the groups to keep, and the ranges that need new ones.
+
+    A single group is built again with the new ranges, whose rows probably equal some of its own.
+    """
+    groups = list(filter(set(ranges).issuperset, plan.groups))
+    covered = set().union(*groups)
+    uncovered = tuple(rows for rows in ranges if rows not in covered)
+    if count_rows(uncovered) <= _MAXIMUM_UNCOVERED_SHARE * count_rows(ranges):
+        return groups, ()
+    return (groups, uncovered) if len(groups) > 1 else ([], ranges)
+
+
+def _split_ranges(ranges: Sequence[RowRange], maximum_row_count: int) -> Iterator[Ranges]:
+    """Yield groups of similar size. Only a group of one range exceeds `maximum_row_count`."""
+    total = count_rows(ranges)
+    share = total / math.ceil(total / maximum_row_count)
+    first = row_count = 0
+    for index, (_, start, stop) in enumerate(ranges):
+        if row_count and (row_count >= share or row_count + stop - start > maximum_row_count):
+            yield tuple(ranges[first:index])
+            first, row_count = index, 0
+        row_count += stop - start
+    yield tuple(ranges[first:])

@@ -1,0 +1,155 @@
+"""The sums of a row layout equal the dense oracle's sums of the original rows."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from fewround.columns import duplicates
+from fewround.model.families.families import get_family
+from fewround.model.matrices import pack_triangle
+from fewround.passes.layouts import builder, row_layout
+from fewround.passes.layouts.row_layout import RowLayout, compute_layout_key, sum_layouts
+from fewround.passes.newton.sums import Query, SumsRequest
+from fewround.protocol.aggregate import unpack_result
+from tests.support.batches import compute_dense_sums, draw_estimate, draw_response
+from tests.support.designs import bind_tables, encode_tables
+from tests.support.rows import compute_reply, create_source
+
+NAMES = ("a", "b", "c", "d", "sparse", "x", "age")
+FORMULAS = (
+    "y ~ C(a) + C(b) + C(c) + C(d) + x + age",
+    "y ~ 0 + C(a) * C(d) + C(b):x + C(c) + C(sparse, missing='none')",
+    "y ~ C(a):C(b) + C(cut(age, [17, 30, 50, 90])) + log(x) + I(x * c) + C(d)",
+    "y ~ C(a) + C(b) + C(c > 2) + bs(age, df=5) + cr(x, df=14)",
+    "y ~ x",
+)
+FAMILY_OPTIONS = {
+    "poisson": {},
+    "binomial": {},
+    "gamma": {},
+    "gaussian": {},
+    "tweedie": {"power": 1.4},
+    "negative_binomial": {"shape": 2.0},
+}
+ROLES = {"exposure": "exposure", "offset": "o", "weights": "w", "where": "month != 2"}
+
+
+@pytest.fixture(autouse=True)
+def use_short_runs(monkeypatch):
+    monkeypatch.setattr(builder, "_MINIMUM_RUN_ROW_COUNT", 16)
+    monkeypatch.setattr(row_layout, "_BATCH_ROW_COUNT", 17_000)
+
+
+def draw_months(generator, family_name, policy_count, month_count=4):
+    """Return one table for each month, in its own row order, so that dictionaries differ."""
+    policies = {
+        "a": generator.choice(list("pqrstuv"), policy_count),
+        "b": generator.choice(["north", "south", "east", "west", "centre"], policy_count),
+        "c": generator.integers(1, 5, policy_count),
+        "d": generator.random(policy_count) < 0.3,
+        "sparse": generator.choice(["m", "n", *[None] * 30], policy_count),
+        "x": generator.random(policy_count, np.float32) + np.float32(0.5),
+        "age": generator.integers(18, 80, policy_count),
+    }
+    tables = []
+    for month in range(month_count):
+        rows = generator.permutation(policy_count)[: policy_count * 9 // 10]
+        exposure = generator.choice([0.0, 0.25, 1.0], len(rows), p=[0.02, 0.1, 0.88])
+        response = draw_response(generator, family_name, len(rows), 0.05)
+        columns = {
+            "y": response * (exposure > 0) if family_name != "gamma" else response,
+            "exposure": exposure if family_name != "gamma" else exposure + 0.5,
+            "o": generator.choice([0.0, -0.3], len(rows), p=[0.9, 0.1]),
+            "w": generator.choice([0, 1, 3], len(rows), p=[0.02, 0.9, 0.08]),
+            "month": np.full(len(rows), month),
+        }
+        tables.append(pa.table({name: x[rows] for name, x in policies.items()} | columns))
+    return tables
+
+
+def build_layout(design, tables, maximum_byte_count=2**30):
+    layouts, parts = builder.LayoutBuilder(design, NAMES, maximum_byte_count, lambda: None), []
+    for table in tables:
+        source = create_source(table, batch_row_count=9_000)
+        for batch in source.iterate_batches(layouts.column_names, True):
+            if layouts.add_batch(batch):
+                parts += layouts.take_parts()
+    return RowLayout(layouts.selected_row_count, (*parts, *layouts.take_parts()))
+
+
+def assert_exact_sums(design, tables, layout, generator):
+    estimate, batches = draw_estimate(generator, design), encode_tables(design, *tables)
+    queries = (Query(estimate, null_intercept=-1.0), Query(estimate, has_hessian=False))
+    request = SumsRequest(design, None, queries)
+    aggregate = sum_layouts(request, [layout], lambda: None, None)
+    result = unpack_result(aggregate, request.create_result())
+    (sums, score), family = result.queries, get_family(design.specification)
+    gradient, *hessians, deviance, pearson = compute_dense_sums(design, family, estimate, batches)
+    pairs = [(sums.gradient, gradient), (score.gradient, gradient)]
+    pairs += [(x, pack_triangle(y)) for x, y in zip(sums.hessians, hessians, strict=False)]
+    plain = compute_reply(request, create_source(pa.concat_tables(tables)))
+    null_sums = unpack_result(plain, request.create_result()).queries[0].null_sums
+    pairs += [(sums.deviance, deviance), (sums.pearson, pearson), (sums.null_sums, null_sums)]
+    for actual, expected in pairs:
+        np.testing.assert_allclose(actual, expected, 1e-9, 1e-11 * np.max(np.abs(expected)))
+    assert result.row_counts[0] == sum(batch.row_count for batch in batches)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("family_name", FAMILY_OPTIONS)
+def test_one_layout_gives_the_dense_sums_of_every_formula(family_name, seed):
+    generator = np.random.default_rng([seed, len(family_name)])
+    tables = draw_months(generator, family_name, 1_500)
+    names = [name for name in ROLES if seed == 0 or generator.random() < 0.5]
+    names = [name for name in names if (name, family_name) != ("exposure", "gaussian")]
+    options = {name: ROLES[name] for name in names} | FAMILY_OPTIONS[family_name]
+    designs = [bind_tables(x, *tables, family=family_name, **options).design for x in FORMULAS]
+    layout = build_layout(designs[0], tables, 60_000 if seed == 2 else 2**30)
+    assert any(part.sorted_names for part in layout.parts)
+    assert len(set(map(compute_layout_key, designs))) == 1
+    for design in designs:
+        assert_exact_sums(design, tables, layout, generator)
+
+
+def test_lowered_splines_are_exact_on_sorted_rows():
+    generator = np.random.default_rng(0)
+    tables = draw_months(generator, "poisson", 21_000, 2)
+    designs = [bind_tables(x, *tables, exposure="exposure").design for x in FORMULAS[::3]]
+    assert_exact_sums(designs[1], tables, build_layout(designs[0], tables), generator)
+
+
+@pytest.mark.parametrize(
+    ("options", "maximum_rows_per_policy"),
+    [
+        ({"exposure": "exposure", "offset": "o", "weights": "w"}, 1.6),
+        ({"family": "tweedie", "power": 1.5, "weights": "exposure"}, 1.6),
+        ({"family": "binomial", "exposure": "exposure"}, 2.3),
+    ],
+)
+def test_months_of_a_policy_merge_across_files(options, maximum_rows_per_policy):
+    tables = draw_months(np.random.default_rng(1), options.get("family", "poisson"), 1_000, 12)
+    design = bind_tables(FORMULAS[0], *tables, **options).design
+    assert build_layout(design, tables).count_rows() < 1_000 * maximum_rows_per_policy
+
+
+def test_models_that_select_or_merge_other_rows_have_other_keys():
+    tables = draw_months(np.random.default_rng(2), "poisson", 200)
+    variants = [{}, *({name: text} for name, text in ROLES.items())]
+    variants += [{"where": "month != 1"}, {"family": "tweedie", "power": 1.5}]
+    keys = {compute_layout_key(bind_tables("y ~ x", *tables, **x).design) for x in variants}
+    assert len(keys) == len(variants)
+
+
+def test_column_with_two_storage_types_has_no_layout():
+    tables = draw_months(np.random.default_rng(3), "poisson", 200)
+    index = tables[0].schema.get_field_index("x")
+    tables[0] = tables[0].set_column(index, "x", tables[0]["x"].cast(pa.float64()))
+    with pytest.raises(builder.UnsupportedRowsError):
+        build_layout(bind_tables("y ~ x", *tables).design, tables)
+
+
+def test_rows_with_equal_hashes_merge_only_if_they_are_equal(monkeypatch):
+    monkeypatch.setattr(duplicates, "_update_hashes", lambda *_: None)
+    values, weights = np.array([5, 7, 5, 7, 5], np.uint8), np.ones(5)
+    assert duplicates.merge_duplicates([values], weights, lambda: None).tolist() == [0, 1, 3]
+    assert weights.tolist() == [3, 1, 0, 1, 0]

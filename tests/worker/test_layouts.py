@@ -1,0 +1,189 @@
+"""When a worker builds, uses and drops row layouts, on real files."""
+
+import asyncio
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from msgspec import Raw
+from msgspec.structs import replace
+
+from fewround.passes.inference.dense_sums import DenseSumsRequest
+from fewround.passes.newton.sums import Query, SumsRequest, Thinned
+from fewround.passes.pilot.sampling import Sampling
+from fewround.protocol.aggregate import unpack_result
+from fewround.protocol.codec import encode_value
+from fewround.protocol.messages import ReleaseRequest, Task, TaskFailure, Token
+from fewround.worker import layout_cache, layout_plans, tasks
+from fewround.worker.idle import IdleQueue
+from fewround.worker.runner import TaskRunner
+from fewround.worker.warm_up import WarmUp
+from tests.support.blocks import DATASET, DataDirectory
+from tests.support.designs import bind_tables
+from tests.support.stores import run_in_event_loop
+
+FILE_COUNT, ROW_COUNT = 8, 40_000
+FORMULA = "y ~ C(a) + C(b) + C(c) + C(d) + x"
+
+
+class Site:
+    """Each file is one month of the same policies, or has policies of its own."""
+
+    def __init__(self, directory, monkeypatch, repeats_policies=True, cache_bytes=2**28):
+        self.data, self.tables = DataDirectory(directory, cache_bytes), []
+        for month in range(FILE_COUNT):
+            generator = np.random.default_rng(0 if repeats_policies else month)
+            columns = {name: generator.integers(0, 4, ROW_COUNT) for name in "abcdz"}
+            columns["x"] = generator.random(ROW_COUNT)
+            columns["y"] = np.random.default_rng([month, 1]).poisson(0.02, ROW_COUNT)
+            self.tables.append(pa.table(columns))
+            self.data.write_file(f"{month}", columns)
+        entries = self.data.scan_files()
+        self.ranges = tuple((entries[name].block_id, 0, ROW_COUNT) for name in sorted(entries))
+        self.engine, self.plain_engine = TaskRunner(self.data.reader), TaskRunner(self.data.reader)
+        warm_up = WarmUp(IdleQueue(self.engine), self.data.scanner, directory / "warm-up", 0)
+        self.service = tasks.TaskService(self.engine, 1, warm_up)
+        self.layout_row_count = 0  # of the source rows for which layouts have answered
+        monkeypatch.setattr(layout_cache, "sum_layouts", self._count_rows(layout_cache.sum_layouts))
+
+    def _count_rows(self, function):
+        def call(request, layouts, *arguments):
+            self.layout_row_count += sum(layout.source_row_count for layout in layouts)
+            return function(request, layouts, *arguments)
+
+        return call
+
+    def create_request(self, formula=FORMULA, **options):
+        design = bind_tables(formula, *self.tables[:1], **options).design
+        estimate = np.linspace(-0.5, 0.2, len(design.parameter_names))
+        return SumsRequest(design, None, (Query(estimate, null_intercept=-3.0),))
+
+    def create_task(self, request, ranges=None):
+        encoded = Raw(encode_value(request))
+        return Task(Token(1, "job", 1, ""), 0, (0, 0.0), DATASET, ranges or self.ranges, encoded)
+
+    async def check_reply(self, task, reply):
+        ranges = tuple(rows for rows in task.ranges if rows not in reply.released_ranges)
+        expected = await self.plain_engine.run_task(replace(task, ranges=ranges))
+        assert reply.row_count == expected.row_count
+        np.testing.assert_allclose(reply.aggregate.sums, expected.aggregate.sums, 1e-9, 1e-7)
+
+    async def count_layout_rows(self, request, ranges=None):
+        """Run a task, check its result, and return how many of its rows came from layouts."""
+        self.layout_row_count, task = 0, self.create_task(request, ranges)
+        await self.check_reply(task, await self.service.run_task(task))
+        return self.layout_row_count
+
+    async def build_layouts(self, request, ranges=None):
+        await self.count_layout_rows(request, ranges)
+        await self.wait_for_builds()
+
+    async def wait_for_builds(self):
+        self.engine.retain_jobs(set())
+        async with asyncio.timeout(60):
+            while self.service._layouts._pending:
+                await asyncio.sleep(0.005)
+
+
+@pytest.fixture(autouse=True)
+def use_small_limits(monkeypatch):
+    monkeypatch.setattr(tasks, "_MINIMUM_STEP_ROWS_PER_CORE", ROW_COUNT)
+    monkeypatch.setattr(layout_plans, "_MINIMUM_ROW_COUNT", 1)
+    monkeypatch.setattr(layout_plans, "_DELAY_SECONDS", 0.0)
+
+
+@run_in_event_loop
+async def test_layout_serves_the_formulas_and_ranges_that_it_covers(tmp_path, monkeypatch):
+    site = Site(tmp_path, monkeypatch)
+    request, total = site.create_request(), 7 * ROW_COUNT
+    await site.build_layouts(request, site.ranges[:7])
+    monkeypatch.setattr(layout_plans, "_MINIMUM_ROW_COUNT", 10**9)
+    assert await site.count_layout_rows(request) == total
+    assert await site.count_layout_rows(site.create_request("y ~ C(a + b) + log(x)")) == total
+    part = (site.ranges[0][0], 5, ROW_COUNT)
+    assert await site.count_layout_rows(request, (part, *site.ranges[1:])) == 0
+    for other in (
+        site.create_request("y ~ C(z)"),
+        site.create_request(where="z > 0"),
+        replace(request, fold_count=2),
+        DenseSumsRequest(request.design, request.queries[0].estimate),
+    ):
+        assert await site.count_layout_rows(other) == 0
+
+
+@run_in_event_loop
+async def test_new_column_and_new_file_extend_the_layout(tmp_path, monkeypatch):
+    site = Site(tmp_path, monkeypatch)
+    await site.build_layouts(site.create_request(), site.ranges[:7])
+    await site.build_layouts(site.create_request("y ~ C(z)"))
+    request = site.create_request(f"{FORMULA} + C(z)")
+    assert await site.count_layout_rows(request) == FILE_COUNT * ROW_COUNT
+
+
+@run_in_event_loop
+async def test_thinned_rows_get_the_exact_score_beside_the_sample(tmp_path, monkeypatch):
+    site = Site(tmp_path, monkeypatch)
+    request = site.create_request()
+    await site.build_layouts(request)
+    estimate, options = request.queries[0].estimate, {"minimum_row_count": 1, "subsample_count": 1}
+    sampling = Sampling(interval=20, pooled_row_count=10**6, **options)
+    results = []
+    for engine, rows in ((site.engine, Thinned(0.2)), (site.plain_engine, (0,))):
+        queries = Query(estimate, rows, has_hessian=False), Query(estimate, "sample")
+        request = SumsRequest(request.design, sampling, queries)
+        reply = await engine.run_task(site.create_task(request))
+        results.append(unpack_result(reply.aggregate, request.create_result()))
+    for actual, expected in zip(*(result.queries for result in results), strict=True):
+        np.testing.assert_allclose(actual.gradient, expected.gradient, 1e-9)
+    assert results[0].sample_row_count == results[1].sample_row_count > 0
+
+
+@run_in_event_loop
+async def test_changed_file_drops_its_layout(tmp_path, monkeypatch):
+    site = Site(tmp_path, monkeypatch)
+    request = site.create_request()
+    await site.build_layouts(request)
+    used_bytes = site.data.reader.cache.used_bytes
+    site.data.write_file("3", site.tables[3].slice(1).to_pydict())
+    assert isinstance(await site.engine.run_task(site.create_task(request)), TaskFailure)
+    assert site.layout_row_count == 0
+    assert site.data.reader.cache.used_bytes < used_bytes * 7 / 8
+
+
+@run_in_event_loop
+async def test_steps_keep_groups_whole_and_ranges_can_be_released(tmp_path, monkeypatch):
+    monkeypatch.setattr(layout_cache, "_MAXIMUM_PART_BYTES", 30 * ROW_COUNT)
+    site = Site(tmp_path, monkeypatch, repeats_policies=False)
+    request = site.create_request()
+    await site.build_layouts(request)
+    assert await site.count_layout_rows(request) == FILE_COUNT * ROW_COUNT
+    site.layout_row_count, task = 0, site.create_task(request)
+    call = asyncio.create_task(site.service.run_task(task))
+    await asyncio.sleep(0)
+    site.service.release_ranges(ReleaseRequest(task.token, 0, site.ranges[-3:]))
+    reply = await call
+    assert set(reply.released_ranges) == set(site.ranges[-3:])
+    assert site.layout_row_count == 4 * ROW_COUNT
+    await site.check_reply(task, reply)
+
+
+@pytest.mark.parametrize("repeats_policies", [False, True])
+@run_in_event_loop
+async def test_only_a_compact_layout_evicts_columns(tmp_path, monkeypatch, repeats_policies):
+    site = Site(tmp_path, monkeypatch, repeats_policies, 13 * FILE_COUNT * ROW_COUNT)
+    request, cache = site.create_request(), site.data.reader.cache
+    await site.build_layouts(request)
+    assert cache.used_bytes <= cache.capacity_bytes
+    assert await site.count_layout_rows(request) == repeats_policies * FILE_COUNT * ROW_COUNT
+    assert site.service._layouts._pending is None  # a rejected layout is not built again
+
+
+@run_in_event_loop
+async def test_core_that_is_never_idle_builds_beside_its_jobs(tmp_path, monkeypatch):
+    site = Site(tmp_path, monkeypatch)
+    site.engine._queue.add_entry((5, 0.0))  # outranks idle work
+    request = site.create_request()
+    for _ in range(layout_plans._BUILD_ROUND_COUNT):
+        assert await site.count_layout_rows(request) == 0
+    await site.wait_for_builds()
+    assert await site.count_layout_rows(request) == FILE_COUNT * ROW_COUNT
