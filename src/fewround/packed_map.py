@@ -2,8 +2,8 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import chain, compress, islice
-from operator import ne
+from itertools import chain, compress, islice, repeat
+from operator import is_not, ne
 from typing import Any, TypeVar
 from zlib import crc32
 
@@ -35,6 +35,14 @@ class PackedMap(Mapping[str, _Value]):
     def __len__(self) -> int:
         return self._entry_count
 
+    def __eq__(self, other: object) -> bool:
+        return (
+            self._pages == other._pages if isinstance(other, PackedMap) else super().__eq__(other)
+        )
+
+    def __hash__(self) -> int:
+        return self._entry_count
+
     def __contains__(self, key: object) -> bool:
         if not isinstance(key, str):
             return False
@@ -55,13 +63,13 @@ class PackedMap(Mapping[str, _Value]):
         return self._decode(rest.partition(b"\n")[0]) if found else default
 
     def __iter__(self) -> Iterator[str]:
-        for bucket in filter(None, chain.from_iterable(self._pages)):
+        for bucket in self._iterate_buckets():
             yield from bucket.decode().replace("\t", "\n").split("\n")[1::2]
 
     def iterate_items(self, text: str = "") -> Iterator[tuple[str, _Value]]:
         """Yield at least the entries that have a string that contains `text`."""
         content, decode = _encode_value(text)[1:-1], self._decode
-        for bucket in chain.from_iterable(self._pages):
+        for bucket in self._iterate_buckets():
             if content in bucket:
                 for line in bucket.split(b"\n")[1:]:
                     if content in line:
@@ -88,9 +96,8 @@ class PackedMap(Mapping[str, _Value]):
     ) -> Iterator[tuple[str, _Value | None, _Value | None]]:
         """Yield each key whose entries differ, with its value in `previous` and in this map."""
         decode = self._decode
-        for old_page, page in zip(previous._pages, self._pages, strict=True):
-            if old_page is page:
-                continue
+        pages = zip(previous._pages, self._pages, strict=True)
+        for old_page, page in compress(pages, map(is_not, previous._pages, self._pages)):
             for index in compress(range(_FAN_OUT), map(ne, old_page, page)):
                 old_lines, lines = set(old_page[index].split(b"\n")), set(page[index].split(b"\n"))
                 old = dict(line.split(b"\t") for line in sorted(old_lines - lines))
@@ -103,19 +110,26 @@ class PackedMap(Mapping[str, _Value]):
 
     def share_buckets(self, other: "PackedMap[Any]") -> "PackedMap[_Value]":
         """Return an equal map that takes no memory for the buckets that `other` also has."""
-        pages = tuple(
-            theirs
-            if ours == theirs
-            else tuple([b if a == b else a for a, b in zip(ours, theirs, strict=True)])
-            for ours, theirs in zip(self._pages, other._pages, strict=True)
-        )
-        return self._replace_pages(pages, self._entry_count)
+        pages = list(self._pages)
+        for page_index in compress(range(_FAN_OUT), map(is_not, pages, other._pages)):
+            ours, theirs = pages[page_index], other._pages[page_index]
+            if ours != theirs:
+                shared = list(theirs)
+                for index in compress(range(_FAN_OUT), map(ne, ours, theirs)):
+                    shared[index] = ours[index]
+                theirs = tuple(shared)
+            pages[page_index] = theirs
+        return self._replace_pages(tuple(pages), self._entry_count)
 
     def create_view(self, value_type: type[_Other]) -> "PackedMap[_Other]":
         """Return the same entries, decoded as `value_type`."""
         view = PackedMap[_Other](value_type)
         view._pages, view._entry_count = self._pages, self._entry_count
         return view
+
+    def _iterate_buckets(self) -> Iterator[bytes]:
+        pages = compress(self._pages, map(is_not, self._pages, repeat(_EMPTY_PAGE)))
+        return filter(None, chain.from_iterable(pages))
 
     def _replace_pages(self, pages: tuple[_Page, ...], entry_count: int) -> "PackedMap[_Value]":
         result: PackedMap[_Value] = object.__new__(PackedMap)

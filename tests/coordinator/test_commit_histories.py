@@ -7,23 +7,29 @@ import pytest
 from msgspec.structs import replace
 
 from fewround.datasets import difference as difference_module
+from fewround.datasets.copies import HeldCopies
 from fewround.datasets.outcome import compute_change_times, create_outcome, list_next_members
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.rules import find_obstacles
 from fewround.protocol.api import CommitRequest
+from fewround.protocol.file_table import FileTable, compare_files
 from fewround.store.changelog import create_entry
+from fewround.store.identities import IdentitySet
 from fewround.store.records import DatasetRecord
 from tests.support.commits import create_inventories
+from tests.support.full_index import FullCopies
 from tests.support.stores import create_file, create_piece
 
 
-def draw_disks(generator, disks):
+def draw_disks(generator, disks, has_times=False):
     """Change a few files at random, on one worker or on all."""
     for _ in range(generator.randrange(3)):
         path, content = generator.choice("pqrst"), generator.randrange(12)
         file = create_file(path, f"content-{content}", row_count=content)
         if content and generator.random() < 0.15:
             file = create_piece(path, file, generator.choice([0, content // 2]), content)
+        times = {name: float(generator.randrange(2)) for name in ("changed_at", "modified_at")}
+        file = replace(file, **times) if has_times else file
         is_deletion = generator.random() < 0.25
         for worker in generator.choice(["a", "b", "ab", "ab"]):
             disks[worker] = [other for other in disks[worker] if other.path != path]
@@ -31,10 +37,19 @@ def draw_disks(generator, disks):
     return {worker: disks[worker] for worker in generator.choice(["a", "ab", "ab", "ab"])}
 
 
-def plan_commit(record, blocks, committed_ids, request, inventories):
-    replicas = ReplicaIndex(record, inventories)
+def draw_inventories(generator, disks, tables, has_times):
+    """Return inventories whose files were updated by deltas."""
+    inventories = create_inventories(draw_disks(generator, disks, has_times))
+    for worker, inventory in inventories.items():
+        removed, added = compare_files(tables[worker], inventory.files)
+        tables[worker] = tables[worker].apply_changes([file.path for file in removed], added)
+        inventories[worker] = replace(inventory, files=tables[worker])
+    return inventories
+
+
+def plan_commit(blocks, committed_ids, request, replicas):
     difference = difference_module.compute_difference(
-        record, blocks, committed_ids, request, replicas
+        replicas.dataset, blocks, committed_ids, request, replicas
     )
     return SimpleNamespace(
         outcome=create_outcome(difference, find_obstacles(difference)),
@@ -44,8 +59,8 @@ def plan_commit(record, blocks, committed_ids, request, inventories):
     )
 
 
-def list_all_identities(previous, files, replicas):
-    return previous.keys() | replicas.blocks.keys()
+def list_all_identities(previous, request, replicas):
+    return {*previous, *replicas.blocks}
 
 
 def assert_rows_are_held_or_replaced(previous, blocks):
@@ -70,18 +85,26 @@ def draw_request(generator, disks):
 @pytest.mark.parametrize("worker_local_paths", [False, True])
 def test_random_histories_keep_the_invariants(worker_local_paths, monkeypatch):
     generator, accepted_count = random.Random(6), 0
-    for _ in range(250):
+    for index in range(250):
         record = DatasetRecord(
-            name="claims", worker_count=1, replica_count=1, worker_local_paths=worker_local_paths
+            name="claims",
+            worker_count=1,
+            replica_count=2 if index % 5 == 0 else 1,
+            worker_local_paths=worker_local_paths,
         )
         blocks, committed_ids, disks = {}, set(), {"a": [], "b": []}
+        tables, copies = dict.fromkeys(disks, FileTable()), None
         for _ in range(15):
-            inventories = create_inventories(draw_disks(generator, disks))
+            inventories = draw_inventories(generator, disks, tables, has_times=index % 3 == 0)
             request = draw_request(generator, disks)
-            plan = plan_commit(record, blocks, committed_ids, request, inventories)
+            copies = HeldCopies(record, inventories, copies)
+            replicas = ReplicaIndex(record, inventories, copies)
+            plan = plan_commit(blocks, committed_ids, request, replicas)
             with monkeypatch.context() as patch:  # skipping unchanged blocks changes no decision
                 patch.setattr(difference_module, "find_changed_identities", list_all_identities)
-                assert plan_commit(record, blocks, committed_ids, request, inventories) == plan
+                full = ReplicaIndex(record, inventories, FullCopies(record, inventories))
+                assert full.whole == replicas.whole
+                assert plan_commit(blocks, committed_ids, request, full) == plan
             if plan.outcome.status == "refused":
                 continue
             accepted_count += 1
@@ -93,8 +116,10 @@ def test_random_histories_keep_the_invariants(worker_local_paths, monkeypatch):
             members, times = tuple(plan.members), plan.change_times
             record = replace(entry.dataset, members=members, change_times=times)
             blocks = plan.blocks
-            committed_ids |= entry.new_identities
+            committed_ids |= set(IdentitySet(entry.new_identities))
             retry = replace(request, reinstate=())
-            repeated = plan_commit(record, blocks, committed_ids, retry, inventories)
+            repeated = plan_commit(
+                blocks, committed_ids, retry, ReplicaIndex(record, inventories, copies)
+            )
             assert repeated.outcome.status == "unchanged", repeated.outcome
     assert accepted_count > 1000

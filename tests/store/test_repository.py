@@ -224,7 +224,7 @@ async def test_corrupt_or_missing_chunk_is_an_error(tmp_path):
 def test_identity_set_distinguishes_identities_with_an_equal_half():
     loaded = [f"{high:016x}{low:016x}" for high in (0, 5, 2**64 - 1) for low in (2**64 - 1, 0)]
     identities = IdentitySet(pack_identities(loaded))
-    original, identities = identities, identities.merge_new([hash_content(1)])
+    original, identities = identities, identities.merge_new(pack_identities([hash_content(1)]))
     assert original == set(loaded)
     assert all(identity in identities for identity in loaded)
     assert f"{5:016x}{2**64 - 2:016x}" not in identities

@@ -56,4 +56,6 @@ async def _commit_inventories(
     locations = leader.driver.core.get_locations(name)
     absent = locations.inventories.keys() - inventories.keys() - locations.retired_workers
     await record_members(leader.repository, name, {w: locations.inventories[w] for w in absent})
-    return await commit_dataset(leader.repository, name, request, inventories, compare_rows)
+    return await commit_dataset(
+        leader.repository, name, request, inventories, compare_rows, leader.replicas
+    )

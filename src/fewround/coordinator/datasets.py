@@ -1,6 +1,8 @@
 """Commits and descriptions of datasets, from the repository and the workers' inventories."""
 
-from collections.abc import Awaitable, Callable, Mapping
+import asyncio
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Mapping, Set
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -8,6 +10,7 @@ import msgspec
 import xxhash
 from msgspec.structs import asdict, replace
 
+from fewround.datasets.copies import HeldCopies
 from fewround.datasets.difference import Difference, compute_difference
 from fewround.datasets.obstacles import create_obstacle
 from fewround.datasets.outcome import compute_change_times, create_outcome, list_next_members
@@ -15,12 +18,12 @@ from fewround.datasets.replicas import ReplicaIndex, get_file_identity, locate_b
 from fewround.datasets.rules import check_rollback, find_obstacles, list_unconfirmed_removals
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.api import CommitRequest
+from fewround.protocol.block_table import PackedBlocks, sort_blocks
 from fewround.protocol.commit import BlockLocation, CommitOutcome, DatasetDescription, Obstacle
 from fewround.protocol.datasets import Inventory
 from fewround.protocol.schema import format_definition
-from fewround.store.changelog import count_rows
 from fewround.store.interface import ConflictError, StoreFullError
-from fewround.store.records import SnapshotRecord
+from fewround.store.records import DatasetRecord, HeldBlock, SnapshotRecord
 from fewround.store.repository import Repository
 
 
@@ -33,12 +36,38 @@ class RowComparison:
 CompareRows = Callable[[Difference, SchemaChange], Awaitable[RowComparison]]
 
 
+class ReplicaCache:
+    """The last index of each dataset. It depends on inventories alone, so it is never stale."""
+
+    def __init__(self) -> None:
+        self._copies: dict[str, HeldCopies] = {}
+        self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    async def index_replicas(
+        self,
+        dataset: DatasetRecord,
+        latest: PackedBlocks[HeldBlock],
+        inventories: Mapping[str, Inventory],
+    ) -> ReplicaIndex:
+        """The index takes memory only for the blocks that differ from `latest`."""
+
+        def update_index() -> ReplicaIndex:
+            copies = HeldCopies(dataset, inventories, self._copies.get(dataset.name))
+            copies.whole = copies.whole.share_buckets(latest.entries)
+            self._copies[dataset.name] = copies
+            return ReplicaIndex(dataset, inventories, copies)
+
+        async with self._locks[dataset.name]:
+            return await asyncio.to_thread(update_index)
+
+
 async def commit_dataset(
     repository: Repository,
     name: str,
     request: CommitRequest,
     inventories: Mapping[str, Inventory],
     compare_rows: CompareRows | None = None,
+    cache: ReplicaCache | None = None,
 ) -> CommitOutcome:
     """Commit what the workers in `inventories` hold. Members that it lacks are silent.
 
@@ -48,26 +77,29 @@ async def commit_dataset(
     earlier = _find_earlier_commit(repository, name, request)
     if earlier and not request.parent == earlier.summary.id == dataset.latest_snapshot:
         return _create_repeated_outcome(name, earlier)
-    difference = compute_difference(
-        dataset,
-        await repository.load_blocks(dataset),
-        await repository.load_committed_ids(name),
-        request,
-        ReplicaIndex(dataset, inventories),
-    )
+    latest = await repository.load_blocks(dataset)
+    committed_ids = await repository.load_committed_ids(name)
+    replicas = await (cache or ReplicaCache()).index_replicas(dataset, latest, inventories)
+
+    def apply_rules() -> tuple[Difference, SchemaChange, list[Obstacle]]:
+        difference = compute_difference(dataset, latest, committed_ids, request, replicas)
+        _ = difference.blocks  # cached, so that the event loop does not compute it
+        return difference, SchemaChange(difference), find_obstacles(difference)
+
+    # Every step takes time for each changed file, and a first commit can have millions.
+    difference, change, obstacles = await asyncio.to_thread(apply_rules)
     if earlier:
-        return _check_reused_key(difference, earlier)
-    change = SchemaChange(difference)
+        return await asyncio.to_thread(_check_reused_key, difference, earlier)
     comparison = RowComparison(
-        find_obstacles(difference)
+        obstacles
         or await _find_rollback(repository, difference)
-        or list(change.find_obstacles())
+        or await asyncio.to_thread(list, change.find_obstacles())
     )
     if compare_rows and not comparison.obstacles:
         comparison = await compare_rows(difference, change)
         if change.fall_back_to_text(comparison.obstacles):
             comparison = await compare_rows(difference, change)
-    outcome = create_outcome(difference, comparison.obstacles, change)
+    outcome = await asyncio.to_thread(create_outcome, difference, comparison.obstacles, change)
     if outcome.status in ("refused", "dry_run"):
         await record_members(repository, name, inventories)
         return outcome
@@ -160,27 +192,38 @@ def _check_reused_key(difference: Difference, earlier: SnapshotRecord) -> Commit
 
 
 async def describe_dataset(
-    repository: Repository, name: str, inventories: Mapping[str, Inventory]
+    repository: Repository,
+    name: str,
+    inventories: Mapping[str, Inventory],
+    cache: ReplicaCache | None = None,
 ) -> DatasetDescription:
     dataset = repository.datasets[name]
     blocks = await repository.load_blocks(dataset)
-    replicas = ReplicaIndex(dataset, inventories)
-    unknown = replicas.blocks.keys() - blocks.keys()
-    committed_ids = await repository.load_committed_ids(name) if unknown else frozenset()
-    tombstones = {key for key in unknown if key in committed_ids}
+    committed_ids = await repository.load_committed_ids(name)
+    replicas = await (cache or ReplicaCache()).index_replicas(dataset, blocks, inventories)
+    return await asyncio.to_thread(_create_description, blocks, committed_ids, replicas)
 
+
+def _create_description(
+    blocks: PackedBlocks[HeldBlock], committed_ids: Set[str], replicas: ReplicaIndex
+) -> DatasetDescription:
+    dataset = replicas.dataset
     schema = dataset.get_schema(dataset.latest_snapshot) or {}
+    keys = {key for key, _, _ in replicas.blocks.compare_entries(blocks.entries)}
+    keys.update(replicas.copies.under_replicated, replicas.pieces)
     missing: list[BlockLocation] = []
     under_replicated: list[BlockLocation] = []
-    for key, block in blocks.items():
-        replica_count = replicas.count_replicas(key)
-        if replica_count >= dataset.replica_count:
-            continue
-        workers = replicas.blocks[key].holders if key in replicas.blocks else ()
-        location = BlockLocation(block.path, block.id, block.row_count, workers, block.holders)
-        (under_replicated if replica_count else missing).append(location)
+    uncommitted: list[HeldBlock] = []
+    tombstoned: list[HeldBlock] = []
+    for key in keys:
+        if not (block := blocks.get(key)):
+            (tombstoned if key in committed_ids else uncommitted).append(replicas.blocks[key])
+        elif (replica_count := replicas.count_replicas(key)) < dataset.replica_count:
+            workers = replicas.blocks[key].holders if key in replicas.blocks else ()
+            location = BlockLocation(block.path, block.id, block.row_count, workers, block.holders)
+            (under_replicated if replica_count else missing).append(location)
     return DatasetDescription(
-        name=name,
+        name=dataset.name,
         worker_count=dataset.worker_count,
         replica_count=dataset.replica_count,
         worker_local_paths=dataset.worker_local_paths,
@@ -190,11 +233,11 @@ async def describe_dataset(
         silent_workers=replicas.silent_workers,
         snapshot=dataset.latest_snapshot,
         block_count=len(blocks),
-        row_count=count_rows(blocks),
+        row_count=blocks.row_count,
         snapshots=[record.summary for record in reversed(dataset.snapshots.values())],
-        missing=sorted(missing, key=lambda block: block.path),
-        under_replicated=sorted(under_replicated, key=lambda block: block.path),
-        uncommitted=locate_blocks(replicas.blocks[key] for key in unknown - tombstones),
-        tombstoned=locate_blocks(replicas.blocks[key] for key in tombstones),
+        missing=list(sort_blocks(missing)),
+        under_replicated=list(sort_blocks(under_replicated)),
+        uncommitted=locate_blocks(uncommitted),
+        tombstoned=locate_blocks(tombstoned),
         unreadable=replicas.unreadable + replicas.stalled,
     )

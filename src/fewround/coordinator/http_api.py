@@ -122,7 +122,8 @@ async def _confirm_store(_: web.Request, leader: Leader) -> web.Response:
 
 async def _describe_dataset(leader: Leader, name: str) -> web.Response:
     inventories = await leader.driver.scan_dataset(name)
-    return create_json_response(await describe_dataset(leader.repository, name, inventories))
+    description = await describe_dataset(leader.repository, name, inventories, leader.replicas)
+    return create_json_response(description)
 
 
 def _get_dataset_name(request: web.Request, leader: Leader) -> str:

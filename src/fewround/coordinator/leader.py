@@ -22,6 +22,7 @@ from fewround.coordinator.core.events import (
     WorkerDisconnected,
 )
 from fewround.coordinator.core.worker_registry import LATE_SECONDS, Liveness
+from fewround.coordinator.datasets import ReplicaCache
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.hash_samples import HashSampleCollector
@@ -77,6 +78,7 @@ class Leader:
             repository, self.driver, self._tasks.create_task, partial(run_commit, self)
         )
         self.hash_samples = HashSampleCollector(self.driver)
+        self.replicas = ReplicaCache()
         self.commit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._name = name
         self._connections = connections

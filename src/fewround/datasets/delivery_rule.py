@@ -1,8 +1,8 @@
 """The commit rule that a delivery must have finished."""
 
-import itertools
 import re
 from collections.abc import Iterator
+from itertools import chain
 from posixpath import dirname
 
 from fewround.datasets.difference import (
@@ -56,12 +56,12 @@ def _list_temporary_files(difference: Difference) -> Iterator[tuple[str, str]]:
     replicas = difference.replicas
     for worker, inventory in replicas.inventories.items():
         yield from ((path, worker) for path in inventory.temporary_paths)
-    visible = [(file.path, file.worker) for file in replicas.unreadable]
+    yield from ((x.path, x.worker) for x in replicas.unreadable if _TEMPORARY_PATH.search(x.path))
     once_committed = {*difference.previous, *difference.tombstones, *difference.reinstated}
-    for key in (difference.held - once_committed) & replicas.whole.keys():
-        block = replicas.whole[key]
-        visible += itertools.product(replicas.list_paths(block), block.holders)
-    yield from (file for file in visible if _TEMPORARY_PATH.search(file[0]))
+    for key in difference.held:
+        if key not in once_committed and (block := replicas.whole.get(key)):
+            for path in filter(_TEMPORARY_PATH.search, replicas.list_paths(block)):
+                yield from ((path, worker) for worker in block.holders)
 
 
 def _check_workers(difference: Difference) -> Iterator[Obstacle]:
@@ -91,6 +91,8 @@ def _check_partial_deletions(difference: Difference) -> Iterator[Obstacle]:
 
     If a rewrite has changed the rows, no other rule detects the remaining copy.
     """
+    if not difference.latest:
+        return
     blocks, members = difference.replicas.blocks, set(difference.dataset.members)
     replaced = {
         difference.find_successor(difference.previous[key].get_locations()): key
@@ -120,9 +122,12 @@ def _check_partial_deletions(difference: Difference) -> Iterator[Obstacle]:
     # While a file is unreadable or a member is silent, its copies cannot be counted.
     is_countable = not (difference.replicas.unreadable or difference.replicas.silent_workers)
     directories = {directory for _, directory in grown_directories if is_countable}
-    for key, block in difference.blocks.items() if directories else ():
+    # An unchanged block has the same holders in `replicas` and in the next snapshot.
+    for key in chain(difference.replicas.copies.under_replicated, difference.previous):
         if (
-            len(block.holders) < difference.dataset.replica_count
+            directories
+            and (block := difference.blocks.get(key))
+            and len(block.holders) < difference.dataset.replica_count
             and dirname(block.path) in directories
             and key not in difference.added
             and key not in difference.superseded
@@ -142,6 +147,7 @@ def _check_replica_counts(difference: Difference) -> Iterator[Obstacle]:
     if dataset.latest_snapshot is None:
         silent_count = max(0, dataset.worker_count - len(replicas.workers))
     required = dataset.replica_count - silent_count
-    if keys := [key for key in difference.added if replicas.count_replicas(key) < required]:
+    candidates = (replicas.copies.under_replicated | set(replicas.pieces)) & difference.added
+    if keys := [key for key in candidates if replicas.count_replicas(key) < required]:
         blocks = [difference.blocks[key] for key in keys]
         yield create_block_obstacle("under_replicated", blocks, expected=required)

@@ -1,16 +1,19 @@
 """The difference between a dataset's latest snapshot and the one that a commit would make."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field, replace
 from fnmatch import fnmatchcase
 from functools import cached_property
+from itertools import chain
 
 import msgspec
 
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.protocol.api import CommitRequest
-from fewround.store.changelog import BlockTable, count_rows
+from fewround.protocol.block_table import PackedBlocks
+from fewround.store.changelog import BlockTable, pack_blocks
 from fewround.store.records import DatasetRecord, HeldBlock
 
 
@@ -19,16 +22,15 @@ class Difference:
     """Sets and keys are block identities.
 
     Nearly all blocks are unchanged: exactly as at the last commit, and unrelated to any change.
-    They appear only in `unchanged` and `blocks`, so the rules take time only for the others.
+    They appear only in `latest` and `blocks`, so the rules take time only for the others.
     """
 
     dataset: DatasetRecord
     request: CommitRequest
     replicas: ReplicaIndex
-    unchanged: BlockTable
-    unchanged_row_count: int
-    previous: BlockTable  # the other blocks of the latest snapshot
-    held: Set[str]  # the other blocks of which a worker has any rows
+    latest: PackedBlocks[HeldBlock]  # all blocks of the latest snapshot
+    previous: BlockTable  # those that are not unchanged
+    held: Set[str]  # the blocks, other than unchanged ones, of which a worker has any rows
     reinstated: Set[str]
     tombstones: Set[str]  # held, and removed or replaced by an earlier commit
     partial: Set[str]  # held only as pieces that lack some rows
@@ -38,26 +40,32 @@ class Difference:
 
     @cached_property
     def added(self) -> Set[str]:
-        return self.selected - self.previous.keys()
+        return self.selected - set(self.previous) if self.previous else self.selected
 
     @cached_property
     def dropped(self) -> Set[str]:
-        return self.previous.keys() - self.selected
+        return {key for key in self.previous if key not in self.selected}
 
     @cached_property
-    def blocks(self) -> BlockTable:
+    def blocks(self) -> PackedBlocks[HeldBlock]:
         """All blocks of the next snapshot."""
-        return {**self.unchanged, **{key: self._create_block(key) for key in sorted(self.selected)}}
+        selected = ((key, self._create_block(key)) for key in self.selected)
+        changed = (entry for entry in selected if entry[1] != self.previous.get(entry[0]))
+        blocks = self.latest.apply_changes(chain(((key, None) for key in self.dropped), changed))
+        blocks.entries = blocks.entries.share_buckets(self.replicas.whole)
+        return blocks
 
-    @cached_property
+    @property
     def row_count(self) -> int:
-        return self.unchanged_row_count + sum(
-            self.replicas.blocks[key].row_count for key in self.selected
-        )
+        return self.blocks.row_count
 
     @cached_property
     def added_by_location(self) -> Mapping[str, str]:
-        return {location: key for key in sorted(self.added) for location in self.get_locations(key)}
+        keys: dict[str, str] = {}
+        for key in self.added:
+            for location in self.get_locations(key):
+                keys[location] = max(key, keys.get(location, key))
+        return keys
 
     @cached_property
     def tombstoned_names(self) -> Set[str]:
@@ -102,7 +110,7 @@ class Difference:
 
     def get_locations(self, key: str) -> tuple[str, ...]:
         """Return the locations of the block's whole copies."""
-        return self.replicas.whole[key].get_locations() if key in self.replicas.whole else ()
+        return block.get_locations() if (block := self.replicas.whole.get(key)) else ()
 
     def find_successor(self, locations: Iterable[str]) -> str | None:
         return next(filter(None, map(self.added_by_location.get, locations)), None)
@@ -165,17 +173,15 @@ def compute_difference(
     replicas: ReplicaIndex,
 ) -> Difference:
     """Compare the `latest` snapshot's blocks with those that the workers hold."""
-    changed = find_changed_identities(latest, request.files, replicas)
-    if request.remove:
-        changed.update(
-            key
-            for key, block in latest.items()
-            if match_globs(request.remove, list_committed_names(block))
-        )
-    unchanged = dict(latest)
-    previous = {key: unchanged.pop(key) for key in changed if key in latest}
-    held = {key for key in changed if key in replicas.blocks}
-    once_committed = {key for key in held - previous.keys() if key in committed_ids}
+    latest = pack_blocks(latest)
+    changed = find_changed_identities(latest, request, replicas)
+    previous = {key: block for key in changed if (block := latest.get(key))} if latest else {}
+    held = changed - {key for key in previous if key not in replicas.blocks}
+    once_committed = (
+        {key for key in held if key not in previous and key in committed_ids}
+        if committed_ids
+        else set()
+    )
     reinstated = {
         key for key in once_committed if match_globs(request.reinstate, replicas.list_names(key))
     }
@@ -185,20 +191,26 @@ def compute_difference(
         dataset=dataset,
         request=request,
         replicas=replicas,
-        unchanged=unchanged,
-        unchanged_row_count=count_rows(unchanged),
+        latest=latest,
         previous=previous,
         held=held,
         reinstated=reinstated,
         tombstones=tombstones,
         partial=partial,
-        selected=held - tombstones - partial,
+        selected=held - (tombstones | partial) if tombstones or partial else held,
         files=None,
     )
     if request.files is None:
         return _drop_removed_blocks(difference)
-    unchanged_paths = {block.path for block in unchanged.values()}
-    files = {name: value for name, value in request.files.items() if name not in unchanged_paths}
+    files = {
+        name: block_id
+        for name, block_id in request.files.items()
+        if replicas.has_local_paths
+        or all(
+            key in held or replicas.whole[key].path != name
+            for key in replicas.copies.find_identities(name)
+        )
+    }
     return _select_listed_blocks(difference, files)
 
 
@@ -235,24 +247,39 @@ def _drop_removed_blocks(difference: Difference) -> Difference:
 
 
 def find_changed_identities(
-    latest: BlockTable, files: Mapping[str, str | None] | None, replicas: ReplicaIndex
+    latest: PackedBlocks[HeldBlock], request: CommitRequest, replicas: ReplicaIndex
 ) -> set[str]:
     """Return the committed and held identities that a rule can concern."""
-    if files is not None and replicas.has_local_paths:  # one listed path can stand for many blocks
-        return latest.keys() | replicas.blocks.keys()
-    changed = {
-        key
-        for key, block in replicas.whole.items()
-        if latest.get(key) != block
-        or (block.locations and not replicas.has_local_paths)
-        or (files is not None and files.get(block.path, "") not in (None, block.id))
-    }
-    changed.update(latest.keys() - replicas.whole.keys(), replicas.pieces)
-    if replicas.has_local_paths:  # a location has one file, so no two blocks share it
-        return changed
-    names = set().union(*map(replicas.list_names, changed))
-    names.update(*(list_committed_names(latest[key]) for key in changed if key in latest))
-    return changed | {key for key, block in replicas.whole.items() if block.path in names}
+    copies, files = replicas.copies, request.files
+    if not latest or (files is not None and replicas.has_local_paths):
+        # One listed path can stand for many blocks.
+        return {key for table in (latest, replicas.blocks) for key in table}
+    changed = {key for key, _, _ in copies.whole.compare_entries(latest.entries)}
+    changed.update(copies.duplicated, copies.pieces)
+    if files is not None:
+        changed.update(
+            key
+            for key, block in copies.whole.iterate_items()
+            if files.get(block.path, "") not in (None, block.id)
+        )
+    if not replicas.has_local_paths:  # a location has one file, so no two blocks share it
+        names = {name for key in changed for name in replicas.list_names(key)}
+        names.update(
+            name for key in changed if (x := latest.get(key)) for name in list_committed_names(x)
+        )
+        changed.update(key for name in names for key in copies.find_identities(name))
+    for glob in request.remove:
+        changed.update(
+            key
+            for key, block in latest.entries.iterate_items(_get_longest_literal(glob))
+            if match_globs([glob], list_committed_names(block))
+        )
+    return changed
+
+
+def _get_longest_literal(glob: str) -> str:
+    """Return text that every name has which `glob` matches."""
+    return max(re.split(r"[*?]", glob.partition("[")[0]), key=len)
 
 
 def list_committed_names(block: HeldBlock) -> tuple[str, ...]:
@@ -266,9 +293,15 @@ def match_globs(globs: Sequence[str], names: Iterable[str]) -> bool:
 
 def find_conflicts(difference: Difference) -> dict[str, list[HeldBlock]]:
     """Return the versions of each selected location that has more than one."""
+    replicas = difference.replicas
+    if replicas.has_local_paths:  # a location has one file
+        return {}
+    candidates = replicas.copies.duplicated | replicas.copies.contested
+    for key in replicas.copies.duplicated:
+        candidates.update(*map(replicas.copies.find_identities, difference.get_locations(key)))
     versions: defaultdict[str, list[HeldBlock]] = defaultdict(list)
-    for key in sorted(difference.held - difference.tombstones):
+    for key in sorted((candidates & difference.held) - difference.tombstones):
         for location in difference.get_locations(key):
             if difference.files is None or location in difference.files:
-                versions[location].append(difference.replicas.blocks[key])
+                versions[location].append(replicas.blocks[key])
     return {location: blocks for location, blocks in versions.items() if len(blocks) > 1}

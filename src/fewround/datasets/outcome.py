@@ -1,15 +1,14 @@
 """What a commit reports and saves, from its difference and its obstacles."""
 
 from collections.abc import Iterator, Mapping
-from operator import attrgetter
 
 from msgspec.structs import replace
 
 from fewround.datasets.difference import Difference
-from fewround.datasets.replicas import locate_blocks
+from fewround.datasets.replicas import get_file_identity, locate_blocks
 from fewround.datasets.schema_rule import SchemaChange
+from fewround.protocol.block_table import sort_blocks
 from fewround.protocol.commit import Change, CommitOutcome, Obstacle
-from fewround.store.changelog import count_rows
 from fewround.store.records import HeldBlock
 
 
@@ -18,7 +17,7 @@ def create_outcome(
 ) -> CommitOutcome:
     """Return the response, whose `snapshot` is still the previous one."""
     dataset, held_blocks = difference.dataset, difference.replicas.blocks
-    changes = sorted(_list_changes(difference), key=lambda change: (change.path, change.id))
+    changes = list(sort_blocks(_list_changes(difference)))
     once_committed = {*difference.tombstones, *difference.reinstated, *difference.previous}
     tombstones = once_committed.intersection(difference.held).difference(difference.selected)
     retained = filter(difference.matches_remove, difference.selected - difference.added)
@@ -32,7 +31,7 @@ def create_outcome(
         previous_snapshot=dataset.latest_snapshot,
         block_count=len(difference.blocks),
         row_count=difference.row_count,
-        previous_row_count=difference.unchanged_row_count + count_rows(difference.previous),
+        previous_row_count=difference.latest.row_count,
         changes=changes,
         obstacles=obstacles,
         tombstoned=locate_blocks(held_blocks[key] for key in tombstones),
@@ -49,10 +48,12 @@ def create_outcome(
 
 
 def list_next_members(difference: Difference) -> set[str]:
-    members = set(difference.dataset.members)
-    if not members >= difference.replicas.workers_with_files:
-        members.update(*(block.holders for block in difference.blocks.values()))
-    return members
+    members, blocks = set(difference.dataset.members), difference.blocks
+    return members | {
+        worker
+        for worker in difference.replicas.workers_with_files - members
+        if any(get_file_identity(x) in blocks for x in difference.replicas.copies.files[worker])
+    }
 
 
 def compute_change_times(difference: Difference) -> Mapping[str, float]:
@@ -60,10 +61,9 @@ def compute_change_times(difference: Difference) -> Mapping[str, float]:
 
     No time decreases when files are deleted, since a resumed job compares an earlier scan with it.
     """
-    inventories, get_time = difference.replicas.inventories, attrgetter("changed_at")
-    times = dict(difference.dataset.change_times)
+    files, times = difference.replicas.copies.files, dict(difference.dataset.change_times)
     for worker in sorted(difference.replicas.workers):
-        times[worker] = max([times.get(worker, 0.0), *map(get_time, inventories[worker].files)])
+        times[worker] = max(times.get(worker, 0.0), files[worker].latest_change_time)
     return times
 
 

@@ -2,20 +2,29 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Set
-from functools import cached_property
 
 from msgspec.structs import replace
 
-from fewround.protocol.block_table import get_identity
+from fewround.datasets.copies import HeldCopies
+from fewround.protocol.block_table import get_identity, sort_blocks
 from fewround.protocol.commit import BlockLocation, UnreadableFile
 from fewround.protocol.datasets import FileEntry, Inventory, Piece
+from fewround.protocol.file_table import find_file
 from fewround.store.records import DatasetRecord, HeldBlock
 
 
 class ReplicaIndex:
-    """The inventories of the workers that answered, merged. A stalled worker is silent."""
+    """The inventories of the workers that answered, merged. A stalled worker is silent.
 
-    def __init__(self, dataset: DatasetRecord, inventories: Mapping[str, Inventory]) -> None:
+    `copies` must be those of `inventories`. Without it, the index visits every file.
+    """
+
+    def __init__(
+        self,
+        dataset: DatasetRecord,
+        inventories: Mapping[str, Inventory],
+        copies: HeldCopies | None = None,
+    ) -> None:
         self.dataset, self.inventories = dataset, inventories
         self.has_local_paths = dataset.worker_local_paths
         self.workers = {worker for worker in inventories if not inventories[worker].stall_reason}
@@ -30,17 +39,15 @@ class ReplicaIndex:
             UnreadableFile(".", worker, inventories[worker].stall_reason)
             for worker in sorted(inventories.keys() - self.workers)
         ]
-        self.whole: dict[str, HeldBlock] = {}  # blocks with at least one whole copy
-        self.pieces: defaultdict[str, list[tuple[str, str, Piece]]] = defaultdict(list)
-        for worker in sorted(inventories):
-            self._add_files(worker, inventories[worker].files)
-        self.blocks = self.whole | {  # blocks with any copy, even a partial one
-            identity: self._merge_pieces(identity) for identity in self.pieces
-        }
+        self.copies = copies or HeldCopies(dataset, inventories)
+        self.whole, self.pieces = self.copies.whole, self.copies.pieces
+        self.blocks = self.whole.apply_changes(  # blocks with any copy, even a partial one
+            (identity, self._merge_pieces(identity)) for identity in self.pieces
+        )
 
     def count_replicas(self, identity: str) -> int:
         """Return the number of workers that hold the block's least replicated row."""
-        whole_holders = self.whole[identity].holders if identity in self.whole else ()
+        whole_holders = block.holders if (block := self.whole.get(identity)) else ()
         if identity not in self.pieces:
             return len(whole_holders)
         pieces = [entry for entry in self.pieces[identity] if entry[0] not in whole_holders]
@@ -48,11 +55,7 @@ class ReplicaIndex:
 
     def has_empty_file(self, block: HeldBlock) -> bool:
         """Return whether `block` is empty and a file with its bytes exists under any name."""
-        return not block.row_count and block.id in self._empty_ids
-
-    @cached_property
-    def _empty_ids(self) -> set[str]:
-        return {block.id for block in self.whole.values() if not block.row_count}
+        return not block.row_count and block.id in self.copies.empty_ids
 
     def list_paths(self, block: HeldBlock) -> list[str]:
         """Return the distinct paths of `block`'s locations, in order."""
@@ -69,38 +72,21 @@ class ReplicaIndex:
             names.update((path, f"{worker}:{path}") if self.has_local_paths else (path,))
         return names
 
+    def iterate_files(self, identity: str) -> Iterator[tuple[str, FileEntry]]:
+        """Yield each worker and file that has rows of the block, the whole copies first."""
+        if block := self.whole.get(identity):
+            yield from self.copies.iterate_whole_files(block)
+        for worker, path, _ in self.pieces.get(identity, ()):
+            if file := find_file(self.copies.files[worker], path):
+                yield worker, file
+
     def iterate_copies(self, identities: Set[str]) -> Iterator[tuple[str, str, float]]:
         """Yield the identity, the worker and the status change time of each file of the blocks."""
-        for worker in {name for key in identities for name in self.blocks[key].holders}:
-            for file in self.inventories[worker].files:
-                if (key := get_file_identity(file)) in identities:
-                    yield key, worker, file.changed_at
+        for key in identities:
+            yield from ((key, worker, file.changed_at) for worker, file in self.iterate_files(key))
 
     def get_path(self, location: str) -> str:
         return location.partition(":")[2] if self.has_local_paths else location
-
-    def _add_files(self, worker: str, files: Iterable[FileEntry]) -> None:
-        holders, whole = (worker,), self.whole
-        for file in files:
-            path, block_id, row_count = file.path, file.block_id, file.row_count
-            if file.piece is not None:
-                self.pieces[block_id].append((worker, path, file.piece))
-                continue
-            identity = get_identity(block_id, path, row_count)
-            locations: tuple[str, ...] = (f"{worker}:{path}",) if self.has_local_paths else ()
-            known = whole.get(identity)
-            if known is None:
-                whole[identity] = HeldBlock(
-                    block_id, path, row_count, holders, locations, (), file.modified_at
-                )
-                continue
-            if locations or known.locations or known.path != path:
-                locations = tuple(sorted({*known.get_locations(), *(locations or (path,))}))
-            all_holders = known.holders if known.holders[-1] == worker else known.holders + holders
-            modified_at = min(known.modified_at, file.modified_at)
-            whole[identity] = HeldBlock(
-                known.id, known.path, row_count, all_holders, locations, (), modified_at
-            )
 
     def _merge_pieces(self, identity: str) -> HeldBlock:
         pieces = self.pieces[identity]
@@ -137,4 +123,4 @@ def locate_blocks(blocks: Iterable[HeldBlock]) -> list[BlockLocation]:
     located = (
         BlockLocation(block.path, block.id, block.row_count, block.holders) for block in blocks
     )
-    return sorted(located, key=lambda block: (block.path, block.id))
+    return list(sort_blocks(located))

@@ -51,9 +51,7 @@ def check_order(difference: Difference) -> Iterator[Obstacle]:
 
 def check_rollback(difference: Difference, earlier: Snapshot) -> Iterator[Obstacle]:
     """Yield obstacles if the next snapshot would equal `earlier`, and so drop later files."""
-    if {(block.path, block.id) for block in earlier.blocks} == {
-        (block.path, block.id) for block in difference.blocks.values()
-    }:
+    if earlier.table.digest == difference.blocks.digest:
         for obstacle in report_blocks("unlisted_files", list_unconfirmed_removals(difference)):
             yield add_options(obstacle, difference)
 
@@ -69,7 +67,9 @@ def list_unconfirmed_removals(difference: Difference) -> list[HeldBlock]:
 def check_repeated_files(difference: Difference) -> Iterator[Obstacle]:
     """Yield obstacles for files that copy another, or that stay beside their replacement."""
     blocks = difference.replicas.blocks
-    new_blocks = (blocks[key] for key in difference.added)
+    copies = difference.replicas.copies
+    keys = difference.added if copies.has_local_paths else copies.duplicated & difference.added
+    new_blocks = (blocks[key] for key in keys)
     yield from report_blocks(
         "duplicate_files",
         (block for block in new_blocks if len(difference.list_selected_paths(block)) > 1),

@@ -15,7 +15,6 @@ from fewround.datasets.difference import Difference
 from fewround.datasets.obstacles import create_obstacle
 from fewround.errors import abbreviate_names, suggest_match
 from fewround.protocol.commit import Obstacle
-from fewround.protocol.file_table import find_file
 from fewround.protocol.schema import (
     ColumnDefinition,
     ColumnType,
@@ -39,13 +38,22 @@ class SchemaChange:
 
     def __init__(self, difference: Difference) -> None:
         self._difference = difference
+        # By worker, the schema of all its files, or None if they have several.
+        self._single_schemas = {
+            worker: None if len(schemas) > 1 else b"".join(schemas)
+            for worker, inventory in difference.replicas.inventories.items()
+            for schemas in [set(inventory.schemas) - {b""}]
+        }
+        self._has_schemas = any(x != b"" for x in self._single_schemas.values())
         self._delivered = self._list_definitions(difference.added)
         self._declared = {
             name: parse_definition(text) for name, text in difference.request.column_types.items()
         }
         self._stored = difference.dataset.get_schema(difference.dataset.latest_snapshot)
         # Files that a release without schemas has committed.
-        earlier_keys = difference.blocks.keys() - difference.added if self._stored is None else ()
+        earlier_keys: Iterable[str] = ()
+        if self._stored is None and self._has_schemas:
+            earlier_keys = (key for key in difference.latest if key not in difference.dropped)
         self._earlier = self._list_definitions(earlier_keys)
         self._kept = self._find_kept_definitions()
         self.schema: Schema = dict(self._kept)
@@ -117,8 +125,8 @@ class SchemaChange:
         difference, stored = self._difference, self._stored
         if stored is None:
             return {name: infer_definition(items) for name, items in self._earlier.items()}
-        added_row_count = sum(difference.blocks[key].row_count for key in difference.added)
-        if difference.row_count > added_row_count:
+        dropped_row_count = sum(difference.previous[key].row_count for key in difference.dropped)
+        if difference.latest.row_count > dropped_row_count:
             return stored
         return {name: ColumnDefinition(x.type) for name, x in stored.items() if x.type.is_declared}
 
@@ -163,16 +171,16 @@ class SchemaChange:
         return columns
 
     def _find_file_schema(self, key: str) -> bytes:
-        """Return the encoded schema of a block with rows. Inventories are in path order."""
+        """Return the encoded schema of a block with rows."""
         replicas = self._difference.replicas
         block = replicas.blocks.get(key)
         if block is None or not block.row_count:
             return b""
-        paths = [*replicas.list_paths(block), *(x[1] for x in replicas.pieces.get(key, ()))]
-        for inventory in map(replicas.inventories.__getitem__, block.holders):
-            for path in paths if inventory.schemas else ():
-                if (file := find_file(inventory.files, path)) and file.block_id == block.id:
-                    return inventory.schemas[file.schema_index]
+        if schema := self._single_schemas[block.holders[0]]:
+            return schema
+        for worker, file in replicas.iterate_files(key) if self._has_schemas else ():
+            if schemas := replicas.inventories[worker].schemas:
+                return schemas[file.schema_index]
         return b""
 
 

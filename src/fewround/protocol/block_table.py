@@ -6,7 +6,7 @@ from copy import copy
 from functools import cached_property
 from heapq import merge
 from itertools import islice
-from typing import Any, Generic, Self, TypeVar
+from typing import Any, Generic, Protocol, Self, TypeVar
 
 import xxhash
 from msgspec import Struct
@@ -22,7 +22,16 @@ class Block(Struct, frozen=True, array_like=True, gc=False):
     row_count: int
 
 
+class _Located(Protocol):
+    @property
+    def id(self) -> str: ...
+
+    @property
+    def path(self) -> str: ...
+
+
 _Block = TypeVar("_Block", bound=Block)
+_Item = TypeVar("_Item", bound=_Located)
 
 
 def get_identity(block_id: str, path: str, row_count: int) -> str:
@@ -80,6 +89,12 @@ class PackedBlocks(Mapping[str, _Block], Generic[_Block]):
         table.empty_ids = +table.empty_ids
         return table
 
+    def share_memory(self, other: "PackedBlocks[Any]") -> Self:
+        """Return an equal table that takes memory only where it differs from `other`."""
+        table = copy(self)
+        table.entries = self.entries.share_buckets(other.entries)
+        return table
+
     def _add_to_totals(self, block: Block, sign: int) -> None:
         term = xxhash.xxh3_128_intdigest(f"{block.id}/{block.row_count}/{block.path}".encode())
         self.digest = (self.digest + sign * term) % 2**128
@@ -115,7 +130,7 @@ class OrderedBlocks(Sequence[Block]):
         return tuple(sort_blocks(self.table.iterate_blocks()))
 
 
-def sort_blocks(blocks: Iterable[_Block]) -> Iterator[_Block]:
+def sort_blocks(blocks: Iterable[_Item]) -> Iterator[_Item]:
     """Yield `blocks` in the order of path and id. In a thread, it never blocks the event loop."""
     remaining, runs = iter(blocks), []
     while run := sorted(islice(remaining, _SORTED_RUN_LENGTH), key=_get_sort_key):
@@ -123,5 +138,5 @@ def sort_blocks(blocks: Iterable[_Block]) -> Iterator[_Block]:
     return iter(merge(*runs, key=_get_sort_key))
 
 
-def _get_sort_key(block: Block) -> str:
+def _get_sort_key(block: _Located) -> str:
     return f"{block.path}\0{block.id}"

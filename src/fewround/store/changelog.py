@@ -1,36 +1,38 @@
 """A dataset's block lists as a log of differences with occasional checkpoints. No I/O."""
 
-from collections.abc import Iterable, Mapping, Set
+from collections.abc import Iterable, Iterator, Mapping, Set
 
 import msgspec
 import xxhash
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fewround.protocol.block_table import OrderedBlocks, PackedBlocks, get_identity
+from fewround.protocol.block_table import PackedBlocks, get_identity
 from fewround.protocol.commit import SnapshotSummary
-from fewround.protocol.datasets import Snapshot
 from fewround.protocol.schema import Schema
-from fewround.store.records import (
-    BlockChanges,
-    DatasetRecord,
-    HeldBlock,
-    SnapshotRecord,
-)
+from fewround.store.records import BlockChanges, DatasetRecord, HeldBlock, SnapshotRecord
 
 BlockTable = Mapping[str, HeldBlock]  # by identity
 
+NO_BLOCKS = PackedBlocks(HeldBlock)
+
 _ENTRY_COST = 20  # reading one more log entry takes as long as replaying this many blocks
 _decode_changes = msgspec.msgpack.Decoder(BlockChanges).decode
+_decode_block = msgspec.msgpack.Decoder(HeldBlock).decode
+_encoder = msgspec.msgpack.Encoder()
 
 
 class LogEntry(Struct, frozen=True):
     """What a commit writes."""
 
     dataset: DatasetRecord
-    changes: BlockChanges
-    new_identities: set[str]
+    changes: bytes  # encoded `BlockChanges`
+    new_identities: bytes  # as `pack_identities` returns them
     snapshot: SnapshotRecord | None  # None if only holders or members have changed
+
+
+def pack_blocks(blocks: BlockTable) -> PackedBlocks[HeldBlock]:
+    return blocks if isinstance(blocks, PackedBlocks) else NO_BLOCKS.apply_changes(blocks.items())
 
 
 def create_entry(
@@ -44,59 +46,64 @@ def create_entry(
     schema: Schema | None = None,
 ) -> LogEntry:
     """Return the entry that turns `previous` into `blocks`. `schema` is given if it changes."""
-    removed = sorted(key for key in previous if key not in blocks)
-    updated = {
-        key: block
-        for key, block in blocks.items()
-        if (known := previous.get(key)) is not block and known != block
-    }
-    added = sorted(
-        (key, block.path)
-        for key, block in updated.items()
-        if key not in previous or previous[key].path != block.path
-    )
-    candidates = {identity for key, _ in added for identity in (key, blocks[key].id)}
-    new_identities = {identity for identity in candidates if identity not in committed_ids}
+    previous, blocks = pack_blocks(previous), pack_blocks(blocks)
+    removed, updated, updated_count = [], bytearray(), 0
+    new_identities, empty_ids = bytearray(), set()
+    for key, known, block in blocks.entries.compare_entries(previous.entries):
+        if block is None:
+            removed.append(key)
+            continue
+        _encoder.encode_into(block, updated, -1)
+        updated_count += 1
+        if known is None and key not in committed_ids:
+            new_identities += bytes.fromhex(key)
+        if not block.row_count and block.id not in committed_ids:
+            empty_ids.add(block.id)
+    new_identities += bytes.fromhex("".join(sorted(empty_ids)))
 
     sequence = dataset.sequence + 1
-    replay_cost = dataset.replay_cost + len(removed) + len(updated) + _ENTRY_COST
+    replay_cost = dataset.replay_cost + len(removed) + updated_count + _ENTRY_COST
     if replay_cost > 2 * len(blocks) or dataset.sequence == 0:
-        changes = BlockChanges([], list(blocks.values()))
+        if updated_count < len(blocks):
+            updated.clear()
+            for block in blocks.iterate_blocks():
+                _encoder.encode_into(block, updated, -1)
+        changes = _encode_changes([], updated, len(blocks))
         dataset = replace(dataset, sequence=sequence, checkpoint_sequence=sequence, replay_cost=0)
     else:
-        changes = BlockChanges(removed, list(updated.values()))
+        changes = _encode_changes(removed, updated, updated_count)
         dataset = replace(dataset, sequence=sequence, replay_cost=replay_cost)
-    if not (added or removed or schema or dataset.latest_snapshot is None):
-        return LogEntry(dataset, changes, new_identities, None)
+    if blocks.digest == previous.digest and dataset.latest_snapshot and not schema:
+        return LogEntry(dataset, changes, bytes(new_identities), None)
 
     # The id depends on the whole history, so a restored store cannot reuse it for other blocks.
-    history = (dataset.name, dataset.latest_snapshot, removed, added, schema)
+    history = (dataset.name, dataset.latest_snapshot, str(blocks.digest), schema)
     snapshot_id = xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(history, order="deterministic"))
-    summary = SnapshotSummary(snapshot_id, committed_at, len(blocks), count_rows(blocks))
+    summary = SnapshotSummary(snapshot_id, committed_at, len(blocks), blocks.row_count)
     snapshot = SnapshotRecord(
         summary, dataset.checkpoint_sequence, sequence, idempotency_key, request_digest, schema
     )
     snapshots = dataset.snapshots | {snapshot_id: snapshot}
     dataset = replace(dataset, latest_snapshot=snapshot_id, snapshots=snapshots)
-    return LogEntry(dataset, changes, new_identities, snapshot)
+    return LogEntry(dataset, changes, bytes(new_identities), snapshot)
 
 
-def replay_entries(entries: Iterable[bytes]) -> BlockTable:
-    """Return the blocks after encoded `BlockChanges`, the first of which is a checkpoint."""
-    blocks: dict[str, HeldBlock] = {}
+def replay_entries(
+    entries: Iterable[bytes], blocks: PackedBlocks[HeldBlock] = NO_BLOCKS
+) -> PackedBlocks[HeldBlock]:
+    """Return `blocks` after encoded `BlockChanges`. A checkpoint must be applied to no blocks."""
     for changes in map(_decode_changes, entries):
-        for identity in changes.removed:
-            del blocks[identity]
-        for block in changes.updated:
-            blocks[get_identity(block.id, block.path, block.row_count)] = block
+        blocks = blocks.apply_changes(_iterate_changes(changes))
     return blocks
 
 
-def create_snapshot(name: str, snapshot_id: str, blocks: BlockTable) -> Snapshot:
-    """Return `blocks` in the order of path and id, which results refer to by index."""
-    table = PackedBlocks(HeldBlock).apply_changes(blocks.items())
-    return Snapshot(name, snapshot_id, OrderedBlocks(table))
+def _iterate_changes(changes: BlockChanges) -> Iterator[tuple[str, HeldBlock | None]]:
+    yield from ((identity, None) for identity in changes.removed)
+    for block in map(_decode_block, changes.updated):
+        yield get_identity(block.id, block.path, block.row_count), block
 
 
-def count_rows(blocks: BlockTable) -> int:
-    return sum(block.row_count for block in blocks.values())
+def _encode_changes(removed: list[str], updated: bytearray, updated_count: int) -> bytes:
+    """Return `BlockChanges` from blocks that are encoded already."""
+    array = b"\xdd" + updated_count.to_bytes(4, "big") + updated  # MessagePack's "array 32"
+    return _encoder.encode((removed, msgspec.Raw(array)))

@@ -24,9 +24,9 @@ class IdentitySet(Set[str]):
     def _from_iterable(cls, identities: Iterable[str]) -> set[str]:  # type: ignore[override]
         return set(identities)
 
-    def merge_new(self, identities: Iterable[str]) -> Self:
-        """Return the union with `identities`, none of which is in this set."""
-        added, merged = IdentitySet(pack_identities(identities)), copy.copy(self)
+    def merge_new(self, packed: bytes) -> Self:
+        """Return the union with the identities in `packed`, none of which is in this set."""
+        added, merged = IdentitySet(packed), copy.copy(self)
         indices = np.searchsorted(self._high, added._high)
         merged._high = np.insert(self._high, indices, added._high).data
         merged._low = np.insert(self._low, indices, added._low).data

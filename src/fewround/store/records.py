@@ -3,7 +3,7 @@
 from itertools import dropwhile
 
 import xxhash
-from msgspec import Struct
+from msgspec import Raw, Struct
 
 from fewround.protocol.block_table import Block
 from fewround.protocol.commit import SnapshotSummary
@@ -70,7 +70,7 @@ class BlockChanges(Struct, frozen=True, array_like=True):
     """An entry of a dataset's change log. A checkpoint lists every block as `updated`."""
 
     removed: list[str]  # identities
-    updated: list[HeldBlock]
+    updated: list[Raw]  # each a `HeldBlock`; decoding millions in one call would block all threads
 
 
 class SnapshotRecord(Struct, frozen=True, array_like=True):

@@ -13,11 +13,18 @@ from msgspec.structs import asdict, replace
 from fewround.errors import suggest_match
 from fewround.lru import LruCache
 from fewround.protocol.api import FINAL_STATES, AnySubmission, DatasetCreation, JobStatus
+from fewround.protocol.block_table import OrderedBlocks, PackedBlocks
 from fewround.protocol.datasets import Snapshot, StoreRevision
 from fewround.protocol.schema import Schema
-from fewround.store.changelog import BlockTable, create_entry, create_snapshot, replay_entries
+from fewround.store.changelog import (
+    NO_BLOCKS,
+    BlockTable,
+    create_entry,
+    pack_blocks,
+    replay_entries,
+)
 from fewround.store.fenced_store import FencedStore, compress_blob
-from fewround.store.identities import IdentitySet, pack_identities
+from fewround.store.identities import IdentitySet
 from fewround.store.interface import ConflictError, Store, StoreFormatError
 from fewround.store.records import (
     CHANGE_PREFIX,
@@ -29,6 +36,7 @@ from fewround.store.records import (
     SNAPSHOT_PREFIX,
     SUBMISSION_PREFIX,
     DatasetRecord,
+    HeldBlock,
     KeyedCommit,
     SnapshotRecord,
     format_commit_key,
@@ -80,7 +88,7 @@ class Repository:
         self._commits = commits  # by `format_commit_key`
         self._write_lock = asyncio.Lock()
         self._cache_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._blocks: dict[str, tuple[int, BlockTable]] = {}  # with their sequence
+        self._blocks: dict[str, tuple[int, PackedBlocks[HeldBlock]]] = {}  # with their sequence
         self._committed_ids: dict[str, IdentitySet] = {}
         self._snapshots = LruCache[tuple[str, str], Snapshot](_CACHED_SNAPSHOT_COUNT)
 
@@ -174,10 +182,10 @@ class Repository:
         """Return the latest snapshot's blocks. `load_blocks` must have run in this leadership."""
         return self._blocks[name][1]
 
-    async def load_blocks(self, dataset: DatasetRecord) -> BlockTable:
+    async def load_blocks(self, dataset: DatasetRecord) -> PackedBlocks[HeldBlock]:
         """Return the blocks of `dataset`'s latest snapshot, with their last holders."""
         async with self._cache_locks[CHANGE_PREFIX + dataset.name]:
-            sequence, blocks = self._blocks.get(dataset.name, (0, {}))
+            sequence, blocks = self._blocks.get(dataset.name, (0, NO_BLOCKS))
             if sequence != dataset.sequence:
                 blocks = await self._replay_log(
                     dataset.name, dataset.checkpoint_sequence, dataset.sequence
@@ -189,19 +197,17 @@ class Repository:
         """Return a snapshot: the same object while it is among those used most recently."""
         dataset = self._datasets[name]
         record = dataset.snapshots[snapshot_id]
-        key = (name, snapshot_id)
-        async with self._cache_locks[SNAPSHOT_PREFIX + name]:
-            snapshot = self._snapshots.get_value(key)
-            if snapshot is None:
-                blocks = await (
-                    self.load_blocks(dataset)
-                    if snapshot_id == dataset.latest_snapshot
-                    else self._replay_log(name, record.checkpoint_sequence, record.sequence)
-                )
-                snapshot = create_snapshot(name, snapshot_id, blocks)
-                snapshot = replace(snapshot, schema=dataset.get_schema(snapshot_id))
-                self._snapshots.put_value(key, snapshot)
+        if snapshot_id == dataset.latest_snapshot:
+            return self._cache_snapshot(dataset, snapshot_id, await self.load_blocks(dataset))
+        if snapshot := self._snapshots.get_value((name, snapshot_id)):
             return snapshot
+        async with self._cache_locks[SNAPSHOT_PREFIX + name]:
+            if snapshot := self._snapshots.get_value((name, snapshot_id)):
+                return snapshot
+            blocks = await self._replay_log(name, record.checkpoint_sequence, record.sequence)
+            if name in self._blocks:
+                blocks = await asyncio.to_thread(blocks.share_memory, self._blocks[name][1])
+            return self._cache_snapshot(dataset, snapshot_id, blocks)
 
     async def load_committed_ids(self, name: str) -> Set[str]:
         """Return every identity committed so far. Later commits do not change the object."""
@@ -227,7 +233,7 @@ class Repository:
         name = expected.name
         if self._datasets[name] is not expected:
             raise ConflictError(f"Dataset {name!r} changed during the commit. Commit again.")
-        previous = await self.load_blocks(expected)
+        previous, blocks = await self.load_blocks(expected), pack_blocks(blocks)
         dataset = replace(
             expected, members=tuple(sorted(members)), change_times=dict(change_times or {})
         )
@@ -235,13 +241,15 @@ class Repository:
         if idempotency_key and expected.latest_snapshot:
             commit = KeyedCommit(idempotency_key, request_digest, expected.latest_snapshot)
             commits[format_commit_key(name, idempotency_key)] = commit
-        if dataset == expected and blocks == previous and expected.latest_snapshot and not schema:
+        is_unchanged = dataset == expected and blocks.entries == previous.entries
+        if is_unchanged and expected.latest_snapshot and not schema:
             if commits:
                 await self._store.write(commits, {})
                 self._commits |= commits
             return expected
         committed_ids = await self._load_identity_set(name)
-        entry = create_entry(
+        entry = await asyncio.to_thread(
+            create_entry,
             dataset,
             previous,
             blocks,
@@ -256,19 +264,19 @@ class Repository:
         if entry.snapshot is not None:
             records[format_sequence_key(SNAPSHOT_PREFIX, name, sequence)] = entry.snapshot
             commits = {}
-        contents = {
-            CHANGE_PREFIX: msgspec.msgpack.encode(entry.changes),
-            IDENTITY_PREFIX: pack_identities(entry.new_identities),
-        }
+        contents = {CHANGE_PREFIX: entry.changes, IDENTITY_PREFIX: entry.new_identities}
         blobs = {
             format_sequence_key(prefix, name, sequence): await compress_blob(content)
             for prefix, content in contents.items()
         }
+        committed_ids = await asyncio.to_thread(committed_ids.merge_new, entry.new_identities)
         await self._store.write(records | commits, blobs)
+        if expected.latest_snapshot:  # a refit compares the new snapshot with it
+            self._cache_snapshot(expected, expected.latest_snapshot, previous)
         self._commits |= commits
         self._datasets[name] = entry.dataset
         self._blocks[name] = (sequence, blocks)
-        self._committed_ids[name] = committed_ids.merge_new(entry.new_identities)
+        self._committed_ids[name] = committed_ids
         return entry.dataset
 
     @_serialize_write
@@ -343,10 +351,20 @@ class Repository:
             )
         return entries
 
-    async def _replay_log(self, name: str, first: int, last: int) -> BlockTable:
+    async def _replay_log(self, name: str, first: int, last: int) -> PackedBlocks[HeldBlock]:
         if last == 0:
-            return {}
-        return replay_entries(await self._read_log(CHANGE_PREFIX, name, first, last))
+            return NO_BLOCKS
+        entries = await self._read_log(CHANGE_PREFIX, name, first, last)
+        return await asyncio.to_thread(replay_entries, entries)
+
+    def _cache_snapshot(
+        self, dataset: DatasetRecord, snapshot_id: str, blocks: PackedBlocks[HeldBlock]
+    ) -> Snapshot:
+        if not (snapshot := self._snapshots.get_value((dataset.name, snapshot_id))):
+            schema = dataset.get_schema(snapshot_id)
+            snapshot = Snapshot(dataset.name, snapshot_id, OrderedBlocks(blocks), schema)
+            self._snapshots.put_value((dataset.name, snapshot_id), snapshot)
+        return snapshot
 
     async def _load_identity_set(self, name: str) -> IdentitySet:
         async with self._cache_locks[IDENTITY_PREFIX + name]:
