@@ -47,7 +47,8 @@ def draw_inventories(generator, disks, tables, has_times):
     return inventories
 
 
-def plan_commit(blocks, committed_ids, request, replicas):
+def plan_commit(record, blocks, committed_ids, request, inventories, copies=None):
+    replicas = ReplicaIndex(record, inventories, copies)
     difference = difference_module.compute_difference(
         replicas.dataset, blocks, committed_ids, request, replicas
     )
@@ -98,13 +99,13 @@ def test_random_histories_keep_the_invariants(worker_local_paths, monkeypatch):
             inventories = draw_inventories(generator, disks, tables, has_times=index % 3 == 0)
             request = draw_request(generator, disks)
             copies = HeldCopies(record, inventories, copies)
-            replicas = ReplicaIndex(record, inventories, copies)
-            plan = plan_commit(blocks, committed_ids, request, replicas)
+            state = record, blocks, committed_ids, request, inventories
+            plan = plan_commit(*state, copies)
             with monkeypatch.context() as patch:  # skipping unchanged blocks changes no decision
                 patch.setattr(difference_module, "find_changed_identities", list_all_identities)
-                full = ReplicaIndex(record, inventories, FullCopies(record, inventories))
-                assert full.whole == replicas.whole
-                assert plan_commit(blocks, committed_ids, request, full) == plan
+                full = FullCopies(record, inventories)
+                assert full.whole == copies.whole
+                assert plan_commit(*state, full) == plan
             if plan.outcome.status == "refused":
                 continue
             accepted_count += 1
@@ -118,8 +119,6 @@ def test_random_histories_keep_the_invariants(worker_local_paths, monkeypatch):
             blocks = plan.blocks
             committed_ids |= set(IdentitySet(entry.new_identities))
             retry = replace(request, reinstate=())
-            repeated = plan_commit(
-                blocks, committed_ids, retry, ReplicaIndex(record, inventories, copies)
-            )
+            repeated = plan_commit(record, blocks, committed_ids, retry, inventories, copies)
             assert repeated.outcome.status == "unchanged", repeated.outcome
     assert accepted_count > 1000

@@ -10,6 +10,7 @@ from fewround.datasets import remedies
 from fewround.datasets.remedies import Option
 from fewround.datasets.replicas import get_file_identity
 from fewround.store.changelog import create_entry
+from fewround.store.identities import IdentitySet
 from fewround.store.records import DatasetRecord
 from tests.coordinator.test_commit_histories import draw_disks, draw_request, plan_commit
 from tests.support.commits import (
@@ -102,7 +103,10 @@ def test_each_offered_option_is_new_and_overcomes_its_obstacle(worker_local_path
                 entry = create_entry(record, blocks, plan.blocks, committed_ids, 0.0)
                 members, times = tuple(plan.members), plan.change_times
                 record = replace(entry.dataset, members=members, change_times=times)
-                blocks, committed_ids = plan.blocks, committed_ids | entry.new_identities
+                blocks, committed_ids = (
+                    plan.blocks,
+                    {*committed_ids, *IdentitySet(entry.new_identities)},
+                )
     expected = {
         (code, each) for code, (_, options) in remedies._REMEDIES.items() for each in options
     }

@@ -1,19 +1,39 @@
 """The steps of a commit that involve workers: the scan, and the comparison of rows."""
 
-from __future__ import annotations
+import asyncio
+from collections import defaultdict
+from typing import Protocol
 
-from typing import TYPE_CHECKING
-
-from fewround.coordinator.datasets import RowComparison, commit_dataset, record_members
-from fewround.coordinator.hash_samples import compute_salt
+from fewround.coordinator.datasets import (
+    ReplicaCache,
+    RowComparison,
+    commit_dataset,
+    record_members,
+)
+from fewround.coordinator.driver import Driver
+from fewround.coordinator.hash_samples import HashSampleCollector, compute_salt
 from fewround.datasets.difference import Difference
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Inventory
+from fewround.store.repository import Repository
 
-if TYPE_CHECKING:  # a leader's jobs commit too
-    from fewround.coordinator.leader import Leader
+
+class Leader(Protocol):
+    """What a commit needs of the leader, whose jobs commit too."""
+
+    repository: Repository
+    driver: Driver
+    hash_samples: HashSampleCollector
+    replicas: ReplicaCache
+    commit_locks: defaultdict[str, asyncio.Lock]
+
+    def check_serving(self) -> None: ...
+
+    def broadcast_leader_state(self) -> None: ...
+
+    def prepare_snapshot(self, dataset: str, snapshot_id: str) -> None: ...
 
 
 async def run_commit(leader: Leader, name: str, request: CommitRequest) -> CommitOutcome:

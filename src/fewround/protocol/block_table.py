@@ -42,6 +42,11 @@ def get_identity(block_id: str, path: str, row_count: int) -> str:
     return block_id if row_count else xxhash.xxh3_128_hexdigest(f"{block_id}/{path}".encode())
 
 
+def hash_row_prefix(block_id: str, row_count: int) -> int:
+    """Hash a block's first rows. A range's hash is a difference of two, so adjacent ones add up."""
+    return xxhash.xxh3_64_intdigest(block_id.encode(), row_count) if row_count else 0
+
+
 class PackedBlocks(Mapping[str, _Block], Generic[_Block]):
     """Immutable. `digest` is the sum of a hash of each block's id, row count and path."""
 
@@ -49,6 +54,7 @@ class PackedBlocks(Mapping[str, _Block], Generic[_Block]):
         self.entries = PackedMap[_Block](block_type)
         self.row_count = 0
         self.digest = 0
+        self.row_digest = 0  # the sum of `hash_row_prefix`, modulo 2**64; paths do not matter
         self.empty_ids = Counter[str]()  # the ids of the blocks without rows
 
     def __len__(self) -> int:
@@ -98,6 +104,8 @@ class PackedBlocks(Mapping[str, _Block], Generic[_Block]):
     def _add_to_totals(self, block: Block, sign: int) -> None:
         term = xxhash.xxh3_128_intdigest(f"{block.id}/{block.row_count}/{block.path}".encode())
         self.digest = (self.digest + sign * term) % 2**128
+        row_hash = hash_row_prefix(block.id, block.row_count)
+        self.row_digest = (self.row_digest + sign * row_hash) % 2**64
         self.row_count += sign * block.row_count
         if not block.row_count:
             self.empty_ids[block.id] += sign

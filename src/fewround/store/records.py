@@ -21,6 +21,7 @@ COMMIT_PREFIX = "commits/"  # + name/digest of the key/: KeyedCommit that made n
 # Blobs: compressed, split into chunks under the prefix, and never overwritten.
 SUBMISSION_PREFIX = "submissions/"  # + job id/
 RESULT_PREFIX = "results/"  # + job id/
+ASSIGNMENT_PREFIX = "assignments/"  # + log id/index/: see `coordinator.manifests.assignments`
 CHANGE_PREFIX = "changes/"  # + name/sequence/: BlockChanges
 IDENTITY_PREFIX = "identities/"  # + name/sequence/: the identities added, 16 bytes each
 
@@ -32,6 +33,7 @@ ALL_PREFIXES = (
     COMMIT_PREFIX,
     SUBMISSION_PREFIX,
     RESULT_PREFIX,
+    ASSIGNMENT_PREFIX,
     CHANGE_PREFIX,
     IDENTITY_PREFIX,
 )

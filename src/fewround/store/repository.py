@@ -27,6 +27,7 @@ from fewround.store.fenced_store import FencedStore, compress_blob
 from fewround.store.identities import IdentitySet
 from fewround.store.interface import ConflictError, Store, StoreFormatError
 from fewround.store.records import (
+    ASSIGNMENT_PREFIX,
     CHANGE_PREFIX,
     COMMIT_PREFIX,
     DATASET_PREFIX,
@@ -296,26 +297,44 @@ class Repository:
         return submission
 
     @_serialize_write
-    async def finish_job(self, status: JobStatus, result: bytes) -> None:
-        """Save a job's final status with its result, which can never be replaced."""
+    async def finish_job(
+        self, status: JobStatus, result: bytes, assignments: Mapping[int, bytes] | None = None
+    ) -> None:
+        """Save a job's final status with its result, which can never be replaced.
+
+        `assignments` are new entries of `status.assignment_log`, by index.
+        """
         job_id = status.job_id
         if self._is_final(job_id):
             raise ConflictError(f"Job {job_id} is already {self._jobs[job_id].status}.")
         # A result this large is mostly covariance digits, for which level 1 is faster and smaller.
         level = 1 if len(result) > 2**21 else 3
         blobs = {f"{RESULT_PREFIX}{job_id}/": await compress_blob(result, level)}
+        for index, entry in (assignments or {}).items():
+            key = format_sequence_key(ASSIGNMENT_PREFIX, status.assignment_log, index)
+            blobs[key] = await compress_blob(entry)
         await self._save_status(status, blobs, f"{SUBMISSION_PREFIX}{job_id}/")
 
     async def load_result(self, job_id: str) -> bytes:
         return await self._read_job_blob(RESULT_PREFIX, job_id)
 
+    async def load_assignments(self, job: JobStatus) -> list[bytes]:
+        """Return the entries of the job's assignment log, up to the last that it uses."""
+        last = max(job.assignment_indices)
+        try:
+            return await self._read_log(ASSIGNMENT_PREFIX, job.assignment_log, 0, last)
+        except StoreFormatError:
+            await self._read_job_blob(RESULT_PREFIX, job.job_id)  # raises if it was just deleted
+            raise
+
     @_serialize_write
     async def delete_job(self, job_id: str) -> None:
-        """Delete a job with its result. This works in a full store."""
-        if job_id not in self._jobs:
-            raise KeyError(job_id)
-        prefixes = (JOB_PREFIX, SUBMISSION_PREFIX, RESULT_PREFIX)
-        await self._store.write({}, {}, [f"{prefix}{job_id}/" for prefix in prefixes])
+        """Delete a job, and its assignment log unless another uses it, even in a full store."""
+        log_id = self._jobs[job_id].assignment_log
+        prefixes = [f"{key}{job_id}/" for key in (JOB_PREFIX, SUBMISSION_PREFIX, RESULT_PREFIX)]
+        if log_id and sum(job.assignment_log == log_id for job in self._jobs.values()) == 1:
+            prefixes.append(f"{ASSIGNMENT_PREFIX}{log_id}/")
+        await self._store.write({}, {}, prefixes)
         del self._jobs[job_id]
 
     def _is_final(self, job_id: str) -> bool:
