@@ -6,9 +6,12 @@ import shutil
 import numpy as np
 import pandas as pd
 import pytest
+import xxhash
 
 from fewround import Fit, RefusalError
+from fewround.model.design.saved import load_model
 from fewround.passes.stored_results import SMALL_ROW_COUNT
+from fewround.protocol.codec import encode_value
 from tests.support.cluster import run_cluster, wait_until
 from tests.support.fits import create_policies, fit_statsmodels
 
@@ -34,7 +37,6 @@ class Site:
 
     def __init__(self, cluster, dataset, frames=OLD, is_idle=False):
         self.cluster, self.dataset, self.frames = cluster, dataset, {}
-        self._other_directories = {x for name in WORKERS for x in self.get_store(name).glob("*")}
         cluster.client.create_dataset(dataset, 2)
         self.deliver(frames)
         self.fit = cluster.client.fit(dataset, f"claims ~ {TERMS}", exposure="exposure")
@@ -51,8 +53,9 @@ class Site:
         return self.cluster.data_root / worker / self.dataset / f"{name}.parquet"
 
     def list_entries(self, worker, pattern="0-*"):
-        paths = self.get_store(worker).glob(f"*/{pattern}")
-        return [path for path in paths if path.parent not in self._other_directories]
+        purpose = encode_value(("round", load_model(self.fit.result)[0].specification))
+        prefix = xxhash.xxh3_64_hexdigest(self.dataset.encode() + purpose)
+        return list(self.get_store(worker).glob(f"{prefix}-*/{pattern}"))
 
     def deliver(self, frames):
         self.frames |= frames
@@ -84,6 +87,16 @@ def test_next_night_is_one_exchange_that_reads_the_new_file(cluster):
     cluster.run_command("verify", site.fit.job_id, "--recompute")
     fit = cluster.client.fit("nightly", f"claims ~ {TERMS}", exposure="exposure", start=site.fit)
     assert {entry.read_blocks for entry in fit.result.manifest.rounds} == {None}
+
+
+def test_first_refit_of_small_files_reads_only_the_delivery(cluster):
+    frames = {f"small-{seed:02}": create_policies(1000, seed) for seed in range(80)}
+    site = Site(cluster, "small", frames, is_idle=True)
+    site.deliver({"new": create_policies(100, seed=100)})
+    assert site.refit() == {"new"}
+    cluster.restart(*WORKERS)
+    cluster.recover()
+    assert site.refit() == set()
 
 
 def test_verify_checks_the_account_of_stored_sums(cluster):
