@@ -1,6 +1,7 @@
 """Leadership and writes while coordinators and real etcd members fail."""
 
 import asyncio
+import ctypes
 import json
 import os
 import shutil
@@ -9,7 +10,7 @@ import subprocess
 import sys
 import time
 from base64 import b64encode
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 
 import pytest
 
@@ -20,7 +21,6 @@ from fewround.store.etcd import EtcdStore
 from fewround.store.factory import open_store
 from fewround.store.interface import LeadershipLostError, StoreUnavailableError
 from fewround.store.repository import Repository
-from fewround.tls import create_client_context
 from tests.support.cluster import run_command, wait_until
 from tests.support.etcd import find_program, run_etcd
 from tests.support.stores import create_status, open_repository, read_entries, run_in_event_loop
@@ -84,6 +84,21 @@ async def test_leader_keeps_its_lease_while_its_event_loop_is_busy(empty_etcd):
     async with open_repository(EtcdStore(empty_etcd.endpoints)) as repository:
         time.sleep(4)  # twice the lease
         await repository.confirm_leadership()
+
+
+@pytest.mark.parametrize(("is_computing", "keeps_lease"), [(True, True), (False, False)])
+@run_in_event_loop
+async def test_leader_without_the_interpreter_lock_keeps_its_lease_only_while_it_computes(
+    empty_etcd, is_computing, keeps_lease
+):
+    async with open_repository(EtcdStore(empty_etcd.endpoints)) as repository:
+        await asyncio.sleep(3)  # the guard starts
+        if is_computing:  # a loop of C functions, which never releases the lock
+            next(filter((time.monotonic() + 4).__lt__, iter(time.monotonic, None)))
+        else:
+            ctypes.PyDLL(None).sleep(4)
+        with nullcontext() if keeps_lease else pytest.raises(LeadershipLostError):
+            await repository.confirm_leadership()
 
 
 @run_in_event_loop
@@ -217,7 +232,7 @@ async def test_deployment_uses_mutual_tls(tmp_path):
             await repository.finish_job(create_status("job"), b"{}")
             assert await repository.load_result("job") == b"{}"
 
-        without_certificate = create_client_context(configuration.ca_file)
+        without_certificate = configuration.ca_file, None, None
         gateway = etcd_gateway.EtcdGateway(configuration.etcd_endpoints, without_certificate)
         with pytest.raises(StoreUnavailableError):
             await gateway.call_method("maintenance/status", timeout=0.5)

@@ -7,7 +7,6 @@ timeout: at most one attempt can apply, and the value shows whether one did.
 
 import asyncio
 import secrets
-import ssl
 from base64 import b64decode
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import suppress
@@ -18,7 +17,7 @@ import structlog
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fewround.store.etcd_gateway import EtcdGateway
+from fewround.store.etcd_gateway import EtcdGateway, TlsFiles
 from fewround.store.etcd_lease import keep_lease
 from fewround.store.etcd_space import EtcdSpace, create_full_error
 from fewround.store.interface import (
@@ -70,9 +69,9 @@ class _Leadership:
 class EtcdStore:
     """A `Store` in an etcd cluster of its own."""
 
-    def __init__(self, endpoints: Sequence[str], tls_context: ssl.SSLContext | None = None) -> None:
+    def __init__(self, endpoints: Sequence[str], tls_files: TlsFiles | None = None) -> None:
         self.leadership_number = 0
-        self._gateway = EtcdGateway(endpoints, tls_context)
+        self._gateway = EtcdGateway(endpoints, tls_files)
         self._space = EtcdSpace(self._gateway)
         self._leadership: _Leadership | None = None
         self._lease: int | None = None  # granted and not revoked

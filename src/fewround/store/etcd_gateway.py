@@ -5,14 +5,17 @@ zero, false or empty.
 """
 
 import asyncio
-import ssl
 from collections.abc import Sequence
+from copy import copy
 from typing import Any
 
 import aiohttp
 import msgspec
 
 from fewround.store.interface import StoreError, StoreFullError, StoreUnavailableError
+from fewround.tls import create_client_context
+
+TlsFiles = tuple[str | None, str | None, str | None]  # the arguments of `create_client_context`
 
 CALL_TIMEOUT_SECONDS = 15.0  # includes an election, and the retries on a slow disk
 _FIRST_ATTEMPT_SECONDS = 0.5
@@ -30,18 +33,20 @@ class EtcdRejectionError(StoreUnavailableError):
 class EtcdGateway:
     """Sends each call to the member that answered last, and to the next one after a failure."""
 
-    def __init__(self, endpoints: Sequence[str], tls_context: ssl.SSLContext | None) -> None:
+    def __init__(self, endpoints: Sequence[str], tls_files: TlsFiles | None) -> None:
         self.endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
         self.failure_count = 0  # of attempts; the request of a failed one may still be applied
-        self._tls_context = tls_context
+        self.tls_files = tls_files
+        self._tls_context = create_client_context(*tls_files) if tls_files else None
         self._index = 0
         self._latencies: dict[str, float] = {}  # of the last successful attempt, by path
         self._session: aiohttp.ClientSession | None = None
 
     def clone(self) -> "EtcdGateway":
         """Return a gateway for another event loop, which starts at the current member."""
-        index = self._index
-        return EtcdGateway(self.endpoints[index:] + self.endpoints[:index], self._tls_context)
+        gateway = copy(self)
+        gateway._latencies, gateway._session = {}, None
+        return gateway
 
     async def call_method(
         self, method: str, request: object = None, timeout: float = CALL_TIMEOUT_SECONDS

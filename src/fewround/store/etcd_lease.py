@@ -1,21 +1,26 @@
 """Renewal of the leader's lease, in a thread of its own.
 
 A large commit or result can occupy the event loop for longer than the lease lasts. A failover
-would not help, because the next leader has the same work to do.
+would not help, because the next leader has the same work to do. While one call holds the
+interpreter lock, this thread cannot run either, and `etcd_lease_guard` renews the lease.
 """
 
 import asyncio
+import os
 import threading
 import time
+from contextlib import suppress
 
 import structlog
 
+from fewround.children.supervisor import spawn_child
 from fewround.store.etcd_gateway import EtcdGateway
 from fewround.store.interface import StoreError
 
 _RENEWAL_INTERVAL_SECONDS = 0.2
 _RENEWAL_TIMEOUT_SECONDS = 8  # etcd extends all leases when its members elect a leader
-_MAXIMUM_LOOP_STALL_SECONDS = 60
+MAXIMUM_LOOP_STALL_SECONDS = 60
+_GUARD_MODULE = "fewround.store.etcd_lease_guard"
 
 _logger = structlog.get_logger()
 
@@ -28,17 +33,23 @@ async def keep_lease(gateway: EtcdGateway, lease: int) -> None:
     renewal = _Renewal(gateway, lease)
     thread = threading.Thread(target=lambda: asyncio.run(renewal.run()), daemon=True)
     thread.start()
+    guard_id, heartbeats = spawn_child(_GUARD_MODULE, gateway.endpoints, gateway.tls_files, lease)
+    threading.Thread(target=os.waitpid, args=(guard_id, 0), daemon=True).start()
+    heartbeats.setblocking(False)
     try:
         while thread.is_alive():
-            renewal.deadline = time.monotonic() + _MAXIMUM_LOOP_STALL_SECONDS
+            with suppress(OSError):  # without the guard, only this thread renews the lease
+                heartbeats.send(b".")
+            renewal.deadline = time.monotonic() + MAXIMUM_LOOP_STALL_SECONDS
             await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS / 2)
     finally:
         renewal.deadline = 0
+        heartbeats.close()
 
 
 class _Renewal:
     def __init__(self, gateway: EtcdGateway, lease: int) -> None:
-        self.deadline = time.monotonic() + _MAXIMUM_LOOP_STALL_SECONDS
+        self.deadline = time.monotonic() + MAXIMUM_LOOP_STALL_SECONDS
         self._gateway = gateway
         self._request = {"ID": lease}
 
