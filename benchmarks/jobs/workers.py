@@ -18,6 +18,7 @@ from fewround.cluster.state import load_cluster
 QUIET_SECONDS = 2.5  # exceeds the longest delay before a worker's idle work
 QUIET_CPU_SHARE = 0.1  # of one core, for each worker
 POLL_SECONDS = 0.25
+START_TIMEOUT_SECONDS = 120
 
 
 class Workers:
@@ -48,15 +49,17 @@ class Workers:
             command += ["--config", self._directory / f"{name}.toml"]
             with Path(self._directory, f"{name}.log").open("ab") as log:
                 self.processes.append(psutil.Popen(command, stdout=log, stderr=log))
+        deadline = time.monotonic() + START_TIMEOUT_SECONDS
         while self._count_ready_workers() < len(self._names):
-            if any(process.poll() is not None for process in self.processes):
+            if time.monotonic() > deadline or any(p.poll() is not None for p in self.processes):
                 logs = [path.read_text()[-2000:] for path in self._directory.glob("*.log")]
-                raise RuntimeError(f"a worker exited: {logs}")
+                raise RuntimeError(f"a worker has not connected: {logs}")
             time.sleep(0.02)
 
     def stop_processes(self):
         for process in self.processes:
-            process.terminate()
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.terminate()
         while self.processes:
             self.processes.pop().wait()
 

@@ -43,6 +43,8 @@ class CoordinatorConfiguration(Struct, frozen=True, kw_only=True, forbid_unknown
     etcd_key_file: str | None = None
     # Processes for all the workers' sockets. None starts some only for a large cluster.
     relay_count: Annotated[int, Meta(ge=0, le=64)] | None = None
+    # Finished jobs older than this are deleted with their results. None keeps them.
+    retention_days: Annotated[float, Meta(gt=0)] | None = None
 
     def __post_init__(self) -> None:
         if (self.certificate_file is None) != (self.key_file is None):
@@ -69,6 +71,7 @@ class WorkerConfiguration(Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     ca_file: str | None = None
     sketch_key_file: str | None = None  # the same on all workers; None refuses clustered errors
     cache_bytes: Annotated[int, Meta(ge=0)] | None = None  # None selects a share of the memory
+    disk_cache_bytes: Annotated[int, Meta(ge=0)] | None = None  # None: half of the free space
     thread_count: Annotated[int, Meta(ge=1)] | None = None  # None selects every available core
 
     def __post_init__(self) -> None:

@@ -117,7 +117,7 @@ async def test_hash_samples_equal_those_of_one_process(data):
     reply = await engine.run_task(task)
     assert (reply.row_count, len(reply.aggregate.samples)) == (203_000, len(expected))
     assert dict(reply.aggregate.samples) == expected
-    assert not await engine.list_cached_blocks()
+    assert await engine.list_cached_blocks() == {task.ranges[3][0]}  # the others are too small
     failure = await engine.run_task(replace(task, ranges=(*task.ranges, ("gone", 0, 5))))
     assert failure.block_id == "gone"
     assert "No file" in failure.message

@@ -1,6 +1,7 @@
 """The bounded in-memory cache of decoded columns."""
 
 import itertools
+import math
 import threading
 import time
 from collections.abc import Hashable, Set
@@ -88,6 +89,14 @@ class ColumnCache:
                 self._entries.put_value(key, _Entry(column, byte_count, now, time.monotonic()))
             else:
                 self._rejected_at.put_value(hash(key), now)
+
+    def offer_column(self, key: CacheKey, column: Column) -> None:
+        """Store a column that no job has used yet, in free space. It is evicted as if unused."""
+        byte_count = count_column_bytes(column) + _ENTRY_OVERHEAD_BYTES
+        with self._lock:
+            if key not in self._entries and self.used_bytes + byte_count <= self.capacity_bytes:
+                self._entries.put_value(key, _Entry(column, byte_count, 0, -math.inf))
+                self._inactive_keys = None
 
     def put_value(self, key: CacheKey, value: Any, byte_count: int, is_evicting: bool) -> bool:
         """Return whether `value` was stored. Only with `is_evicting` does it replace any entry."""

@@ -58,7 +58,7 @@ class DiskCache:
         self._directory = directory or Path(os.devnull)
         self.is_enabled = directory is not None and capacity_bytes != 0
         self._capacity_bytes = capacity_bytes
-        self._process_count = process_count
+        self.process_count = process_count
         self._lock = threading.Lock()
         self._quota_bytes = self._used_bytes = self._allowance_bytes = 0
         self._counted_at = -_RECOUNT_SECONDS
@@ -88,6 +88,7 @@ class DiskCache:
             return False
         parts = _encode_value(value)
         with suppress(OSError):
+            self._directory.mkdir(PRIVATE_DIRECTORY_MODE, parents=True, exist_ok=True)
             if self._reserve_space(HEADER_BYTES + sum(map(len, parts)), quota_share):
                 path = self._get_path(block_id, key)
                 return write_cache_file(path, _get_checksum_key(block_id, key), parts)
@@ -136,11 +137,10 @@ class DiskCache:
         return self._used_bytes + byte_count <= limit
 
     def _count_space(self, byte_count: int, quota_share: float) -> None:
-        self._directory.mkdir(PRIVATE_DIRECTORY_MODE, parents=True, exist_ok=True)
         entries = self._list_entries()
         self._used_bytes = sum(entry.byte_count for entry in entries)
         self._quota_bytes = self._compute_quota(self._used_bytes)
-        self._allowance_bytes = int(self._quota_bytes * _ALLOWANCE_SHARE / self._process_count)
+        self._allowance_bytes = int(self._quota_bytes * _ALLOWANCE_SHARE / self.process_count)
         self._counted_at = time.monotonic()
         for entry in entries:
             is_unused = abs(time.time() - entry.use_time) > _UNUSED_SECONDS

@@ -4,7 +4,9 @@ Most columns are decoded for all the files at once. The others are decoded and c
 file, and then concatenated.
 """
 
+import time
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 
 import msgspec
 import xxhash
@@ -38,7 +40,7 @@ def iterate_merged_batches(
         file = reader.find_unchanged_file(dataset, block_id, start, stop) if is_small else None
         is_full = row_count >= _MAXIMUM_ROW_COUNT or len(group) == _MAXIMUM_FILE_COUNT
         if group and (file is None or is_full or file.all_names != group[0].all_names):
-            yield from _merge_files(reader, dataset, group, column_names)
+            yield from _merge_files(dataset, group, reader, column_names)
             group, row_count = [], 0
         if file is None:
             for next_range in ranges[index + 1 : index + 2]:
@@ -48,11 +50,11 @@ def iterate_merged_batches(
             group.append(file)
             row_count += stop - start
     if group:
-        yield from _merge_files(reader, dataset, group, column_names)
+        yield from _merge_files(dataset, group, reader, column_names)
 
 
 def _merge_files(
-    reader: BlockReader, dataset: str, files: Sequence[BlockFile], column_names: Sequence[str]
+    dataset: str, files: Sequence[BlockFile], reader: BlockReader, column_names: Sequence[str]
 ) -> Iterable[Batch]:
     """Return one batch, or those of the blocks if a column's type differs between them."""
     ranges = [(file.block_id, file.start, file.stop) for file in files]
@@ -60,20 +62,21 @@ def _merge_files(
         return iterate_block_batches(reader, dataset, ranges, column_names)
     merged_id = MERGED_ID_PREFIX + xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(ranges))
     all_names = files[0].all_names
-    keys = {name: (ranges[0][0], merged_id, name) for name in all_names if name in column_names}
-    columns = {
-        name: column for name, key in keys.items() if (column := reader.cache.get_column(key))
-    }
-    if missing_names := [name for name in keys if name not in columns]:
-        for name, column in reader.decode_files(dataset, files, missing_names).items():
-            columns[name] = column
-            reader.cache.put_column(keys[name], column)
-    if missing_names := [name for name in keys if name not in columns]:
-        batches = list(iterate_block_batches(reader, dataset, ranges, missing_names))
-        for name in missing_names:
-            column = concatenate_columns([batch.columns[name] for batch in batches])
-            if column is None:
-                return iterate_block_batches(reader, dataset, ranges, column_names)
-            columns[name] = column
-            reader.cache.put_column(keys[name], column)
-    return [Batch(merged_id, 0, count_rows(ranges), columns, all_names)]
+    rows, row_count = (ranges[0][0], merged_id), count_rows(ranges)
+    names = [name for name in all_names if name in column_names]
+    columns = {name: item for name in names if (item := reader.find_column(rows, name, row_count))}
+    start_seconds = time.thread_time()
+    missing_names = [name for name in names if name not in columns]
+    columns |= reader.decode_files(dataset, files, missing_names) if missing_names else {}
+    if remaining_names := [name for name in names if name not in columns]:
+        batches = list(iterate_block_batches(reader, dataset, ranges, remaining_names))
+        for name in remaining_names:
+            if column := concatenate_columns([batch.columns[name] for batch in batches]):
+                columns[name] = column
+    seconds = time.thread_time() - start_seconds
+    for name in filter(columns.__contains__, missing_names):
+        reader.add_decoded_column(rows, name, columns[name], seconds / len(missing_names))
+    if not columns.keys() >= set(names):
+        return iterate_block_batches(reader, dataset, ranges, column_names)
+    reader.record_columns(dataset, rows, columns, partial(_merge_files, dataset, files))
+    return [Batch(merged_id, 0, row_count, columns, all_names)]

@@ -1,14 +1,17 @@
 """Batches of any row range of a block, from the column cache or from its files."""
 
 import os
+import time
 from bisect import bisect_right
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 
 import pyarrow as pa
 
-from fewround.columns.construction import slice_column
+from fewround.columns.construction import count_column_bytes, slice_column
+from fewround.protocol.datasets import RowRange
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.schema import ColumnTypes, decode_schema
 from fewround.storage.cache import ColumnCache, compute_default_capacity
@@ -22,11 +25,15 @@ from fewround.storage.decoder import FileDecoder, decode_small_files
 from fewround.storage.disk_cache import DiskCache
 from fewround.storage.file_index import FileIndex
 from fewround.storage.partitions import check_stored_partition, create_partition_column
-from fewround.storage.records import BlockFile
+from fewround.storage.records import MINIMUM_SEGMENT_ROWS, BlockFile
 from fewround.storage.scanner import describe_content_error
+from fewround.storage.stored_columns import RowsKey, StoredColumns, get_cache_key
 
 _MAXIMUM_PREFETCH_BYTES = 2**26
 _PREFETCH_STEP_BYTES = 2**20  # Linux truncates a request to about the device's largest transfer
+_MAXIMUM_KEPT_ROW_BYTES = 64  # of all columns that a commit keeps before any model has used some
+
+BatchReader = Callable[["BlockReader", Sequence[str]], Iterable[Batch]]  # given the column names
 
 
 class BlockUnavailableError(Exception):
@@ -55,6 +62,9 @@ class BlockReader:
         self._hashed_types = hashed_types
         self.cache = ColumnCache(compute_default_capacity() if cache_bytes is None else cache_bytes)
         self.disk_cache = disk_cache or DiskCache()
+        self._stored_columns = StoredColumns(self.disk_cache)
+        self._parent: BlockReader | None = None  # of a reader without caches of its own
+        self._used_names: dict[str, set[str]] = {}  # by dataset
         self._scanner = scanner
         self._scanner_generation = scanner.generation
 
@@ -73,8 +83,11 @@ class BlockReader:
             index = bisect_right(file.segment_boundaries, start)
             segment_start, segment_stop = file.segment_boundaries[index - 1 : index + 1]
             name, part_stop = min(names, default=""), min(stop, segment_stop)
-            keys = (block_id, segment_start, segment_stop, name), (block_id, start, part_stop, name)
-            if file.size > _MAXIMUM_PREFETCH_BYTES or any(key in self.cache for key in keys):
+            reader = self._get_cached_reader()
+            if file.size > _MAXIMUM_PREFETCH_BYTES or any(
+                (*rows, name) in reader.cache or reader._stored_columns.can_load(rows, name)
+                for rows in ((block_id, segment_start, segment_stop), (block_id, start, part_stop))
+            ):
                 return
             path = self._scanner.data_directory / dataset / file.path
             with suppress(OSError), open_regular_file(path) as descriptor:
@@ -94,7 +107,7 @@ class BlockReader:
             path = self._scanner.data_directory / dataset / file.path
             try:
                 with _FilePass(
-                    self.cache, path, file, column_names, self._hashed_types
+                    self, dataset, path, file, column_names, self._hashed_types
                 ) as file_pass:
                     while start < min(stop, file.stop):
                         batch = file_pass.read_batch(start, stop)
@@ -106,7 +119,70 @@ class BlockReader:
                 failures[file] = self._report_failure(dataset, file, error)
 
     def create_uncached_reader(self, hashed_types: ColumnTypes | None = None) -> "BlockReader":
-        return BlockReader(self._scanner, 0, hashed_types)
+        """Return a reader that decodes every row. A commit's offers its columns to this cache."""
+        reader = BlockReader(self._scanner, 0, hashed_types)
+        reader._parent = None if hashed_types is None else self
+        return reader
+
+    def create_read_only_reader(self) -> "BlockReader":
+        """Return a reader that uses this one's columns in memory and on disk, and adds none."""
+        reader = BlockReader(self._scanner, 0)
+        reader._parent = self
+        return reader
+
+    def find_column(self, rows: RowsKey, name: str, row_count: int) -> Column | None:
+        """Return a column from memory or from disk. The caller has checked the rows' files."""
+        reader = self._get_cached_reader()
+        if column := reader.cache.get_column(get_cache_key(rows, name)):
+            return column
+        if column := reader._stored_columns.load_column(rows, name, row_count):
+            self.cache.put_column(get_cache_key(rows, name), column)
+        return column
+
+    def add_decoded_column(self, rows: RowsKey, name: str, column: Column, seconds: float) -> None:
+        (self._parent or self)._stored_columns.record_decoding(name, len(column.values), seconds)
+        self.cache.put_column(get_cache_key(rows, name), column)
+
+    def record_columns(
+        self, dataset: str, rows: RowsKey, columns: dict[str, Column], read_batches: BatchReader
+    ) -> None:
+        """Note that a task has used `columns`, which `read_batches` can read again as one batch."""
+        if self._parent is None:
+            self._used_names.setdefault(dataset, set()).update(columns)
+            read_columns = partial(self._read_again, rows, read_batches)
+            self._stored_columns.record_use(rows, columns, read_columns)
+        elif self._hashed_types is not None:
+            self._parent._keep_columns(dataset, rows, columns)
+
+    def save_columns(self, check_interrupt: Callable[[], None]) -> None:
+        self._evict_removed_blocks()
+        self._stored_columns.save_columns(check_interrupt)
+
+    def _get_cached_reader(self) -> "BlockReader":
+        return self._parent if self._parent and self._hashed_types is None else self
+
+    def _keep_columns(self, dataset: str, rows: RowsKey, columns: dict[str, Column]) -> None:
+        """Spare the next job from decoding what a commit has decoded, if the cache has space."""
+        used_names = self._used_names.get(dataset)
+        kept = {
+            name: column
+            for name, column in columns.items()
+            if len(column.values) >= MINIMUM_SEGMENT_ROWS  # smaller files are cached merged
+            and not column.is_digest
+            and (not used_names or name in used_names)
+        }
+        row_bytes = sum(count_column_bytes(item) / len(item.values) for item in kept.values())
+        if used_names or row_bytes <= _MAXIMUM_KEPT_ROW_BYTES:
+            for name, column in kept.items():
+                self.cache.offer_column(get_cache_key(rows, name), column)
+
+    def _read_again(
+        self, rows: RowsKey, read_batches: BatchReader, names: Sequence[str]
+    ) -> Mapping[str, Column]:
+        with suppress(BlockUnavailableError):
+            first, *others = read_batches(self.create_read_only_reader(), names)
+            return {} if others else first.columns
+        return {}
 
     def has_unchanged_rows(self, dataset: str, block_id: str, start: int, stop: int) -> bool:
         """Return whether one file has these rows of a block, and is as it was scanned."""
@@ -180,7 +256,9 @@ class BlockReader:
         generation = self._scanner.generation
         if generation != self._scanner_generation:
             self._scanner_generation = generation
-            self.cache.retain_blocks({file.block_id for file in self._scanner.list_files()})
+            block_ids = {file.block_id for file in self._scanner.list_files()}
+            self.cache.retain_blocks(block_ids)
+            self._stored_columns.retain_blocks(block_ids)
 
 
 def _list_converted_columns(file: BlockFile, types: ColumnTypes) -> set[str]:
@@ -196,14 +274,16 @@ class _FilePass(ExitStack):
 
     def __init__(
         self,
-        cache: ColumnCache,
+        reader: BlockReader,
+        dataset: str,
         path: Path,
         file: BlockFile,
         column_names: Sequence[str],
         hashed_types: ColumnTypes | None,
     ) -> None:
         super().__init__()
-        self._cache = cache
+        self._reader = reader
+        self._dataset = dataset
         self._path = path
         self._file = file
         self._partitions = dict(file.partitions)
@@ -225,34 +305,37 @@ class _FilePass(ExitStack):
         index = bisect_right(self._file.segment_boundaries, start)
         segment_start, segment_stop = self._file.segment_boundaries[index - 1 : index + 1]
         stop = min(stop, segment_stop)
-        columns = {
-            name: self._read_column(name, start, stop, segment_start, segment_stop)
-            for name in self._names
-        }
+        segment = (self._file.block_id, segment_start, segment_stop)
+        is_small_part = 2 * (stop - start) <= segment_stop - segment_start
+        rows = (self._file.block_id, start, stop) if is_small_part else segment
+        columns, used_columns = {}, {}
+        for name in self._names:
+            if name not in self._stored_names:
+                columns[name] = create_partition_column(self._partitions[name], stop - start)
+            elif is_small_part and (column := self._reader.cache.get_column((*segment, name))):
+                columns[name] = slice_column(column, start - segment_start, stop - segment_start)
+            else:
+                column = self._reader.find_column(rows, name, rows[2] - rows[1])
+                column = used_columns[name] = column or self._decode_column(rows, name)
+                columns[name] = slice_column(column, start - rows[1], stop - rows[1])
+        read_batches = partial(_read_range, self._dataset, rows)
+        self._reader.record_columns(self._dataset, rows, used_columns, read_batches)
         return Batch(self._file.block_id, start, stop - start, columns, self._all_names)
 
-    def _read_column(
-        self, name: str, start: int, stop: int, segment_start: int, segment_stop: int
-    ) -> Column:
-        if name not in self._stored_names:
-            return create_partition_column(self._partitions[name], stop - start)
-        block_id = self._file.block_id
-        column = self._cache.get_column((block_id, segment_start, segment_stop, name))
-        if column is None:
-            if 2 * (stop - start) <= segment_stop - segment_start:
-                column = self._cache.get_column((block_id, start, stop, name))
-                return column or self._decode_column(name, start, stop)
-            column = self._decode_column(name, segment_start, segment_stop)
-        return slice_column(column, start - segment_start, stop - segment_start)
-
-    def _decode_column(self, name: str, start: int, stop: int) -> Column:
-        file = self._file
+    def _decode_column(self, rows: RowRange, name: str) -> Column:
+        file, start_seconds = self._file, time.thread_time()
         if self._decoder is None:
             descriptor = self.enter_context(open_regular_file(self._path))
             verified_file = VerifiedFile(descriptor, file.size, file.checksums)
             self._decoder = FileDecoder(verified_file, self._digested_names)
-        column = self._decoder.decode_column(name, start - file.start, stop - file.start)
+        column = self._decoder.decode_column(name, rows[1] - file.start, rows[2] - file.start)
         if name in self._partitions:
             check_stored_partition(name, self._partitions[name], column)
-        self._cache.put_column((file.block_id, start, stop, name), column)
+        self._reader.add_decoded_column(rows, name, column, time.thread_time() - start_seconds)
         return column
+
+
+def _read_range(
+    dataset: str, rows: RowRange, reader: BlockReader, column_names: Sequence[str]
+) -> Iterator[Batch]:
+    return reader.iterate_batches(dataset, *rows, column_names)

@@ -9,11 +9,18 @@ from fewround.columns.memory import HUGE_PAGE_BYTES, POOL, REGION_BYTES
 from fewround.storage.records import BlockFile
 
 _BYTES_PER_ROW = 40  # of a typical model's columns, whatever the number of columns in the file
+_BYTES_PER_VALUE = 3
 _LOCK = threading.Lock()
 
 
 def estimate_decoded_bytes(files: Iterable[BlockFile]) -> int:
-    return sum(min(2 * file.size, _BYTES_PER_ROW * (file.stop - file.start)) for file in files)
+    """A file's size is only a lower bound: the columns of policy-months are six times as large."""
+    byte_count = 0
+    for file in files:
+        row_count = file.stop - file.start
+        column_bytes = _BYTES_PER_VALUE * len(file.column_names) * row_count
+        byte_count += min(max(2 * file.size, column_bytes), _BYTES_PER_ROW * row_count)
+    return byte_count
 
 
 def extend_reservation(byte_count: int) -> bool:

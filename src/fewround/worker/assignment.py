@@ -185,6 +185,16 @@ def group_segments(
     return [tuple(group.values()) for group in groups]
 
 
+def divide_segments(
+    assignment: RowAssignment, ranges: Ranges, list_boundaries: Callable[[str], Sequence[int]]
+) -> list[Ranges]:
+    """Give each segment, uncut, to the child that will read most of it in later tasks."""
+    segments = [
+        group[0] for group in group_segments(ranges, count_rows(ranges) + 1, list_boundaries)
+    ]
+    return _align_parts(assignment.divide_ranges(ranges), segments)
+
+
 def divide_stored_ranges(assignment: RowAssignment, ranges: Ranges) -> list[Ranges]:
     """Divide a stored request's task without cutting an entry.
 

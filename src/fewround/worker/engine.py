@@ -10,7 +10,9 @@ from pathlib import Path
 from typing import Protocol
 
 from fewround.protocol.messages import Contribution, Task, TaskFailure
+from fewround.storage.disk_cache import DiskCache
 
+IDLE_RANK = (2**31, 0.0)  # below the rank of every job
 PREPARATION_JOB_ID = "preparation"  # its tasks leave the column cache as it is
 
 
@@ -21,6 +23,12 @@ class EngineSettings:
     state_directory: str
     cache_bytes: int
     sketch_key_file: str | None = None  # not the key, since settings are on a child's command line
+    disk_cache_bytes: int | None = 0  # of all processes together; see `DiskCache`
+    process_count: int = 1
+
+    def create_disk_cache(self) -> DiskCache:
+        directory = Path(self.state_directory, "disk-cache")
+        return DiskCache(directory, self.disk_cache_bytes, self.process_count)
 
     @property
     def results_directory(self) -> Path:
@@ -35,6 +43,9 @@ class Engine(Protocol):
         """Free the state of every other job."""
 
     async def list_cached_blocks(self) -> set[str]: ...
+
+    async def save_columns(self) -> None:
+        """Write the columns that tasks have used to the disk cache. It pauses for any task."""
 
     async def reserve_memory(self, byte_count: int) -> None:
         """Fault in the first `byte_count` bytes of the column cache, so that no job has to."""

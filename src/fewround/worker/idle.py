@@ -8,9 +8,7 @@ import structlog
 from msgspec.structs import replace
 
 from fewround.protocol.messages import Contribution, Task, TaskFailure
-from fewround.worker.engine import Engine
-
-_IDLE_RANK = (2**31, 0.0)  # below the rank of every job
+from fewround.worker.engine import IDLE_RANK, Engine
 
 
 class IdleQueue:
@@ -54,4 +52,4 @@ class IdleQueue:
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
         """Run `task` for its effect on caches. It pauses between batches while a job has a task."""
-        return await self.engine.run_task(replace(task, rank=_IDLE_RANK))
+        return await self.engine.run_task(replace(task, rank=IDLE_RANK))

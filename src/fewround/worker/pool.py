@@ -14,10 +14,17 @@ from msgspec.structs import replace
 from fewround.children.calls import CallChannel, ChannelClosedError
 from fewround.children.supervisor import ChildProcess, supervise_child
 from fewround.passes.registry import inspect_request
+from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.aggregate import merge_aggregates
-from fewround.protocol.messages import Contribution, Task, TaskFailure
+from fewround.protocol.messages import Contribution, Task, TaskFailure, count_rows
 from fewround.storage.scanner import Scanner
-from fewround.worker.assignment import Ranges, RowAssignment, divide_stored_ranges, group_segments
+from fewround.worker.assignment import (
+    Ranges,
+    RowAssignment,
+    divide_segments,
+    divide_stored_ranges,
+    group_segments,
+)
 from fewround.worker.child import HEARTBEAT_SECONDS, FilesByBlock, spawn_replacement
 from fewround.worker.engine import EngineSettings
 
@@ -26,6 +33,7 @@ _TIMEOUT_SECONDS = 120.0, HEARTBEAT_SECONDS + 10.0
 _ATTEMPT_COUNT = 3  # a task that kills every child must fail in the end
 _LISTING_TIMEOUT_SECONDS = 0.5
 _HASH_GROUPS_PER_CHILD = 8
+_SMALL_RANGE_ROW_COUNT = 250_000  # below this mean, rows are a poor measure of the hashing time
 
 
 class _Child:
@@ -76,7 +84,7 @@ class EnginePool:
 
     def balance_task(self, task: Task) -> None:
         request = inspect_request(task.request)
-        if request.uses_column_cache and not request.is_stored:
+        if not (request.is_stored or _is_hashing_small_ranges(task)):
             self._get_assignment(task.dataset).balance_ranges(task.ranges)
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
@@ -112,6 +120,10 @@ class EnginePool:
         await asyncio.gather(*map(add_blocks, self._children))
         return block_ids
 
+    async def save_columns(self) -> None:
+        calls = (child.channel.call_method("save_columns") for child in self._children)
+        await asyncio.gather(*calls, return_exceptions=True)
+
     async def reserve_memory(self, byte_count: int) -> None:
         share = byte_count // len(self._children)
         calls = (child.channel.call_method("reserve_memory", share) for child in self._children)
@@ -119,8 +131,8 @@ class EnginePool:
 
     def _divide_task(self, task: Task) -> dict[int, Iterator[Ranges]]:
         """Return the parts of each child that has any."""
-        if not inspect_request(task.request).uses_column_cache:  # a free child takes the next part
-            list_boundaries = partial(self._list_boundaries, task.dataset)
+        list_boundaries = partial(self._list_boundaries, task.dataset)
+        if _is_hashing_small_ranges(task):  # a free child takes the next part
             group_count = _HASH_GROUPS_PER_CHILD * len(self._children)
             groups = iter(group_segments(task.ranges, group_count, list_boundaries))
             first_groups = zip(range(len(self._children)), groups, strict=False)
@@ -128,6 +140,8 @@ class EnginePool:
         assignment = self._get_assignment(task.dataset)
         if inspect_request(task.request).is_stored:
             parts = divide_stored_ranges(assignment, task.ranges)
+        elif isinstance(inspect_request(task.request), HashRequest):  # it keeps the columns
+            parts = divide_segments(assignment, task.ranges, list_boundaries)
         else:
             parts = assignment.divide_ranges(task.ranges)
         return {
@@ -192,6 +206,11 @@ class EnginePool:
                 assignment.retain_blocks(block_ids)
             for child in self._children:
                 child.refresh_files()
+
+
+def _is_hashing_small_ranges(task: Task) -> bool:
+    is_hashing = isinstance(inspect_request(task.request), HashRequest)
+    return is_hashing and count_rows(task.ranges) < _SMALL_RANGE_ROW_COUNT * len(task.ranges)
 
 
 def _merge_replies(replies: Sequence[Contribution], seconds: float) -> Contribution:

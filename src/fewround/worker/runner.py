@@ -30,7 +30,7 @@ from fewround.storage.block_results import BlockResults
 from fewround.storage.merging import iterate_block_batches, iterate_merged_batches
 from fewround.storage.reader import BlockReader, BlockUnavailableError
 from fewround.storage.reservation import extend_reservation
-from fewround.worker.engine import PREPARATION_JOB_ID
+from fewround.worker.engine import IDLE_RANK, PREPARATION_JOB_ID
 from fewround.worker.layout_cache import LayoutCache
 from fewround.worker.priority import CoreQueue, QueueEntry
 from fewround.worker.read_timeout import READ_TIMEOUT_SECONDS, wait_for_reader
@@ -117,6 +117,16 @@ class TaskRunner:
     async def list_cached_blocks(self) -> set[str]:
         return self._reader.list_cached_blocks()
 
+    async def save_columns(self) -> None:
+        entry = self._queue.add_entry(IDLE_RANK)
+        try:
+            check_interrupt = partial(self._queue.wait_for_core, entry)
+            await asyncio.wrap_future(
+                self._executor.submit(self._reader.save_columns, check_interrupt)
+            )
+        finally:
+            self._queue.release_entry(entry)
+
     async def reserve_memory(self, byte_count: int) -> None:
         byte_count = min(byte_count, self._reader.cache.capacity_bytes)
         while await asyncio.to_thread(extend_reservation, byte_count):
@@ -179,11 +189,12 @@ class TaskRunner:
     def _start_thread(self, task: Task, entry: QueueEntry) -> asyncio.Future[Aggregate]:
         request, ranges = decode_request(task.request), task.ranges
         reader = self._reader
-        if not _uses_column_cache(task):
-            hashed_types = (
-                request.settings.column_types if isinstance(request, HashRequest) else None
-            )
-            reader = reader.create_uncached_reader(hashed_types)
+        if isinstance(request, HashRequest):
+            reader = reader.create_uncached_reader(request.settings.column_types)
+        elif not request.uses_column_cache:
+            reader = reader.create_uncached_reader()
+        elif task.token.job_id == PREPARATION_JOB_ID:
+            reader = reader.create_read_only_reader()
         rows = _TaskRows(
             reader,
             task.dataset,

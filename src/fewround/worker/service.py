@@ -15,7 +15,7 @@ from fewround.configuration import WorkerConfiguration
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.node import configure_allocator, run_node, sleep_before_retry
 from fewround.passes.registry import PROTOCOL_VERSION
-from fewround.protocol.messages import CONNECT_PATH, MAXIMUM_RECONNECT_SECONDS, PING_SECONDS
+from fewround.protocol.messages import CONNECT_PATH, MAXIMUM_RECONNECT_SECONDS, PING_SECONDS, Task
 from fewround.resources import count_usable_cores, read_memory_limit
 from fewround.storage.block_results import compute_code_version
 from fewround.storage.cache import compute_default_capacity
@@ -24,6 +24,7 @@ from fewround.storage.scanner import Scanner
 from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 from fewround.tls import create_worker_context
 from fewround.worker.child import run_child
+from fewround.worker.disk_upkeep import DiskUpkeep
 from fewround.worker.engine import Engine, EngineSettings
 from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.idle import IdleQueue
@@ -73,7 +74,12 @@ def _divide_resources(configuration: WorkerConfiguration) -> tuple[int, EngineSe
     core_count = min(configuration.thread_count or available_count, available_count)
     directories = configuration.data_directory, configuration.state_directory
     return core_count, EngineSettings(
-        configuration.name, *directories, cache_bytes // core_count, configuration.sketch_key_file
+        configuration.name,
+        *directories,
+        cache_bytes // core_count,
+        configuration.sketch_key_file,
+        configuration.disk_cache_bytes,
+        core_count,
     )
 
 
@@ -87,7 +93,7 @@ async def _serve_coordinators(
     logger.info("started", core_count=core_count, core_cache_bytes=settings.cache_bytes)
     pool = EnginePool(scanner, settings, children) if children else None
     engine: Engine = pool or TaskRunner(
-        BlockReader(scanner, settings.cache_bytes),
+        BlockReader(scanner, settings.cache_bytes, disk_cache=settings.create_disk_cache()),
         settings.results_directory,
         settings.sketch_key_file,
     )
@@ -98,7 +104,15 @@ async def _serve_coordinators(
     warm_up_path = Path(configuration.state_directory, WARM_UP_FILE_NAME)
     warm_up = WarmUp(idle_queue, scanner, warm_up_path, core_count * settings.cache_bytes)
     warm_up.resume()
-    tasks = TaskService(engine, core_count, warm_up, pool.balance_task if pool else lambda _: None)
+    disk_upkeep = DiskUpkeep(idle_queue, scanner, settings.create_disk_cache())
+    disk_upkeep.postpone_work()
+
+    def record_task(task: Task) -> None:
+        disk_upkeep.postpone_work()
+        if pool:
+            pool.balance_task(task)
+
+    tasks = TaskService(engine, core_count, warm_up, record_task)
     samples = HashSampleService(scanner, Path(settings.state_directory), tasks)
     preparation = Preparation(scanner, idle_queue, settings.results_directory)
     worker = Worker(inventories, engine, revision_file, samples, tasks, preparation)

@@ -75,6 +75,10 @@ class DenseSumsRequest(DesignRequest[DenseSums], frozen=True):
     def is_divisible(self) -> bool:
         return True
 
+    @property
+    def uses_column_cache(self) -> bool:
+        return False  # a check must read the rows from their files
+
     def create_result(self) -> DenseSums:
         size = len(self.estimate)
         specification = self.design.specification
