@@ -7,11 +7,13 @@ import numpy as np
 
 from fewround.errors import RefusalError
 from fewround.model.sketch import SketchKey
+from fewround.passes.binding.levels import LevelsRequest
+from fewround.passes.binding.stored_levels import summarize_parts
 from fewround.passes.contract import ColumnRequest, DesignRequest
 from fewround.passes.inference.cluster_sketch import SketchRequest, read_sketch_key
 from fewround.passes.pilot.sampling import SampleRequest
+from fewround.passes.pilot.stored_sample import iterate_parts
 from fewround.passes.pilot.tails import list_heavy_variables
-from fewround.passes.pilot.thinning import iterate_runs
 from fewround.passes.row_cache import RowCache
 from fewround.passes.stored_results import BlockRequest, run_block_request
 from fewround.protocol.aggregate import Aggregate, DataError, pack_result
@@ -57,6 +59,10 @@ def run_request(
 def _read_columns(
     request: ColumnRequest[Any], source: RowSource, cache: RowCache, merges_blocks: bool
 ) -> Aggregate:
+    if isinstance(request, LevelsRequest) and request.snapshot_row_count is not None:
+        parts = cache.disk_cache and merges_blocks and iterate_parts(source, cache.disk_cache)
+        if parts and (stored := summarize_parts(request, parts)):
+            return stored
     result, names = request.create_result(), request.list_columns()
     if names is None:
         batches = source.iterate_batches([], merges_blocks)
@@ -89,6 +95,6 @@ def _read_encoded_rows(
         sample = cache.load_sample(source, design, request.sampling)
     request.add_sample(result, sample, source.check_interrupt)
     if share := request.thinned_share:
-        batches = cache.iterate_encoded_batches(source, design)
-        request.add_thinned_rows(result, iterate_runs(batches, sample, share))
+        batches = cache.iterate_thinned_rows(source, design, request.sampling, share)
+        request.add_thinned_rows(result, batches)
     return pack_result(result)

@@ -7,16 +7,25 @@ from contextlib import suppress
 from dataclasses import replace
 from typing import ClassVar
 
-import xxhash
-
-from fewround.errors import RefusalError
 from fewround.model.design.deferred_columns import list_stored_columns
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder
 from fewround.model.design.selection import restrict_column_types
-from fewround.passes.pilot.sampling import Sample, Sampler, Sampling
+from fewround.passes.pilot.drawn_rows import compute_seed
+from fewround.passes.pilot.sampling import Sample, Sampler, Sampling, WeightedBatch
+from fewround.passes.pilot.stored_sample import (
+    HEAD_INTERVAL,
+    StoredPart,
+    add_stored_rows,
+    check_data_errors,
+    iterate_parts,
+    iterate_stored_rows,
+)
+from fewround.passes.pilot.tails import list_heavy_variables
+from fewround.passes.pilot.thinning import iterate_runs
 from fewround.passes.shared_cache import CacheMissError, SharedCache, compute_key
 from fewround.protocol.rows import Batch, ConditionMasks, RowSource
+from fewround.storage.disk_cache import DiskCache
 
 _MAXIMUM_ENCODED_BYTES = 128 * 2**20  # for the process
 _SMALL_BATCH_ROW_COUNT = 2**14  # fixed costs exceed the kernel's time for fewer rows
@@ -31,10 +40,16 @@ def get_encoding_key(design: Design) -> Hashable:
 
 
 class RowCache:
-    """`shared` requires that a batch's `block_id` identifies its content in every source."""
+    """`shared` requires that a batch's `block_id` identifies its content in every source.
 
-    def __init__(self, shared: SharedCache | None = None) -> None:
+    `disk_cache` is for a `BlockSource` whose rows exceed the column cache.
+    """
+
+    def __init__(
+        self, shared: SharedCache | None = None, disk_cache: DiskCache | None = None
+    ) -> None:
         self._shared = shared
+        self.disk_cache = disk_cache if disk_cache and disk_cache.is_enabled else None
         self.sample_key: Hashable = None
         self.sample: Sample | None = None
         self._masks: dict[tuple[str, int, int], ConditionMasks] = {}
@@ -62,11 +77,10 @@ class RowCache:
         retained: _EncodedRows | None = _EncodedRows()
         for batch in self.iterate_batches(source, encoder.column_names):
             encoded, errors = encoder.encode_batch(batch)
-            if errors:
-                raise RefusalError(errors[0].code, errors[0].problem, [errors[0].column])
+            check_data_errors(errors)
             if not encoded.row_count:
                 continue
-            item = _compute_seed(batch), encoded
+            item = compute_seed(batch), encoded
             is_filtered = design.roles.where or encoded.row_count < batch.row_count
             is_costly = is_filtered or batch.row_count < _SMALL_BATCH_ROW_COUNT
             if not (retained and is_costly and retained.add_batch(item)):
@@ -86,15 +100,40 @@ class RowCache:
         key = get_encoding_key(design), sampling
         if self.sample is None or key != self.sample_key:
             self.discard_sample()
-            self.sample = self._draw_sample(source, design, sampling, add_batch)
+            if parts := self._find_stored_parts(source, design, sampling):
+                sampler = Sampler(design, sampling, source.row_count)
+                add_stored_rows(sampler, parts, design, sampling.pooled_row_count)
+                self.sample = sampler.create_sample()
+            else:
+                self.sample, add_batch = (
+                    self._draw_sample(source, design, sampling, add_batch),
+                    None,
+                )
             self.sample_key = key
-        elif add_batch:
+        if add_batch:
             for _, batch in self.iterate_encoded_batches(source, design):
                 add_batch(batch)
         return self.sample
 
+    def iterate_thinned_rows(
+        self, source: RowSource, design: Design, sampling: Sampling, share: float
+    ) -> Iterator[WeightedBatch]:
+        if parts := self._find_stored_parts(source, design, sampling):
+            return iterate_stored_rows(parts, design, share)
+        sample = self.load_sample(source, design, sampling)
+        return iterate_runs(self.iterate_encoded_batches(source, design), sample, share)
+
     def discard_sample(self) -> None:
         self.sample_key = self.sample = None
+
+    def _find_stored_parts(
+        self, source: RowSource, design: Design, sampling: Sampling
+    ) -> Iterator[StoredPart] | None:
+        """Stored rows lack the extremes of heavy tails, and are too few for a dense sample."""
+        if self.disk_cache is None or list_heavy_variables(design):
+            return None
+        is_sparse = Sampler(design, sampling, source.row_count).interval >= HEAD_INTERVAL
+        return iterate_parts(source, self.disk_cache) if is_sparse else None
 
     def _draw_sample(
         self,
@@ -106,7 +145,7 @@ class RowCache:
         """Without `add_batch`, no column is read if the shared cache has all of the sample."""
         shared, key = self._shared, None
         if shared is not None and add_batch is None:
-            seeds = tuple(map(_compute_seed, source.iterate_batches([], True)))
+            seeds = tuple(map(compute_seed, source.iterate_batches([], True)))
             key = compute_key(restrict_column_types(design.roles), repr(seeds))
             with suppress(CacheMissError):
                 if (selected_seeds := shared.get_value(key)) is not None:
@@ -122,10 +161,6 @@ class RowCache:
         if shared is not None and key is not None:
             shared.put_value(key, tuple(sampler.seeds))
         return sampler.create_sample()
-
-
-def _compute_seed(batch: Batch) -> int:
-    return xxhash.xxh3_128_intdigest(f"{batch.block_id} {batch.start} {batch.row_count}".encode())
 
 
 class _EncodedRows:

@@ -1,5 +1,6 @@
 """What every runner of a program does, on a cluster or on a frame."""
 
+import dataclasses
 import time
 from collections import Counter, defaultdict
 from collections.abc import Sequence
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from fewround import __version__
 from fewround.errors import ReasonCode, RefusalError, abbreviate_names
 from fewround.passes.binding.column_types import ColumnTypesRequest
+from fewround.passes.binding.levels import LevelsRequest
 from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates, pack_result
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange, Program
@@ -33,6 +35,9 @@ def resume_program(
         step = next(program) if merged is None else program.send(merged)
         while isinstance(step.request, ColumnTypesRequest) and snapshot.schema is not None:
             step = program.send(pack_result(step.request.create_stored_result(snapshot.schema)))
+        if isinstance(step.request, LevelsRequest) and step.request.snapshot_row_count is not None:
+            request = replace(step.request, snapshot_row_count=snapshot.row_count)
+            return dataclasses.replace(step, request=request)
         return step
     except StopIteration as stop:
         result: Result = stop.value

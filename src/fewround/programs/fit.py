@@ -1,6 +1,7 @@
 """The program of a fit: levels, summary, pilot and rounds."""
 
 import math
+from typing import cast
 
 import msgspec
 from msgspec import structs
@@ -8,6 +9,7 @@ from msgspec import structs
 from fewround.model.design.design import Design
 from fewround.model.design.saved import load_model
 from fewround.model.families.families import get_family
+from fewround.passes.binding.levels import LevelsRequest
 from fewround.passes.pilot.settings import Settings
 from fewround.programs.binding.binding import BoundDesign, bind_design
 from fewround.programs.inference.coefficients import (
@@ -41,7 +43,8 @@ from fewround.programs.review.metrics import evaluate_holdout
 from fewround.programs.selection.cross_validation import cross_validate
 from fewround.programs.selection.penalty_path import select_alpha
 from fewround.programs.stored_basis import create_first_basis
-from fewround.protocol.exchange import Program, Steps
+from fewround.protocol.aggregate import Result
+from fewround.protocol.exchange import Program, Request, Steps, run_exchange
 from fewround.protocol.results import (
     CrossValidation,
     FitDiagnostics,
@@ -68,8 +71,15 @@ def fit_model(
     if start is not None:
         check_start(link, start)
     frozen = None if design_from is None else _load_frozen_design(design_from, specification)
-    bound = yield from bind_design(specification, frozen)
+    bound = yield from bind_design(specification, frozen, run=_run_binding_exchange)
     return (yield from fit_design(bound, options, start, settings))
+
+
+def _run_binding_exchange(name: str, request: Request[Result]) -> Steps[Result]:
+    """Let workers use stored statistics, which a recomputation must not."""
+    if name == "levels" and isinstance(request, LevelsRequest):
+        request = cast(Request[Result], structs.replace(request, snapshot_row_count=0))
+    return run_exchange(name, request)
 
 
 def _load_frozen_design(fit: SavedFit, specification: ModelSpecification) -> Design:

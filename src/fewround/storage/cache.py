@@ -18,6 +18,7 @@ from fewround.resources import read_memory_limit
 CacheKey = tuple[str, int, int, str] | tuple[str, str, str] | tuple[str, Hashable]
 
 _ENTRY_OVERHEAD_BYTES = 1024  # the Python objects of an entry
+_RECENT_BYTES = 2**27  # one batch of the columns of several models
 _MAXIMUM_REJECTED_KEYS = 200_000
 _WORKING_SET_SECONDS = 600.0  # a borrowed column may evict one that is unused for this long
 _WORKING_MEMORY_BYTES = 2**30  # a worker's memory apart from this cache
@@ -47,6 +48,7 @@ class ColumnCache:
         self._clock = itertools.count(1)
         self._entries = LruCache[CacheKey, _Entry](capacity_bytes, lambda entry: entry.byte_count)
         self._rejected_at = LruCache[int, int](_MAXIMUM_REJECTED_KEYS)  # by the hash of the key
+        self._recent = LruCache[CacheKey, Column](0, count_column_bytes)
         self._active_block_ids: Set[str] | None = None  # None counts every block as active
         self._borrowed_block_ids: set[str] = set()
         self._inactive_keys: list[CacheKey] | None = None  # evicted from the end; None if outdated
@@ -62,6 +64,12 @@ class ColumnCache:
         with self._lock:
             self._active_block_ids, self._inactive_keys = block_ids, None
 
+    def set_sharing(self, is_shared: bool) -> None:
+        """While scans take turns on each batch, also keep the latest rejected columns."""
+        self._recent.capacity = _RECENT_BYTES * is_shared
+        if not is_shared:
+            self._recent.clear_values()
+
     def classify_blocks(self, own_ids: Set[str], borrowed_ids: Set[str]) -> None:
         with self._lock:
             self._borrowed_block_ids -= own_ids
@@ -69,7 +77,7 @@ class ColumnCache:
 
     def get_column(self, key: CacheKey) -> Column | None:
         column: Column | None = self.get_value(key)
-        return column
+        return column or self._recent.get_value(key)
 
     def get_value(self, key: CacheKey) -> Any:
         if (entry := self._entries.get_value(key)) is None:
@@ -80,15 +88,16 @@ class ColumnCache:
     def put_column(self, key: CacheKey, column: Column) -> None:
         byte_count = count_column_bytes(column) + _ENTRY_OVERHEAD_BYTES
         with self._lock:
-            if key in self._entries or byte_count > self.capacity_bytes:
+            if key in self._entries:
                 return
             now, rejected_at = next(self._clock), self._rejected_at.pop_value(hash(key))
-            if self._evict_entries(
+            if byte_count <= self.capacity_bytes and self._evict_entries(
                 byte_count, rejected_at or 0, key[0] in self._borrowed_block_ids
             ):
                 self._entries.put_value(key, _Entry(column, byte_count, now, time.monotonic()))
             else:
                 self._rejected_at.put_value(hash(key), now)
+                self._recent.put_value(key, column)
 
     def offer_column(self, key: CacheKey, column: Column) -> None:
         """Store a column that no job has used yet, in free space. It is evicted as if unused."""

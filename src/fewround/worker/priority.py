@@ -7,9 +7,23 @@ import time
 from bisect import bisect_left, insort
 from dataclasses import dataclass, field
 
+# A scan waits for at most this many later jobs, so that a stream of them cannot starve it.
+_MAXIMUM_FOLLOWER_COUNT = 16
+
 
 class TaskCancelledError(BaseException):
     """Ends a computation whose result is no longer needed."""
+
+
+@dataclass(slots=True, eq=False)
+class Scan:
+    """The progress of one exchange's tasks through rows that exceed the column cache."""
+
+    dataset: str
+    job_id: str
+    exchange_index: int
+    row_count: int = 0  # read so far
+    follower_ids: set[str] = field(default_factory=set)  # the jobs that it has waited for
 
 
 @dataclass(order=True, slots=True)
@@ -18,6 +32,7 @@ class QueueEntry:
 
     rank: tuple[int, float]
     sequence: int
+    scan: Scan | None = field(default=None, compare=False)
     waited_seconds: float = field(default=0.0, compare=False)
     reading_since: float = field(default=math.inf, compare=False)  # monotonic; inf between reads
     is_cancelled: bool = field(default=False, compare=False)
@@ -29,15 +44,20 @@ class QueueEntry:
 
 
 class CoreQueue:
-    """The entry with the lowest `rank` runs. The others pause before their next batch."""
+    """The entry with the lowest `rank` runs. The others pause before their next batch.
+
+    If that entry has a `scan`, the scan of the same priority and dataset that has read the fewest
+    rows runs instead. Later scans thus catch up, and then all take turns on each decoded batch.
+    """
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._entries: list[QueueEntry] = []
         self._sequence = itertools.count()
+        self._running: QueueEntry | None = None
 
-    def add_entry(self, rank: tuple[int, float]) -> QueueEntry:
-        entry = QueueEntry(rank, next(self._sequence))
+    def add_entry(self, rank: tuple[int, float], scan: Scan | None = None) -> QueueEntry:
+        entry = QueueEntry(rank, next(self._sequence), scan)
         with self._lock:
             insort(self._entries, entry)
             self._grant_core()
@@ -58,9 +78,19 @@ class CoreQueue:
             if not entry.is_cancelled:
                 del self._entries[bisect_left(self._entries, entry)]
                 entry.may_proceed.clear()
-                entry.rank = (entry.rank[0], math.inf)
+                entry.rank, entry.scan = (entry.rank[0], math.inf), None
                 insort(self._entries, entry)
                 self._grant_core()
+
+    def advance_scan(self, entry: QueueEntry, row_count: int) -> None:
+        with self._lock:
+            if entry.scan is not None:
+                entry.scan.row_count += row_count
+                self._grant_core()
+
+    def has_concurrent_scans(self) -> bool:
+        with self._lock:
+            return len({entry.scan for entry in self._entries if entry.scan}) > 1
 
     def wait_for_core(self, entry: QueueEntry) -> None:
         if not entry.may_proceed.is_set():
@@ -70,7 +100,23 @@ class CoreQueue:
         entry.check_cancellation()
 
     def _grant_core(self) -> None:
-        for entry in self._entries[1:2]:  # the only other entry that can have `may_proceed` set
-            entry.may_proceed.clear()
-        for entry in self._entries[:1]:
-            entry.may_proceed.set()
+        chosen = self._choose_entry() if self._entries else None
+        if self._running and self._running is not chosen and not self._running.is_cancelled:
+            self._running.may_proceed.clear()
+        self._running = chosen
+        if chosen:
+            chosen.may_proceed.set()
+
+    def _choose_entry(self) -> QueueEntry:
+        first = chosen = self._entries[0]
+        if (leader := first.scan) is None:
+            return first
+        last = leader
+        for entry in self._entries:
+            scan, followers = entry.scan, leader.follower_ids
+            if scan and (entry.rank[0], scan.dataset) == (first.rank[0], leader.dataset):
+                if len(followers) <= _MAXIMUM_FOLLOWER_COUNT:
+                    followers.add(scan.job_id)
+                if scan.job_id in followers and scan.row_count < last.row_count:
+                    chosen, last = entry, scan
+        return chosen

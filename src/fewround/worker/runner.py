@@ -32,7 +32,7 @@ from fewround.storage.reader import BlockReader, BlockUnavailableError
 from fewround.storage.reservation import extend_reservation
 from fewround.worker.engine import IDLE_RANK, PREPARATION_JOB_ID
 from fewround.worker.layout_cache import LayoutCache
-from fewround.worker.priority import CoreQueue, QueueEntry
+from fewround.worker.priority import CoreQueue, QueueEntry, Scan
 from fewround.worker.read_timeout import READ_TIMEOUT_SECONDS, wait_for_reader
 
 # A job's core stays idle this long for its next task, if only jobs of lower priority wait. A batch
@@ -52,6 +52,7 @@ class _TaskRows:
     row_count: int
     entry: QueueEntry
     check_interrupt: Callable[[], None]
+    advance_scan: Callable[[int], None]
     results_directory: Path
     borrowed_block_ids: Sequence[str]
     next_range: RowRange | None = None
@@ -78,6 +79,8 @@ class _TaskRows:
         for batch in iterate(self.reader, self.dataset, self.ranges, column_names):
             self.entry.reading_since = math.inf
             yield batch
+            if column_names:
+                self.advance_scan(batch.row_count)
             self.check_interrupt()
             self.entry.reading_since = time.monotonic()
         self.entry.reading_since = math.inf
@@ -103,12 +106,15 @@ class TaskRunner:
         self._row_caches: defaultdict[str, dict[tuple[RowRange, ...], RowCache]] = defaultdict(dict)
         self._reserved_entries: dict[str, list[QueueEntry]] = {}  # by job id
         self._block_ids: defaultdict[str, set[str]] = defaultdict(set)  # by job id
+        self._scans: dict[str, Scan] = {}  # by job id
         self._datasets: dict[str, str] = {}  # by job id
         self._last_block_ids: dict[str, set[str]] = {}  # by dataset, of the last job that ended
 
     def retain_jobs(self, job_ids: Set[str]) -> None:
         for job_id in self._row_caches.keys() - job_ids:
             del self._row_caches[job_id]
+        for job_id in self._scans.keys() - job_ids:
+            del self._scans[job_id]
         for job_id in self._block_ids.keys() - job_ids:
             self._demote_former_blocks(job_id)
         for job_id in self._reserved_entries.keys() - job_ids:
@@ -137,7 +143,8 @@ class TaskRunner:
             inspect_request(task.request), LayoutRequest
         ):
             self._activate_blocks(task)
-        entry = self._queue.add_entry(task.rank)
+        entry = self._queue.add_entry(task.rank, self._get_scan(task))
+        self._reader.cache.set_sharing(self._queue.has_concurrent_scans())
         self._release_entries(self._reserved_entries.pop(task.token.job_id, []))
         start_time, aggregate = time.perf_counter(), None
         try:
@@ -162,8 +169,18 @@ class TaskRunner:
                 self._reserved_entries.setdefault(task.token.job_id, []).append(entry)
                 loop = asyncio.get_running_loop()
                 loop.call_later(_RESERVATION_SECONDS, self._queue.release_entry, entry)
+            self._reader.cache.set_sharing(self._queue.has_concurrent_scans())
         seconds = time.perf_counter() - start_time - entry.waited_seconds
         return Contribution(task.token, task.index, count_rows(task.ranges), seconds, aggregate)
+
+    def _get_scan(self, task: Task) -> Scan | None:
+        """The steps of a task continue one scan."""
+        if not (task.is_streaming and _uses_column_cache(task)):
+            return None
+        job_id, index = task.token.job_id, task.token.exchange_index
+        if job_id not in self._scans or self._scans[job_id].exchange_index != index:
+            self._scans[job_id] = Scan(task.dataset, job_id, index)
+        return self._scans[job_id]
 
     def _activate_blocks(self, task: Task) -> None:
         borrowed_ids = set(task.borrowed_block_ids)
@@ -202,10 +219,12 @@ class TaskRunner:
             count_rows(ranges),
             entry,
             partial(self._queue.wait_for_core, entry),
+            partial(self._queue.advance_scan, entry),
             self._results_directory,
             task.borrowed_block_ids,
         )
-        cache = self._row_caches[task.token.job_id].setdefault(ranges, RowCache(self._shared_cache))
+        cache = RowCache(self._shared_cache, reader.disk_cache if task.is_streaming else None)
+        cache = self._row_caches[task.token.job_id].setdefault(ranges, cache)
         return asyncio.wrap_future(
             self._executor.submit(self._compute_aggregate, request, rows, cache)
         )
@@ -217,7 +236,8 @@ class TaskRunner:
             if ranges is rows.ranges:
                 return run_request(request, rows, cache, self._get_key)
             others = replace(rows, ranges=ranges, row_count=count_rows(ranges))
-            return run_request(request, others, RowCache(self._shared_cache), self._get_key)
+            other_cache = RowCache(self._shared_cache, cache.disk_cache)
+            return run_request(request, others, other_cache, self._get_key)
 
         if isinstance(request, LayoutRequest) and request.is_concurrent:
             rows = replace(rows, check_interrupt=rows.entry.check_cancellation)

@@ -74,6 +74,8 @@ class TaskService:
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
         request = inspect_request(task.request)
+        if count_rows(task.ranges) > self.warm_up.cache_row_count:
+            task = replace(task, is_streaming=True)
         key, running = (task.token, task.index), _RunningTask(task, deque())
         is_long = count_rows(task.ranges) >= _MINIMUM_STEP_COUNT * self._minimum_step_rows
         self._on_task(task)

@@ -4,12 +4,14 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from fewround.columns.operations import RowIndices, mark_other_rows
 from fewround.columns.row_loops import find_true_indices, gather_entries
 from fewround.model.design.design import EncodedBatch
 from fewround.model.families.families import Family
+from fewround.protocol.rows import Batch
 
 SEGMENT_COUNT = 256  # equal parts of a batch, of which `thinning` forms its runs
 
@@ -28,6 +30,10 @@ class AddedRows(NamedTuple):
 
     rows: DrawnRows  # those that are not yet in the sample
     positions: RowIndices  # in the sample, of the others; their `intervals` become 1
+
+
+def compute_seed(batch: Batch) -> int:
+    return xxhash.xxh3_128_intdigest(f"{batch.block_id} {batch.start} {batch.row_count}".encode())
 
 
 def count_events(batch: EncodedBatch, family: Family) -> int:
@@ -77,7 +83,7 @@ def draw_indices(count: int, interval: int, generator: np.random.Generator) -> R
     """Draw one random index per `interval` indices; a fixed stride could match periodic data."""
     indices = np.arange(0, count, interval, dtype=np.uint32)
     indices += generator.integers(interval, size=len(indices), dtype=np.uint32)
-    return indices if indices[-1] < count else indices[:-1]
+    return indices[:-1] if count and indices[-1] >= count else indices
 
 
 def mark_events(family: Family, batch: EncodedBatch) -> NDArray[np.bool_]:

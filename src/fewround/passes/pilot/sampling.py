@@ -6,7 +6,7 @@ The sample only selects the starting point of the rounds, so it never affects th
 import math
 from collections.abc import Callable, Hashable, Iterable, Mapping
 from dataclasses import dataclass, replace
-from typing import Any, NamedTuple
+from typing import Any, AnyStr, NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -17,14 +17,16 @@ from fewround.columns.row_loops import find_true_indices, gather_entries
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.selection import restrict_column_types
-from fewround.model.families.families import Family, get_family
+from fewround.model.families.families import get_family
 from fewround.passes.contract import DesignRequest
 from fewround.passes.encoded_rows import count_informative_rows, sum_informative_weights
 from fewround.passes.pilot.drawn_rows import (
     SEGMENT_COUNT,
     DrawnRows,
     add_whole_rows,
+    assign_subsamples,
     count_events,
+    draw_indices,
     draw_rows,
 )
 from fewround.passes.pilot.sampled_inputs import SampledInputs
@@ -168,10 +170,10 @@ class Sampler:
     def add_batch(self, batch: EncodedBatch | None, seed: int) -> None:
         """`seed` identifies the batch's rows. Without `batch`, `CacheMissError` can be raised."""
         values = BatchValues(self._cache, seed, batch)
-        has_alpha = self._design.specification.alpha is not None
-        totals = values.load_value(self._totals_key, _compute_totals, self._family, has_alpha)
+        totals = values.load_value(self._totals_key, compute_row_totals, self._design)
         event_key = self._inputs.response_key, self._family.name
-        event_interval = self._choose_event_interval(values, event_key, totals.row_count)
+        event_count = self.interval > 1 and values.load_value(event_key, count_events, self._family)
+        event_interval = self._choose_event_interval(event_count, totals.row_count)
         options = self.interval, event_interval, self._subsample_count
         key = event_key, options
         drawn = values.load_value(key, draw_rows, self._family, *options, seed)
@@ -187,6 +189,35 @@ class Sampler:
         self._totals.append(totals)
         self.seeds.append(seed)
 
+    def add_thinned_batch(
+        self,
+        batch: EncodedBatch | None,
+        seed: int,
+        totals: RowTotals,
+        whole_count: int,
+        thinned_interval: int,
+    ) -> None:
+        """Each row of `batch` after the first `whole_count` stands for `thinned_interval` rows."""
+        self._totals.append(totals)
+        if batch is None:
+            return
+        step = max(
+            round(self.interval / thinned_interval), -(-self.minimum_interval // thinned_interval)
+        )
+        whole_step = self._choose_event_interval(whole_count, totals.row_count)
+        generator = np.random.default_rng([seed, 1])
+        whole = draw_indices(whole_count, whole_step, generator)
+        others = draw_indices(batch.row_count - whole_count, step, generator)
+        intervals = np.array([whole_step, step * thinned_interval], np.uint32)
+        drawn = assign_subsamples(
+            np.concatenate([whole, others + np.uint32(whole_count)]),
+            intervals.repeat([len(whole), len(others)]),
+            self._subsample_count,
+            batch.row_count,
+            seed,
+        )
+        self._add_part(BatchValues(self._cache, seed, batch), None, drawn)
+
     def create_sample(self) -> Sample:
         subsamples: list[list[NDArray[Any]]] = [[] for _ in range(self._subsample_count)]
         for parts in self._parts if self._subsample_starts else ():
@@ -197,10 +228,8 @@ class Sampler:
         totals = RowTotals(*map(sum, zip(*self._totals, strict=True)))
         return Sample(list(map(self._create_subsample, subsamples)), totals)
 
-    def _choose_event_interval(self, values: BatchValues, key: Hashable, row_count: int) -> int:
-        if self.interval == 1:
-            return 1
-        event_count, interval = values.load_value(key, count_events, self._family), 1
+    def _choose_event_interval(self, event_count: int, row_count: int) -> int:
+        interval = 1
         if event_count > max(self.event_allowance, int(self.event_share * row_count)):
             interval = math.ceil(event_count * self.interval / row_count)
         self.event_allowance -= event_count // interval
@@ -213,9 +242,9 @@ class Sampler:
         for index, factor_key in enumerate(self._inputs.factor_keys):
             level_count = len(self._design.factors[index].levels)
             rows_by_factor[factor_key] = values.load_value(
-                (factor_key, interval), _find_rare_rows, index, level_count, interval
+                (factor_key, interval), _find_rare_factor_rows, index, level_count, interval
             )
-        factor_keys = _choose_rare_factors(rows_by_factor, row_count, interval)
+        factor_keys = choose_rare_factors(rows_by_factor, row_count, interval)
         return {key: rows_by_factor[key] for key in factor_keys}
 
     def _find_tail_rows(self, values: BatchValues, row_count: int) -> dict[Hashable, RowIndices]:
@@ -247,7 +276,8 @@ class Sampler:
         return Subsample(replace(batch, weights=Column("float", weights)), intervals, arrays[-1])
 
 
-def _compute_totals(batch: EncodedBatch, family: Family, has_alpha: bool) -> RowTotals:
+def compute_row_totals(batch: EncodedBatch, design: Design) -> RowTotals:
+    family, has_alpha = get_family(design.specification), design.specification.alpha is not None
     count, saturated = count_informative_rows(batch), 0.0
     if not family.has_dispersion_parameter:
         saturated = compute_saturated_log_likelihood(family, 1.0, [batch])
@@ -256,15 +286,18 @@ def _compute_totals(batch: EncodedBatch, family: Family, has_alpha: bool) -> Row
     return RowTotals(batch.row_count, count, weight_total, saturated)
 
 
-def _find_rare_rows(
-    batch: EncodedBatch, factor_index: int, level_count: int, interval: int
-) -> RowIndices:
+def _find_rare_factor_rows(batch: EncodedBatch, factor_index: int, *arguments: int) -> RowIndices:
+    return find_rare_rows(batch.factors[factor_index], *arguments)
+
+
+def find_rare_rows(column: Column, level_count: int, interval: int) -> RowIndices:
     """Return the rows with a rare level of one factor, or no rows if they exceed the limit.
 
     A rare level has the largest standard error, so its sampling error would dominate the
     certificate. Each factor is searched separately, so that other models can share the result.
     """
-    column, run_count = batch.factors[factor_index], batch.row_count // _RUN_LENGTH
+    row_count = len(column.values)
+    run_count = row_count // _RUN_LENGTH
     runs = column.values[: run_count * _RUN_LENGTH].view(f"V{_RUN_LENGTH * column.values.itemsize}")
     values = runs[:: run_count // _RUN_COUNT | 1].copy().view(column.values.dtype)
     levels = get_values(Column(column.kind, values, column.dictionary))
@@ -274,14 +307,12 @@ def _find_rare_rows(
     if not is_rare.any() or counts[is_rare].sum() > limit:
         return _NO_INDICES
     indices = _find_level_rows(column, is_rare)
-    return (
-        indices if len(indices) <= _RARE_TOTAL_SHARE * batch.row_count / interval else _NO_INDICES
-    )
+    return indices if len(indices) <= _RARE_TOTAL_SHARE * row_count / interval else _NO_INDICES
 
 
-def _choose_rare_factors(
-    rows_by_factor: Mapping[bytes, RowIndices], row_count: int, interval: int
-) -> tuple[bytes, ...]:
+def choose_rare_factors(
+    rows_by_factor: Mapping[AnyStr, RowIndices], row_count: int, interval: int
+) -> tuple[AnyStr, ...]:
     """Return the keys of the factors whose rare rows are kept, those with the fewest first."""
     keys, allowance = [], _RARE_TOTAL_SHARE * row_count / interval
     for count, key in sorted((len(rows), key) for key, rows in rows_by_factor.items()):
