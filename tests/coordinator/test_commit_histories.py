@@ -98,6 +98,9 @@ def test_random_histories_keep_the_invariants(worker_local_paths, monkeypatch):
         for _ in range(15):
             inventories = draw_inventories(generator, disks, tables, has_times=index % 3 == 0)
             request = draw_request(generator, disks)
+            if index % 2 and request.files is not None:
+                paths = [path for path in request.files if generator.random() < 0.6]
+                request = replace(request, files=dict.fromkeys(paths), incremental=True)
             copies = HeldCopies(record, inventories, copies)
             state = record, blocks, committed_ids, request, inventories
             plan = plan_commit(*state, copies)
@@ -112,6 +115,9 @@ def test_random_histories_keep_the_invariants(worker_local_paths, monkeypatch):
             assert request.reinstate or committed_ids.isdisjoint(plan.blocks.keys() - blocks.keys())
             if request.files is None and not request.remove:
                 assert_rows_are_held_or_replaced(blocks, plan.blocks)
+            if request.incremental and not request.remove:
+                dropped = [block for key, block in blocks.items() if key not in plan.blocks]
+                assert all(block.path in request.files for block in dropped)
             entry = create_entry(record, blocks, plan.blocks, committed_ids, 0.0)
             assert (entry.snapshot is not None) == (plan.outcome.status == "committed")
             members, times = tuple(plan.members), plan.change_times

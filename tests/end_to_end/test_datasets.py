@@ -108,6 +108,9 @@ def test_file_list_selects_paths_and_checks_hashes(cluster, tmp_path):
     assert "unlisted_files" in cluster.run_command(*words, exit_code=3).stdout
     cluster.run_command(*words, "--remove", "[3-5].parquet")
     assert_matches_pooled_fit(fit_dataset(cluster, "listed", snapshot="latest"), TABLE[:6000])
+    (tmp_path / "list.txt").write_text(f"{changes[3]['id']}  {changes[3]['path']}")
+    outcome = cluster.run_json(*words, "--incremental", "--reinstate", "3.parquet")
+    assert (outcome["status"], outcome["block_count"]) == ("committed", 4)
 
 
 def test_replicas_and_a_retired_worker_do_not_change_the_estimate(cluster):

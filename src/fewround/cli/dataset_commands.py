@@ -4,7 +4,13 @@ from argparse import ArgumentParser, ArgumentTypeError, Namespace, _ActionsConta
 from collections import Counter
 from typing import Any
 
-from fewround.cli.arguments import add_client_arguments, create_client, parse_count, parse_row_count
+from fewround.cli.arguments import (
+    UsageError,
+    add_client_arguments,
+    create_client,
+    parse_count,
+    parse_row_count,
+)
 from fewround.cli.output import EXIT_REFUSED, print_document, print_notice
 from fewround.client.errors import CommitRefusedError
 from fewround.client.text import escape_text, format_count, format_time
@@ -84,6 +90,11 @@ def add_commit_options(parser: _ActionsContainer) -> None:
     parser.add_argument(
         "--files", metavar="LIST", help="a text file with every path of the snapshot, one per line"
     )
+    parser.add_argument(
+        "--incremental",
+        action="store_true",
+        help="--files lists only new and replaced files; others stay unless --remove matches them",
+    )
     for option, description in (
         ("--remove", "confirm that these paths are deleted"),
         ("--reinstate", "accept an earlier version of these paths"),
@@ -119,7 +130,11 @@ def collect_commit_options(arguments: Namespace) -> dict[str, Any]:
     if "files" in options:
         from fewround.cli.input_files import read_file_list
 
-        options["files"] = read_file_list(arguments.files)
+        options["files"] = read_file_list(arguments.files, arguments.incremental)
+    if arguments.incremental:
+        if "files" not in options:
+            raise UsageError("--incremental requires --files LIST, with the new and replaced paths")
+        options["incremental"] = True
     if arguments.column_type:
         options["column_types"] = dict(arguments.column_type)
     return options

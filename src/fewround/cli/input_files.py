@@ -96,7 +96,7 @@ def read_result_file(path: str, result_type: type[ResultType]) -> ResultType:
         raise UsageError(f"cannot read {path}: {error.strerror}") from error
 
 
-def read_file_list(path: str) -> dict[str, str | None]:
+def read_file_list(path: str, may_be_empty: bool = False) -> dict[str, str | None]:
     """Return each listed path with its hash, which may precede or follow it on the line."""
     files: dict[str, str | None] = {}
     for line_number, line in enumerate(read_text(path).split("\n"), 1):
@@ -110,7 +110,7 @@ def read_file_list(path: str) -> dict[str, str | None]:
             )
         if files.setdefault(listed_path, block_id) != block_id:
             raise UsageError(f"{path}, line {line_number}: {listed_path} has a second hash")
-    if not files:
+    if not (files or may_be_empty):
         raise UsageError(f"{path} lists no path; --files expects every path of the snapshot")
     return files
 

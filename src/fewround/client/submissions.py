@@ -38,14 +38,16 @@ def create_commit_request(
     *,
     expect_rows: int | None = None,
     files: Mapping[str, str | None] | Iterable[str] | None = None,
+    incremental: bool = False,
     remove: str | Iterable[str] = (),
     reinstate: str | Iterable[str] = (),
     allow_repeats: str | Iterable[str] = (),
     column_types: Mapping[str, str] | None = None,
     parent: str | None = None,
 ) -> Document:
-    """`files` lists paths, or maps each to its hash. `remove`, `reinstate` and `allow_repeats`
-    are globs. `parent` defaults to the snapshot that is the latest when the call begins.
+    """`files` lists paths, or maps each to its hash: all of the snapshot, or with `incremental`
+    only the new and replaced ones. `remove`, `reinstate` and `allow_repeats` are globs.
+    `parent` defaults to the snapshot that is the latest when the call begins.
     `column_types` changes the types of columns, as in `{"zip": "text"}`.
     """
     if isinstance(files, str | os.PathLike):
@@ -53,12 +55,13 @@ def create_commit_request(
     if files is not None:
         hashes = files if isinstance(files, Mapping) else dict.fromkeys(files)
         files = {os.fspath(path): digest for path, digest in hashes.items()}
-        if not files:
+        if not (files or incremental):
             message = "files lists no path; it must have every path of the snapshot"
             raise ClientError("invalid_request", message)
     return {
         "expect_rows": expect_rows,
         "files": files,
+        "incremental": incremental,
         "remove": list_strings(remove),
         "reinstate": list_strings(reinstate),
         "allow_repeats": list_strings(allow_repeats),

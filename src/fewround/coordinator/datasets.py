@@ -146,10 +146,11 @@ async def _find_rollback(repository: Repository, difference: Difference) -> list
 
 
 def _compute_request_digest(request: CommitRequest) -> str:
-    """Omit `parent`, which a retry may change, and empty `column_types`, which 0.3.0 lacks."""
+    """Omit `parent`, which a retry may change, and unset options that 0.3.0 lacks."""
     fields = asdict(replace(request, parent=None, dry_run=False))
-    if not request.column_types:
-        del fields["column_types"]
+    for name in ("column_types", "incremental"):
+        if not fields[name]:
+            del fields[name]
     return xxhash.xxh3_64_hexdigest(msgspec.json.encode(fields, order="sorted"))
 
 

@@ -30,7 +30,7 @@ def check_finished_delivery(difference: Difference) -> Iterator[Obstacle]:
     replicas = difference.replicas
     # Temporary files are accepted only if --files lists every file with its hash.
     files = difference.request.files
-    if not (files and difference.is_list_exact and all(files.values())) and (
+    if not (files is not None and difference.is_list_exact and all(files.values())) and (
         temporary_files := [(*file, "") for file in _list_temporary_files(difference)]
     ):
         yield create_file_obstacle("temporary_files", temporary_files)

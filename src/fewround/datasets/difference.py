@@ -202,6 +202,8 @@ def compute_difference(
     )
     if request.files is None:
         return _drop_removed_blocks(difference)
+    if request.incremental:
+        return _apply_incremental_list(difference, request.files)
     files = {
         name: block_id
         for name, block_id in request.files.items()
@@ -212,6 +214,26 @@ def compute_difference(
         )
     }
     return _select_listed_blocks(difference, files)
+
+
+def _apply_incremental_list(difference: Difference, files: Mapping[str, str | None]) -> Difference:
+    """Complete `files` with the committed blocks that it does not replace and --remove spares."""
+    replicas, selected, globs = difference.replicas, difference.selected, difference.request.remove
+    kept, implied = set(), {}
+    # Of two blocks with one name, the last one's entry stays, so a missing one is never hidden.
+    for key in sorted(difference.previous, key=lambda key: (key not in selected, key)):
+        block, held_names = difference.previous[key], replicas.list_names(key)
+        locations = block.locations if replicas.has_local_paths else ()
+        is_replaced = any(x in files and x not in held_names for x in (block.path, *locations))
+        # A glob that matches only a further copy does not remove the block.
+        is_removed = match_globs(globs, [block.path]) or all(
+            match_globs(globs, [name]) for name in locations or [block.path]
+        )
+        if not (is_replaced or is_removed):
+            kept.add(key)
+            implied[min(held_names.intersection(locations) or locations or [block.path])] = block.id
+    listed = _select_listed_blocks(difference, {**implied, **files})
+    return replace(listed, selected=listed.selected | (kept & selected))
 
 
 def _select_listed_blocks(difference: Difference, files: Mapping[str, str | None]) -> Difference:
@@ -251,12 +273,15 @@ def find_changed_identities(
 ) -> set[str]:
     """Return the committed and held identities that a rule can concern."""
     copies, files = replicas.copies, request.files
-    if not latest or (files is not None and replicas.has_local_paths):
+    is_whole_list = files is not None and not request.incremental
+    if not latest or (is_whole_list and replicas.has_local_paths):
         # One listed path can stand for many blocks.
         return {key for table in (latest, replicas.blocks) for key in table}
     changed = {key for key, _, _ in copies.whole.compare_entries(latest.entries)}
     changed.update(copies.duplicated, copies.pieces)
-    if files is not None:
+    if files and request.incremental:
+        changed.update(key for name in files for key in copies.find_identities(name))
+    elif files:
         changed.update(
             key
             for key, block in copies.whole.iterate_items()

@@ -116,6 +116,10 @@ def _check_omitted_files(difference: Difference) -> Iterator[Obstacle]:
 
 
 def _describe_entry(difference: Difference, name: str) -> str:
+    if name not in (difference.request.files or {}):
+        if difference.unmatched_entries[name]:
+            return f"{name} (has new content, and the incremental list lacks it)"
+        return f"{name} (committed, and --remove does not match it)"
     if keys := difference.unmatched_entries[name]:
         versions = describe_versions(difference.replicas.blocks[key] for key in keys)
         return f"{name} with hash {(difference.files or {})[name]} ({versions})"

@@ -22,6 +22,7 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     dry_run: bool = False
     expect_rows: RowCount | None = None
     files: dict[str, str | None] | None = None  # each path with its expected hash, if known
+    incremental: bool = False  # `files` and `remove` state the difference from the parent
     remove: tuple[str, ...] = ()  # globs
     reinstate: tuple[str, ...] = ()  # globs
     allow_repeats: tuple[str, ...] = ()  # globs
@@ -30,7 +31,9 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     idempotency_key: IdempotencyKey | None = None
 
     def __post_init__(self) -> None:
-        if self.files is not None and not self.files:
+        if self.incremental and self.files is None:
+            raise ValueError("`incremental` requires `files`, with the new and replaced paths")
+        if self.files is not None and not (self.files or self.incremental):
             raise ValueError("`files` lists no path; it must have every path of the snapshot")
         for text in self.column_types.values():
             parse_definition(text)
