@@ -24,12 +24,14 @@ from fewround.protocol import messages
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileEntry
+from fewround.protocol.file_table import compute_files_digest
 from fewround.protocol.hash_samples import (
     HASH_LIMIT,
     LOWEST_HASH_COUNT,
     HashSample,
     add_rate_margin,
 )
+from fewround.protocol.packing import NO_KEYS, get_file_range, hash_ranges
 from fewround.storage.reader import BlockReader
 from fewround.storage.scanner import Scanner
 from fewround.tls import create_worker_context
@@ -66,15 +68,6 @@ class EmulatedDataset:
         """Return the worker's copies of each owner's files `start` to `stop`, in path order."""
         owners = self.list_owners(worker_index)
         return tuple(self.create_file(x, index) for index in range(start, stop) for x in owners)
-
-    def count_packed_rows(self, worker_index, packed):
-        bits = np.unpackbits(np.frombuffer(packed.file_bits, np.uint8))
-        boundary = self.initial_count * len(self.list_owners(worker_index))
-        return (
-            np.count_nonzero(bits[:boundary]) * self.initial_file_rows
-            + np.count_nonzero(bits[boundary:]) * self.delivered_file_rows
-            + messages.count_rows(packed.other_ranges)
-        )
 
 
 class SharedState:
@@ -123,7 +116,9 @@ def create_samples(ranges, maximum_hash, generator):
 class EmulatedWorker:
     def __init__(self, state, index, socket):
         self.state, self.index, self.socket = state, index, socket
-        self.sent_counts = {}  # by dataset, each owner's files in the last inventory
+        # Of the last inventory: each owner's file count, the digest, and the files in key order.
+        self.sent_count, self.digest = 0, 0
+        self.file_keys, self.file_rows = NO_KEYS, np.zeros(0, np.int64)
         self.tasks = asyncio.TaskGroup()
         self.requests = set()  # the scans and tasks in progress
         self.started_tasks = {}  # by token and index, the start time and the row count
@@ -162,21 +157,28 @@ class EmulatedWorker:
 
     async def answer_scan(self, scan):
         dataset = self.state.dataset
-        if scan.dataset not in self.sent_counts:
+        if not self.sent_count:
             await self.state.yield_to_heartbeats()
         count = dataset.initial_count + dataset.night.value
         reply = messages.ScanReply(
             scan.scan_id, scan.dataset, scan.job_id, time.time(), str(count), None
         )
-        if reply.version != scan.known_version:
-            start = self.sent_counts.get(scan.dataset, 0)
-            files = dataset.list_files(self.index, start, count)
+        if reply.version != scan.known_version or count != self.sent_count:
+            files = dataset.list_files(self.index, self.sent_count, count)
+            self.record_files(files)
             reply = replace(reply, inventory=replace(self.state.inventory, files=files))
-            if start:
-                bits = np.packbits(np.ones(start * len(dataset.list_owners(self.index)), np.uint8))
-                reply = replace(reply, unchanged_files=(str(start), bits.tobytes()))
-            self.sent_counts[scan.dataset] = count
+            if self.sent_count:
+                delta = messages.InventoryDelta(str(self.sent_count), (), self.digest)
+                reply = replace(reply, delta=delta)
+            self.sent_count = count
         await self.send_message(reply)
+
+    def record_files(self, files):
+        self.digest = (self.digest + compute_files_digest(files)) % 2**64
+        keys = np.concatenate((self.file_keys, hash_ranges(map(get_file_range, files))))
+        rows = np.concatenate((self.file_rows, np.array([x.row_count for x in files], np.int64)))
+        order = keys.argsort(kind="stable")
+        self.file_keys, self.file_rows = keys[order], rows[order]
 
     async def answer_hash_request(self, task):
         request, ranges = inspect_request(task.request), task.ranges
@@ -193,8 +195,14 @@ class EmulatedWorker:
 
     async def run_task(self, task):
         row_count, seconds = messages.count_rows(task.ranges), self.state.task_seconds
-        if task.packed_ranges:
-            row_count = int(self.state.dataset.count_packed_rows(self.index, task.packed_ranges))
+        if packed := task.packed_ranges:
+            if packed.version != str(self.sent_count):
+                await self.send_message(messages.TaskRequest(task.token, task.index))
+                return
+            bits = np.unpackbits(
+                np.frombuffer(packed.file_bits, np.uint8), count=len(self.file_rows)
+            )
+            row_count = int(self.file_rows @ bits) + messages.count_rows(packed.other_ranges)
         future = self.state.compute_reply(task)
         if seconds:
             self.started_tasks[task.token, task.index] = time.monotonic(), row_count

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fewround.coordinator.core import events, exchange
 from fewround.coordinator.core.machine import MAXIMUM_RUNNING_JOB_COUNT, Core
@@ -109,7 +110,7 @@ def test_duplicate_is_counted_once():
 def test_paused_worker_is_hedged_on_all_other_holders():
     scenario = Scenario(first="ab", second="cda", third="cdb")
     scenario.open_job()
-    scenario.core._planner.owners.update({("a", 0): "first", ("b", 0): "first"})
+    scenario.core._planner.owners.add_cached_blocks("first", ("a", "b"))
     scenario.core.registry.speeds["first"] = 2.0
     scenario.start_exchange()
     assert count_rows(scenario.tasks["first"][0].ranges) == 2 * ROW_COUNT
@@ -255,7 +256,7 @@ def test_later_job_reuses_the_assignment_until_the_block_locations_change():
     scenario.paused.clear()
     scenario.inventories = {"first": create_inventory("a"), "second": create_inventory("bcd")}
     scenario.start_exchange(job_id="3")
-    assert scenario.tasks["first"][2].ranges == (("a", 0, ROW_COUNT),)
+    assert list(scenario.tasks["first"][2].ranges) == [("a", 0, ROW_COUNT)]
 
 
 def test_file_that_arrives_after_a_clean_scan_refuses_the_next_job():
@@ -296,7 +297,8 @@ def test_task_is_repeated_only_for_its_own_worker():
     [task] = scenario.tasks["first"]
     for worker in ("first", "second"):
         scenario.handle_event(events.MessageReceived(worker, TaskRequest(task.token, task.index)))
-    assert (scenario.tasks["first"], len(scenario.tasks["second"])) == ([task, task], 1)
+    repeated = replace(task, ranges=tuple(task.ranges))
+    assert (scenario.tasks["first"], len(scenario.tasks["second"])) == ([task, repeated], 1)
 
 
 def test_sums_beyond_the_memory_limit_are_added_on_arrival(monkeypatch):
@@ -394,7 +396,8 @@ def test_state_of_replaced_blocks_is_freed():
         core.handle_event(events.WorkerConnected("only", block_ids))
         core.handle_event(events.MessageReceived("only", reply))
     assert core._locations["claims"]._whole.keys() == set(block_ids)
-    assert core._planner.owners.keys() == {(block_id, 0) for block_id in block_ids}
+    owners = core._planner.owners
+    assert [owners.get_owner(block_id, 0) for block_id in block_ids] == ["only"] * len(owners)
 
 
 def test_tick_in_which_a_delay_begins_does_not_count_towards_its_timeout():

@@ -1,18 +1,23 @@
-"""A plan that is updated through changes of files, snapshots and workers still tiles its rows."""
+"""State that is updated through changes of files, snapshots and workers equals the full result."""
 
 import random
 
 import pytest
 
+from fewround.coordinator.core import work_budget
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.planner import AssignmentPlanner
+from fewround.coordinator.core.work_budget import NEXT_TICK, WorkBudget
 from fewround.coordinator.core.worker_registry import WorkerRegistry
 from fewround.protocol.datasets import Block, FileEntry, Inventory, Piece, Snapshot
+from fewround.protocol.file_table import FileTable
 from fewround.protocol.messages import ScanReply
+from fewround.protocol.packing import RangeUnpacker
 
 ROW_COUNT = 10**6
 WORKERS = ["v", "w", "x", "y", "z"]
-BLOCKS = [Block(str(index), f"{index}.pq", ROW_COUNT) for index in range(12)]
+BLOCKS = [Block(f"{index:032x}", f"{index}.pq", ROW_COUNT) for index in range(12)]
+EMPTY_BLOCK = Block(32 * "e", "empty.pq", 0)
 PIECES = [None, None, Piece(ROW_COUNT, 0, 600_000), Piece(ROW_COUNT, 300_000, ROW_COUNT)]
 
 
@@ -27,7 +32,7 @@ def check_plan(plan, snapshot, files_by_worker):
     """`files_by_worker` has the connected workers."""
     entries = [(rows, worker) for worker, part in plan.parts for rows in part]
     entries += [(rows, None) for rows in plan.unassigned_rows]
-    stops = {block.id: 0 for block in snapshot.blocks}
+    stops = {block.id: 0 for block in snapshot.blocks if block.row_count}
     for (block_id, start, stop), worker in sorted(entries):
         assert start == stops[block_id]
         stops[block_id] = stop
@@ -36,50 +41,161 @@ def check_plan(plan, snapshot, files_by_worker):
             assert worker in holders if worker else not holders
     assert set(stops.values()) == {ROW_COUNT}
     for _, part in plan.parts:
-        whole, partial = part.compute_coverage(snapshot)
-        described = [(index, 0, ROW_COUNT) for index in whole] + partial
-        assert {(snapshot.blocks[index].id, *rows) for index, *rows in described} == set(part)
+        partial = {rows for rows in part if rows[1:] != (0, ROW_COUNT)}
+        assert set(part.list_partial_ranges(snapshot)) == partial
 
 
-@pytest.mark.parametrize("seed", range(10))
-def test_updated_plan_gives_each_row_to_one_ready_holder(seed):
-    generator, registry, locations = random.Random(seed), WorkerRegistry(), BlockLocations()
-    planner, snapshot = AssignmentPlanner(registry), Snapshot("claims", "first", tuple(BLOCKS))
-    for step in range(200):
-        worker = generator.choice(WORKERS)
-        match generator.choice(["files", "connection", "snapshot", "speed"]):
-            case "files":
-                blocks = generator.choices(BLOCKS, k=generator.randint(0, 10))
-                files = [FileEntry(b.path, b.id, 0, 0, generator.choice(PIECES)) for b in blocks]
-                reply = ScanReply(step, "claims", None, 0, str(step), Inventory(tuple(files)))
-                locations.record_scan(worker, reply)
+def run_steps(work, between_steps=lambda: None):
+    while True:
+        try:
+            next(work)
+        except StopIteration as stop:
+            return stop.value
+        between_steps()
+
+
+def create_file(block, copy_index=0, piece=None):
+    row_count = piece.stop - piece.start if piece else block.row_count
+    return FileEntry(f"{block.path}.{copy_index}", block.id, row_count, 0, piece)
+
+
+class Cluster:
+    def __init__(self):
+        self.registry, self.locations, self.scan_id = WorkerRegistry(), BlockLocations(), 0
+        self.budget = WorkBudget()
+        self.planner = AssignmentPlanner(self.registry, self.budget)
+
+    def report_files(self, worker, files):
+        self.scan_id += 1
+        reply = ScanReply(self.scan_id, "claims", None, 0, str(self.scan_id), Inventory(files))
+        self.locations.record_scan(worker, reply)
+
+    def create_plan(self, snapshot, between_steps=lambda: None):
+        self.budget.refill()
+        return run_steps(self.planner.create_plan(snapshot, self.locations), between_steps)
+
+    def change_worker(self, generator, pieces):
+        worker, registry = generator.choice(WORKERS), self.registry
+        match generator.choice(["all files", "one file", "one file", "connection", "speed"]):
+            case "all files":
+                blocks = generator.choices([*BLOCKS, EMPTY_BLOCK], k=generator.randint(0, 10))
+                files = [
+                    create_file(block, index, generator.choice(pieces) if block.row_count else None)
+                    for index, block in enumerate(blocks)
+                ]
+                self.report_files(worker, FileTable(files))
+            case "one file":
+                files = FileTable(self.locations.inventories.get(worker, Inventory()).files)
+                self.report_files(worker, files)
+                removed = [file.path for file in files if generator.random() < 0.2]
+                added = [create_file(generator.choice(BLOCKS), generator.randrange(2))]
+                self.report_files(worker, files.apply_changes(removed, added))
             case "connection":
-                (registry.remove_worker if registry.get_liveness(worker) else registry.add_worker)(
-                    worker
-                )
-            case "snapshot":
-                blocks = generator.sample(BLOCKS, generator.randint(1, 12))
-                snapshot = Snapshot("claims", str(step), tuple(blocks))
+                is_connected = registry.get_liveness(worker)
+                (registry.remove_worker if is_connected else registry.add_worker)(worker)
             case "speed":
                 registry.speeds[worker] = generator.uniform(0.1, 3)
-        connected = filter(registry.get_liveness, locations.inventories)
-        files_by_worker = {name: locations.inventories[name].files for name in connected}
-        plan = planner.create_plan(snapshot, locations)
+
+    def list_connected_files(self):
+        connected = filter(self.registry.get_liveness, self.locations.inventories)
+        return {name: self.locations.inventories[name].files for name in connected}
+
+
+@pytest.mark.parametrize("blocks_per_tick", [3, 1000])
+@pytest.mark.parametrize("seed", range(8))
+def test_updated_state_equals_the_full_computation(monkeypatch, seed, blocks_per_tick):
+    monkeypatch.setattr(work_budget, "BLOCKS_PER_TICK", blocks_per_tick)
+    generator, cluster = random.Random(seed), Cluster()
+    locations, snapshot = cluster.locations, Snapshot("claims", "first", tuple(BLOCKS))
+
+    def change_sometimes():
+        if generator.random() < 0.1:
+            cluster.change_worker(generator, PIECES if seed % 2 else [None])
+
+    for step in range(120):
+        for _ in range(10):
+            change_sometimes()
+        if generator.random() < 0.3:
+            blocks = generator.sample(BLOCKS, generator.randint(1, 12))
+            snapshot = Snapshot("claims", str(step), (*blocks, *[EMPTY_BLOCK][: step % 3]))
+        if generator.random() < 0.2:  # a job that is cancelled while it is planned
+            other = Snapshot("claims", "other", tuple(generator.sample(BLOCKS, 6)))
+            next(cluster.planner.create_plan(other, locations), None)
+        plan = cluster.create_plan(snapshot, change_sometimes)
+        files_by_worker = cluster.list_connected_files()
         check_plan(plan, snapshot, files_by_worker)
+        for worker, part in plan.parts:
+            packed = part.pack_ranges(locations.file_keys[worker], locations.versions[worker])
+            unpacker = RangeUnpacker(locations.inventories[worker])
+            assert sorted(unpacker.unpack_ranges(packed)) == sorted(part)
+        cluster.change_worker(generator, [None])  # a job keeps its plan when the holders change
         subset = Snapshot("claims", f"subset-{step}", snapshot.blocks[::3])
-        check_plan(plan.select_blocks(frozenset(subset.block_indices)), subset, files_by_worker)
+        block_ids = {block.id for block in subset.blocks}
+        selected = run_steps(plan.select_blocks(block_ids, snapshot, locations))
+        check_plan(selected, subset, files_by_worker)
+        committed_ids = {block.id for block in snapshot.blocks}
+        for worker, inventory in locations.inventories.items():
+            if generator.random() < 0.7:
+                expected = [file for file in inventory.files if file.block_id not in committed_ids]
+                files = locations.list_other_files(worker, snapshot)[0]
+                assert sorted(files, key=lambda file: file.path) == expected
 
 
-def test_prepared_plan_moves_no_block_of_an_absent_worker():
-    registry, locations = WorkerRegistry(), BlockLocations()
-    planner, snapshot = AssignmentPlanner(registry), Snapshot("claims", "first", tuple(BLOCKS))
-    inventory = Inventory(tuple(FileEntry(b.path, b.id, ROW_COUNT) for b in BLOCKS))
-    for worker in "vw":
-        registry.add_worker(worker)
-        locations.record_scan(worker, ScanReply(1, "claims", None, 0, "1", inventory))
-    planner.prepare_plan(snapshot, locations)
-    owners = dict(planner.owners)
-    assert set(owners.values()) == {"v", "w"}
-    registry.remove_worker("w")
-    planner.prepare_plan(snapshot, locations)
-    assert planner.owners == owners
+def create_ring(worker_count, file_count):
+    """Return a cluster in which each block is on two workers, and the blocks."""
+    cluster, names = Cluster(), [f"w{index}" for index in range(worker_count)]
+    blocks = [Block(f"{index:032x}", f"{index:05}", 1000) for index in range(file_count)]
+    for index, name in enumerate(names):
+        cluster.registry.add_worker(name)
+        held = blocks[index::worker_count] + blocks[(index + 1) % worker_count :: worker_count]
+        cluster.report_files(name, FileTable(map(create_file, held)))
+    return cluster, blocks
+
+
+def list_owners(plan):
+    return {rows[0]: worker for worker, part in plan.parts for rows in part}
+
+
+def test_first_plan_is_made_in_bounded_steps_and_is_balanced(monkeypatch):
+    monkeypatch.setattr(work_budget, "BLOCKS_PER_TICK", 100)
+    cluster, blocks = create_ring(10, 2000)
+    snapshot = Snapshot("claims", "1", tuple(blocks))
+    assert list(cluster.planner.create_plan(snapshot, cluster.locations)) == [100] * 20
+    assert max(len(part) for _, part in cluster.create_plan(snapshot).parts) <= 205
+
+
+def test_night_and_lost_worker_visit_only_their_own_blocks():
+    cluster, blocks = create_ring(10, 2000)
+    first = list_owners(cluster.create_plan(Snapshot("claims", "1", tuple(blocks[:-10]))))
+    snapshot = Snapshot("claims", "2", tuple(blocks))
+    second = list_owners(cluster.create_plan(snapshot))
+    assert work_budget.BLOCKS_PER_TICK - cluster.budget.block_count == 10
+    assert first.items() < second.items()
+    assert len({second[block.id] for block in blocks[-10:]}) == 10
+
+    cluster.registry.remove_worker("w3")
+    cluster.registry.speeds.update(w2=1.5, w4=1.5)  # so that they keep the rows
+    cluster.create_plan(snapshot)
+    lost_count = list(second.values()).count("w3")
+    assert work_budget.BLOCKS_PER_TICK - cluster.budget.block_count == lost_count
+    cluster.registry.add_worker("w3")
+    cluster.registry.speeds.clear()
+    assert list_owners(cluster.create_plan(snapshot)) == second
+
+
+def test_new_leader_keeps_the_owners_that_workers_report():
+    cluster, blocks = create_ring(10, 2000)
+    expected = {block.id: f"w{index % 10}" for index, block in enumerate(blocks)}
+    for block_id, worker in expected.items():
+        cluster.planner.owners.add_cached_blocks(worker, (block_id,))
+    assert list_owners(cluster.create_plan(Snapshot("claims", "1", tuple(blocks)))) == expected
+
+
+def test_preparation_waits_for_a_worker_that_may_return():
+    cluster, blocks = create_ring(2, 20)
+    cluster.registry.remove_worker("w1")
+    work = cluster.planner.prepare_plan(Snapshot("claims", "1", tuple(blocks)), cluster.locations)
+    assert (next(work), next(work), len(cluster.planner.owners)) == (NEXT_TICK, NEXT_TICK, 0)
+    cluster.registry.add_worker("w1")
+    run_steps(work)
+    assert {cluster.planner.owners.get_owner(block.id, 0) for block in blocks} == {"w0", "w1"}

@@ -3,6 +3,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from fewround.coordinator.core import work_budget
 from fewround.coordinator.core.job import JobRun
 from fewround.coordinator.core.row_coverage import RowCoverage
 from tests.simulation import faults, promises
@@ -16,6 +17,12 @@ def test_promises_hold_under_every_kind_of_fault():
     statistics = sum(map(run_schedule, SEEDS), Counter())
     expected = ["complete", "refused", "stale", "duplicate", "overlap", "release", "uncommitted"]
     assert all(statistics[name] for name in expected + [fault.__name__ for fault in faults.FAULTS])
+
+
+def test_promises_hold_when_plans_and_hedges_take_several_ticks(monkeypatch):
+    monkeypatch.setattr(work_budget, "BLOCKS_PER_TICK", 4)
+    statistics = sum(map(run_schedule, range(1, 100)), Counter())
+    assert all(statistics[name] for name in ("complete", "overlap", "uncommitted"))
 
 
 def test_promises_hold_with_a_thousand_workers():

@@ -1,15 +1,19 @@
-"""Short forms for the wire: one bit for each file that both sides know."""
+"""The short form of a task's ranges: one bit for each of the worker's files, in order of key.
 
-from collections.abc import Iterable, Iterator, Sequence
-from itertools import compress
-from typing import TypeVar
+Unlike the order of paths, that order is one that a coordinator can update without the files.
+"""
+
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
 
-from fewround.protocol.datasets import Inventory, RowRange
+from fewround.protocol.datasets import FileEntry, Inventory, RowRange
 
-_Item = TypeVar("_Item")
+RangeKeys = NDArray[np.uint64]  # values of `hash_range` in ascending order, with duplicates
+NO_KEYS: RangeKeys = np.zeros(0, np.uint64)
 
 
 class PackedRanges(Struct, frozen=True, array_like=True):
@@ -18,30 +22,67 @@ class PackedRanges(Struct, frozen=True, array_like=True):
     other_ranges: tuple[RowRange, ...]
 
 
-def pack_ranges(ranges: Sequence[RowRange], inventory: Inventory, version: str) -> PackedRanges:
-    return PackedRanges(version, *pack_items(ranges, _list_file_ranges(inventory)))
+def hash_range(rows: RowRange) -> int:
+    """The hashes of ranges that tile a block add up to that of the block, modulo 2**64."""
+    content, start, stop = rows[0].encode(), rows[1], rows[2]
+    key = xxh3_64_intdigest(content, stop) if stop else 0
+    return (key - xxh3_64_intdigest(content, start)) % 2**64 if start else key
 
 
-def unpack_ranges(packed: PackedRanges, inventory: Inventory) -> tuple[RowRange, ...]:
-    """`inventory` must have the version that `packed` names."""
-    return (*select_items(packed.file_bits, _list_file_ranges(inventory)), *packed.other_ranges)
+def get_file_range(file: FileEntry) -> RowRange:
+    if file.piece:
+        return file.block_id, file.piece.start, file.piece.stop
+    return file.block_id, 0, file.row_count
 
 
-def pack_items(items: Iterable[_Item], known: Iterable[_Item]) -> tuple[bytes, tuple[_Item, ...]]:
-    """Return a bit for each of `known`, set if it is one of `items`, and the other items."""
-    remaining = dict.fromkeys(items, True)  # a repetition in `known` finds its item gone
-    is_selected = bytes([remaining.pop(item, False) for item in known])
-    return np.packbits(np.frombuffer(is_selected, np.uint8)).tobytes(), tuple(remaining)
+def hash_ranges(ranges: Iterable[RowRange]) -> NDArray[np.uint64]:
+    return np.array(list(map(hash_range, ranges)), np.uint64)
 
 
-def select_items(bits: bytes, known: Iterable[_Item]) -> Iterator[_Item]:
-    return compress(known, np.unpackbits(np.frombuffer(bits, np.uint8)).tobytes())
+def update_keys(
+    keys: RangeKeys, removed: Sequence[RowRange], added: Sequence[RowRange]
+) -> RangeKeys:
+    """`keys` must have an occurrence for each of `removed`."""
+    if removed:
+        removed_keys = np.sort(hash_ranges(removed))
+        ranks = np.arange(len(removed)) - removed_keys.searchsorted(removed_keys)  # among equals
+        keys = np.delete(keys, keys.searchsorted(removed_keys) + ranks)
+    if added:
+        keys = np.concatenate((keys, hash_ranges(added)))
+        keys.sort(kind="stable")  # it takes linear time for a sorted run and a few more keys
+    return keys
 
 
-def _list_file_ranges(inventory: Inventory) -> list[RowRange]:
-    return [
-        (file.block_id, file.piece.start, file.piece.stop)
-        if file.piece
-        else (file.block_id, 0, file.row_count)
-        for file in inventory.files
-    ]
+def find_keys(keys: RangeKeys, known: RangeKeys) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
+    """Return the index in `known` of each of `keys`, and whether `known` has it there."""
+    indices = known.searchsorted(keys)
+    if not len(known):
+        return indices, np.zeros(len(keys), np.bool_)
+    return indices, known.take(indices, mode="clip") == keys
+
+
+def pack_ranges(
+    ranges: Iterable[RowRange], keys: RangeKeys, file_keys: RangeKeys, version: str
+) -> PackedRanges:
+    """`keys` are those of `ranges`, which are visited only if one of them is not a file."""
+    indices, is_found = find_keys(keys, file_keys)
+    is_selected = np.zeros(len(file_keys), np.bool_)
+    is_selected[indices[is_found]] = True
+    missing = set(keys[~is_found].tolist())
+    others = tuple(rows for rows in ranges if hash_range(rows) in missing) if missing else ()
+    return PackedRanges(version, np.packbits(is_selected).tobytes(), others)
+
+
+class RangeUnpacker:
+    """A worker's side. It hashes the files once for each inventory."""
+
+    def __init__(self, inventory: Inventory) -> None:
+        self.inventory = inventory
+        self._ranges = list(map(get_file_range, inventory.files))
+        self._file_indices = np.argsort(hash_ranges(self._ranges), kind="stable")
+
+    def unpack_ranges(self, packed: PackedRanges) -> tuple[RowRange, ...]:
+        """Return the ranges in file order. `packed` must name the version of `inventory`."""
+        bits = np.unpackbits(np.frombuffer(packed.file_bits, np.uint8), count=len(self._ranges))
+        indices = np.sort(self._file_indices[bits.view(np.bool_)]).tolist()
+        return (*map(self._ranges.__getitem__, indices), *packed.other_ranges)

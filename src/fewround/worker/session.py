@@ -37,7 +37,7 @@ from fewround.protocol.messages import (
     WorkerMessage,
     decode_coordinator_message,
 )
-from fewround.protocol.packing import unpack_ranges
+from fewround.protocol.packing import RangeUnpacker
 from fewround.store.revision_file import RevisionFile
 from fewround.worker.engine import Engine
 from fewround.worker.hash_samples import HashSampleService
@@ -68,6 +68,7 @@ class Session:
         self._has_work = asyncio.Event()
         self._sent_at = 0.0
         self._deltas = InventoryDeltas()
+        self._unpacker = RangeUnpacker(Inventory())
 
     async def run(self) -> None:
         """Serve until the connection fails, which raises an `ExceptionGroup`."""
@@ -131,7 +132,9 @@ class Session:
             if inventory is None:
                 await self._send_message(TaskRequest(task.token, task.index))
                 return
-            task = replace(task, ranges=unpack_ranges(packed, inventory))
+            if self._unpacker.inventory is not inventory:
+                self._unpacker = RangeUnpacker(inventory)
+            task = replace(task, ranges=self._unpacker.unpack_ranges(packed))
         self._start_request((task.token, task.index), self._run_task(task))
 
     def _start_request(self, key: object, coroutine: Coroutine[Any, Any, None]) -> None:

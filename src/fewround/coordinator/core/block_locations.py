@@ -1,68 +1,88 @@
 """Which workers have which rows of a dataset."""
 
-from collections.abc import Iterable, Iterator, Sequence, Set
-from itertools import pairwise
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain, islice, pairwise
+from typing import NamedTuple
 
-from fewround.protocol.datasets import Inventory, Snapshot
+import numpy as np
+
+from fewround.coordinator.core import work_budget
+from fewround.protocol.datasets import FileEntry, Inventory, Snapshot
+from fewround.protocol.file_table import compare_files
 from fewround.protocol.messages import RowRange, ScanReply
+from fewround.protocol.packing import (
+    NO_KEYS,
+    RangeKeys,
+    find_keys,
+    get_file_range,
+    hash_ranges,
+    update_keys,
+)
 
-Copies = tuple[Set[str], Set[RowRange]]  # a worker's whole blocks and its pieces
-NO_COPIES: Copies = frozenset(), frozenset()
+
+class _OtherFiles(NamedTuple):
+    snapshot: Snapshot
+    all_files: Sequence[FileEntry]
+    files: list[FileEntry]  # those of `all_files` whose blocks `snapshot` lacks
 
 
 class BlockLocations:
-    """The last inventory of each worker, connected or not, indexed by block."""
+    """The last inventory of each worker, connected or not, indexed by block.
+
+    An update takes time for the files that have changed.
+    """
 
     def __init__(self) -> None:
         self.inventories: dict[str, Inventory] = {}
         self.versions: dict[str, str] = {}
-        self.copies: dict[str, Copies] = {}  # by worker; replaced, never modified
-        self.dropped_ids: set[str] = set()  # blocks whose last copy has left an inventory
+        self.file_keys: dict[str, RangeKeys] = {}  # by worker
+        # By worker, the blocks of which it has gained or lost a copy since the planner took them.
+        # None replaces a long list.
+        self.changed_ids: dict[str, list[str] | None] = {}
+        self.dropped_ids: list[str] = []  # the blocks whose last copy the latest reply removed
         # Workers whose entry in `inventories` predates their retirement.
         self.retired_workers: set[str] = set()
         self.rescanned_at = 0.0  # one rescan serves all the delayed jobs of the dataset
-        # By worker, the id of a snapshot that has all of its files.
-        self._covering_snapshots: dict[str, str] = {}
         self._scan_ids: dict[str, int] = {}
-        self._whole: dict[str, tuple[str, ...]] = {}
+        self._whole: dict[str, tuple[str, ...]] = {}  # a worker occurs once for each of its copies
         self._pieces: dict[str, list[tuple[str, int, int]]] = {}
+        self._piece_counts: Counter[str] = Counter()  # by worker
+        self._other_files: dict[str, _OtherFiles] = {}  # by worker
+        # Two snapshots, and the result of `_find_removed_keys` for them.
+        self._removed_keys: tuple[Snapshot, Snapshot, RangeKeys | None] | None = None
+
+    def start_leadership(self) -> None:
+        """Forget what refers to the scan ids or the clock of an earlier user."""
+        self._scan_ids.clear()
+        self.rescanned_at = 0.0
 
     def record_scan(self, worker: str, reply: ScanReply) -> bool:
-        """Apply a reply unless a newer one was applied. Return whether the locations changed."""
+        """Apply a reply unless a newer one was applied. Return whether it had an inventory."""
         self.retired_workers.discard(worker)
+        self.dropped_ids = []
         if reply.scan_id < self._scan_ids.get(worker, 0) or reply.inventory is None:
             return False
         self._scan_ids[worker] = reply.scan_id
-        old_ids, old_pieces = self.copies.get(worker, NO_COPIES)
-        files = reply.inventory.files
-        new_ids = {file.block_id for file in files if not file.piece}
-        new_pieces = {(f.block_id, f.piece.start, f.piece.stop) for f in files if f.piece}
-        for block_id in new_ids - old_ids:
-            self._whole[block_id] = (*self._whole.get(block_id, ()), worker)
-        for block_id, start, stop in sorted(new_pieces - old_pieces):
-            self._pieces.setdefault(block_id, []).append((worker, start, stop))
-        for block_id in old_ids - new_ids:
-            self._whole[block_id] = tuple(name for name in self._whole[block_id] if name != worker)
-            self._drop_unheld_block(block_id)
-        for block_id, start, stop in old_pieces - new_pieces:
-            self._pieces[block_id].remove((worker, start, stop))
-            self._drop_unheld_block(block_id)
-        self.copies[worker] = new_ids, new_pieces
-        self._covering_snapshots.pop(worker, None)
-        self.inventories[worker] = reply.inventory
-        self.versions[worker] = reply.version
+        previous = self.inventories.get(worker, Inventory()).files
+        changes = compare_files(previous, reply.inventory.files)
+        removed, added = list(changes.removed), list(changes.added)
+        self._add_copies(worker, added)
+        self._remove_copies(worker, removed)
+        self.inventories[worker], self.versions[worker] = reply.inventory, reply.version
+        keys = self.file_keys.get(worker, NO_KEYS)
+        ranges = (list(map(get_file_range, files)) for files in (removed, added))
+        self.file_keys[worker] = update_keys(keys, *ranges)
+        if (changed_ids := self.changed_ids.setdefault(worker, [])) is not None:
+            changed_ids += [file.block_id for file in chain(removed, added)]
+            if len(changed_ids) > max(len(keys) // 4, 64):
+                self.changed_ids[worker] = None
         return True
 
-    def has_only_blocks_of(self, worker: str, snapshot: Snapshot) -> bool:
-        """Return True only if every file of the worker is a whole block of `snapshot`."""
-        if self._covering_snapshots.get(worker) != snapshot.id:
-            block_ids, pieces = self.copies[worker]
-            if pieces or self.inventories[worker].problems:
-                return False
-            if not all(map(snapshot.block_indices.__contains__, block_ids)):
-                return False
-            self._covering_snapshots[worker] = snapshot.id
-        return True
+    def list_holders(self, block_id: str) -> Sequence[str]:
+        """Return the workers that have some of the block's rows."""
+        whole, pieces = self._whole.get(block_id, ()), self._pieces.get(block_id)
+        return (*whole, *(name for name, _, _ in pieces)) if pieces else whole
 
     def find_holders(self, ranges: Iterable[RowRange]) -> Iterator[tuple[RowRange, Sequence[str]]]:
         """Cut `ranges` at the boundaries of pieces, and yield each part with its holders."""
@@ -71,15 +91,76 @@ class BlockLocations:
             whole = self._whole.get(block_id, ())
             pieces = self._pieces.get(block_id)
             if not pieces:
-                yield row_range, whole
+                is_distinct = len(set(whole)) == len(whole)
+                yield row_range, whole if is_distinct else tuple(dict.fromkeys(whole))
                 continue
             inner = {row for _, *rows in pieces for row in rows if start < row < stop}
             for low, high in pairwise([start, *sorted(inner), stop]):
                 partial = [name for name, first, last in pieces if first <= low and high <= last]
                 yield (block_id, low, high), tuple(dict.fromkeys((*whole, *partial)))
 
-    def _drop_unheld_block(self, block_id: str) -> None:
-        if not (self._whole.get(block_id) or self._pieces.get(block_id)):
-            self._whole.pop(block_id, None)
-            self._pieces.pop(block_id, None)
-            self.dropped_ids.add(block_id)
+    def list_other_files(self, worker: str, snapshot: Snapshot) -> tuple[list[FileEntry], int]:
+        """Return the worker's files whose blocks `snapshot` lacks, and the count of those examined.
+
+        It starts from the worker's previous result, unless it has a block that has been removed.
+        """
+        files = candidates = self.inventories[worker].files
+        known = self._other_files.get(worker)
+        if known and not self._may_hold_removed_block(worker, known.snapshot, snapshot):
+            removed, added = compare_files(known.all_files, files)
+            candidates = [*set(known.files).difference(removed), *added]
+        others = [file for file in candidates if not snapshot.has_block(file.block_id)]
+        self._other_files[worker] = _OtherFiles(snapshot, files, others)
+        return others, len(candidates)
+
+    def _may_hold_removed_block(self, worker: str, previous: Snapshot, snapshot: Snapshot) -> bool:
+        if previous is snapshot:
+            return False
+        known = self._removed_keys
+        if not (known and known[0] is previous and known[1] is snapshot):
+            known = previous, snapshot, self._find_removed_keys(previous, snapshot)
+            self._removed_keys = known
+        if (keys := known[2]) is None:
+            return True
+        return len(keys) > 0 and (
+            self._piece_counts[worker] > 0 or bool(find_keys(keys, self.file_keys[worker])[1].any())
+        )
+
+    def _find_removed_keys(self, previous: Snapshot, snapshot: Snapshot) -> RangeKeys | None:
+        """Return None if the snapshots differ much, or for an empty block, which has no key."""
+        entries = snapshot.table.entries.compare_entries(previous.table.entries)
+        changes = list(islice(entries, 4 * work_budget.BLOCKS_PER_TICK))
+        removed = [old for _, old, _ in changes if old and not snapshot.has_block(old.id)]
+        if next(entries, None) or any(not x.row_count for x in removed):
+            return None
+        return np.sort(hash_ranges((block.id, 0, block.row_count) for block in removed))
+
+    def _add_copies(self, worker: str, files: Iterable[FileEntry]) -> None:
+        whole = self._whole
+        extended: dict[tuple[str, ...], tuple[str, ...]] = {}  # blocks share equal tuples
+        for file in files:
+            if file.piece:
+                piece = worker, file.piece.start, file.piece.stop
+                self._pieces.setdefault(file.block_id, []).append(piece)
+                self._piece_counts[worker] += 1
+            elif file.row_count:  # empty files have one id, and no row to find
+                holders = whole.get(file.block_id, ())
+                if holders not in extended:
+                    extended[holders] = (*holders, worker)
+                whole[file.block_id] = extended[holders]
+
+    def _remove_copies(self, worker: str, files: Iterable[FileEntry]) -> None:
+        for file in files:
+            block_id = file.block_id
+            if file.piece:
+                self._pieces[block_id].remove((worker, file.piece.start, file.piece.stop))
+                self._piece_counts[worker] -= 1
+                if not self._pieces[block_id]:
+                    del self._pieces[block_id]
+            elif file.row_count:
+                holders = self._whole.pop(block_id)
+                index = holders.index(worker)
+                if len(holders) > 1:
+                    self._whole[block_id] = holders[:index] + holders[index + 1 :]
+            if block_id not in self._whole and block_id not in self._pieces:
+                self.dropped_ids.append(block_id)

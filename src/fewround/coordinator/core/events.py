@@ -76,6 +76,7 @@ class JobOpened(Struct, frozen=True, kw_only=True):
     # True for the exchange of a commit. `snapshot` has only the blocks to read, and a scan has
     # just found their holders.
     is_commit: bool = False
+    is_scanned: bool = False  # a commit's scan has just ended, so the job needs none
     holder_index: int | None = None  # of a commit: which ready holder to ask, instead of balancing
 
 
@@ -102,7 +103,7 @@ class InventoriesRequested(Struct, frozen=True):
 
 
 class SnapshotCommitted(Struct, frozen=True):
-    """A hint that a job on `snapshot` is likely to follow."""
+    """A hint that a job on `snapshot` is likely to follow. The core plans it while idle."""
 
     snapshot: Snapshot
 
@@ -123,7 +124,7 @@ Event = (
 class Send(Struct, frozen=True):
     worker: str
     message: Scan | Task | Cancellation | ReleaseRequest
-    packed_ranges: PackedRanges | None = None  # a shorter form of a task's ranges
+    packed_ranges: PackedRanges | None = None  # replaces a task's ranges, which are then a `Part`
 
 
 class AcceptedContribution(Struct, frozen=True):

@@ -2,10 +2,13 @@
 
 import math
 import statistics
-from collections import Counter
-from collections.abc import Iterable, Sequence, Set
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence, Set
+from itertools import islice
+from typing import cast
 
 from msgspec import Raw
+from msgspec.structs import replace
 
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
@@ -15,6 +18,7 @@ from fewround.coordinator.core.events import (
     Send,
 )
 from fewround.coordinator.core.inventory_scan import RETRANSMISSION_SECONDS
+from fewround.coordinator.core.owners import Owners
 from fewround.coordinator.core.parts import Part, borrow_ranges, create_part
 from fewround.coordinator.core.row_coverage import Discard, RowCoverage
 from fewround.coordinator.core.scheduler import Candidate, Schedule
@@ -25,7 +29,9 @@ from fewround.coordinator.core.stragglers import (
     choose_offers,
     is_hedge_faster,
     is_overdue,
+    list_releasable_ranges,
 )
+from fewround.coordinator.core.work_budget import WorkBudget
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.aggregate import NO_SUMS, Aggregate, FloatArray
 from fewround.protocol.messages import (
@@ -49,6 +55,7 @@ _RETRY_SECONDS = 1.0
 _MAXIMUM_FAILURE_COUNT = 3  # of one worker in one exchange, without unreadable blocks
 # Beyond this size, sums are added as they arrive, so their last bits depend on that order.
 _MAXIMUM_HELD_BYTES = 2**28
+_SAMPLED_RANGE_COUNT = 64  # of a slow task, to count the workers that would share its hedge
 _MINIMUM_TIMED_SECONDS = 0.05  # shorter tasks measure overhead, not speed
 
 
@@ -62,6 +69,7 @@ class ExchangeRun:
         coverage: RowCoverage,
         registry: WorkerRegistry,
         locations: BlockLocations,
+        budget: WorkBudget,
     ) -> None:
         self.coverage = coverage
         self.covered_row_count = 0
@@ -77,6 +85,7 @@ class ExchangeRun:
         self._request = request
         self._registry = registry
         self._locations = locations
+        self._budget = budget
         self._assignments: list[Assignment] = []
         self._seconds_per_row: list[float] = []
         # By worker and block id (None for every block), when it may be tried again.
@@ -176,7 +185,7 @@ class ExchangeRun:
     def repeat_task(self, worker: str, message: TaskRequest) -> list[Send]:
         entry = self.outstanding.get(message.index)
         is_running = entry and entry.worker == worker and self.coverage.is_current(message.token)
-        return [Send(worker, entry.task)] if entry and is_running else []
+        return [_send_ranges(entry)] if entry and is_running else []
 
     def drop_worker(self, worker: str) -> None:
         """Remove the tasks of a closed connection; the worker cancels them itself."""
@@ -192,7 +201,7 @@ class ExchangeRun:
             self._registry.check_reply(entry.worker, entry.assigned_at)
             if now - entry.sent_at > RETRANSMISSION_SECONDS:
                 entry.sent_at = now
-                instructions.append(Send(entry.worker, entry.task))
+                instructions.append(self._send_task(entry))
         if self._seconds_per_row and self.outstanding:
             seconds_per_row = statistics.median(self._seconds_per_row)
             instructions += self._request_releases(seconds_per_row, busy_workers)
@@ -230,9 +239,8 @@ class ExchangeRun:
             if entry.is_slow or not is_overdue(entry, usual_seconds, now):
                 continue
             if not self._has_quorum_rows():
-                holders = {
-                    name for _, names in self._locations.find_holders(entry.part) for name in names
-                }
+                ranges = islice(entry.part.iterate_ranges(0), _SAMPLED_RANGE_COUNT)
+                holders = {x for _, names in self._locations.find_holders(ranges) for x in names}
                 is_faster = is_hedge_faster(entry, seconds_per_row, len(holders) - 1, now)
                 if not (is_faster and self._transfer_budget > 0):
                     continue
@@ -265,9 +273,8 @@ class ExchangeRun:
                 break  # this task does not end the exchange
             if entry.offers:
                 continue
-            ranges = entry.part.list_in_file_order(
-                self._locations.inventories[entry.worker], self._locations.versions[entry.worker]
-            )
+            files = self._locations.inventories[entry.worker].files
+            ranges = list_releasable_ranges(entry.part, files)
             whole = set(ranges)
             candidates = (
                 item for item in self._locations.find_holders(reversed(ranges)) if item[0] in whole
@@ -334,19 +341,27 @@ class ExchangeRun:
         self._scheduled_version = self._registry.version
         ready = set(self._registry.list_workers(Liveness.READY))
         unhedged_parts: dict[int, Part] = {}  # by id
-        running: set[tuple[str, str]] = set()  # workers and blocks of the hedged tasks
+        running: defaultdict[str, list[Part]] = defaultdict(list)  # the hedged tasks, by worker
         for entry in self.outstanding.values():
             needs_hedge = entry.worker not in ready or (
                 entry.is_slow
                 and not self._has_quorum_rows()
                 and self._has_other_holders(entry, ready)
             )
+            if needs_hedge and not entry.is_hedged and not self._reserve_part(entry.part):
+                needs_hedge = False
             entry.update_hedge(needs_hedge)
             if entry.is_hedged:
-                running.update((entry.worker, block_id) for block_id, _, _ in entry.part)
+                running[entry.worker].append(entry.part)
             else:
                 unhedged_parts[id(entry.part)] = entry.part
-        pending = self.coverage.get_uncovered_rows(unhedged_parts).copy()
+        started_ids = {id(entry.part) for entry in self.outstanding.values()}
+        deferred_ids = {
+            id(part)
+            for part in self.coverage.list_parts()
+            if id(part) not in started_ids and not self._reserve_part(part)
+        }
+        pending = self.coverage.get_uncovered_rows(unhedged_parts.keys() | deferred_ids).copy()
         for part in unhedged_parts.values():
             if not self.coverage.has_part(part):
                 pending.remove(part)
@@ -361,17 +376,24 @@ class ExchangeRun:
             if candidate[1]:
                 candidates.append(candidate)
         schedule = Schedule()
-        schedule.add_rows(candidates, self._registry.speeds, {})
+        schedule.add_rows(candidates, self._registry.speeds, Owners())
         return [
             self._create_task(name, borrow_ranges(part)) for name, part in schedule.list_parts()
         ]
+
+    def _reserve_part(self, part: Sequence[RowRange]) -> bool:
+        """Return whether `part` may be divided among other holders now, and not at a later tick."""
+        if not self._budget.reserve_blocks(len(part)):
+            self._scheduled_version = None
+            return False
+        return True
 
     def _filter_holders(
         self,
         row_range: RowRange,
         holders: Sequence[str],
         ready: set[str],
-        running: set[tuple[str, str]],
+        running: Mapping[str, list[Part]],
     ) -> Candidate:
         """Keep the holders that can start on `row_range` now. Record it if none is reachable."""
         eligible = [name for name in holders if not self._is_excluded(name, row_range)]
@@ -381,9 +403,10 @@ class ExchangeRun:
                 if (count := self._failure_counts[name]) >= _MAXIMUM_FAILURE_COUNT:
                     cause = self.failure_messages[name]
                     self.error = f"A task failed {count} times on {name}: {cause}"
-        block_id = row_range[0]
         return row_range, [
-            name for name in eligible if name in ready and (name, block_id) not in running
+            name
+            for name in eligible
+            if name in ready and not any(x.has_block(row_range[0]) for x in running.get(name, ()))
         ]
 
     def _has_other_holders(self, entry: Assignment, ready: set[str]) -> bool:
@@ -405,7 +428,7 @@ class ExchangeRun:
             len(self._assignments),
             (-self._job.priority, self._job.submitted_at),
             self._job.snapshot.dataset,
-            part,
+            cast(tuple[RowRange, ...], part),  # see `Send`
             Raw(self._request.request),
             borrowed_block_ids=part.borrowed_block_ids,
         )
@@ -413,7 +436,15 @@ class ExchangeRun:
         assignment = Assignment(worker, task, part, now, now)
         self._assignments.append(assignment)
         self.outstanding[task.index] = assignment
-        if self._job.is_commit:  # packing would visit all of the worker's files
-            return Send(worker, task)
-        inventory, version = self._locations.inventories[worker], self._locations.versions[worker]
-        return Send(worker, task, part.pack_ranges(inventory, version))
+        return self._send_task(assignment)
+
+    def _send_task(self, entry: Assignment) -> Send:
+        if self._job.is_commit:  # its few ranges are shorter than a bit for each file
+            return _send_ranges(entry)
+        worker, part = entry.worker, cast(Part, entry.task.ranges)
+        keys, version = self._locations.file_keys[worker], self._locations.versions[worker]
+        return Send(worker, entry.task, part.pack_ranges(keys, version))
+
+
+def _send_ranges(entry: Assignment) -> Send:
+    return Send(entry.worker, replace(entry.task, ranges=tuple(entry.task.ranges)))

@@ -16,6 +16,7 @@ from fewround.coordinator.core.events import (
     StartProgram,
 )
 from fewround.coordinator.core.exchange import ExchangeRun
+from fewround.coordinator.core.file_check import FileCheck
 from fewround.coordinator.core.inventory_scan import InventoryScan
 from fewround.coordinator.core.parts import merge_parts
 from fewround.coordinator.core.planner import AssignmentPlan, AssignmentPlanner
@@ -24,11 +25,10 @@ from fewround.coordinator.core.reasons import (
     describe_removed_blocks,
     describe_uncommitted_paths,
     describe_unreachable_rows,
-    find_redelivered_paths,
-    find_uncommitted_paths,
 )
 from fewround.coordinator.core.removed_blocks import RemovalCheck
 from fewround.coordinator.core.row_coverage import Discard, RowCoverage
+from fewround.coordinator.core.work_budget import Work, WorkBudget
 from fewround.coordinator.core.worker_registry import (
     LATE_SECONDS,
     SILENT_SECONDS,
@@ -50,6 +50,7 @@ class JobRun:
         scan: InventoryScan,
         registry: WorkerRegistry,
         locations: BlockLocations,
+        budget: WorkBudget,
     ) -> None:
         self.job = job
         self.scan = scan
@@ -58,6 +59,7 @@ class JobRun:
         self.delay_reason: Reason | None = None
         self._registry = registry
         self._locations = locations
+        self._budget = budget
         self._opened_at = registry.now
         self._delayed_seconds = 0.0
         self._is_delay_over = False
@@ -68,30 +70,28 @@ class JobRun:
         )
         self._exchange_count = 0
         self._plan: AssignmentPlan | None = None  # the assignment that closed the previous exchange
+        self._planning: Work | None = None  # it ends by creating the requested exchange
+        self._first_tasks: list[Send] = []
         self._covers_snapshot = True  # of the current exchange
         self._discarded: Counter[Discard] = Counter()
-        self._uncommitted_paths: dict[str, list[str]] = {}
+        self._file_check = FileCheck(job.snapshot, locations)
         self._removal_check = RemovalCheck(job.snapshot, scan, registry, locations)
         # Removed by a later commit, and on no worker.
         self._removed_block_ids: Set[str] = frozenset()
 
-    def start_exchange(
+    def request_exchange(
         self, request: ExchangeRequested, epoch: int, planner: AssignmentPlanner
-    ) -> list[Send]:
+    ) -> None:
         token = Token(epoch, self.job.job_id, self._exchange_count, request.digest)
         self._exchange_count += 1
-        if self.job.is_commit:
-            self._plan = planner.create_commit_plan(
-                self.job.snapshot, self._locations, self.job.holder_index
-            )
-        plan = self._plan or planner.create_plan(self.job.snapshot, self._locations)
-        self._plan = plan
-        self._covers_snapshot = request.block_ids is None
-        if request.block_ids is not None:
-            plan = plan.select_blocks(request.block_ids)
-        coverage = RowCoverage(token, plan.unassigned_rows, (part for _, part in plan.parts))
-        self.exchange = ExchangeRun(self.job, request, coverage, self._registry, self._locations)
-        return self.exchange.start_tasks(plan.parts)
+        self._planning = self._plan_exchange(request, token, planner)
+
+    def start_exchange(self) -> list[Send]:
+        """Continue the plan of the requested exchange, and return its tasks once that has ended."""
+        if self._planning is None or not self._budget.run_work(self._planning):
+            return []
+        instructions, self._planning, self._first_tasks = self._first_tasks, None, []
+        return instructions
 
     def record_scan(self, worker: str, reply: ScanReply) -> None:
         """Check a worker's first scan for the files that were uncommitted at submission.
@@ -108,13 +108,10 @@ class JobRun:
         inventory = self._locations.inventories[worker]
         if reply.first_inventory and reply.job_id == self.job.job_id:
             inventory = reply.first_inventory
-        elif self._locations.has_only_blocks_of(worker, self.job.snapshot):
-            return
-        paths = find_uncommitted_paths(inventory, self.job.snapshot, self.job.committed_ids, cutoff)
         committed_time = self.job.change_times.get(worker, math.inf)
-        paths += find_redelivered_paths(inventory, self.job.snapshot, committed_time, cutoff)
-        if paths:
-            self._uncommitted_paths[worker] = sorted(set(paths))
+        self._file_check.add_inventory(
+            worker, inventory, self.job.committed_ids, committed_time, cutoff
+        )
 
     def record_contribution(self, worker: str, message: Contribution) -> None:
         discard: Discard | None = Discard.STALE
@@ -169,11 +166,11 @@ class JobRun:
             return [RefuseJob(job_id, reason)]
         if self.delay_reason and self._is_delay_over:
             return [RefuseJob(job_id, self.delay_reason)]
-        if self._is_waiting_for_scans():
+        if not self._file_check.run_checks(self._budget) or self._is_waiting_for_scans():
             return self._start_program() if self._can_start_early and is_admitted else []
-        if self._uncommitted_paths:
+        if paths := self._file_check.uncommitted_paths:
             reason = describe_uncommitted_paths(
-                self.job.snapshot, self._uncommitted_paths, self._locations.inventories
+                self.job.snapshot, paths, self._locations.inventories
             )
             return [RefuseJob(job_id, reason)]
         if not is_admitted:  # delayed jobs that resume together are admitted again in order
@@ -192,6 +189,22 @@ class JobRun:
 
     def cancel_tasks(self) -> list[Send]:
         return self.exchange.cancel_tasks(self.exchange.outstanding) if self.exchange else []
+
+    def _plan_exchange(
+        self, request: ExchangeRequested, token: Token, planner: AssignmentPlanner
+    ) -> Work:
+        snapshot, locations = self.job.snapshot, self._locations
+        if self.job.is_commit:
+            self._plan = planner.create_commit_plan(snapshot, locations, self.job.holder_index)
+        plan = self._plan = self._plan or (yield from planner.create_plan(snapshot, locations))
+        self._covers_snapshot = request.block_ids is None
+        if request.block_ids is not None:
+            plan = yield from plan.select_blocks(request.block_ids, snapshot, locations)
+        coverage = RowCoverage(token, plan.unassigned_rows, (part for _, part in plan.parts))
+        self.exchange = ExchangeRun(
+            self.job, request, coverage, self._registry, locations, self._budget
+        )
+        self._first_tasks = self.exchange.start_tasks(plan.parts)
 
     def _start_program(self) -> list[Instruction]:
         was_started, self.is_started = self.is_started, True

@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Set
+from collections.abc import Mapping, Set
 
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
@@ -24,7 +24,8 @@ from fewround.coordinator.core.events import (
 from fewround.coordinator.core.inventory_scan import InventoryScan
 from fewround.coordinator.core.job import JobRun
 from fewround.coordinator.core.planner import AssignmentPlanner
-from fewround.coordinator.core.worker_registry import WorkerRegistry
+from fewround.coordinator.core.work_budget import Work, WorkBudget
+from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.messages import (
     Contribution,
     Heartbeat,
@@ -42,13 +43,18 @@ MAXIMUM_RUNNING_JOB_COUNT = 3
 class Core:
     """The state of one leadership. None of it is durable: a new leader repeats the jobs."""
 
-    def __init__(self, epoch: int) -> None:
+    def __init__(self, epoch: int, locations: Mapping[str, BlockLocations] | None = None) -> None:
+        """`locations` has, by dataset, what this coordinator has collected as a standby."""
         self.epoch = epoch
         self.registry = WorkerRegistry()
         self.jobs: dict[str, JobRun] = {}
-        self._locations: defaultdict[str, BlockLocations] = defaultdict(BlockLocations)
+        self._locations = defaultdict(BlockLocations, locations or {})
+        for known in self._locations.values():
+            known.start_leadership()
         self._scans: dict[str, InventoryScan] = {}  # by request id, the scans that belong to no job
-        self._planner = AssignmentPlanner(self.registry)
+        self._budget = WorkBudget()
+        self._planner = AssignmentPlanner(self.registry, self._budget)
+        self._preparations: dict[str, Work] = {}  # by dataset; they run while no job is open
         self._scan_ids = itertools.count(1)
 
     def handle_event(self, event: Event) -> list[Instruction]:
@@ -66,6 +72,8 @@ class Core:
                 instructions += self._handle_message(event)
             case TimeElapsed(seconds):
                 self.registry.advance_clock(seconds)
+                self._budget.refill()
+                self._prepare_plans()
                 for scan in self._scans.values():
                     instructions += scan.check_timeouts()
                 busy_workers = set(self.count_tasks())
@@ -73,8 +81,7 @@ class Core:
                     instructions += run.check_timeouts(seconds, busy_workers)
             case WorkerConnected(worker, cached_block_ids, cache_row_count):
                 self.registry.add_worker(worker, cache_row_count)
-                for block_id in cached_block_ids:
-                    self._planner.owners.setdefault((block_id, 0), worker)
+                self._planner.owners.add_cached_blocks(worker, cached_block_ids)
                 for scan in self._list_scans():
                     scan.expect_reply(worker)
                 by_dataset = {scan.dataset: scan for scan in self._list_scans()}
@@ -88,21 +95,27 @@ class Core:
             case JobOpened():
                 dataset = event.snapshot.dataset
                 scan = self._create_scan(dataset, event.job_id)
+                locations = self._locations[dataset]
                 self.jobs[event.job_id] = JobRun(
-                    event, scan, self.registry, self._locations[dataset]
+                    event, scan, self.registry, locations, self._budget
                 )
-                if not event.is_commit:  # a commit has just scanned the dataset
+                if event.is_scanned:
+                    connected = self.registry.list_workers(Liveness.READY, Liveness.LATE)
+                    scan.answered.update(locations.inventories.keys() & connected)
+                elif not event.is_commit:
                     instructions += scan.request_all_scans()
             case ExchangeRequested() if event.job_id in self.jobs:
-                run = self.jobs[event.job_id]
-                instructions += run.start_exchange(event, self.epoch, self._planner)
+                self.jobs[event.job_id].request_exchange(event, self.epoch, self._planner)
             case JobClosed(job_id) if job_id in self.jobs:
                 instructions += self.jobs.pop(job_id).cancel_tasks()
             case InventoriesRequested(request_id, dataset, awaited_workers):
                 self._scans[request_id] = self._create_scan(dataset, None, awaited_workers)
                 instructions += self._scans[request_id].request_all_scans()
             case SnapshotCommitted(snapshot):
-                self._planner.prepare_plan(snapshot, self._locations[snapshot.dataset])
+                locations = self._locations[snapshot.dataset]
+                work = self._planner.prepare_plan(snapshot, locations)
+                self._preparations[snapshot.dataset] = work
+                self._prepare_plans()
         return instructions + self._update_jobs() + self._report_complete_scans()
 
     def get_locations(self, dataset: str) -> BlockLocations:
@@ -133,7 +146,8 @@ class Core:
             case ScanReply() if message.dataset in self._locations:
                 locations = self._locations[message.dataset]
                 self.registry.version += locations.record_scan(worker, message)
-                self._planner.prune_owners(locations.dropped_ids)
+                for block_id in locations.dropped_ids:
+                    self._planner.owners.remove_block(block_id)
                 if worker in locations.inventories:
                     for scan in self._scans.values():
                         scan.record_reply(worker, message)
@@ -141,10 +155,16 @@ class Core:
                         run.record_scan(worker, message)
         return []
 
+    def _prepare_plans(self) -> None:
+        for dataset, work in list(self._preparations.items()) if not self.jobs else ():
+            if self._budget.run_work(work):
+                del self._preparations[dataset]
+
     def _update_jobs(self) -> list[Instruction]:
         instructions: list[Instruction] = []
         running_count = 0
         for run in sorted(self.jobs.values(), key=_rank_job):
+            instructions += run.start_exchange()
             for instruction in run.update_state(running_count < MAXIMUM_RUNNING_JOB_COUNT):
                 instructions.append(instruction)
                 if isinstance(instruction, RefuseJob | FailJob):

@@ -1,50 +1,140 @@
 """The row ranges of one task, with the forms that are derived from them."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import cached_property
+from itertools import chain
+from typing import Any
+from zlib import crc32
 
-from fewround.protocol.datasets import Inventory, Snapshot
+import msgspec
+
+from fewround.protocol.datasets import Snapshot
 from fewround.protocol.messages import RowRange, count_rows
-from fewround.protocol.packing import PackedRanges, pack_ranges, unpack_ranges
+from fewround.protocol.packing import NO_KEYS, PackedRanges, RangeKeys, pack_ranges, update_keys
 
 Coverage = tuple[list[int], list[tuple[int, int, int]]]  # whole blocks and ranges, by block index
 
+_BUCKET_COUNT = 256
+_encode = msgspec.json.Encoder().encode
+_decode_ranges = msgspec.json.Decoder(list[RowRange]).decode
 
-class Part(tuple[RowRange, ...]):
-    """Rows for one worker.
 
-    Exchanges and jobs share a part, so the work for each of its blocks is done once.
+class Part(Sequence[RowRange]):
+    """Immutable, disjoint rows for one worker, without a Python object for each range.
+
+    Exchanges and jobs share a part, and the next night's shares most of its buckets. A bucket has
+    the ranges of some blocks as JSON arrays, each after a comma.
     """
 
     borrowed_block_ids: tuple[str, ...] = ()  # see `Task`
+    row_count = 0
+    _keys = NO_KEYS
+    _partial_candidates: Sequence[RowRange] = ()  # has each range that is not a whole block
     _packed: PackedRanges | None = None
-    _coverage: tuple[str, Coverage] | None = None  # with the id of its snapshot
+
+    def __init__(self, ranges: Iterable[RowRange] = (), base: "Part | None" = None) -> None:
+        self._buckets: dict[int, bytes] = {}
+        if base:
+            self._buckets, self._keys = base._buckets.copy(), base._keys
+            self.row_count, self._partial_candidates = base.row_count, base._partial_candidates
+        self._add_ranges(list(ranges))
+
+    def __len__(self) -> int:
+        return len(self._keys)
+
+    def __iter__(self) -> Iterator[RowRange]:
+        return iter(_decode_bucket(b"".join(self._buckets.values())))
+
+    def __getitem__(self, index: Any) -> Any:
+        return self._first_range if index == 0 else list(self)[index]
+
+    @property
+    def digest(self) -> int:
+        """The sum of `hash_range` over the ranges, modulo 2**64."""
+        return int(self._keys.sum())
 
     @cached_property
-    def row_count(self) -> int:
-        return count_rows(self)
+    def largest_row_count(self) -> int:
+        return max((stop - start for _, start, stop in self), default=0)
 
-    def pack_ranges(self, inventory: Inventory, version: str) -> PackedRanges:
+    def apply_changes(self, removed: Collection[RowRange], added: Iterable[RowRange]) -> "Part":
+        """Return another part. This one must have each of `removed`, and none of `added`."""
+        part = Part(added, self)
+        if removed:
+            part._remove_ranges(removed)
+        return part
+
+    def has_block(self, block_id: str) -> bool:
+        return _encode(block_id) in self._buckets.get(_find_bucket(block_id), b"")
+
+    def find_ranges(self, block_id: str) -> list[RowRange]:
+        bucket = self._buckets.get(_find_bucket(block_id), b"")
+        if _encode(block_id) not in bucket:
+            return []
+        return [rows for rows in _decode_bucket(bucket) if rows[0] == block_id]
+
+    def iterate_ranges(self, offset: int) -> Iterator[RowRange]:
+        """Decode the ranges lazily, from a bucket that `offset` selects."""
+        buckets = list(self._buckets.values())
+        offset %= len(buckets) or 1
+        return chain.from_iterable(map(_decode_bucket, buckets[offset:] + buckets[:offset]))
+
+    def compute_difference(self, earlier: "Part") -> tuple[list[RowRange], list[RowRange]]:
+        """Return the added and the removed ranges. Only the buckets that differ are decoded."""
+        new, old = (
+            _decode_bucket(b"".join([x for key, x in ours.items() if theirs.get(key) != x]))
+            for ours, theirs in (
+                (self._buckets, earlier._buckets),
+                (earlier._buckets, self._buckets),
+            )
+        )
+        common = set(new).intersection(old)
+        return [x for x in new if x not in common], [x for x in old if x not in common]
+
+    def list_partial_ranges(self, snapshot: Snapshot) -> Sequence[RowRange]:
+        """Return the ranges that are not whole blocks. Derived parts examine only their own."""
+        self._partial_candidates = [
+            (block_id, start, stop)
+            for block_id, start, stop in self._partial_candidates
+            if not (block := snapshot.get_block(block_id)) or stop - start < block.row_count
+        ]
+        return self._partial_candidates
+
+    def pack_ranges(self, file_keys: RangeKeys, version: str) -> PackedRanges:
         if self._packed is None or self._packed.version != version:
-            self._packed = pack_ranges(self, inventory, version)
+            self._packed = pack_ranges(self, self._keys, file_keys, version)
         return self._packed
 
-    def list_in_file_order(self, inventory: Inventory, version: str) -> tuple[RowRange, ...]:
-        """Return the ranges in the order in which their worker computes them."""
-        return unpack_ranges(self.pack_ranges(inventory, version), inventory)
-
     def compute_coverage(self, snapshot: Snapshot) -> Coverage:
-        if self._coverage is None or self._coverage[0] != snapshot.id:
-            whole, partial = [], []
-            indices, blocks = snapshot.block_indices, snapshot.blocks
-            for block_id, start, stop in self:
-                index = indices[block_id]
-                if stop - start == blocks[index].row_count:
-                    whole.append(index)
-                else:
-                    partial.append((index, start, stop))
-            self._coverage = snapshot.id, (sorted(whole), partial)
-        return self._coverage[1]
+        partial, indices = self.list_partial_ranges(snapshot), snapshot.block_indices
+        whole = sorted(indices[rows[0]] for rows in set(self).difference(partial))
+        return whole, [(indices[block_id], start, stop) for block_id, start, stop in partial]
+
+    @cached_property
+    def _first_range(self) -> RowRange:
+        return _decode_bucket(next(iter(self._buckets.values())))[0]
+
+    def _add_ranges(self, ranges: list[RowRange]) -> None:
+        buckets = self._buckets
+        for rows in ranges:
+            key = _find_bucket(rows[0])
+            buckets[key] = b"%b,%b" % (buckets.get(key, b""), _encode(rows))
+        self._keys = update_keys(self._keys, (), ranges)
+        self.row_count += count_rows(ranges)
+        self._partial_candidates = [*self._partial_candidates, *ranges]
+
+    def _remove_ranges(self, ranges: Collection[RowRange]) -> None:
+        for rows in ranges:
+            key, content = _find_bucket(rows[0]), b"," + _encode(rows)
+            if content not in self._buckets.get(key, b""):
+                raise AssertionError(f"the part lacks the range {rows}")
+            self._buckets[key] = self._buckets[key].replace(content, b"")
+            if not self._buckets[key]:
+                del self._buckets[key]
+        self._keys = update_keys(self._keys, list(ranges), ())
+        self.row_count -= count_rows(ranges)
+        removed = set(ranges)
+        self._partial_candidates = [x for x in self._partial_candidates if x not in removed]
 
 
 def create_part(ranges: Iterable[RowRange], borrowed_block_ids: Iterable[str]) -> Part:
@@ -62,6 +152,17 @@ def merge_parts(parts: Iterable[tuple[str, Part]]) -> list[tuple[str, Part]]:
     merged: dict[str, Part] = {}
     for worker, part in parts:
         if other := merged.get(worker):
-            part = create_part(other + part, other.borrowed_block_ids + part.borrowed_block_ids)
+            borrowed_block_ids = other.borrowed_block_ids + part.borrowed_block_ids
+            smaller, larger = sorted((other, part), key=len)
+            part = larger.apply_changes((), smaller)
+            part.borrowed_block_ids = borrowed_block_ids
         merged[worker] = part
     return list(merged.items())
+
+
+def _find_bucket(block_id: str) -> int:
+    return crc32(block_id.encode()) % _BUCKET_COUNT
+
+
+def _decode_bucket(content: bytes) -> list[RowRange]:
+    return _decode_ranges(b"[%b]" % content[1:])

@@ -1,16 +1,24 @@
 """The assignment of a job's first exchange, updated for what has changed since the last job."""
 
-from collections.abc import Mapping
-from dataclasses import dataclass, field
+from collections import deque
+from collections.abc import Generator, Iterable, Iterator, Sequence, Set
+from dataclasses import dataclass
+from itertools import chain, islice
 
+from fewround.coordinator.core import work_budget
 from fewround.coordinator.core.balancing import assign_evenly
-from fewround.coordinator.core.block_locations import NO_COPIES, BlockLocations, Copies
+from fewround.coordinator.core.block_locations import BlockLocations
+from fewround.coordinator.core.owners import Owners
 from fewround.coordinator.core.parts import Part
 from fewround.coordinator.core.row_coverage import RowSet
-from fewround.coordinator.core.scheduler import Owners, Schedule
+from fewround.coordinator.core.scheduler import Schedule
+from fewround.coordinator.core.work_budget import Work, WorkBudget
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.datasets import Snapshot
-from fewround.protocol.messages import count_rows
+from fewround.protocol.messages import RowRange, count_rows
+
+# A block whose assignment may be outdated, and a former holder that may still have its rows.
+_Change = tuple[str, str | None]
 
 
 @dataclass(frozen=True, slots=True)
@@ -20,50 +28,139 @@ class AssignmentPlan:
     parts: list[tuple[str, Part]]
     unassigned_rows: RowSet
 
-    def select_blocks(self, block_ids: frozenset[str]) -> "AssignmentPlan":
+    def select_blocks(
+        self, block_ids: Set[str], snapshot: Snapshot, locations: BlockLocations
+    ) -> Generator[int, None, "AssignmentPlan"]:
         """Return the plan that tiles only `block_ids`, with the same worker for each row."""
-        parts = [
-            (worker, selected)
-            for worker, part in self.parts
-            if (selected := Part(rows for rows in part if rows[0] in block_ids))
-        ]
+        indices: dict[str, list[int]] = {}  # by worker
+        for index, (worker, _) in enumerate(self.parts):
+            indices.setdefault(worker, []).append(index)
+        selected: list[list[RowRange]] = [[] for _ in self.parts]
+        unassigned: list[RowRange] = []
+        for block_id in block_ids:
+            if not (block := snapshot.get_block(block_id)):
+                continue
+            unassigned += (ranges := self.unassigned_rows.get_ranges(block_id))
+            row_count = block.row_count - count_rows(ranges)
+            likely = (i for x in locations.list_holders(block_id) for i in indices.get(x, ()))
+            visited = set()
+            for index in chain(likely, range(len(self.parts))):  # the holders may have changed
+                if not row_count:
+                    break
+                if index not in visited:
+                    visited.add(index)
+                    selected[index] += (ranges := self.parts[index][1].find_ranges(block_id))
+                    row_count -= count_rows(ranges)
+            yield 1 + len(visited) // 8
+        parts = []
+        for (worker, _), ranges in zip(self.parts, selected, strict=True):
+            if ranges:
+                parts.append((worker, Part(sorted(ranges))))
+                yield len(ranges) // 2
         unassigned_rows = RowSet({})
-        unassigned_rows.add(rows for rows in self.unassigned_rows if rows[0] in block_ids)
+        unassigned_rows.add(sorted(unassigned))
         return AssignmentPlan(parts, unassigned_rows)
 
 
-@dataclass(slots=True)
 class _DatasetSchedule:
-    snapshot: Snapshot
-    copies: dict[str, Copies] = field(default_factory=dict)  # of the workers that were ready
-    schedule: Schedule = field(default_factory=Schedule)
-    unassigned_rows: RowSet = field(default_factory=lambda: RowSet({}))
+    """Once `changes` is empty, the assignment of `snapshot` to `workers`."""
+
+    def __init__(self, snapshot: Snapshot, workers: Set[str], locations: BlockLocations) -> None:
+        self.schedule = Schedule()
+        self.unassigned_rows = RowSet({})
+        self.changes: deque[Iterator[_Change]] = deque([((x, None) for x in snapshot.table)])
+        self._snapshot, self._workers, self._locations = snapshot, workers, locations
+        self._is_sliced = False  # the changes have needed more than one call of `apply_changes`
+        locations.changed_ids.clear()
+
+    def record_changes(self, snapshot: Snapshot, workers: Set[str]) -> None:
+        """Append to `changes` what differs from the previous call. It visits no block."""
+        if snapshot is not self._snapshot:
+            entries = snapshot.table.entries.compare_entries(self._snapshot.table.entries)
+            self.changes.append((block_id, None) for block_id, _, _ in entries)
+        for name in sorted(self._workers - workers):
+            self._add_changes(name, _iterate_block_ids(self.schedule.remove_worker(name)))
+        changed_ids = self._locations.changed_ids
+        for name in sorted(workers - self._workers):
+            changed_ids[name] = None
+        for name, block_ids in changed_ids.items():
+            if name in workers and block_ids is None:
+                self._add_changes(name, _iterate_block_ids(self.schedule.get_part(name)))
+                files = self._locations.inventories[name].files
+                self._add_changes(name, (file.block_id for file in files))
+            elif name in workers and block_ids:
+                self._add_changes(name, block_ids)
+        changed_ids.clear()
+        self._snapshot, self._workers = snapshot, workers
+
+    def apply_changes(self, speeds: dict[str, float], owners: Owners) -> int:
+        """Assign the blocks of the next `BLOCKS_PER_TICK` changes anew, and return their count."""
+        former_holders: dict[str, tuple[str | None, ...]] = {}  # by block
+        remaining_count = limit = work_budget.BLOCKS_PER_TICK
+        while self.changes and remaining_count:
+            for block_id, name in islice(self.changes[0], remaining_count):
+                former_holders[block_id] = (*former_holders.get(block_id, ()), name)
+                remaining_count -= 1
+            if remaining_count:
+                self.changes.popleft()
+        ranges, workers, locations = [], self._workers, self._locations
+        for block_id, names in former_holders.items():
+            holders = dict.fromkeys(filter(None, (*locations.list_holders(block_id), *names)))
+            self.schedule.remove_block(block_id, holders)
+            self.unassigned_rows.remove_block(block_id)
+            if (block := self._snapshot.get_block(block_id)) and block.row_count:
+                ranges.append((block_id, 0, block.row_count))
+        candidates = []
+        for rows, all_holders in locations.find_holders(ranges):
+            if ready_holders := [name for name in all_holders if name in workers]:
+                candidates.append((rows, ready_holders))
+            else:
+                self.unassigned_rows.add([rows])
+        self.schedule.add_rows(candidates, speeds, owners, not (self.changes or self._is_sliced))
+        self._is_sliced = bool(self.changes)
+        for part in self.schedule.apply_changes():
+            part.list_partial_ranges(self._snapshot)  # it frees the list of the new ranges
+        return limit - remaining_count
+
+    def list_holders(self, rows: RowRange) -> Sequence[str]:
+        """`rows` must be assigned, so that no piece of a ready worker begins or ends inside it."""
+        return next(self._locations.find_holders([rows]))[1]
+
+    def _add_changes(self, worker: str, block_ids: Iterable[str]) -> None:
+        self.changes.append((block_id, worker) for block_id in block_ids)
 
 
 class AssignmentPlanner:
-    def __init__(self, registry: WorkerRegistry) -> None:
-        self.owners: Owners = {}
+    def __init__(self, registry: WorkerRegistry, budget: WorkBudget) -> None:
+        self.owners = Owners()
         self._registry = registry
+        self._budget = budget
         self._schedules: dict[str, _DatasetSchedule] = {}  # by dataset
 
-    def create_plan(self, snapshot: Snapshot, locations: BlockLocations) -> AssignmentPlan:
-        """Assign the rows that have a ready holder."""
-        ready = self._registry.list_plannable_workers()
-        copies = {name: locations.copies[name] for name in ready if name in locations.copies}
-        empty = Snapshot(snapshot.dataset, "", ())
-        saved = self._schedules.pop(snapshot.dataset, None) or _DatasetSchedule(empty)
+    def create_plan(
+        self, snapshot: Snapshot, locations: BlockLocations
+    ) -> Generator[int, None, AssignmentPlan]:
+        """Assign the rows that have a ready holder, in steps between which anything may change."""
+        speeds = self._registry.speeds
+        while True:
+            workers = locations.inventories.keys() & self._registry.list_plannable_workers()
+            if not (saved := self._schedules.pop(snapshot.dataset, None)):
+                saved = _DatasetSchedule(snapshot, workers, locations)
+            saved.record_changes(snapshot, workers)
+            block_count = saved.apply_changes(speeds, self.owners)
+            if not saved.changes:
+                break
+            self._schedules[snapshot.dataset] = saved
+            yield block_count
         saved.schedule.row_limits = self._registry.row_limits
-        if saved.snapshot is snapshot and saved.copies == copies:
-            saved.schedule.rebalance_rows(self._registry.speeds, self.owners)
-        else:
-            self._update_schedule(saved, snapshot, locations, copies)
+        saved.schedule.rebalance_rows(saved.list_holders, speeds, self.owners, self._budget)
+        self._budget.reserve_blocks(block_count)
         parts = saved.schedule.list_parts()
-        # The unassigned rows are those that no part has, so an overlap would exceed the total.
         row_count = sum(part.row_count for _, part in parts) + count_rows(saved.unassigned_rows)
-        if row_count != snapshot.row_count:
+        if row_count != snapshot.row_count:  # the next job starts without `saved`
             raise AssertionError(f"a plan has {row_count} of {snapshot.row_count} rows")
         self._schedules[snapshot.dataset] = saved
-        return AssignmentPlan(parts, saved.unassigned_rows)
+        return AssignmentPlan(parts, saved.unassigned_rows.copy())
 
     def create_commit_plan(
         self, snapshot: Snapshot, locations: BlockLocations, holder_index: int | None
@@ -71,7 +168,8 @@ class AssignmentPlanner:
         """Assign rows that no worker has cached, and leave the dataset's schedule as it is."""
         ready = set(self._registry.list_workers(Liveness.READY))
         holders, unassigned_rows = {}, RowSet({})
-        for rows, all_holders in locations.find_holders(RowSet(snapshot.ranges_by_block)):
+        ranges = [(block.id, 0, block.row_count) for block in snapshot.blocks if block.row_count]
+        for rows, all_holders in locations.find_holders(ranges):
             if not (names := sorted(ready.intersection(all_holders))):
                 unassigned_rows.add([rows])
             else:
@@ -81,52 +179,23 @@ class AssignmentPlanner:
         parts = [(name, Part(ranges)) for name, ranges in assign_evenly(holders).items()]
         return AssignmentPlan(parts, unassigned_rows)
 
-    def prepare_plan(self, snapshot: Snapshot, locations: BlockLocations) -> None:
-        """Compute the plan for `snapshot` in advance, unless a worker with copies is not ready."""
-        if locations.copies.keys() <= set(self._registry.list_plannable_workers()):
-            for name, part in self.create_plan(snapshot, locations).parts:
-                part.pack_ranges(locations.inventories[name], locations.versions[name])
-                part.compute_coverage(snapshot)
-                locations.has_only_blocks_of(name, snapshot)
-
-    def prune_owners(self, dropped_ids: set[str]) -> None:
-        """Take `dropped_ids` out of `owners` and clear it, once it has a quarter of that size."""
-        if 4 * len(dropped_ids) > len(self.owners):
-            self.owners = {
-                key: owner for key, owner in self.owners.items() if key[0] not in dropped_ids
-            }
-            dropped_ids.clear()
-
-    def _update_schedule(
-        self,
-        saved: _DatasetSchedule,
-        snapshot: Snapshot,
-        locations: BlockLocations,
-        copies: dict[str, Copies],
-    ) -> None:
-        ranges, ready = snapshot.ranges_by_block, set(copies)
-        changed_ids = _find_changed_blocks(saved.copies, copies)
-        if saved.snapshot is not snapshot:
-            changed_ids |= saved.snapshot.ranges_by_block.keys() ^ ranges.keys()
-        saved.schedule.remove_rows(changed_ids, saved.copies.keys() - ready)
-        changed_rows = RowSet({key: ranges[key] for key in ranges if key in changed_ids})
-        candidates = [
-            (row_range, holders)
-            for row_range, all_holders in locations.find_holders(changed_rows)
-            if (holders := [name for name in all_holders if name in ready])
-        ]
-        saved.schedule.add_rows(candidates, self._registry.speeds, self.owners)
-        rows = RowSet(ranges).copy()
-        for _, part in saved.schedule.list_parts():
-            rows.remove(part)
-        saved.snapshot, saved.copies, saved.unassigned_rows = snapshot, copies, rows.copy()
+    def prepare_plan(self, snapshot: Snapshot, locations: BlockLocations) -> Work:
+        """Compute in advance what a job on `snapshot` needs, unless a worker may yet return."""
+        registry = self._registry
+        while not locations.inventories or any(
+            map(
+                registry.is_recently_heard,
+                locations.inventories.keys() - registry.list_plannable_workers(),
+            )
+        ):
+            yield work_budget.NEXT_TICK
+        plan = yield from self.create_plan(snapshot, locations)
+        for name, part in plan.parts:
+            part.pack_ranges(locations.file_keys[name], locations.versions[name])
+        for name in list(locations.inventories):
+            yield locations.list_other_files(name, snapshot)[1] // work_budget.FILES_PER_BLOCK
 
 
-def _find_changed_blocks(old: Mapping[str, Copies], new: Mapping[str, Copies]) -> set[str]:
-    """Return the blocks of which some worker has gained or lost a copy."""
-    block_ids: set[str] = set()
-    for name in old.keys() | new.keys():
-        before, after = old.get(name, NO_COPIES), new.get(name, NO_COPIES)
-        if before is not after:
-            block_ids.update(before[0] ^ after[0], (key for key, _, _ in before[1] ^ after[1]))
-    return block_ids
+def _iterate_block_ids(part: Part | None) -> Iterator[str]:
+    for block_id, _, _ in part.iterate_ranges(0) if part else ():
+        yield block_id

@@ -1,51 +1,18 @@
 """The reasons for which the cluster's state delays or refuses a job."""
 
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.errors import Reason, abbreviate_names, create_reason
 from fewround.protocol.datasets import Inventory, Snapshot
+from fewround.protocol.file_table import find_file
 from fewround.protocol.messages import RowRange, count_rows
 
-
-def find_uncommitted_paths(
-    inventory: Inventory,
-    snapshot: Snapshot,
-    committed_ids: Container[str],
-    cutoff: float,
-) -> list[str]:
-    """List the files that no commit has seen and that were last changed before `cutoff`.
-
-    An unreadable file at a committed path is a damaged copy, which another holder can replace.
-    """
-    paths = [
-        file.path
-        for file in inventory.files
-        if file.block_id not in snapshot.block_indices
-        and file.block_id not in committed_ids
-        and file.changed_at <= cutoff
-    ]
-    if inventory.problems:
-        committed_paths = {block.path for block in snapshot.blocks}
-        paths += [
-            problem.path
-            for problem in inventory.problems
-            if problem.path not in committed_paths and problem.changed_at <= cutoff
-        ]
-    return paths
+_MAXIMUM_EXAMINED_PATH_COUNT = 16  # each is looked up in every worker's inventory
 
 
-def find_redelivered_paths(
-    inventory: Inventory, snapshot: Snapshot, committed_time: float, cutoff: float
-) -> list[str]:
-    """List the files, tombstoned or not, that arrived at new paths after `committed_time`."""
-    paths = [
-        file.path
-        for file in inventory.files
-        if committed_time < file.changed_at <= cutoff
-        and file.block_id not in snapshot.block_indices
-    ]
-    return sorted(set(paths).difference(snapshot.block_columns[1])) if paths else []
+def list_block_paths(snapshot: Snapshot, block_ids: Iterable[str]) -> list[str]:
+    return sorted(block.path for block in map(snapshot.get_block, block_ids) if block)
 
 
 def describe_uncommitted_paths(
@@ -79,8 +46,7 @@ def describe_unreachable_rows(
     locations: BlockLocations,
     failure_messages: Mapping[str, str],
 ) -> Reason:
-    block_ids = {block_id for block_id, _, _ in ranges}
-    paths = sorted(block.path for block in snapshot.blocks if block.id in block_ids)
+    paths = list_block_paths(snapshot, {block_id for block_id, _, _ in ranges})
     holders = sorted({name for _, names in locations.find_holders(ranges) for name in names})
     path_set = set(paths)
     problems = [
@@ -99,11 +65,12 @@ def describe_unreachable_rows(
         message += f" Last held by: {abbreviate_names(holders)}."
     if problems or failures:
         message += f" Unreadable: {abbreviate_names(problems + failures, limit=3)}."
+    examined_paths = set(paths[:_MAXIMUM_EXAMINED_PATH_COUNT])
     replaced = {
-        file.path
+        path
         for inventory in locations.inventories.values()
-        for file in inventory.files
-        if file.path in path_set and file.block_id not in snapshot.block_indices
+        for path in examined_paths
+        if (file := find_file(inventory.files, path)) and not snapshot.has_block(file.block_id)
     }
     if replaced:
         message += (
@@ -111,7 +78,7 @@ def describe_unreachable_rows(
             f"snapshot {snapshot.id}. To fit those, commit them if they are not committed, and "
             "pass `--snapshot latest`. Otherwise restore the snapshot's versions on any worker."
         )
-    if replaced != path_set:
+    if replaced != examined_paths:
         message += (
             " Restart the workers that hold these files, or restore the committed files on any "
             f"worker; `fewround dataset show {snapshot.dataset}` lists their hashes. If a later "
@@ -121,7 +88,7 @@ def describe_unreachable_rows(
 
 
 def describe_removed_blocks(snapshot: Snapshot, block_ids: Iterable[str]) -> Reason:
-    paths = sorted(snapshot.blocks[snapshot.block_indices[key]].path for key in block_ids)
+    paths = list_block_paths(snapshot, block_ids)
     message = (
         f"A later commit has replaced or removed these files of snapshot {snapshot.id}, and no "
         f"worker has them any more: {abbreviate_names(paths)}. Restore those versions on any "

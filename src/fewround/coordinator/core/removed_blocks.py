@@ -5,6 +5,7 @@ from collections.abc import Sequence, Set
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import LatestCommit, Send
 from fewround.coordinator.core.inventory_scan import InventoryScan
+from fewround.coordinator.core.reasons import list_block_paths
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.messages import RowRange, Scan, ScanReply
@@ -70,8 +71,7 @@ class RemovalCheck:
         workers = {*commit.members, *self._registry.list_workers(Liveness.READY, Liveness.LATE)}
         if not workers <= self._scanned_workers:
             return frozenset()
-        blocks, indices = self._snapshot.blocks, self._snapshot.block_indices
-        paths = {blocks[indices[block_id]].path for block_id in self._block_ids}
+        paths = set(list_block_paths(self._snapshot, self._block_ids))
         is_certain = all(self._has_complete_inventory(name, paths, commit) for name in workers)
         return self._block_ids if is_certain else frozenset()
 

@@ -22,6 +22,12 @@ class RowSet:
     def copy(self) -> "RowSet":
         return RowSet(self._ranges.copy())
 
+    def get_ranges(self, block_id: str) -> Sequence[RowRange]:
+        return self._ranges.get(block_id, ())
+
+    def remove_block(self, block_id: str) -> None:
+        self._ranges.pop(block_id, None)
+
     def add(self, ranges: Iterable[RowRange]) -> None:
         """Add rows that are not in the set."""
         for row_range in ranges:
@@ -88,6 +94,9 @@ class RowCoverage:
         """Replace `part`, if it is one, by `pieces`, which must tile it."""
         if self._parts.pop(id(part), None) is not None:
             self._parts |= {id(piece): piece for piece in pieces if piece}
+
+    def list_parts(self) -> Iterable[Sequence[RowRange]]:
+        return self._parts.values()
 
     def has_part(self, ranges: Sequence[RowRange]) -> bool:
         return id(ranges) in self._parts

@@ -3,12 +3,14 @@
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import chain
 from operator import itemgetter
 
 from fewround.coordinator.core.balancing import assign_evenly
+from fewround.coordinator.core.owners import Owners
 from fewround.coordinator.core.parts import Part
+from fewround.coordinator.core.work_budget import WorkBudget
 from fewround.protocol.messages import RowRange, count_rows
 
 # Below this size, a second holder's cost of opening the file outweighs the shorter range.
@@ -23,55 +25,77 @@ _MOVE_SHARE = 0.01
 _STRAGGLER_RATIO = 1.5  # to the median load
 # Below this share of the assigned rows, reading the new blocks takes longer than any imbalance.
 _INCREMENT_SHARE = 0.1
+# A worker keeps its other ranges once this many in a row could not move. The next job tries others.
+_MAXIMUM_KEPT_COUNT = 64
+_BUCKET_STRIDE = 11  # between the first buckets that two successive jobs try
+_NO_ROWS = Part()
 
 Candidate = tuple[RowRange, Sequence[str]]  # a range and the workers that may take it
-Owners = dict[tuple[str, int], str]  # by block id and start row, the worker that has it cached
 
 
 class Schedule:
-    """Balances rows per unit of speed, prefers `owners`, and records its choices in `owners`."""
+    """Balances rows per unit of speed, prefers `owners`, and records its choices in `owners`.
+
+    A change takes time for the ranges that it adds, removes or moves.
+    """
 
     def __init__(self) -> None:
-        self._assigned: defaultdict[str, list[Candidate]] = defaultdict(list)
         self._row_counts: dict[str, int] = {}  # also of the holders that have no rows
         self._parts: dict[str, Part] = {}
+        # By worker, the changes that its part lacks: True adds a range, and False removes it.
+        self._changes: defaultdict[str, dict[RowRange, bool]] = defaultdict(dict)
+        self._rebalance_count = 0
         self.row_limits: Mapping[str, float] = {}  # the rows that each worker can keep cached
 
-    def remove_rows(self, block_ids: Set[str], workers: Iterable[str]) -> None:
-        """`block_ids` must have every block that one of `workers` holds."""
-        for name, candidates in self._assigned.items():
-            part = self._parts.get(name) or [row_range for row_range, _ in candidates]
-            if not block_ids.isdisjoint(map(itemgetter(0), part)):
-                candidates[:] = [each for each in candidates if each[0][0] not in block_ids]
-                self._row_counts[name] -= count_rows(each for each in part if each[0] in block_ids)
-                self._parts.pop(name, None)
+    def get_part(self, worker: str) -> Part | None:
+        return self._parts.get(worker)
+
+    def remove_worker(self, worker: str) -> Part | None:
+        """Return its rows. Like `remove_block`, it must not follow a change that is not applied."""
+        self._row_counts.pop(worker, None)
+        return self._parts.pop(worker, None)
+
+    def remove_block(self, block_id: str, workers: Iterable[str]) -> None:
+        """Take the block's rows from `workers`, which must be distinct."""
         for name in workers:
-            self._row_counts.pop(name, None)
+            if (part := self._parts.get(name)) is not None:
+                for rows in part.find_ranges(block_id):
+                    self._change_range(name, rows, is_added=False)
 
     def add_rows(
-        self, candidates: Sequence[Candidate], speeds: Mapping[str, float], owners: Owners
+        self,
+        candidates: Sequence[Candidate],
+        speeds: Mapping[str, float],
+        owners: Owners,
+        may_be_increment: bool = True,
     ) -> None:
+        """`may_be_increment` is False for one of several calls that add many rows."""
+        row_counts = self._row_counts
         for name in sorted(set(chain.from_iterable(map(itemgetter(1), candidates)))):
-            self._row_counts.setdefault(name, 0)
-            self._parts.pop(name, None)
-        unowned = self._assign_to_owners(_split_large_ranges(candidates, self._row_counts), owners)
-        new = [each for each in unowned if each[0][:2] not in owners]
-        if count_rows(map(itemgetter(0), new)) < _INCREMENT_SHARE * sum(self._row_counts.values()):
-            self._choose_owners(new, speeds, owners)
-            unowned = self._assign_to_owners(iter(unowned), owners)
+            row_counts.setdefault(name, 0)
+        unowned = self._assign_to_owners(_split_large_ranges(candidates, row_counts), owners)
+        if may_be_increment:
+            new = [each for each in unowned if not owners.get_owner(*each[0][:2])]
+            if count_rows(map(itemgetter(0), new)) < _INCREMENT_SHARE * sum(row_counts.values()):
+                self._choose_owners(new, speeds, owners)
+                unowned = self._assign_to_owners(iter(unowned), owners)
         unowned.sort(key=lambda candidate: candidate[0][1] - candidate[0][2])  # largest first
-        for candidate in unowned:
-            (block_id, start, stop), holders = candidate
+        for rows, holders in unowned:
+            block_id, start, stop = rows
             _, owner = min(
-                ((self._row_counts[name] + stop - start) / speeds.get(name, 1.0), name)
-                for name in holders
+                [((row_counts[x] + stop - start) / speeds.get(x, 1.0), x) for x in holders]
             )
-            owners.setdefault((block_id, start), owner)  # an absent owner gets its rows back
-            self._assigned[owner].append(candidate)
-            self._row_counts[owner] += stop - start
-        self.rebalance_rows(speeds, owners)
+            if not owners.get_owner(block_id, start):  # an absent owner gets its rows back
+                owners.set_owner(block_id, start, owner)
+            self._change_range(owner, rows, is_added=True)
 
-    def rebalance_rows(self, speeds: Mapping[str, float], owners: Owners) -> None:
+    def rebalance_rows(
+        self,
+        list_holders: Callable[[RowRange], Iterable[str]],
+        speeds: Mapping[str, float],
+        owners: Owners,
+        budget: WorkBudget,
+    ) -> None:
         """Move ranges from overloaded workers. The ranges of the others are not visited."""
         loads = {name: count / speeds.get(name, 1.0) for name, count in self._row_counts.items()}
         if not loads:
@@ -82,34 +106,55 @@ class Schedule:
         )
         median_load = statistics.median(loads.values())
         move_limits = {name: load + _MOVE_SHARE * median_load for name, load in loads.items()}
+        self._rebalance_count += 1
         for owner in sorted(loads, key=loads.__getitem__, reverse=True):
             if loads[owner] <= overload:
                 continue
-            kept = []
-            for candidate in self._assigned[owner]:
-                (block_id, start, stop), holders = candidate
-                target = min(holders, key=loads.__getitem__)
+            self._apply_change(owner)
+            kept_count = 0
+            for rows in self._parts[owner].iterate_ranges(_BUCKET_STRIDE * self._rebalance_count):
+                block_id, start, stop = rows
+                target = min(filter(loads.__contains__, list_holders(rows)), key=loads.__getitem__)
                 target_load = loads[target] + (stop - start) / speeds.get(target, 1.0)
                 threshold = max(overload, loads[target] / _REBALANCE_RATIO, target_load)
                 if loads[target] >= move_limits[target]:
                     threshold = max(threshold, _STRAGGLER_RATIO * median_load)
                 if loads[owner] <= threshold or self._is_overfilled(target, stop - start, owner):
-                    kept.append(candidate)
+                    if (kept_count := kept_count + 1) == _MAXIMUM_KEPT_COUNT:
+                        break
                     continue
-                owners[block_id, start] = target
-                self._assigned[target].append(candidate)
-                for name, change in ((owner, start - stop), (target, stop - start)):
-                    self._row_counts[name] += change
-                    loads[name] += change / speeds.get(name, 1.0)
-                    self._parts.pop(name, None)
-            self._assigned[owner] = kept
+                if not budget.reserve_blocks(1):
+                    return
+                kept_count = 0
+                owners.set_owner(block_id, start, target)
+                for name, sign in ((owner, -1), (target, 1)):
+                    self._change_range(name, rows, is_added=sign > 0)
+                    loads[name] += sign * (stop - start) / speeds.get(name, 1.0)
+
+    def apply_changes(self) -> list[Part]:
+        """Return the parts that are new."""
+        return list(filter(None, map(self._apply_change, list(self._changes))))
 
     def list_parts(self) -> list[tuple[str, Part]]:
         """Return each worker's rows: the same object for as long as they do not change."""
-        for name, candidates in self._assigned.items():
-            if candidates and name not in self._parts:
-                self._parts[name] = Part(map(itemgetter(0), candidates))
+        self.apply_changes()
         return list(self._parts.items())
+
+    def _change_range(self, worker: str, rows: RowRange, is_added: bool) -> None:
+        changes = self._changes[worker]
+        if changes.pop(rows, None) is None:  # otherwise it undoes that change
+            changes[rows] = is_added
+        self._row_counts[worker] += rows[2] - rows[1] if is_added else rows[1] - rows[2]
+
+    def _apply_change(self, worker: str) -> Part | None:
+        if not (changes := self._changes.pop(worker, None)):
+            return None
+        removed = [rows for rows, is_added in changes.items() if not is_added]
+        added = [rows for rows, is_added in changes.items() if is_added]
+        part = self._parts[worker] = self._parts.get(worker, _NO_ROWS).apply_changes(removed, added)
+        if not part:
+            del self._parts[worker]
+        return part
 
     def _is_overfilled(self, target: str, row_count: int, owner: str) -> bool:
         """Return whether rows that fit in the cache of `owner` would exceed that of `target`."""
@@ -129,17 +174,17 @@ class Schedule:
 
         holders = {rows: sorted(names, key=get_load) for rows, names in candidates}
         for name, ranges in assign_evenly(holders).items():
-            owners.update(((block_id, start), name) for block_id, start, _ in ranges)
+            for block_id, start, _ in ranges:
+                owners.set_owner(block_id, start, name)
 
     def _assign_to_owners(self, candidates: Iterator[Candidate], owners: Owners) -> list[Candidate]:
         """Return the candidates that have several holders and no owner among them."""
-        assigned, row_counts, unowned = self._assigned, self._row_counts, []
+        unowned = []
         for candidate in candidates:
-            (block_id, start, stop), holders = candidate
-            owner = holders[0] if len(holders) == 1 else owners.get((block_id, start), "")
-            if owner in holders:
-                assigned[owner].append(candidate)
-                row_counts[owner] += stop - start
+            rows, holders = candidate
+            owner = holders[0] if len(holders) == 1 else owners.get_owner(rows[0], rows[1])
+            if owner and owner in holders:
+                self._change_range(owner, rows, is_added=True)
             else:
                 unowned.append(candidate)
         return unowned

@@ -10,7 +10,9 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from fewround.coordinator.core.parts import Part
+from fewround.protocol.datasets import FileEntry
 from fewround.protocol.messages import RowRange, Task, TaskProgress
+from fewround.protocol.packing import get_file_range
 
 _DECODING_SECONDS_PER_ROW = 80e-9  # includes the pass; a replica rarely has the rows cached
 # A whole task is hedged only after this factor times the usual time, plus the slack.
@@ -90,6 +92,14 @@ def is_hedge_faster(
     """Return whether `holder_count` replicas would finish all of the task's rows first."""
     seconds = entry.part.row_count * max(seconds_per_row, _DECODING_SECONDS_PER_ROW)
     return entry.estimate_remaining_seconds(now) * holder_count > seconds
+
+
+def list_releasable_ranges(part: Part, files: Iterable[FileEntry]) -> list[RowRange]:
+    """Return the ranges in the order in which the worker computes them, unless all are small."""
+    if part.largest_row_count < _MINIMUM_RANGE_ROWS:
+        return []
+    others = dict.fromkeys(part, True)
+    return [*[rows for rows in map(get_file_range, files) if others.pop(rows, False)], *others]
 
 
 def choose_offers(

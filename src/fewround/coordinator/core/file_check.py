@@ -1,0 +1,87 @@
+"""A job's check of the workers' inventories for files that are not committed."""
+
+from collections import deque
+from collections.abc import Container, Generator
+from itertools import islice
+
+from fewround.coordinator.core.block_locations import BlockLocations
+from fewround.coordinator.core.work_budget import FILES_PER_BLOCK, Work, WorkBudget
+from fewround.protocol.datasets import Inventory, Snapshot
+
+# A search for one path reads the snapshot's table as text, about 50 times faster than decoding it.
+_MAXIMUM_PATH_SEARCH_COUNT = 32
+_SEARCH_SPEEDUP = 50
+_BATCH_SIZE = 4096
+
+
+class FileCheck:
+    """Files of the snapshot are not visited if an earlier check of the worker has seen them."""
+
+    def __init__(self, snapshot: Snapshot, locations: BlockLocations) -> None:
+        self.uncommitted_paths: dict[str, list[str]] = {}  # by worker
+        self._snapshot = snapshot
+        self._locations = locations
+        self._pending: deque[Work] = deque()
+        self._searched_paths: dict[str, bool] = {}
+        self._all_paths: set[str] | None = None
+
+    def add_inventory(
+        self,
+        worker: str,
+        inventory: Inventory,
+        committed_ids: Container[str],
+        committed_time: float,
+        cutoff: float,
+    ) -> None:
+        """Only files that were last changed before `cutoff` count."""
+        arguments = worker, inventory, committed_ids, committed_time, cutoff
+        self._pending.append(self._check_inventory(*arguments))
+
+    def run_checks(self, budget: WorkBudget) -> bool:
+        """Return whether `uncommitted_paths` is complete."""
+        while self._pending and budget.run_work(self._pending[0]):
+            self._pending.popleft()
+        return not self._pending
+
+    def _check_inventory(
+        self,
+        worker: str,
+        inventory: Inventory,
+        committed_ids: Container[str],
+        committed_time: float,
+        cutoff: float,
+    ) -> Work:
+        """Find the files that no commit has seen, and two kinds of file at a new path.
+
+        Those are a tombstoned file that arrived after `committed_time`, and an unreadable file. At
+        a committed path, that is a damaged copy, which another holder can replace.
+        """
+        if inventory is self._locations.inventories[worker]:
+            files, examined_count = self._locations.list_other_files(worker, self._snapshot)
+        else:
+            files = [x for x in inventory.files if not self._snapshot.has_block(x.block_id)]
+            examined_count = len(inventory.files)
+        files = [file for file in files if file.changed_at <= cutoff]
+        paths = {file.path for file in files if file.block_id not in committed_ids}
+        suspects = {file.path for file in files if file.changed_at > committed_time}
+        suspects.update(x.path for x in inventory.problems if x.changed_at <= cutoff)
+        yield examined_count // FILES_PER_BLOCK
+        for path in sorted(suspects - paths):
+            if not (yield from self._is_committed_path(path)):
+                paths.add(path)
+        if paths:
+            self.uncommitted_paths[worker] = sorted(paths)
+
+    def _is_committed_path(self, path: str) -> Generator[int, None, bool]:
+        table, searched = self._snapshot.table, self._searched_paths
+        if path not in searched and len(searched) < _MAXIMUM_PATH_SEARCH_COUNT:
+            searched[path] = any(x.path == path for _, x in table.entries.iterate_items(path))
+            yield len(table) // (_SEARCH_SPEEDUP * FILES_PER_BLOCK)
+        if path in searched:
+            return searched[path]
+        if self._all_paths is None:
+            self._all_paths, blocks = set(), table.iterate_blocks()
+            while batch := [block.path for block in islice(blocks, _BATCH_SIZE)]:
+                self._all_paths.update(batch)
+                yield len(batch) // FILES_PER_BLOCK
+        return path in self._all_paths

@@ -1,0 +1,34 @@
+"""Which worker has which rows cached."""
+
+from xxhash import xxh3_64_intdigest
+
+
+class Owners:
+    """By block id and start row. It is a preference, so a hash can stand for the id."""
+
+    def __init__(self) -> None:
+        self._first: dict[int, str] = {}  # of the ranges that start at row 0
+        self._later: dict[str, dict[int, str]] = {}  # by block id and start row
+
+    def __len__(self) -> int:
+        return len(self._first) + sum(map(len, self._later.values()))
+
+    def get_owner(self, block_id: str, start: int) -> str | None:
+        if start:
+            return self._later.get(block_id, {}).get(start)
+        return self._first.get(xxh3_64_intdigest(block_id.encode()))
+
+    def set_owner(self, block_id: str, start: int, worker: str) -> None:
+        if start:
+            self._later.setdefault(block_id, {})[start] = worker
+        else:
+            self._first[xxh3_64_intdigest(block_id.encode())] = worker
+
+    def add_cached_blocks(self, worker: str, block_ids: tuple[str, ...]) -> None:
+        """Make `worker` the owner of those blocks that have none."""
+        for key in map(xxh3_64_intdigest, map(str.encode, block_ids)):
+            self._first.setdefault(key, worker)
+
+    def remove_block(self, block_id: str) -> None:
+        self._first.pop(xxh3_64_intdigest(block_id.encode()), None)
+        self._later.pop(block_id, None)

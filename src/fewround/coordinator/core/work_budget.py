@@ -1,0 +1,35 @@
+"""The limit on the blocks that the core visits between two ticks, so that no event takes long."""
+
+from collections.abc import Iterator
+
+BLOCKS_PER_TICK = 8192  # about 60 ms
+FILES_PER_BLOCK = 4  # a look-up of this many files takes as long as the assignment of one block
+
+# It does one step for each item, which is the number of blocks visited or `NEXT_TICK`.
+Work = Iterator[int]
+NEXT_TICK = -1  # the work waits for something else
+
+
+class WorkBudget:
+    def __init__(self) -> None:
+        self.block_count = BLOCKS_PER_TICK  # what remains; the last step can make it negative
+
+    def refill(self) -> None:
+        self.block_count = BLOCKS_PER_TICK
+
+    def reserve_blocks(self, block_count: int) -> bool:
+        """Return whether a step that visits `block_count` blocks may run now."""
+        if self.block_count <= 0:
+            return False
+        self.block_count -= block_count
+        return True
+
+    def run_work(self, work: Work) -> bool:
+        """Return whether `work` has ended. If not, call again after the next tick."""
+        while self.block_count > 0:
+            if (block_count := next(work, None)) is None:
+                return True
+            if block_count == NEXT_TICK:
+                break
+            self.block_count -= block_count
+        return False
