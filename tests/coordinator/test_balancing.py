@@ -5,6 +5,7 @@ import random
 import pytest
 
 from fewround.coordinator.core.balancing import assign_evenly
+from fewround.coordinator.core.owners import Owners
 from fewround.coordinator.core.scheduler import Schedule
 
 
@@ -43,7 +44,7 @@ def test_each_range_goes_to_one_of_its_holders(seed):
 
 
 def test_schedule_gives_each_worker_one_file_of_a_night():
-    generator, schedule, owners = random.Random(0), Schedule(), {}
+    generator, schedule, owners = random.Random(0), Schedule(), Owners()
     committed = [item for night in range(50) for item in create_ring(generator, night).items()]
     schedule.add_rows(committed, {}, owners)
 

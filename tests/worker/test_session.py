@@ -25,8 +25,11 @@ from fewround.protocol.messages import (
     decode_worker_message,
 )
 from fewround.protocol.packing import (
+    PackedRanges,
+    RangeUnpacker,
+    get_file_range,
+    hash_ranges,
     pack_ranges,
-    unpack_ranges,
 )
 from fewround.store.revision_file import RevisionFile
 from fewround.worker import session
@@ -62,8 +65,9 @@ def test_packed_ranges_take_one_bit_per_file_and_name_each_row_once():
     files += [FileEntry("copy", files[0].block_id, 10), FileEntry("p", "p", 5, 0, Piece(9, 2, 7))]
     ranges = [(file.block_id, 0, 10) for file in files[:4000:2]]
     ranges += [("p", 2, 7), (files[1].block_id, 3, 10)]
-    packed = pack_ranges(ranges, Inventory(tuple(files)), "version")
-    assert sorted(unpack_ranges(packed, Inventory(tuple(files)))) == sorted(ranges)
+    file_keys = np.sort(hash_ranges(map(get_file_range, files)))
+    packed = pack_ranges(ranges, np.sort(hash_ranges(ranges)), file_keys, "version")
+    assert RangeUnpacker(Inventory(tuple(files))).unpack_ranges(packed) == tuple(ranges)
     assert len(encode_value(packed)) < 600
 
 
@@ -75,7 +79,7 @@ async def test_task_packed_for_an_earlier_inventory_is_requested_again():
     first = await service.answer_scan(Scan(1, "claims", None, None))
     await service.answer_scan(Scan(2, "claims", None, None))
     token, socket = Token(1, "job", 0, ""), AsyncMock()
-    task = Task(token, 3, (0, 0), "claims", (), b"", pack_ranges([], Inventory(), first.version))
+    task = Task(token, 3, (0, 0), "claims", (), b"", PackedRanges(first.version, b"", ()))
     await session.Session(Mock(inventories=service), socket)._handle_message(task)
     assert decode_worker_message(socket.send_bytes.call_args.args[0]) == TaskRequest(token, 3)
 

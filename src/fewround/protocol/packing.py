@@ -8,8 +8,8 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
 
+from fewround.protocol.block_table import hash_row_prefix
 from fewround.protocol.datasets import FileEntry, Inventory, RowRange
 
 RangeKeys = NDArray[np.uint64]  # values of `hash_range` in ascending order, with duplicates
@@ -24,9 +24,9 @@ class PackedRanges(Struct, frozen=True, array_like=True):
 
 def hash_range(rows: RowRange) -> int:
     """The hashes of ranges that tile a block add up to that of the block, modulo 2**64."""
-    content, start, stop = rows[0].encode(), rows[1], rows[2]
-    key = xxh3_64_intdigest(content, stop) if stop else 0
-    return (key - xxh3_64_intdigest(content, start)) % 2**64 if start else key
+    block_id, start, stop = rows
+    key = hash_row_prefix(block_id, stop)
+    return (key - hash_row_prefix(block_id, start)) % 2**64 if start else key
 
 
 def get_file_range(file: FileEntry) -> RowRange:
