@@ -1,11 +1,11 @@
-"""Five years of nightly commits and fits: the store's size, and the time of each operation.
+"""Years of nightly commits and refits: the store's size, and the time of each operation.
 
 Usage: python -m benchmarks.store_capacity DIRECTORY [--store etcd] [--nights 1826]
 
-Every night 1% of the files are restated and 1% are replaced by files with new names. Each fit
-saves a document with a full covariance matrix, two rounds and every worker's contribution.
-Every 100th commit is timed, from the workers' inventories; the others write the same changes
-directly to the repository.
+Every night each of 800 workers gets a file with a second replica, and 80 files are restated. The
+result has the commit, a full covariance matrix, two rounds with every worker's contribution, and
+the blocks that were read. One worker's rows move to its replicas each week, and the leader changes
+each month. The changes are written directly to the repository.
 """
 
 import argparse
@@ -20,81 +20,99 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
-from fewround.coordinator.datasets import commit_dataset
-from fewround.protocol.api import CommitRequest, DatasetCreation
-from fewround.protocol.datasets import FileEntry, Inventory
+from fewround.coordinator.catalog import render_result
+from fewround.coordinator.core.parts import Part
+from fewround.coordinator.manifests.assignments import LogHead
+from fewround.coordinator.manifests.compact import create_stored_result
+from fewround.protocol.api import DatasetCreation
+from fewround.protocol.commit import Change, CommitOutcome
+from fewround.protocol.results import Manifest, Result, create_manifest
+from fewround.store.changelog import NO_BLOCKS
 from fewround.store.etcd import EtcdStore
 from fewround.store.records import HeldBlock
 from fewround.store.repository import Repository
 from fewround.store.sqlite import SqliteStore
 from tests.support.etcd import run_etcd
+from tests.support.manifests import create_round_record
 from tests.support.stores import SUBMISSION, create_status, open_repository
 
-WORKER_COUNT = 800
+WORKERS = [f"worker-{index:03d}" for index in range(800)]
+RESTATED_FILE_COUNT = 80
 PARAMETER_COUNT = 60
 
 
+class SimulatedResult(Result, kw_only=True, tag="fit"):
+    covariance: list[list[float]]
+
+
+def get_range(block):
+    return block.id, 0, block.row_count
+
+
 class SimulatedCluster:
-    """The files of all workers, each on two of them."""
-
-    def __init__(self, file_count):
+    def __init__(self):
         self.generator = random.Random(1)
-        self.workers = [f"worker-{index:03d}" for index in range(WORKER_COUNT)]
-        self.files = [self.create_file(0) for _ in range(file_count)]
-        self.holders = [self.generator.sample(self.workers, 2) for _ in self.files]
-        self.blocks = {}
-        for index in range(file_count):
-            self.add_block(index)
+        self.blocks = NO_BLOCKS
+        self.parts = dict.fromkeys(WORKERS, Part())
+        self.delivery = []  # the latest blocks, each with the worker that reads it
 
-    def create_file(self, night, path=None):
-        identifier = uuid.UUID(bytes=self.generator.randbytes(16))
-        name = f"part-{self.generator.randrange(1000):05d}-{identifier}"
-        path = path or f"load_date={night:04d}/{name}-c000.zstd.parquet"
-        row_count = self.generator.randrange(500_000, 1_500_000)
-        return FileEntry(path, self.generator.randbytes(16).hex(), row_count)
+    def create_block(self, path, holders):
+        block_id, row_count = (
+            self.generator.randbytes(16).hex(),
+            self.generator.randrange(9, 54_000),
+        )
+        modified_at = time.time() + self.generator.random()
+        return HeldBlock(block_id, path, row_count, tuple(sorted(holders)), (), (), modified_at)
 
-    def change_files(self, night):
-        indices = self.generator.sample(range(len(self.files)), len(self.files) // 50)
-        for number, index in enumerate(indices):
-            del self.blocks[self.files[index].block_id]
-            self.files[index] = self.create_file(night, number % 2 and self.files[index].path)
-            self.add_block(index)
+    def deliver_files(self, night):
+        restated = self.generator.sample(self.delivery, RESTATED_FILE_COUNT) if night else []
+        self.delivery = [(x, self.create_block(old.path, old.holders)) for x, old in restated]
+        for index, worker in enumerate(WORKERS):
+            name = f"part-{index:05d}-{uuid.UUID(bytes=self.generator.randbytes(16))}"
+            holders = {worker, WORKERS[index - self.generator.randrange(1, len(WORKERS))]}
+            path = f"load_date={night:04d}/{name}-c000.zstd.parquet"
+            self.delivery.append((worker, self.create_block(path, holders)))
+        for worker, block in restated:
+            self.parts[worker] = self.parts[worker].apply_changes([get_range(block)], ())
+        for worker, block in self.delivery:
+            self.parts[worker] = self.parts[worker].apply_changes((), [get_range(block)])
+        changes = [(block.id, None) for _, block in restated]
+        self.blocks = self.blocks.apply_changes(changes + [(x.id, x) for _, x in self.delivery])
 
-    def add_block(self, index):
-        file, holders = self.files[index], tuple(sorted(self.holders[index]))
-        self.blocks[file.block_id] = HeldBlock(file.block_id, file.path, file.row_count, holders)
-
-    def create_inventories(self):
-        files = defaultdict(list)
-        for file, holders in zip(self.files, self.holders, strict=True):
-            for worker in holders:
-                files[worker].append(file)
-        inventories = {worker: Inventory(tuple(files[worker])) for worker in self.workers}
-        content = msgspec.msgpack.encode(inventories)  # as from the network: no shared strings
-        return msgspec.msgpack.decode(content, type=dict[str, Inventory])
-
-    def create_result(self):
-        draw, parameters = self.generator.random, range(PARAMETER_COUNT)
-        assignment = defaultdict(list)
-        for index in range(len(self.files)):
-            assignment[self.workers[int(draw() * WORKER_COUNT)]].append(index)
-        rounds = [
-            {
-                "estimate": [draw() for _ in parameters],
-                "contributions": [
-                    {"worker": worker, "token": token, "blocks": blocks, "ranges": []}
-                    for worker, blocks in assignment.items()
-                ],
-            }
-            for token in (self.generator.randbytes(16).hex() for _ in range(2))
+    def list_parts(self, absent_worker):
+        moved = defaultdict(list)
+        for rows in self.parts.get(absent_worker, ()):
+            (replica,) = set(self.blocks[rows[0]].holders) - {absent_worker}
+            moved[replica].append(rows)
+        return [
+            (worker, part.apply_changes((), moved[worker]) if worker in moved else part)
+            for worker, part in self.parts.items()
+            if worker != absent_worker
         ]
-        document = {
-            "coefficients": [[draw() for _ in range(7)] for _ in parameters],
-            "covariance": [[draw() for _ in parameters] for _ in parameters],
-            "manifest": {"blocks": [], "rounds": rounds},
-        }
-        return msgspec.json.encode(document)
+
+    def create_result(self, snapshot, night):
+        """Return the result of a program, and the records of its exchanges."""
+        draw, parameters = self.generator.random, range(PARAMETER_COUNT)
+        parts = self.list_parts(self.generator.choice(WORKERS) if night % 7 == 6 else None)
+        blocks = [block for _, block in self.delivery]
+        records = [create_round_record(snapshot, parts, x) for x in ([b.id for b in blocks], [])]
+        for contributions in (record.result.contributions for record in records):
+            contributions[:] = [replace(item, seconds=draw()) for item in contributions]
+        commit = CommitOutcome(
+            status="committed",
+            dataset=snapshot.dataset,
+            snapshot=snapshot.id,
+            previous_snapshot=None,
+            block_count=snapshot.block_count,
+            row_count=snapshot.row_count,
+            previous_row_count=0,
+            changes=[Change("added", block.path, block.id, block.row_count) for block in blocks],
+        )
+        covariance = [[draw() for _ in parameters] for _ in parameters]
+        manifest = create_manifest(Manifest)
+        return SimulatedResult(commit=commit, manifest=manifest, covariance=covariance), records
 
 
 class Timings:
@@ -103,79 +121,89 @@ class Timings:
 
     @contextmanager
     def measure(self, name):
-        wall, processor = time.perf_counter(), time.process_time()
+        start_time = time.perf_counter()
         yield
-        self.samples[name].append((time.perf_counter() - wall, time.process_time() - processor))
+        self.samples[name].append(time.perf_counter() - start_time)
+
+    async def measure_stalls(self):
+        while True:
+            with self.measure("event loop's wait of 10 ms"):
+                await asyncio.sleep(0.01)
 
     def print_table(self):
-        print(f"{'operation':<28}{'median s':>10}{'worst s':>10}{'median CPU s':>14}")
-        for name, samples in self.samples.items():
-            wall, processor = zip(*samples, strict=True)
-            print(
-                f"{name:<28}{statistics.median(wall):>10.4f}{max(wall):>10.4f}"
-                f"{statistics.median(processor):>14.4f}"
+        """The last samples are those of the largest dataset."""
+        print(f"{'operation':<28}{'first 30':>10}{'last 30':>10}{'worst':>10}  (median s)")
+        for name, wall in self.samples.items():
+            first, last = statistics.median(wall[:30]), statistics.median(wall[-30:])
+            print(f"{name:<28}{first:>10.4f}{last:>10.4f}{max(wall):>10.4f}")
+
+
+async def run_nights(repository, night_count, timings):
+    cluster = SimulatedCluster()
+    creation = DatasetCreation(name="claims", worker_count=len(WORKERS), replica_count=2)
+    await repository.create_dataset(creation)
+    log_id, head = "", LogHead()
+    for night in range(night_count):
+        cluster.deliver_files(night)
+        status = create_status(f"job-{night}", "queued")
+        with timings.measure("save job and commit"):
+            await repository.save_job(status, SUBMISSION)
+            dataset = repository.datasets["claims"]
+            dataset = await repository.commit_snapshot(dataset, cluster.blocks, WORKERS)
+            snapshot = await repository.load_snapshot("claims", dataset.latest_snapshot)
+        result, records = cluster.create_result(snapshot, night)
+        is_new_leader = night % 30 == 0
+        with timings.measure("save result" + ", new leader" * is_new_leader):
+            head = LogHead() if is_new_leader else head
+            stored = await asyncio.to_thread(create_stored_result, result, records, snapshot, head)
+            log_id, head = status.job_id if 0 in stored.entries else log_id, stored.head
+            status = replace(
+                status,
+                status="complete",
+                snapshot=snapshot.id,
+                assignment_log=log_id,
+                assignment_indices=stored.indices,
             )
+            await repository.finish_job(status, stored.content, stored.entries)
+    print(
+        f"{snapshot.block_count:,} files; the last compact result has {len(stored.content):,} bytes"
+    )
+    return status, records[-1].result.contributions
 
 
-async def commit_inventories(repository, cluster, night, timings):
-    inventories = cluster.create_inventories()
-    request = CommitRequest(expect_rows=sum(file.row_count for file in cluster.files))
-    with timings.measure("next commit" if night else "first commit"):
-        outcome = await commit_dataset(repository, "claims", request, inventories)
-    assert outcome.status == "committed", outcome.obstacles
-    with timings.measure("snapshot after a commit"):
-        await repository.load_snapshot("claims", outcome.snapshot)
+async def read_full_result(store, job, timings):
+    await store.acquire_leadership("successor")
+    stalls = asyncio.create_task(timings.measure_stalls())
+    with timings.measure("open"):
+        repository = await Repository.open(store)
+    with timings.measure("load latest snapshot"):
+        await repository.load_snapshot("claims", job.snapshot)
+    stored, contents = await repository.load_result(job.job_id), []
+    for label in ("full result", "full result again"):
+        with timings.measure(label):
+            contents.append(await render_result(repository, job, stored, "full"))
+    stalls.cancel()
+    assert contents[0] == contents[1]
+    return contents[0]
 
 
-async def run_nights(store, cluster, night_count, timings):
-    """Return the id and the block ids of one snapshot from the middle of the history."""
+def check_full_result(content, contributions):
+    manifest = msgspec.json.decode(content, type=SimulatedResult).manifest
+    for listed, expected in zip(manifest.rounds[-1].contributions, contributions, strict=True):
+        assert {get_range(manifest.blocks[x]) for x in listed.blocks} == set(expected.ranges)
+    print(f"the last full result has {len(content):,} bytes, and every worker's blocks")
+
+
+async def run_benchmark(store, night_count):
+    timings, sizes = Timings(), defaultdict(int)
     async with open_repository(store) as repository:
-        creation = DatasetCreation(name="claims", worker_count=WORKER_COUNT, replica_count=2)
-        await repository.create_dataset(creation)
-        for night in range(night_count):
-            cluster.change_files(night)
-            if night % 100 == 0:
-                await commit_inventories(repository, cluster, night, timings)
-            else:
-                dataset = repository.datasets["claims"]
-                await repository.commit_snapshot(dataset, dict(cluster.blocks), cluster.workers)
-            result = cluster.create_result()
-            with timings.measure("save job"):
-                await repository.save_job(create_status(f"job-{night}", "queued"), SUBMISSION)
-            with timings.measure("finish job"):
-                await repository.finish_job(create_status(f"job-{night}"), result)
-            if night == night_count // 2:
-                expected = repository.datasets["claims"].latest_snapshot, set(cluster.blocks)
-    return expected
-
-
-async def run_new_terms(store, cluster, old_snapshot_id, old_block_ids, timings):
-    for _ in range(3):
-        await store.acquire_leadership("successor")
-        with timings.measure("open"):
-            repository = await Repository.open(store)
-        with timings.measure("load latest snapshot"):
-            snapshot_id = repository.datasets["claims"].latest_snapshot
-            latest = await repository.load_snapshot("claims", snapshot_id)
-        with timings.measure("load old snapshot"):
-            old = await repository.load_snapshot("claims", old_snapshot_id)
-        with timings.measure("load committed ids"):
-            committed_ids = await repository.load_committed_ids("claims")
-        assert {block.id for block in latest.blocks} == {file.block_id for file in cluster.files}
-        assert {block.id for block in old.blocks} == old_block_ids
-        assert all(block_id in committed_ids for block_id in old_block_ids)
-    sizes = defaultdict(int)
+        job, contributions = await run_nights(repository, night_count, timings)
+    content = await read_full_result(store, job, timings)
     async for page in store.iterate_range("", "\x7f", 64):
         for key, value in page:
             sizes[key.partition("/")[0]] += len(value)
     await store.close()
-    return sizes
-
-
-async def run_benchmark(store, arguments):
-    cluster, timings = SimulatedCluster(arguments.files), Timings()
-    expected = await run_nights(store, cluster, arguments.nights, timings)
-    sizes = await run_new_terms(store, cluster, *expected, timings)
+    check_full_result(content, contributions)
     timings.print_table()
     print("MB by key prefix:", json.dumps({key: round(sizes[key] / 1e6, 1) for key in sizes}))
 
@@ -185,7 +213,6 @@ def main():
     parser.add_argument("directory", type=Path, help="a new directory for the store")
     parser.add_argument("--store", choices=["sqlite", "etcd"], default="etcd")
     parser.add_argument("--nights", type=int, default=1826)
-    parser.add_argument("--files", type=int, default=40_000)
     arguments = parser.parse_args()
     arguments.directory.mkdir(parents=True)
     with ExitStack() as stack:
@@ -194,7 +221,7 @@ def main():
             pattern = "*/member/snap/db"
         else:
             store, pattern = SqliteStore(arguments.directory), "store.sqlite"
-        asyncio.run(run_benchmark(store, arguments))
+        asyncio.run(run_benchmark(store, arguments.nights))
         size = next(arguments.directory.glob(pattern)).stat().st_size
         print(f"database file: {size / 2**20:.0f} MiB, {size / 2**31:.0%} of etcd's default quota")
 

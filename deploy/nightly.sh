@@ -37,15 +37,6 @@ if [[ -e $result ]]; then
     exit 0
 fi
 
-# A retry, even after a later night, gets the snapshot of the earlier attempt. To commit corrected
-# files for a night that has a snapshot, pass another --idempotency-key.
-commit_key=$(printf '%s\0' "$night" "$@" | sha256sum | cut -c -32)
-exit_code=0
-changes=$(fewround dataset commit "$dataset" --idempotency-key "nightly-$commit_key" "$@") || exit_code=$?
-echo "$changes"
-((exit_code == 0)) || exit "$exit_code"
-snapshot=$(tail -n 1 <<<"$changes" | grep -oP '^(Committed|No change to) snapshot \K\w+')
-
 # .NIGHT.inputs has the digest of the inputs of each night.
 inputs=$(echo "$dataset ${DESIGN_FROM:-}" | cat - "$model" | sha256sum | cut -c -32)
 previous=
@@ -71,10 +62,30 @@ else
 fi
 
 # The same inputs give the same key, so a retry waits for the job of the earlier attempt.
-key=$(echo "$night $snapshot $origin" | sha256sum | cut -c -32)
+options=$(printf '%s\0' "$night" "$@" | sha256sum | cut -c -32)
+key=nightly-$(echo "$options $origin" | sha256sum | cut -c -32)
+
+# .NIGHT.commit has the key of the first attempt with these options, so a retry, even after a later
+# night, gets that attempt's snapshot. To commit corrected files, pass another --idempotency-key.
+commit_key=$(grep -soP "^$options \K.+" "$output_directory/.$night.commit") || true
+[[ $commit_key ]] || echo "$options $key" >>"$output_directory/.$night.commit"
+exit_code=0
+if [[ ${command[0]} == fit || $commit_key ]]; then # a retry must notice corrected files
+    changes=$(fewround dataset commit "$dataset" "$@" --idempotency-key "${commit_key:-$key}") ||
+        exit_code=$?
+    echo "$changes"
+    ((exit_code == 0)) || exit "$exit_code"
+    snapshot=$(tail -n 1 <<<"$changes" | grep -oP '^(Committed|No change to) snapshot \K\w+')
+fi
+if [[ ${command[0]} == refit && ${commit_key:-$key} == "$key" ]]; then
+    command+=(--commit "$@")
+else
+    command+=(--snapshot "$snapshot")
+fi
+
 rm -f "$pending"
-fewround "${command[@]}" --snapshot "$snapshot" --priority 100 \
-    --idempotency-key "nightly-$key" --output "$pending" || exit_code=$?
+fewround "${command[@]}" --priority 100 --idempotency-key "$key" \
+    --manifest compact --output "$pending" || exit_code=$?
 if ((exit_code == 3)) && grep -qsF '"exceeds_max_rate_change":true' "$pending"; then
     job_id=$(grep -oP '^\{[^{]*"job_id":"\K\w+' "$pending")
     if [[ $job_id != "${ACCEPT_JOB:-}" ]]; then

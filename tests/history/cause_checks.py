@@ -153,7 +153,7 @@ def explain_false_block_refusal(history, job, snapshot, paths):
 
 
 def explain_false_uncommitted_refusal(history, job, snapshot, paths):
-    if job.submission["snapshot"]:
+    if job.ignores_uncommitted_files:
         return "the job named its snapshot"
     uncommitted_paths = {
         path
@@ -181,6 +181,9 @@ def explain_false_refusal(history, job):
     reason = job.final_body["reason"]
     if not reason["message"] or "coefficients" in (job.result or {}):
         return "it has coefficients or no message"
+    if reason["code"] == "commit_refused":  # `check_finished_deliveries` checks the obstacles
+        is_valid = "commit" in job.submission and reason["retryable"] and not job.snapshots
+        return None if is_valid else "it has a snapshot or no commit, or is not retryable"
     if reason["code"] not in (*BLOCK_CODES, "uncommitted_changes"):
         formula = job.submission["model"]["formula"]
         if precedes_upgrade(history, job) and reason["code"] == FORMER_REFUSAL_CODES.get(formula):
@@ -215,7 +218,7 @@ def check_required_refusals(history):
             yield f"Job {job.id} is complete, expected the refusal {code}"
     for job, _ in history.list_fits():
         manifest = job.result["manifest"]
-        if job.submission["snapshot"]:
+        if job.ignores_uncommitted_files:
             continue
         for worker in set(history.list_workers()) - set(manifest["silent_workers"]):
             files = history.get_constant_files(worker, job.submitted_at, job.finished_at)

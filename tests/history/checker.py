@@ -6,6 +6,7 @@ from tests.history import (
     answer_checks,
     cause_checks,
     commit_checks,
+    compact_checks,
     consistency_checks,
     refit_checks,
 )
@@ -15,6 +16,7 @@ from tests.history.nightly.tables import DATASET as NIGHTLY_DATASET
 
 CHECKS = (
     answer_checks.CHECKS
+    + compact_checks.CHECKS
     + refit_checks.CHECKS
     + consistency_checks.CHECKS
     + commit_checks.CHECKS
@@ -64,6 +66,10 @@ def summarize_history(history):
             {status["epoch"] for _, status in history.list_responses("get_status")}
         ),
         "checked_fits": len(pairs),
+        "compact_results": sum(bool(job.compact_texts) for job in fits),
+        "jobs_with_commits": Counter(
+            job.status for job in history.jobs.values() if "commit" in job.submission
+        ),
         "fits_by_release": Counter(manifest["version"] for manifest in manifests),
         "refits_by_rows_read": Counter(refit_checks.classify_reads(x) for x in fits if x.is_refit),
         "fits_with_silent_workers": sum(bool(manifest["silent_workers"]) for manifest in manifests),

@@ -91,6 +91,7 @@ class HttpClient:
         if fit := submission.get("fit"):
             fit = read_saved_fit(fit) if fit.endswith(".json") else fit
             body = {"kind": "refit", "dataset": self.dataset, "fit": fit}
+            body |= {"commit": submission["commit"]} if "commit" in submission else {}
             submission = body | get_job_settings(submission)
         return json.loads(self.send_request("POST", "jobs", submission))
 
@@ -99,6 +100,9 @@ class HttpClient:
 
     def get_result(self, job_id):
         return self.send_request("GET", f"jobs/{job_id}/result?wait=0.8")
+
+    def get_compact_result(self, job_id):
+        return self.send_request("GET", f"jobs/{job_id}/result?manifest=compact")
 
     def cancel_job(self, job_id):
         return json.loads(self.send_request("POST", f"jobs/{job_id}/cancel"))
@@ -136,11 +140,15 @@ class PythonClient:
 
     def submit_job(self, submission):
         if fit := submission.get("fit"):
-            return self.call_method("submit_refit", fit, **get_job_settings(submission))
+            commit = {"commit": True, **submission["commit"]} if "commit" in submission else {}
+            return self.call_method("submit_refit", fit, **get_job_settings(submission), **commit)
         return self.call_method("submit", submission)
 
     def get_result(self, job_id):
         return self.call_method("wait", job_id).decode()
+
+    def get_compact_result(self, job_id):
+        return self.call_method("wait", job_id, manifest="compact").decode()
 
     def cancel_job(self, job_id):
         return self.call_method("cancel_job", job_id)
@@ -183,10 +191,15 @@ class CommandClient:
         ]
         return self.run_json_command("fit", submission["dataset"], "--no-wait", *arguments)[1]
 
-    def get_result(self, job_id):
+    def get_compact_result(self, job_id):
+        return self.get_result(job_id, "--manifest=compact")
+
+    def get_result(self, job_id, *options):
         with tempfile.TemporaryDirectory() as directory:
             path = Path(directory, "result.json")
-            exit_code, output = self.run_json_command("show", job_id, "--wait", "--output", path)
+            exit_code, output = self.run_json_command(
+                "show", job_id, "--wait", "--output", path, *options
+            )
             if exit_code != EXIT_CODES[output["status"]]:
                 raise CallError("invalid_output", f"Exit code {exit_code} for {output['status']}")
             return path.read_text()

@@ -24,7 +24,7 @@ def check_durable_jobs(history):
         delete_time = history.delete_times.get(job.id, float("inf"))
         return job.acknowledged_at < call["start"] and call["end"] < delete_time
 
-    for call in history.list_calls("get_job", "get_result", "cancel_job"):
+    for call in history.list_calls("get_job", "get_result", "get_compact_result", "cancel_job"):
         job = history.jobs.get(call["request"]["job_id"])
         if call["error"] == "not_found" and job and must_exist(job, call):
             yield f"Job {job.id} was acknowledged, and not found at {call['end']:.3f}"
@@ -131,7 +131,7 @@ def list_latest_snapshots(history):
         if key and response["status"] == "unchanged":
             created[key].add(snapshot)
     for job in history.jobs.values():
-        if job.submission["snapshot"] in (None, "latest"):
+        if job.submission["snapshot"] in (None, "latest") and "commit" not in job.submission:
             call = {"operation": f"job {job.id}", "client": job.observations[0][0]["client"]}
             call |= {"start": job.submitted_at, "end": job.acknowledged_at}
             pairs += [(call, snapshot) for snapshot in job.snapshots]
@@ -155,6 +155,8 @@ def check_snapshots(history):
                 yield f"{describe_call(call)}: {response['row_count']} rows, expected {row_count}"
     for job in history.jobs.values():
         requested = {job.submission["snapshot"]} - {None, "latest"}
+        if (commit := (job.result or {}).get("commit")) and commit["status"] != "refused":
+            requested.add(commit["snapshot"])
         snapshots = job.snapshots | requested
         if len(snapshots) > 1 or not snapshots <= history.snapshot_indices.keys():
             yield f"Job {job.id} has the snapshots {sorted(snapshots)}"

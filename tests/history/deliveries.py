@@ -99,8 +99,18 @@ class Producer:
         request = self.statements[index]
         if client is self.clients[0]:  # the others add the parent and the key themselves
             request = self.workload.commit_requests[-1][index]
-        outcome = self.workload.retry_call(client, "commit_dataset", **request)
+        if saved_fit := self.choose_nightly_fit():
+            options = self.statements[index] | {"parent": self.workload.snapshots[-1]}
+            outcome = self.workload.commit_and_refit(client, saved_fit, options)
+        else:
+            outcome = self.workload.retry_call(client, "commit_dataset", **request)
         return outcome and outcome["status"] != "refused"
+
+    def choose_nightly_fit(self):
+        """Return the fit that `refit --commit` continues in every other delivery, or None."""
+        fits = next(filter(None, list(self.workload.saved_fits.values())), None)
+        is_used = self.workload.is_current_release and len(self.disks.versions) % 2 == 0
+        return fits[-1] if fits and is_used else None
 
     def commit_unfinished_delivery(self):
         """`check_snapshots` reports it if the snapshot is then not that of a whole delivery."""

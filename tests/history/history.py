@@ -18,10 +18,15 @@ class Job:
     submitted_at: float = 0.0
     result_texts: set = field(default_factory=set)
     result: dict | None = None
+    compact_texts: set = field(default_factory=set)
 
     @property
     def is_refit(self):
         return "fit" in self.submission
+
+    @property
+    def ignores_uncommitted_files(self):
+        return bool(self.submission["snapshot"]) or "commit" in self.submission
 
     @property
     def acknowledged_at(self):
@@ -111,6 +116,9 @@ class History:
                 if call["operation"] == "get_result" and not call["error"]:
                     job.result_texts.add(call["response"])
                     job.result = body
+        for call, text in self.list_responses("get_compact_result"):
+            if job := jobs.get(call["request"]["job_id"]):
+                job.compact_texts.add(text)
         return {job.id: job for job in jobs.values() if job.submission}
 
     def list_jobs(self, status):

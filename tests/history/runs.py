@@ -137,7 +137,9 @@ def run_local(
         create_dataset(workload, worker_count, **({} if previous_interpreter else settings))
         commit_initial_blocks(workload, disks.versions[0])
         if previous_interpreter:
+            workload.is_current_release = False
             run_before_upgrade(injector, workload, seconds=9)
+            workload.is_current_release = True
             create_dataset(workload, worker_count, **settings)
         nightly = nightly_injector = None
         if has_nightly_dataset:

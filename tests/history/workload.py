@@ -37,6 +37,7 @@ class Workload:
         self.results_directory.mkdir(exist_ok=True)
         self.saved_fits = defaultdict(list)  # (job id, submission) by formula, oldest first
         self.refit_share = 0.5
+        self.is_current_release = True  # earlier ones lack compact manifests and `refit --commit`
         self.snapshots = []
         self.commit_requests = []  # for each delivery, the requests that state its result
 
@@ -126,9 +127,26 @@ class Workload:
         """Wait for the job, and offer a complete fit to later refits."""
         result_text = self.retry_call(client, "get_result", job_id=job_id)
         if result_text and json.loads(result_text)["status"] == "complete":
-            (self.results_directory / f"{job_id}.json").write_text(result_text)
+            saved_text = result_text
+            if self.is_current_release and int(job_id, 16) % 2:
+                saved_text = self.retry_call(client, "get_compact_result", job_id=job_id)
+            (self.results_directory / f"{job_id}.json").write_text(saved_text or result_text)
             self.saved_fits[submission["model"]["formula"]].append((job_id, submission))
             self.complete_job_ids.append(job_id)
+        return result_text
+
+    def commit_and_refit(self, client, saved_fit, options):
+        """Return the outcome of a refit's commit, and record it as a call of `commit_dataset`."""
+        submission = self.create_refit(saved_fit, commit=options)
+        request = options | {"idempotency_key": submission["idempotency_key"]}
+        fields = {"client": client.name, "operation": "commit_dataset", "request": request}
+        with self.recorder.record_event(
+            "call", **fields, response=None, error="unreachable"
+        ) as event:
+            if status := self.retry_call(client, "submit_job", submission=submission):
+                result_text = self.save_result(client, status["job_id"], submission)
+                event.update(response=json.loads(result_text)["commit"], error=None)
+        return event["response"]
 
     def run_job(self, client, generator):
         submission = self.draw_submission(generator)
@@ -261,6 +279,7 @@ class Workload:
             if (status["idempotency_key"] or "").startswith(self.key_prefix):
                 self.deadline = time.monotonic() + RECOVERY_TIMEOUT
                 self.retry_call(self.client, "get_result", job_id=status["job_id"])
+                self.retry_call(self.client, "get_compact_result", job_id=status["job_id"])
 
 
 def start_thread(function, *arguments, **keywords):

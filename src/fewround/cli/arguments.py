@@ -2,10 +2,13 @@
 
 import argparse
 import re
-from typing import NoReturn
+from typing import TYPE_CHECKING, NoReturn
 
 from fewround.cli.output import print_notice
 from fewround.client.client import Client
+
+if TYPE_CHECKING:
+    from fewround.protocol.results import ManifestForm
 
 
 class UsageError(Exception):
@@ -47,6 +50,21 @@ def add_client_arguments(parser: argparse.ArgumentParser) -> None:
 
 def add_output_argument(parser: argparse._ActionsContainer) -> None:
     parser.add_argument("--output", metavar="FILE", help="write the result document, atomically")
+
+
+def add_manifest_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--manifest",
+        choices=("full", "compact"),
+        default="full",
+        help="compact: refer to the snapshot by its digest, and list only the blocks a refit read",
+    )
+
+
+def choose_manifest_form(arguments: argparse.Namespace) -> "ManifestForm":
+    """A summary needs no list of blocks."""
+    is_document_used = arguments.json or arguments.output is not None
+    return "full" if is_document_used and arguments.manifest == "full" else "compact"
 
 
 def create_client(arguments: argparse.Namespace) -> Client:

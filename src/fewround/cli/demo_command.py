@@ -68,7 +68,7 @@ def fit_on_cluster(data_root: Path, state_directory: Path, dataset: str) -> tupl
         client = Client(report.configuration_path, on_notice=print_notice)
         started_at = time.perf_counter()
         job = client.submit(create_fit_submission(dataset, MAIN_FORMULA, exposure="exposure"))
-        content = wait_with_progress(client, job["job_id"])
+        content = wait_with_progress(client, job["job_id"], "compact")
         return Fit(require_complete_result(content)), time.perf_counter() - started_at
     except BaseException as error:
         error.__notes__ = []  # they refer to a cluster that is about to be deleted

@@ -7,7 +7,9 @@ from typing import TYPE_CHECKING, Any
 from fewround.cli.arguments import (
     UsageError,
     add_client_arguments,
+    add_manifest_argument,
     add_output_argument,
+    choose_manifest_form,
     create_client,
     parse_finite_number,
 )
@@ -130,6 +132,7 @@ def add_fit_arguments(parser: ArgumentParser) -> None:
     completion = parser.add_mutually_exclusive_group()
     add_output_argument(completion)
     completion.add_argument("--no-wait", action="store_true", help="print only the job id")
+    add_manifest_argument(parser)
     add_client_arguments(parser)
 
 
@@ -155,7 +158,7 @@ def print_limited_result(client: "Client", job_id: str, arguments: Namespace) ->
     from fewround.cli.results import print_result  # imports msgspec while the job runs
     from fewround.client.refit_text import decode_changes, describe_broken_limits
 
-    content = wait_with_progress(client, job_id)
+    content = wait_with_progress(client, job_id, choose_manifest_form(arguments))
     exit_code = print_result(content, arguments)
     if message := describe_broken_limits(job_id, decode_changes(content)):
         print_notice(message)

@@ -6,7 +6,9 @@ from msgspec import convert
 
 from fewround.cli.arguments import (
     add_client_arguments,
+    add_manifest_argument,
     add_output_argument,
+    choose_manifest_form,
     create_client,
     parse_count,
 )
@@ -44,6 +46,7 @@ def add_show_arguments(parser: ArgumentParser) -> None:
     add_job_argument(parser)
     parser.add_argument("--wait", action="store_true", help="wait until the job has finished")
     add_output_argument(parser)
+    add_manifest_argument(parser)
 
 
 def run_show(arguments: Namespace) -> int:
@@ -52,7 +55,8 @@ def run_show(arguments: Namespace) -> int:
     job = client.get_job(arguments.job)
     status = convert(job, JobStatus)
     if arguments.wait or status.status in FINAL_STATES:
-        return print_result(wait_with_progress(client, arguments.job), arguments)
+        content = wait_with_progress(client, arguments.job, choose_manifest_form(arguments))
+        return print_result(content, arguments)
     print_document(job, describe_job(status), arguments.json)
     if arguments.output is not None:
         print_notice(f"{arguments.output} was not written: the job has no result yet. Add --wait.")

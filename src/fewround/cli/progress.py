@@ -12,9 +12,10 @@ from fewround.client.errors import ClientError
 
 if TYPE_CHECKING:  # it imports msgspec, which would delay a submission
     from fewround.protocol.api import JobStatus
+    from fewround.protocol.results import ManifestForm
 
 
-def wait_with_progress(client: Client, job_id: str) -> bytes:
+def wait_with_progress(client: Client, job_id: str, manifest: ManifestForm = "full") -> bytes:
     """Return the job's result. A terminal gets one live line, and a log one line per phase."""
     started_at = time.monotonic()
     is_terminal = sys.stderr.isatty()
@@ -35,7 +36,7 @@ def wait_with_progress(client: Client, job_id: str) -> bytes:
         last_phase = describe_phase(job)
 
     try:
-        return client.wait(job_id, show_status)
+        return client.wait(job_id, show_status, manifest=manifest)
     except (KeyboardInterrupt, ClientError) as error:
         if isinstance(error, KeyboardInterrupt) or error.code == "unreachable":
             error.add_note(

@@ -5,6 +5,7 @@ from argparse import ArgumentParser, Namespace
 from fewround.cli.arguments import (
     UsageError,
     add_client_arguments,
+    add_manifest_argument,
     add_output_argument,
     create_client,
 )
@@ -22,6 +23,7 @@ from fewround.cli.fit_command import (
     print_limited_result,
 )
 from fewround.cli.output import check_output_path, print_notice
+from fewround.client.client import find_dataset
 
 REFIT_OPTIONS: Options = {
     **{k: JOB_OPTIONS[k] for k in ("snapshot", "priority", "idempotency_key", "delay_timeout")},
@@ -35,6 +37,7 @@ def add_refit_arguments(parser: ArgumentParser) -> None:
     )
     add_options(parser, REFIT_OPTIONS)
     add_output_argument(parser)
+    add_manifest_argument(parser)
     add_client_arguments(parser)
     group = parser.add_argument_group("commit")
     group.add_argument(
@@ -53,7 +56,7 @@ def run_refit(arguments: Namespace) -> int:
     client = create_client(arguments)
     if arguments.dry_run:
         print_notice("This is a dry run, so nothing is refitted or written.")
-        return commit_and_print(client.get_fit_dataset(arguments.fit), arguments)
+        return commit_and_print(find_dataset(client, arguments.fit), arguments)
     settings = {key: getattr(arguments, key) for key in REFIT_OPTIONS}
     job = client.submit_refit(arguments.fit, commit=arguments.commit, **settings, **commit_options)
     return print_limited_result(client, job["job_id"], arguments)

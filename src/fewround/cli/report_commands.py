@@ -30,7 +30,7 @@ from fewround.client.review_text import format_verification
 from fewround.client.submissions import is_file_name
 from fewround.client.text import escape_text
 from fewround.errors import RefusalError, abbreviate_names
-from fewround.protocol.results import EvaluationResult, FitResult, RefusedResult
+from fewround.protocol.results import EvaluationResult, FitResult, ManifestForm, RefusedResult
 
 
 def add_report_arguments(parser: ArgumentParser) -> None:
@@ -58,14 +58,18 @@ def run_report(arguments: Namespace) -> int:
             " exclude each other."
         )
     try:
-        fits = [load_result(arguments.fit, arguments, FitResult)]
+        fits = [load_result(arguments.fit, arguments, FitResult, "full")]
     except (RefusalError, ClientError) as error:
         if arguments.second is None and _write_refusal_page(error, arguments):
             return EXIT_REFUSED
         raise
-    fits += [load_result(arguments.second, arguments, FitResult)] if arguments.second else []
+    fits += (
+        [load_result(arguments.second, arguments, FitResult, "full")] if arguments.second else []
+    )
     path = _choose_page_path(arguments, "-".join(fit.job_id for fit in fits))
-    evaluations = [load_result(x, arguments, EvaluationResult) for x in arguments.evaluation]
+    evaluations = [
+        load_result(x, arguments, EvaluationResult, "full") for x in arguments.evaluation
+    ]
     text = f"Wrote {path}."
     if not arguments.second and not evaluations:
         if has_selection:
@@ -181,5 +185,7 @@ def _evaluate_fitted_rows(fit: FitResult, arguments: Namespace) -> EvaluationRes
 
 
 def _run_evaluation(fit: FitResult, arguments: Namespace) -> EvaluationResult:
-    content = require_complete_result(evaluate_on_cluster(fit, arguments))
+    # The blocks show which evaluated rows were fitted, if the fit lists its own.
+    manifest: ManifestForm = "compact" if fit.manifest.is_compact else "full"
+    content = require_complete_result(evaluate_on_cluster(fit, arguments, manifest))
     return decode_result(content, EvaluationResult)

@@ -9,7 +9,7 @@ from fewround.client.documents import decode_result, require_complete_result
 from fewround.client.errors import ClientError
 from fewround.client.review_text import format_verification
 from fewround.client.submissions import is_file_name
-from fewround.protocol.results import FitResult, ResultType
+from fewround.protocol.results import FitResult, ManifestForm, ResultType
 
 RESULT_HELP = "a job id, or a result file of `fewround fit --output`"
 
@@ -19,19 +19,26 @@ def add_result_arguments(parser: ArgumentParser) -> None:
     add_client_arguments(parser)
 
 
-def load_result(reference: str, arguments: Namespace, result_type: type[ResultType]) -> ResultType:
-    """Read a result file, or wait for the job with the id `reference`."""
+def load_result(
+    reference: str,
+    arguments: Namespace,
+    result_type: type[ResultType],
+    manifest: ManifestForm = "compact",
+) -> ResultType:
+    """Read a result file, or wait for the job with the id `reference` and get its `manifest`."""
     if is_file_name(reference):
         return read_result_file(reference, result_type)
-    content = wait_with_progress(create_client(arguments), reference)
+    content = wait_with_progress(create_client(arguments), reference, manifest)
     return decode_result(require_complete_result(content), result_type)
 
 
-def load_verified_fit(reference: str, arguments: Namespace) -> FitResult:
+def load_verified_fit(
+    reference: str, arguments: Namespace, manifest: ManifestForm = "compact"
+) -> FitResult:
     """Like `load_result`, for a command whose output would not show that a file is damaged."""
     from fewround.results.verification import verify_figures
 
-    fit = load_result(reference, arguments, FitResult)
+    fit = load_result(reference, arguments, FitResult, manifest)
     if problems := verify_figures(fit):
         hint = f"`fewround show {fit.job_id} --output FILE` writes the original again."
         raise ClientError("unverified", f"{format_verification(fit, problems, None)}\n{hint}")

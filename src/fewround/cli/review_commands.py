@@ -5,7 +5,12 @@ from typing import Any
 
 import msgspec
 
-from fewround.cli.arguments import add_client_arguments, create_client
+from fewround.cli.arguments import (
+    add_client_arguments,
+    add_manifest_argument,
+    choose_manifest_form,
+    create_client,
+)
 from fewround.cli.output import (
     EXIT_FAILURE,
     check_output_path,
@@ -25,6 +30,7 @@ from fewround.client.review_text import format_comparison, format_verification
 from fewround.client.submissions import create_evaluation, create_recomputation
 from fewround.protocol.results import (
     FitResult,
+    ManifestForm,
     RecomputationResult,
 )
 
@@ -42,7 +48,7 @@ def run_verify(arguments: Namespace) -> int:
     from fewround.results.verification import measure_differences, verify_result
 
     try:
-        fit = load_result(arguments.fit, arguments, FitResult)
+        fit = load_result(arguments.fit, arguments, FitResult, "full")
     except ClientError as error:
         if error.code != "invalid_result":
             raise
@@ -50,7 +56,7 @@ def run_verify(arguments: Namespace) -> int:
     problems = verify_result(fit)
     differences = None
     if arguments.recompute and not problems:
-        content = require_complete_result(run_job(create_recomputation(fit), arguments))
+        content = require_complete_result(run_job(create_recomputation(fit), arguments, "full"))
         recomputation = decode_result(content, RecomputationResult)
         problems = verify_result(fit, recomputation)
         differences = measure_differences(fit, recomputation)
@@ -68,7 +74,9 @@ def add_compare_arguments(parser: ArgumentParser) -> None:
 def run_compare(arguments: Namespace) -> int:
     from fewround.results.comparison import compare_fits
 
-    first, second = (load_verified_fit(x, arguments) for x in (arguments.first, arguments.second))
+    first, second = (
+        load_verified_fit(x, arguments, "full") for x in (arguments.first, arguments.second)
+    )
     comparison = compare_fits(first, second)
     print_document(msgspec.to_builtins(comparison), format_comparison(comparison), arguments.json)
     return 0
@@ -79,13 +87,15 @@ def add_evaluate_arguments(parser: ArgumentParser) -> None:
     parser.add_argument("severity", nargs="?", help="a severity fit, to evaluate the pure premium")
     add_selection_arguments(parser)
     parser.add_argument("--output", metavar="FILE", help="write the evaluation as JSON, atomically")
+    add_manifest_argument(parser)
 
 
 def run_evaluate(arguments: Namespace) -> int:
     check_output_path(arguments.output)
     fit = load_result(arguments.fit, arguments, FitResult)
     severity = arguments.severity and load_result(arguments.severity, arguments, FitResult)
-    return print_result(evaluate_on_cluster(fit, arguments, severity), arguments)
+    content = evaluate_on_cluster(fit, arguments, choose_manifest_form(arguments), severity)
+    return print_result(content, arguments)
 
 
 def add_selection_arguments(parser: ArgumentParser) -> None:
@@ -112,12 +122,12 @@ def add_selection_arguments(parser: ArgumentParser) -> None:
 
 
 def evaluate_on_cluster(
-    fit: FitResult, arguments: Namespace, severity: FitResult | None = None
+    fit: FitResult, arguments: Namespace, manifest: ManifestForm, severity: FitResult | None = None
 ) -> bytes:
     selection = {key: getattr(arguments, key) for key in SELECTION_KEYS}
-    return run_job(create_evaluation(fit, severity=severity, **selection), arguments)
+    return run_job(create_evaluation(fit, severity=severity, **selection), arguments, manifest)
 
 
-def run_job(submission: dict[str, Any], arguments: Namespace) -> bytes:
+def run_job(submission: dict[str, Any], arguments: Namespace, manifest: ManifestForm) -> bytes:
     client = create_client(arguments)
-    return wait_with_progress(client, client.submit(submission)["job_id"])
+    return wait_with_progress(client, client.submit(submission)["job_id"], manifest)

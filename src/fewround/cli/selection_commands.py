@@ -2,7 +2,12 @@
 
 from argparse import ArgumentParser, Namespace
 
-from fewround.cli.arguments import add_client_arguments, add_output_argument
+from fewround.cli.arguments import (
+    add_client_arguments,
+    add_manifest_argument,
+    add_output_argument,
+    choose_manifest_form,
+)
 from fewround.cli.fit_command import JOB_OPTIONS, MODEL_OPTIONS, MODEL_PARSERS, Options, add_options
 from fewround.cli.input_files import read_model_file
 from fewround.cli.output import check_output_path
@@ -36,6 +41,7 @@ def add_describe_arguments(parser: ArgumentParser) -> None:
     )
     add_options(parser, DESCRIPTION_OPTIONS)
     add_output_argument(parser)
+    add_manifest_argument(parser)
     add_client_arguments(parser)
 
 
@@ -44,7 +50,7 @@ def run_describe(arguments: Namespace) -> int:
     settings = {key: getattr(arguments, key) for key in DESCRIPTION_OPTIONS}
     model = arguments.model and read_model_file(arguments.model, MODEL_PARSERS)
     submission = create_description(arguments.dataset, arguments.by, model=model, **settings)
-    return print_result(run_job(submission, arguments), arguments)
+    return print_result(run_job(submission, arguments, choose_manifest_form(arguments)), arguments)
 
 
 def add_terms_arguments(parser: ArgumentParser) -> None:
@@ -59,10 +65,11 @@ def add_terms_arguments(parser: ArgumentParser) -> None:
     )
     parser.add_argument("--snapshot", metavar="ID|latest", help="the snapshot (default: the fit's)")
     add_output_argument(parser)
+    add_manifest_argument(parser)
 
 
 def run_terms(arguments: Namespace) -> int:
     check_output_path(arguments.output)
     fit = load_result(arguments.fit, arguments, FitResult)
     submission = create_term_tests(fit, arguments.add, arguments.snapshot)
-    return print_result(run_job(submission, arguments), arguments)
+    return print_result(run_job(submission, arguments, choose_manifest_form(arguments)), arguments)

@@ -28,6 +28,7 @@ from fewround.client.submissions import (
 # Results are decoded with msgspec, whose import takes 25 ms. It is deferred until a job is running.
 if TYPE_CHECKING:
     from fewround.client.fit import Fit
+    from fewround.protocol.results import FitResult, ManifestForm
 
 Document = dict[str, Any]
 
@@ -51,27 +52,33 @@ class Client:
         self._on_notice = on_notice or log_notice
         self._transport = create_transport(config, timeout, self._on_notice)
 
-    def fit(self, dataset: str, formula: str, **settings: Any) -> Fit:
+    def fit(
+        self, dataset: str, formula: str, *, manifest: ManifestForm = "full", **settings: Any
+    ) -> Fit:
         """Fit a model and wait for it. `settings` are those of `create_fit_submission`.
 
         Raise `RateChangeError`, which has the saved fit, if it breaks a limit against `previous`.
         """
+        check_manifest_form(manifest)
         check_setting_names(settings)
         job = self.submit(create_fit_submission(dataset, formula, **settings))
-        return self._get_accepted_fit(job["job_id"])
+        return self._get_accepted_fit(job["job_id"], manifest)
 
-    def refit(self, fit: Fit | str | os.PathLike[str], **settings: Any) -> Fit:
+    def refit(
+        self, fit: Fit | str | os.PathLike[str], *, manifest: ManifestForm = "full", **settings: Any
+    ) -> Fit:
         """Fit a saved model to new rows and wait for it. The arguments are those of `submit_refit`.
 
         Raise `RateChangeError`, which has the saved refit, if it breaks a limit.
         """
-        return self._get_accepted_fit(self.submit_refit(fit, **settings)["job_id"])
+        check_manifest_form(manifest)
+        return self._get_accepted_fit(self.submit_refit(fit, **settings)["job_id"], manifest)
 
-    def _get_accepted_fit(self, job_id: str) -> Fit:
+    def _get_accepted_fit(self, job_id: str, manifest: ManifestForm) -> Fit:
         from fewround.client.fit import RateChangeError
         from fewround.client.refit_text import describe_broken_limits
 
-        fit = self.get_fit(job_id)
+        fit = self.get_fit(job_id, manifest=manifest)
         if message := describe_broken_limits(job_id, fit.result.changes):
             raise RateChangeError(message, fit)
         return fit
@@ -103,7 +110,7 @@ class Client:
             fit = Fit.load(fit)
         submission = {
             "kind": "refit",
-            "dataset": self.get_fit_dataset(fit),
+            "dataset": find_dataset(self, fit),
             "fit": encode_fit_reference(fit),
             "commit": commit_request if commit else None,
             "snapshot": snapshot,
@@ -115,16 +122,12 @@ class Client:
         }
         return self.submit(omit_null_values(submission))
 
-    def get_fit_dataset(self, fit: Fit | str) -> str:
-        """Return the name of the dataset of a fit or a job id."""
-        return self.get_job(fit)["dataset"] if isinstance(fit, str) else fit.result.manifest.dataset
-
-    def get_fit(self, job_id: str) -> Fit:
+    def get_fit(self, job_id: str, *, manifest: ManifestForm = "full") -> Fit:
         """Wait for a submitted fit. Raise `RefusalError` if it is refused."""
         from fewround.client.documents import require_complete_result
         from fewround.client.fit import Fit
 
-        return Fit(require_complete_result(self.wait(job_id)))
+        return Fit(require_complete_result(self.wait(job_id, manifest=manifest)))
 
     def evaluate(
         self,
@@ -142,7 +145,7 @@ class Client:
         `holdout` selects within the fit's filter, which `where` replaces. With `severity`, the
         figures are those of the two models' product, the pure premium.
         """
-        result = (self.get_fit(fit) if isinstance(fit, str) else fit).result
+        result = self._load_result(fit)
         submission = create_evaluation(result, where, by, dataset, snapshot, holdout, severity)
         return Evaluation(self.run(submission))
 
@@ -165,24 +168,28 @@ class Client:
         self, fit: Fit | str, add: str | Iterable[str] = (), *, snapshot: str | None = None
     ) -> TermTests:
         """Test dropping each term of a fit or a job id or, with `add`, adding each of those."""
-        result = (self.get_fit(fit) if isinstance(fit, str) else fit).result
-        return TermTests(self.run(create_term_tests(result, add, snapshot)))
+        return TermTests(self.run(create_term_tests(self._load_result(fit), add, snapshot)))
 
     def recompute(self, fit: Fit | str) -> Document:
         """Measure the drift of a fit or a job id by a dense pass, for `Fit.verify`."""
-        result = (self.get_fit(fit) if isinstance(fit, str) else fit).result
-        return self.run(create_recomputation(result))
+        return self.run(create_recomputation(self._load_result(fit)))
+
+    def _load_result(self, fit: Fit | str) -> FitResult:
+        return (self.get_fit(fit, manifest="compact") if isinstance(fit, str) else fit).result
 
     def render_report(self, job_id: str) -> str:
         """Return the HTML page of a complete fit or of a refused job: `RefusalError.job_id`."""
         path = f"/v1/jobs/{quote_segment(job_id)}/report"
         return self._transport.send_request("GET", path)[1].decode()
 
-    def run(self, submission: Mapping[str, Any]) -> Document:
+    def run(self, submission: Mapping[str, Any], *, manifest: ManifestForm = "full") -> Document:
         """Submit a job of any kind and return its result. Raise `RefusalError` if it is refused."""
         from fewround.client.documents import parse_complete_result
 
-        return parse_complete_result(self.wait(self.submit(submission)["job_id"]))
+        check_manifest_form(manifest)
+        return parse_complete_result(
+            self.wait(self.submit(submission)["job_id"], manifest=manifest)
+        )
 
     def submit(self, submission: Mapping[str, Any]) -> Document:
         """Return the status of the job. Retransmissions create no second job."""
@@ -191,9 +198,20 @@ class Client:
             body["idempotency_key"] = os.urandom(16).hex()
         return self._send_request("POST", "/v1/jobs", body)
 
-    def wait(self, job_id: str, on_status: Callable[[Document], None] | None = None) -> bytes:
-        """Return the stored bytes of a job's result, whichever final state the job reaches."""
+    def wait(
+        self,
+        job_id: str,
+        on_status: Callable[[Document], None] | None = None,
+        *,
+        manifest: ManifestForm = "full",
+    ) -> bytes:
+        """Return the stored bytes of a job's result, whichever final state the job reaches.
+
+        A "compact" `manifest` lists only the blocks that a refit read.
+        """
+        check_manifest_form(manifest)
         path = f"/v1/jobs/{quote_segment(job_id)}/result?wait={POLL_SECONDS}"
+        path += "&manifest=compact" if manifest == "compact" else ""
         reported_reason = None
         while True:
             status_code, content = self._transport.send_request("GET", path)
@@ -290,6 +308,16 @@ class Client:
         content = b"" if body is None else encode_request(body)
         document: Document = json.loads(self._transport.send_request(method, path, content)[1])
         return document
+
+
+def find_dataset(client: Client, fit: Fit | str) -> str:
+    """Return the name of the dataset of a fit or a job id."""
+    return client.get_job(fit)["dataset"] if isinstance(fit, str) else fit.result.manifest.dataset
+
+
+def check_manifest_form(manifest: str) -> None:
+    if manifest not in ("full", "compact"):
+        raise ValueError(f"manifest must be 'full' or 'compact', got {manifest!r}")
 
 
 def encode_request(body: object) -> bytes:

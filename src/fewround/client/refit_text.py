@@ -11,7 +11,14 @@ from fewround.protocol.limits import (
     list_broken_limits,
     list_limits,
 )
-from fewround.protocol.results import Limit, NewBlocks, RefitChanges, RefitEntry
+from fewround.protocol.results import (
+    FitManifest,
+    FullReadCause,
+    Limit,
+    NewBlocks,
+    RefitChanges,
+    RefitEntry,
+)
 from fewround.results.summary_tables import tabulate_shifts
 
 _LEVEL_SENTENCES = {
@@ -22,6 +29,13 @@ _LEVEL_SENTENCES = {
 _UNDEFINED_CHANGE = (
     "The previous fit cannot score these rows, or its expected total is not positive"
 )
+_FULL_READ_CAUSES: dict[FullReadCause, str] = {
+    "unsupported_model": "stored sums do not serve this model's family or options",
+    "first_refit": "workers had not yet stored sums for this model",
+    "levels": "the model's levels have changed",
+    "drift": "the estimate has moved too far from that of the stored sums",
+    "no_convergence": "the rounds on stored sums did not reach the tolerance",
+}
 
 
 class _Outcome(msgspec.Struct):
@@ -45,6 +59,25 @@ def format_changes(entry: RefitEntry | None, changes: RefitChanges) -> str:
         ),
     ]
     return "\n".join(lines)
+
+
+def format_reads(manifest: FitManifest) -> str:
+    """Return the largest share of the rows that an exchange of a refit read; nothing for a fit."""
+    if manifest.refit is None:
+        return ""
+    entries, total = [*manifest.rounds, *manifest.exchanges], manifest.snapshot_row_count
+    counts = [(x.row_count if x.read_row_count is None else x.read_row_count) or 0 for x in entries]
+    if (row_count := max(counts)) < total:
+        share = min(max(row_count / total, 0.0001), 0.9999) if row_count else 0
+        return f"Read {share:.2%} of the rows ({row_count:,} of {total:,})"
+    entry = entries[counts.index(row_count)]
+    if manifest.refit.full_read_cause:
+        cause = _FULL_READ_CAUSES[manifest.refit.full_read_cause]
+    elif entry.read_row_count is not None:
+        cause = "workers had no stored sums for these files, as after an upgrade"
+    else:
+        cause = f"the exchange {entry.name!r} uses no stored sums"
+    return escape_text(f"Read 100% of the rows ({total:,}), because {cause}")
 
 
 def decode_changes(content: bytes) -> RefitChanges | None:

@@ -8,10 +8,19 @@ from typing import TYPE_CHECKING
 from fewround.client.summary import format_merged_level
 from fewround.client.text import escape_text, format_columns, format_count, format_table
 from fewround.protocol.results import EvaluationResult, FitResult
-from fewround.results.summary_tables import tabulate_changes, tabulate_directories, tabulate_groups
+from fewround.results.summary_tables import (
+    UNKNOWN_BLOCK_CHANGES,
+    tabulate_changes,
+    tabulate_directories,
+    tabulate_groups,
+)
 
 if TYPE_CHECKING:  # `fewround fit` imports this module, and needs no comparison
-    from fewround.protocol.comparison import BlockComparison, DevianceTest, FitComparison
+    from fewround.protocol.comparison import (
+        BlockComparison,
+        DevianceTest,
+        FitComparison,
+    )
 
 LISTED_BLOCK_COUNT = 10
 
@@ -26,7 +35,7 @@ def format_verification(
     text = (
         f"Job {fit.job_id} is verified: in {format_count(len(manifest.rounds), 'round')},"
         f" each of {format_count(manifest.snapshot_row_count, 'row')}"
-        f" in {format_count(len(manifest.blocks), 'block')} contributed exactly once,"
+        f" in {format_count(manifest.block_count, 'block')} contributed exactly once,"
         " at the round's estimate."
     )
     if differences is not None:
@@ -87,7 +96,9 @@ def format_deviance_test(test: DevianceTest | None) -> str:
     )
 
 
-def format_block_changes(blocks: BlockComparison) -> str:
+def format_block_changes(blocks: BlockComparison | None) -> str:
+    if blocks is None:
+        return UNKNOWN_BLOCK_CHANGES
     changes = blocks.group_changes()
     counts = ", ".join(f"{len(entries):,} {kind}" for kind, entries in changes.items())
     lines = [f"Blocks: {blocks.unchanged_count:,} unchanged, {counts}"]

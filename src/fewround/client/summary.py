@@ -1,6 +1,6 @@
 """The text form of a complete fit."""
 
-from fewround.client.refit_text import format_changes
+from fewround.client.refit_text import format_changes, format_reads
 from fewround.client.text import escape_text, format_columns, format_count
 from fewround.protocol.results import (
     CrossValidation,
@@ -30,7 +30,8 @@ def format_fit(fit: FitResult) -> str:
         format_validation(fit),
     ]
     if fit.changes:
-        sections.append(format_changes(fit.manifest.refit, fit.changes))
+        lines = [format_changes(fit.manifest.refit, fit.changes), format_reads(fit.manifest)]
+        sections.append("\n".join(filter(None, lines)))
     return "\n\n".join(filter(None, sections))
 
 
@@ -73,7 +74,7 @@ def format_statistics(fit: FitResult) -> str:
     return "\n".join(
         [
             f"{format_count(fit.row_count, 'row')}{excluded} in "
-            f"{format_count(len(manifest.blocks), 'block')} of dataset {manifest.dataset}, "
+            f"{format_count(manifest.block_count, 'block')} of dataset {manifest.dataset}, "
             f"snapshot {manifest.snapshot}",
             f"Deviance {fit.deviance:,.2f} (null {fit.null_deviance:,.2f}), "
             f"dispersion {fit.dispersion:.6g}{criterion}",

@@ -1,14 +1,19 @@
 """Look-ups in the repository that answer an unknown name with an API error."""
 
+import asyncio
+
 import msgspec
 
-from fewround.coordinator.documents import insert_blocks
 from fewround.coordinator.errors import ApiError
+from fewround.coordinator.manifests.assignments import Assignment, decode_entry, find_checkpoint
+from fewround.coordinator.manifests.compact import convert_to_compact
+from fewround.coordinator.manifests.full import expand_result, insert_blocks
 from fewround.errors import abbreviate_names, suggest_match
 from fewround.protocol.api import AnySubmission, JobStatus
+from fewround.protocol.block_table import sort_blocks
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.job_kinds import JOB_KINDS, list_fit_references
-from fewround.protocol.results import FitResult
+from fewround.protocol.results import FitResult, ManifestForm
 from fewround.protocol.saved_fits import SavedFit, extract_saved_fit
 from fewround.store.records import DatasetRecord
 from fewround.store.repository import Repository
@@ -58,8 +63,13 @@ async def list_new_blocks(
     dataset = repository.datasets.get(previous.dataset)
     if dataset is None or previous.snapshot not in dataset.snapshots:
         return None
-    known = (await repository.load_snapshot(previous.dataset, previous.snapshot)).block_indices
-    return [block for block in snapshot.blocks if block.row_count and block.id not in known]
+    known = await repository.load_snapshot(previous.dataset, previous.snapshot)
+
+    def find_new_blocks() -> list[Block]:
+        added = snapshot.compare_blocks(known).added
+        return list(sort_blocks(x for x in added if x.row_count and not known.has_block(x.id)))
+
+    return await asyncio.to_thread(find_new_blocks)
 
 
 async def _load_fit(repository: Repository, job_id: str) -> SavedFit:
@@ -67,19 +77,37 @@ async def _load_fit(repository: Repository, job_id: str) -> SavedFit:
     if (JOB_KINDS[job.kind].result_type, job.status) != (FitResult, "complete"):
         message = f"Job {job_id} is a {job.status} {job.kind} job; a complete fit is required."
         raise ApiError("conflict", message)
-    content = await _load_stored_result(repository, job_id)
+    content = await load_stored_result(repository, job_id)
     return extract_saved_fit(msgspec.json.decode(content, type=FitResult))
 
 
-async def render_result(repository: Repository, job: JobStatus, stored: bytes | None) -> bytes:
-    """Return a finished job's document; `stored` is its stored form, if that is in memory."""
-    stored = stored or await _load_stored_result(repository, job.job_id)
-    if job.status != "complete":
-        return stored
-    return insert_blocks(stored, await repository.load_snapshot(job.dataset, job.snapshot))
+async def render_result(
+    repository: Repository, job: JobStatus, stored: bytes, manifest: ManifestForm
+) -> bytes:
+    """Return a complete job's document in a form other than the one in which it is `stored`."""
+    snapshot = await repository.load_snapshot(job.dataset, job.snapshot)
+    if not job.assignment_log:
+        content = await asyncio.to_thread(insert_blocks, stored, snapshot)
+        return (
+            content if manifest == "full" else await asyncio.to_thread(convert_to_compact, content)
+        )
+    try:
+        encoded = await repository.load_assignments(job)
+    except KeyError:
+        raise ApiError("not_found", f"Job {job.job_id} was deleted.") from None
+    entries = await asyncio.to_thread(lambda: [decode_entry(entry) for entry in encoded])
+    assignments = {}
+    for index in set(job.assignment_indices):
+        log = entries[: index + 1]
+        first = await repository.load_snapshot(
+            job.dataset, log[find_checkpoint(log)].checkpoint_snapshot or ""
+        )
+        assignments[index] = await asyncio.to_thread(Assignment, log, first)
+    ordered = [assignments[index] for index in job.assignment_indices]
+    return await asyncio.to_thread(expand_result, stored, snapshot, ordered)
 
 
-async def _load_stored_result(repository: Repository, job_id: str) -> bytes:
+async def load_stored_result(repository: Repository, job_id: str) -> bytes:
     try:
         return await repository.load_result(job_id)
     except KeyError:

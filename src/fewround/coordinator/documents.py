@@ -1,17 +1,14 @@
-"""The coordinator's part of result documents: coverage, exchanges and the block list."""
+"""The coordinator's part of result documents: its exchanges, and the jobs without a result."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any
 
 import msgspec
-from msgspec import Raw, Struct
 from msgspec.structs import replace
 
 from fewround.coordinator.core.events import AcceptedContribution, ResumeProgram
 from fewround.protocol.api import JobStatus
 from fewround.protocol.commit import CommitOutcome
-from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import ROUND_NAME, Exchange
 from fewround.protocol.results import (
     FORMAT_VERSION,
@@ -28,10 +25,6 @@ _MAXIMUM_STATUS_TERM_LENGTH = 1_000
 _MAXIMUM_STATUS_TEXT_LENGTH = 10_000
 
 
-class _Entry(Struct):
-    contributions: list[Coverage] = []
-
-
 @dataclass(frozen=True, slots=True)
 class ExchangeRecord:
     exchange: Exchange
@@ -45,17 +38,20 @@ class ExchangeRecord:
         return self.exchange.details.name or self.exchange.name
 
 
-def describe_exchanges(
-    records: Sequence[ExchangeRecord], snapshot: Snapshot
-) -> tuple[list[ExchangeEntry], list[RoundEntry]]:
-    """Return the entries of the other exchanges and of the rounds.
+def list_covering_records(records: Sequence[ExchangeRecord]) -> list[ExchangeRecord]:
+    """Return those that list their contributions: the rounds, or else the last exchange."""
+    return [record for record in records if record.name == ROUND_NAME] or [records[-1]]
 
-    Rounds list their contributions, and so does the last exchange of a job without rounds.
-    """
-    has_rounds = any(record.name == ROUND_NAME for record in records)
+
+def describe_exchanges(
+    records: Sequence[ExchangeRecord], read_blocks: Sequence[ManifestBlock], row_count: int
+) -> tuple[list[ExchangeEntry], list[RoundEntry]]:
+    """Return the compact entries of the other exchanges and of the rounds."""
+    covering = list_covering_records(records)
+    indices = {block.id: index for index, block in enumerate(read_blocks)}
     exchanges, rounds = [], []
     for record in records:
-        is_round = record.name == ROUND_NAME
+        details = record.exchange.details
         worker_seconds = [entry.seconds for entry in record.result.contributions]
         fields = {
             "name": record.exchange.name,
@@ -66,16 +62,15 @@ def describe_exchanges(
             "token": str(record.result.token),
             "worker_seconds": round(sum(worker_seconds), 4),
             "longest_worker_seconds": round(max(worker_seconds, default=0.0), 4),
-            **msgspec.to_builtins(record.exchange.details),
+            **msgspec.to_builtins(replace(details, read_blocks=None)),
         }
-        if "read_blocks" in fields:  # a program knows blocks only by their ids
-            block_ids = snapshot.block_indices.keys() & fields["read_blocks"]
-            fields["read_blocks"] = sorted(snapshot.block_indices[key] for key in block_ids)
-        if is_round or (not has_rounds and record is records[-1]):
-            fields["contributions"] = [
-                _describe_coverage(accepted, snapshot) for accepted in record.result.contributions
-            ]
-        if is_round:
+        if details.read_blocks is not None and details.read_row_count != row_count:
+            fields["read_blocks"] = sorted(
+                indices[key] for key in indices.keys() & details.read_blocks
+            )
+        if any(record is other for other in covering):
+            fields["contributions"] = list(map(_describe_coverage, record.result.contributions))
+        if record.name == ROUND_NAME:
             rounds.append(RoundEntry(**fields))
         else:
             exchanges.append(ExchangeEntry(**fields))
@@ -109,30 +104,8 @@ def encode_unsuccessful_job(status: JobStatus, commit: CommitOutcome | None = No
     return encode_json({key: value for key, value in header.items() if value})
 
 
-def insert_blocks(stored: bytes, snapshot: Snapshot) -> bytes:
-    """Return a complete job's document as clients get it. Other fields keep their bytes."""
-    document: dict[str, Any] = msgspec.json.decode(stored, type=dict[str, Raw])
-    manifest: dict[str, Any] = msgspec.json.decode(document["manifest"], type=dict[str, Raw])
-    entries = msgspec.json.decode(manifest["rounds"], type=list[Raw]) or msgspec.json.decode(
-        manifest["exchanges"], type=list[Raw]
-    )
-    workers: list[tuple[str, ...]] = [()] * len(snapshot.blocks)
-    for coverage in msgspec.json.decode(entries[-1], type=_Entry).contributions:
-        worker = (coverage.worker,)
-        for index in coverage.blocks:
-            workers[index] = worker
-        for index, _, _ in coverage.ranges:
-            if coverage.worker not in workers[index]:
-                workers[index] += worker
-    blocks = list(map(ManifestBlock, *snapshot.block_columns, workers))
-    document["manifest"] = manifest | {"blocks": blocks}
-    return encode_json(document)
-
-
-def _describe_coverage(accepted: AcceptedContribution, snapshot: Snapshot) -> Coverage:
+def _describe_coverage(accepted: AcceptedContribution) -> Coverage:
+    part, seconds = accepted.ranges, round(accepted.seconds, 4)
     return Coverage(
-        accepted.worker,
-        str(accepted.token),
-        *accepted.ranges.compute_coverage(snapshot),
-        round(accepted.seconds, 4),
+        accepted.worker, str(accepted.token), [], [], seconds, part.row_count, f"{part.digest:016x}"
     )

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from fewround.coordinator import metrics
 from fewround.coordinator.core.events import ExchangeRequested, JobOpened
-from fewround.coordinator.documents import ExchangeRecord, describe_exchanges
+from fewround.coordinator.documents import ExchangeRecord
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.levels_cache import LevelsCache
 from fewround.errors import RefusalError
@@ -46,6 +46,8 @@ class Execution:
         self._program = program
         self._members = members
         self._levels = levels
+        self.snapshot = job.snapshot
+        self.records: list[ExchangeRecord] = []
         self._phase = "holders"
         self._round_count = 0
 
@@ -66,7 +68,7 @@ class Execution:
         )
 
     async def run_job(self) -> Result:
-        """Return the result, or raise `RefusalError` or `JobFailedError`."""
+        """Return the result without its `records`, or raise `RefusalError` or `JobFailedError`."""
         self._driver.open_job(self._job)
         try:
             return await self._run_program()
@@ -88,7 +90,7 @@ class Execution:
             message = f"Snapshot {snapshot.id} has no rows. Deliver the data and commit it."
             raise RefusalError("invalid_value", message, [snapshot.dataset])
 
-        records: list[ExchangeRecord] = []
+        records = self.records
         steps: list[Exchange] = []
         while isinstance(step, Exchange):
             steps.append(step)
@@ -100,7 +102,6 @@ class Execution:
         if isinstance(step, FitResult) and step.manifest.next_basis:
             request = partial(self._request_preparation, step, steps)
             asyncio.get_running_loop().call_later(_PREPARATION_DELAY_SECONDS, request)
-        exchanges, rounds = describe_exchanges(records, snapshot)
         network_bytes = self._driver.byte_counts[job.job_id]
         return complete_result(
             step,
@@ -110,8 +111,7 @@ class Execution:
             started_at=started_at,
             epoch=self._driver.core.epoch,
             silent_workers=sorted(self._members - set(records[-1].result.scanned_workers)),
-            exchanges=[scan_entry, *exchanges],
-            rounds=rounds,
+            exchanges=[scan_entry],
             diagnostics=replace(step.manifest.diagnostics, network_bytes=network_bytes),
         )
 

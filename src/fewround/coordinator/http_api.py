@@ -14,11 +14,13 @@ from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Access, Leader
 from fewround.coordinator.middleware import create_json_response, require_leader
 from fewround.protocol.api import FINAL_STATES, AnySubmission, CommitRequest, DatasetCreation
+from fewround.protocol.results import ManifestForm
 
 
 class _Query(Struct, forbid_unknown_fields=True):
     wait: Annotated[float, Meta(ge=0, le=3600)] = 0.0
     limit: Annotated[int, Meta(ge=0, le=10**9)] | None = None
+    manifest: ManifestForm = "full"
 
 
 def create_client_routes() -> list[web.RouteDef]:
@@ -56,10 +58,11 @@ async def _get_job(request: web.Request, leader: Leader) -> web.Response:
 
 
 async def _get_result(request: web.Request, leader: Leader) -> web.Response:
-    status = await leader.jobs.wait_for_job(request.match_info["job_id"], _read_query(request).wait)
+    query = _read_query(request)
+    status = await leader.jobs.wait_for_job(request.match_info["job_id"], query.wait)
     if status.status not in FINAL_STATES:
         return create_json_response(status, web.HTTPAccepted.status_code)
-    return create_json_response(await leader.jobs.load_result(status.job_id))
+    return create_json_response(await leader.jobs.load_result(status.job_id, query.manifest))
 
 
 async def _cancel_job(request: web.Request, leader: Leader) -> web.Response:

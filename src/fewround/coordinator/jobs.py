@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Container, Coroutine, Set
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
 
 import structlog
 from msgspec.structs import replace
@@ -19,6 +19,8 @@ from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError, JobFailedError
 from fewround.coordinator.execution import Execution
 from fewround.coordinator.levels_cache import LevelsCache
+from fewround.coordinator.manifests.assignments import LogHead
+from fewround.coordinator.manifests.compact import create_stored_result
 from fewround.errors import Reason, RefusalError
 from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
 from fewround.programs.jobs import create_program
@@ -33,7 +35,7 @@ from fewround.protocol.api import (
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.job_kinds import embed_fits, get_formula, get_job_kind
-from fewround.protocol.results import encode_json
+from fewround.protocol.results import ManifestForm, Result
 from fewround.protocol.submission_digests import compute_submission_digest
 from fewround.store.interface import (
     ConflictError,
@@ -49,6 +51,7 @@ _UNSUCCESSFUL_STATES = FINAL_STATES - {"complete"}
 
 logger = structlog.get_logger()
 
+_Value = TypeVar("_Value")
 CreateTask = Callable[[Coroutine[Any, Any, None]], asyncio.Task[None]]
 RunCommit = Callable[[str, CommitRequest], Awaitable[CommitOutcome]]
 
@@ -91,6 +94,9 @@ class JobService:
         self._levels = LevelsCache()
         self._latest_commits: dict[str, LatestCommit] = {}  # by dataset
         self._submission_lock = asyncio.Lock()
+        self._rendering_lock = asyncio.Lock()  # a full manifest can take hundreds of megabytes
+        self._assignment_lock = asyncio.Lock()
+        self._assignment_logs: dict[str, tuple[str, LogHead]] = {}  # with its id, by dataset
         self._latest_result = ("", b"")  # a cache for the request that follows its job
         # The order of the jobs depends on the clocks of earlier leaders, so it only breaks ties.
         jobs = sorted(
@@ -151,12 +157,16 @@ class JobService:
                 await asyncio.wait_for(job.finished.wait(), timeout)
         return self.get_status(job_id)
 
-    async def load_result(self, job_id: str) -> bytes:
+    async def load_result(self, job_id: str, manifest: ManifestForm = "full") -> bytes:
         status = catalog.get_job(self._repository, job_id)
         if status.status not in FINAL_STATES:
             raise ApiError("conflict", f"Job {job_id} has not finished.")
         stored = self._latest_result[1] if self._latest_result[0] == job_id else None
-        return await catalog.render_result(self._repository, status, stored)
+        stored = stored or await catalog.load_stored_result(self._repository, job_id)
+        if status.status != "complete" or (manifest == "compact" and status.assignment_log):
+            return stored
+        async with self._rendering_lock:
+            return await catalog.render_result(self._repository, status, stored, manifest)
 
     async def cancel_job(self, job_id: str) -> JobStatus:
         """Cancel the job unless it is final, and return its status."""
@@ -165,7 +175,8 @@ class JobService:
             return status
         status = replace(status, status="cancelled")
         await self._save_final_status(status, encode_unsuccessful_job(status))
-        if job := self.active.get(job_id):
+        is_cancelled = self._repository.jobs.get(job_id, status).status == "cancelled"
+        if is_cancelled and (job := self.active.get(job_id)):
             job.task.cancel()
         return self.get_status(job_id)
 
@@ -173,8 +184,13 @@ class JobService:
         status = catalog.get_job(self._repository, job_id)
         if status.status not in FINAL_STATES:
             raise ApiError("conflict", f"Job {job_id} has not finished. Cancel it first.")
-        with suppress(KeyError):  # a concurrent request deleted it
-            await self._repository.delete_job(job_id)
+        async with self._assignment_lock:
+            log_id = self._assignment_logs.get(status.dataset, ("",))[0]
+            users = (job for job in self._repository.jobs.values() if job.assignment_log == log_id)
+            if log_id and all(job.job_id == job_id for job in users):
+                del self._assignment_logs[status.dataset]  # the log is deleted with the job
+            with suppress(KeyError):  # a concurrent request deleted it
+                await self._repository.delete_job(job_id)
         if self._job_ids_by_key.get(status.idempotency_key) == job_id:
             del self._job_ids_by_key[status.idempotency_key]
 
@@ -204,34 +220,46 @@ class JobService:
     async def _run_job(self, status: JobStatus, submission: AnySubmission | None) -> None:
         """`submission` is None for a job that an earlier leader accepted."""
         job = self.active[status.job_id]
-        content = None
         try:
             submission = submission or await self._repository.load_submission(status.job_id)
             if commit := _get_commit(submission):
-                status = await self._commit_delivery(status, submission, commit)
+                status = await _retry_while_full(
+                    job, partial(self._commit_delivery, status, submission, commit)
+                )
                 submission = replace(submission, commit=None, snapshot=status.snapshot)
             job.execution = await self._prepare_execution(status, submission)
-            content = encode_json(replace(await job.execution.run_job(), commit=job.commit))
-            status = replace(status, status="complete")
+            result = replace(await job.execution.run_job(), commit=job.commit)
+            return await _retry_while_full(
+                job, partial(self._save_result, status, job.execution, result)
+            )
         except RefusalError as error:
             status = replace(status, status="refused", reason=error.reason)
         except (LeadershipLostError, StoreUnavailableError):
             raise
-        except (ApiError, ConflictError, JobFailedError, StoreFullError) as error:
+        except (ApiError, ConflictError, JobFailedError) as error:
             if isinstance(error, ApiError) and error.code in ("not_leader", "store_behind"):
                 return None  # the next leader resumes the job
             status = replace(status, status="failed", error=str(error))
         except Exception as error:
             logger.exception("job_failed", job_id=status.job_id)
             status = replace(status, status="failed", error=f"Internal error: {error!r}")
-        content = content or encode_unsuccessful_job(status, job.commit)
-        while True:
-            try:
-                return await self._save_final_status(status, content)
-            except StoreFullError as error:
-                message = f"The result cannot be saved yet. {error}"
-                job.store_problem = Reason("limit_exceeded", message, True, ())
-                await asyncio.sleep(_FULL_STORE_RETRY_SECONDS)
+        content = encode_unsuccessful_job(status, job.commit)
+        return await _retry_while_full(job, partial(self._save_final_status, status, content))
+
+    async def _save_result(self, status: JobStatus, execution: Execution, result: Result) -> None:
+        async with self._assignment_lock:
+            log_id, head = self._assignment_logs.get(status.dataset, ("", LogHead()))
+            stored = await asyncio.to_thread(
+                create_stored_result, result, execution.records, execution.snapshot, head
+            )
+            log_id = status.job_id if 0 in stored.entries else log_id
+            status = replace(
+                status, status="complete", assignment_log=log_id, assignment_indices=stored.indices
+            )
+            # A cancellation is saved first, so the write fails if this task is cancelled.
+            await self._save_final_status(status, stored.content, stored.entries)
+            if (saved := self._repository.jobs.get(status.job_id)) and saved.assignment_log:
+                self._assignment_logs[status.dataset] = log_id, stored.head
 
     async def _commit_delivery(
         self, status: JobStatus, submission: AnySubmission, request: CommitRequest
@@ -273,6 +301,7 @@ class JobService:
             job_id=status.job_id,
             snapshot=snapshot,
             committed_ids=None if submission.snapshot else await self._load_known_ids(snapshot),
+            is_scanned=self.active[status.job_id].commit is not None,
             priority=status.priority,
             submitted_at=status.submitted_at,
             delay_timeout=submission.delay_timeout,
@@ -301,18 +330,31 @@ class JobService:
             return committed_ids
         # A later commit must not hide files that were uncommitted at submission.
         latest = await self._repository.load_snapshot(snapshot.dataset, latest_id)
-        added_ids = latest.block_indices.keys() - snapshot.block_indices.keys()
-        return _SetDifference(committed_ids, added_ids)
+        added = (await asyncio.to_thread(latest.compare_blocks, snapshot)).added
+        return _SetDifference(committed_ids, {x.id for x in added if not snapshot.has_block(x.id)})
 
-    async def _save_final_status(self, status: JobStatus, content: bytes) -> None:
+    async def _save_final_status(
+        self, status: JobStatus, content: bytes, assignments: dict[int, bytes] | None = None
+    ) -> None:
         status = replace(abbreviate_status(status), finished_at=time.time())
         with suppress(ConflictError):  # the first final status is kept
-            await self._repository.finish_job(status, content)
+            await self._repository.finish_job(status, content, assignments)
             self._latest_result = (status.job_id, content)
             metrics.FINISHED_JOBS.labels(status.status).inc()
             metrics.JOB_SECONDS.observe(time.time() - status.submitted_at)
             code = status.reason.code if status.reason else None
             logger.info("job_finished", job_id=status.job_id, status=status.status, code=code)
+
+
+async def _retry_while_full(job: _ActiveJob, save: Callable[[], Awaitable[_Value]]) -> _Value:
+    while True:
+        try:
+            value, job.store_problem = await save(), None
+            return value
+        except StoreFullError as error:
+            message = f"The result cannot be saved yet. {error}"
+            job.store_problem = Reason("limit_exceeded", message, True, ())
+            await asyncio.sleep(_FULL_STORE_RETRY_SECONDS)
 
 
 def _get_commit(submission: AnySubmission) -> CommitRequest | None:

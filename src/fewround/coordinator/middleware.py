@@ -1,7 +1,8 @@
 """What every HTTP request passes through: authentication, error mapping and fencing."""
 
+import asyncio
 import hmac
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import Any
 
 import msgspec
@@ -17,6 +18,7 @@ from fewround.store.interface import ConflictError, StoreError, StoreFormatError
 
 COORDINATOR = web.AppKey("coordinator", Coordinator)
 
+_RESPONSE_CHUNK_BYTES = 2**22  # one write is encrypted without a pause for other tasks
 _STORE_ERROR_CODES: dict[type[Exception], str] = {
     ConflictError: "conflict",
     StoreFullError: "store_full",
@@ -31,7 +33,16 @@ LeaderHandler = Callable[[web.Request, Leader], Awaitable[web.StreamResponse]]
 def create_json_response(body: Any, status: int = 200) -> web.Response:
     """`body` is a value to encode, or bytes that are JSON already."""
     content = body if isinstance(body, bytes) else msgspec.json.encode(body)
-    return web.Response(body=content, status=status, content_type="application/json")
+    if len(content) <= _RESPONSE_CHUNK_BYTES:
+        return web.Response(body=content, status=status, content_type="application/json")
+
+    async def iterate_chunks() -> AsyncIterator[bytes]:
+        for start in range(0, len(content), _RESPONSE_CHUNK_BYTES):
+            yield content[start : start + _RESPONSE_CHUNK_BYTES]
+            await asyncio.sleep(0)
+
+    headers = {"Content-Length": str(len(content)), "Content-Type": "application/json"}
+    return web.Response(body=iterate_chunks(), status=status, headers=headers)
 
 
 def encode_error(error: ApiError) -> bytes:

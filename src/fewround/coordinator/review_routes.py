@@ -25,6 +25,8 @@ from fewround.results.csv_output import format_rating_tables
 from fewround.results.report.page import render_comparison, render_refusal, render_report
 from fewround.results.verification import verify_result
 
+_MAXIMUM_LISTED_BLOCK_COUNT = 100_000  # decoding a larger manifest would stall the event loop
+
 
 def create_review_routes() -> list[web.RouteDef]:
     return [
@@ -96,7 +98,10 @@ async def _load_result(leader: Leader, job_id: str, result_type: type[ResultType
     if (JOB_KINDS[job.kind].result_type, job.status) != (result_type, "complete"):
         message = f"Job {job_id} is a {job.status} {job.kind} job, not a complete {kind} job."
         raise ApiError("conflict", message)
-    return msgspec.json.decode(await leader.jobs.load_result(job_id), type=result_type)
+    summary = leader.repository.datasets[job.dataset].snapshots[job.snapshot].summary
+    is_listed = summary.block_count <= _MAXIMUM_LISTED_BLOCK_COUNT
+    content = await leader.jobs.load_result(job_id, "full" if is_listed else "compact")
+    return msgspec.json.decode(content, type=result_type)
 
 
 async def _load_queried_results(

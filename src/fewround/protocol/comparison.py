@@ -77,5 +77,5 @@ class FitComparison(Record, kw_only=True):
     deviance_test: DevianceTest | None
     references: list[ReferenceChange]
     coefficients: list[CoefficientChange]
-    blocks: BlockComparison
-    directories: list[PathChange]
+    blocks: BlockComparison | None  # None if a compact manifest does not show the changes
+    directories: list[PathChange]  # empty if a manifest is compact

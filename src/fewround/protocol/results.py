@@ -20,6 +20,8 @@ EXACT_CLUSTER_COUNT = 1000  # a larger `cluster_count` may be an estimate
 
 Count = Annotated[int, Meta(ge=0, le=2**53)]
 UnixSeconds = Annotated[float, Meta(ge=0, le=1e11)]
+Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{16}\Z")]  # see `PackedBlocks.row_digest`
+ManifestForm = Literal["full", "compact"]
 Label = str | int | float | bool | None
 # Why a refit could not use stored sums. Without a cause, it read the blocks that had none.
 FullReadCause = Literal["unsupported_model", "first_refit", "levels", "drift", "no_convergence"]
@@ -37,13 +39,15 @@ class ManifestBlock(Record):
 
 
 class Coverage(Record):
-    """The rows of one contribution, by index in `Manifest.blocks`."""
+    """The rows of one contribution: by index in `Manifest.blocks`, or as totals if compact."""
 
     worker: str
     token: str
     blocks: list[Count]
     ranges: list[tuple[Count, Count, Count]]  # block index, start, stop
     seconds: float | None = None  # of the worker's computation
+    row_count: Count | None = None
+    digest: Digest | None = None  # those of an exchange add up to `Manifest.snapshot_digest`
 
 
 class ExchangeEntry(Record, kw_only=True):
@@ -57,6 +61,7 @@ class ExchangeEntry(Record, kw_only=True):
     token: str | None = None
     contributions: list[Coverage] | None = None
     # Of a refit: the blocks, by index, of which rows were read. The others had stored results.
+    # A compact manifest omits them if all rows were read.
     read_blocks: list[Count] | None = None
     read_row_count: Count | None = None
     worker_seconds: float | None = None  # the sum over its contributions
@@ -100,9 +105,21 @@ class Manifest(Record, kw_only=True):
     exchanges: list[ExchangeEntry]
     rounds: list[RoundEntry]
     diagnostics: Diagnostics
-    blocks: list[ManifestBlock] = []  # not stored: the coordinator adds them from the snapshot
+    # A compact manifest has the next two fields, and lists only the blocks of `read_blocks`.
+    snapshot_digest: Digest | None = None
+    snapshot_block_count: Count | None = None
+    blocks: list[ManifestBlock] = []
     excluded_row_count: Count | None = None
     column_digests: dict[str, str] = {}  # of a data frame: the content of each column that was read
+
+    @property
+    def is_compact(self) -> bool:
+        return self.snapshot_digest is not None
+
+    @property
+    def block_count(self) -> int:
+        """Of the snapshot."""
+        return (self.snapshot_block_count or 0) if self.is_compact else len(self.blocks)
 
     def may_share_rows(self, other: "Manifest") -> bool:
         """Return False if a column differs between two frames, which their block id cannot show."""

@@ -156,9 +156,14 @@ def compare_fits(first: FitResult, second: FitResult) -> FitComparison:
             shift = difference / old.standard_error if old.standard_error else None
         if old or new:
             coefficients.append(CoefficientChange(name, old, new, difference, shift))
-    second_blocks = second.manifest.blocks
-    if not first.manifest.may_share_rows(second.manifest):  # the frame counts as rewritten
-        second_blocks = [msgspec.structs.replace(block, id="") for block in second_blocks]
+    if first.manifest.is_compact or second.manifest.is_compact:
+        blocks, directories = _find_committed_changes(first, second), []
+    else:
+        second_blocks = second.manifest.blocks
+        if not first.manifest.may_share_rows(second.manifest):  # the frame counts as rewritten
+            second_blocks = [msgspec.structs.replace(block, id="") for block in second_blocks]
+        blocks = compare_blocks(first.manifest.blocks, second_blocks)
+        directories = compare_directories(first.manifest.blocks, second.manifest.blocks)
     return FitComparison(
         first=_summarize_fit(first),
         second=_summarize_fit(second),
@@ -170,9 +175,36 @@ def compare_fits(first: FitResult, second: FitResult) -> FitComparison:
         deviance_test=compute_deviance_test((first, before.design), (second, after.design)),
         references=references,
         coefficients=coefficients,
-        blocks=compare_blocks(first.manifest.blocks, second_blocks),
-        directories=compare_directories(first.manifest.blocks, second.manifest.blocks),
+        blocks=blocks,
+        directories=directories,
     )
+
+
+def _find_committed_changes(first: FitResult, second: FitResult) -> BlockComparison | None:
+    """Return None unless the fits have one snapshot, or the second's commit lies between them."""
+    before, after, commit = first.manifest, second.manifest, second.commit
+    if before.dataset != after.dataset:
+        return None
+    if before.snapshot == after.snapshot:
+        changes = []
+    elif commit and commit.previous_snapshot == before.snapshot:
+        changes = commit.changes
+    else:
+        return None
+    groups: dict[str, list[PathChange]] = {
+        x: [] for x in ("added", "removed", "rewritten", "renamed")
+    }
+    for change in changes:
+        path, old_count, new_count = change.path, change.previous_row_count, change.row_count
+        if change.kind == "renamed":
+            groups["renamed"].append(PathChange(first_path=change.previous_path, path=path))
+        elif change.kind == "removed":
+            groups["removed"].append(PathChange(path=path, first_row_count=new_count))
+        else:
+            entry = PathChange(path=path, first_row_count=old_count, second_row_count=new_count)
+            groups["added" if old_count is None else "rewritten"].append(entry)
+    unchanged_count = after.block_count - len(changes) + len(groups["removed"])
+    return BlockComparison(**groups, unchanged_count=unchanged_count)
 
 
 def compare_blocks(first: list[ManifestBlock], second: list[ManifestBlock]) -> BlockComparison:

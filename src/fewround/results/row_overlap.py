@@ -19,10 +19,12 @@ def count_fitted_rows(fit: FitResult, evaluation: EvaluationResult) -> tuple[int
     """Return bounds on the evaluated rows that were fitted, in the files that both results have."""
     if not fit.manifest.may_share_rows(evaluation.manifest):
         return 0, 0
-    shared = fit.manifest.snapshot_row_count
+    shared = maximum_shared = fit.manifest.snapshot_row_count
     if not has_same_files(fit, evaluation):
         block_ids = {block.id for block in fit.manifest.blocks}
         shared = sum(x.row_count for x in evaluation.manifest.blocks if x.id in block_ids)
+        if not (fit.manifest.is_compact or evaluation.manifest.is_compact):
+            maximum_shared = shared
     fitted, evaluated = map(_list_conjuncts, (fit.model.fitted_condition, evaluation.where))
     for own, other in ((fitted, evaluated), (evaluated, fitted)):
         if any(other.issuperset(_split_conjunction(_negate(condition))) for condition in own):
@@ -35,7 +37,7 @@ def count_fitted_rows(fit: FitResult, evaluation: EvaluationResult) -> tuple[int
         counts[0] * (evaluated <= fitted),
         counts[1] * (fitted <= evaluated),
     )
-    return lower, min(shared, fit.row_count, evaluation.row_count)
+    return lower, min(maximum_shared, fit.row_count, evaluation.row_count)
 
 
 def _list_conjuncts(condition: str | None) -> set[Expression]:

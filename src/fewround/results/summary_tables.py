@@ -23,6 +23,9 @@ if TYPE_CHECKING:  # `fewround fit` imports this module, and needs no comparison
     from fewround.protocol.comparison import CoefficientChange, PathChange
 
 LISTED_DIRECTORY_COUNT = 40
+UNKNOWN_BLOCK_CHANGES = (
+    "Blocks: not compared, because a manifest is compact. Compare the two job ids instead."
+)
 
 
 class Column(Struct, frozen=True):

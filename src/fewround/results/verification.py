@@ -28,6 +28,7 @@ from fewround.protocol.results import (
 )
 from fewround.protocol.tokens import compute_estimate_digest
 from fewround.results.effects import NORMAL_QUANTILE
+from fewround.results.manifests import compute_row_digest
 from fewround.results.rating_tables import exponentiate
 
 _ESTIMATE_TOLERANCE = 1e-7  # in working parameters; for the rounding of the coefficient transform
@@ -100,7 +101,10 @@ def _get_error_scale(fit: FitResult, recomputation: RecomputationResult) -> floa
 def _check_totals(result: FitResult) -> Iterator[str]:
     manifest, diagnostics = result.manifest, result.manifest.diagnostics
     total = manifest.snapshot_row_count
-    if (block_row_count := sum(block.row_count for block in manifest.blocks)) != total:
+    block_row_count = sum(block.row_count for block in manifest.blocks)
+    if len(manifest.blocks) > manifest.block_count:
+        yield f"More blocks are listed than the {manifest.block_count:,} of the snapshot."
+    if block_row_count > total or (block_row_count < total and not manifest.is_compact):
         yield f"The blocks have {block_row_count:,} rows, but the snapshot has {total:,}."
     if result.row_count + manifest.excluded_row_count != total:
         yield (
@@ -198,6 +202,24 @@ def _check_round(result: FitResult, entry: RoundEntry) -> Iterator[str]:
         yield "its token is not that of this job, snapshot and estimate."
     if stale := [item.worker for item in entry.contributions if item.token != entry.token]:
         yield f"a contribution has another token than the round: {abbreviate_names(stale)}."
+    yield from (_check_digests if manifest.is_compact else _check_tiling)(manifest, entry)
+
+
+def _check_digests(manifest: FitManifest, entry: RoundEntry) -> Iterator[str]:
+    """A missing row and a repeated one can cancel in the count, but not in the digest."""
+    total = manifest.snapshot_row_count
+    if (row_count := sum(item.row_count or 0 for item in entry.contributions)) != total:
+        yield f"its contributions have {row_count:,} of the {total:,} rows."
+    digest = sum(int(item.digest or "0", 16) for item in entry.contributions) % 2**64
+    if f"{digest:016x}" != manifest.snapshot_digest:
+        yield "the digests of its contributions do not add up to that of the snapshot."
+    workers = {item.worker for item in entry.contributions}
+    paths = [x.path for x in manifest.blocks if not x.workers or not workers.issuperset(x.workers)]
+    if paths and entry is manifest.rounds[-1]:
+        yield f"other workers are listed for {abbreviate_names(paths)}."
+
+
+def _check_tiling(manifest: FitManifest, entry: RoundEntry) -> Iterator[str]:
     blocks = manifest.blocks
     ranges: dict[int, list[tuple[int, int, str]]] = defaultdict(list)
     for item in entry.contributions:
@@ -242,8 +264,13 @@ def _check_recomputation(fit: FitResult, recomputation: RecomputationResult) -> 
         {(block.path, block.id, block.row_count) for block in side.manifest.blocks}
         for side in (fit, recomputation)
     )
-    if paths := sorted({path for path, *_ in listed ^ stored}):
+    differing = set() if recomputation.manifest.is_compact else listed - stored
+    if not (fit.manifest.is_compact or recomputation.manifest.is_compact):
+        differing |= stored - listed
+    if paths := sorted({path for path, *_ in differing}):
         yield f"The blocks differ from those of the snapshot: {abbreviate_names(paths)}."
+    elif compute_row_digest(fit.manifest) != compute_row_digest(recomputation.manifest):
+        yield "The digest of the blocks is not that of the snapshot."
     if recomputation.row_count != fit.row_count:
         yield f"The workers have {recomputation.row_count:,} rows, not {fit.row_count:,}."
     differences = measure_differences(fit, recomputation)
@@ -276,7 +303,7 @@ def check_stored_sums(result: FitResult) -> Iterator[str]:
     for other in manifest.exchanges:
         yield from (f"Exchange {other.name}: {text}" for text in _check_reads(manifest, other))
     last = manifest.rounds[-1]
-    if last.read_blocks is None or manifest.refit is None:
+    if last.read_row_count is None or manifest.refit is None:
         return
     design = load_model(result)[0]
     loaded = manifest.refit.basis and load_basis(design, manifest.refit.basis)
@@ -294,6 +321,8 @@ def _check_reads(manifest: FitManifest, entry: ExchangeEntry) -> Iterator[str]:
         return
     if manifest.refit is None:
         yield "it used stored sums, which only a refit may."
+    if manifest.is_compact and (indices, row_count) == (None, manifest.snapshot_row_count):
+        return
     if indices is None or row_count is None:
         yield "it has only one of read_blocks and read_row_count."
     elif len(set(indices)) < len(indices) or max(indices, default=-1) >= len(manifest.blocks):

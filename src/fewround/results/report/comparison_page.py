@@ -27,7 +27,12 @@ from fewround.results.report.layout import (
 )
 from fewround.results.report.refit_section import add_limits, describe_changes, describe_shifts
 from fewround.results.report.run_sections import LISTED_BLOCK_COUNT, format_bound, format_time
-from fewround.results.summary_tables import Columns, tabulate_changes, tabulate_directories
+from fewround.results.summary_tables import (
+    UNKNOWN_BLOCK_CHANGES,
+    Columns,
+    tabulate_changes,
+    tabulate_directories,
+)
 from fewround.results.verification import verify_result
 
 SIDES = ("first", "second")
@@ -49,8 +54,11 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
             f" dispersion: {format_number(test.dispersion)},"
             f" p-value: {format_p_value(test.p_value)})."
         )
-    counts = ", ".join(f"{len(x):,} {kind}" for kind, x in blocks.group_changes().items())
-    statements.append(f"Blocks: {blocks.unchanged_count:,} unchanged, {counts}.")
+    if blocks is None:
+        statements.append(UNKNOWN_BLOCK_CHANGES)
+    else:
+        counts = ", ".join(f"{len(x):,} {kind}" for kind, x in blocks.group_changes().items())
+        statements.append(f"Blocks: {blocks.unchanged_count:,} unchanged, {counts}.")
     verdict = Verdict("Both fits are complete and verified", statements)
     verdict = add_limits(verdict, second, "The second fit")
     if first.changes and list_broken_limits(first.changes):
@@ -171,6 +179,8 @@ def _describe_coefficients(columns: Columns) -> Section:
 
 
 def _describe_data_changes(comparison: FitComparison) -> Section:
+    if comparison.blocks is None:
+        return Section("data", "Data", UNKNOWN_BLOCK_CHANGES, [])
     table = create_table(tabulate_directories(comparison.directories))
     cards = [Card("Changed directories", table)] if table.rows else []
     for kind, entries in comparison.blocks.group_changes().items():

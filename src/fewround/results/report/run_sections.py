@@ -1,12 +1,12 @@
 """The sections of the report that describe how the fit was computed."""
 
-from collections import Counter
 from datetime import UTC, datetime
 from decimal import ROUND_CEILING, Context
 
 from fewround.errors import abbreviate_names
 from fewround.protocol.results import FitResult
 from fewround.results.inference_text import describe_inference, get_drift_unit
+from fewround.results.manifests import count_contributing_workers
 from fewround.results.report.charts import (
     Series,
     create_level_chart,
@@ -24,12 +24,11 @@ def describe_verdict(fit: FitResult, problems: list[str]) -> Verdict:
     if problems:
         return Verdict("This result failed verification. Do not use it.", problems, True)
     manifest = fit.manifest
-    blocks, diagnostics = manifest.blocks, manifest.diagnostics
-    worker_count = len({worker for block in blocks for worker in block.workers})
+    diagnostics, worker_count = manifest.diagnostics, count_contributing_workers(manifest)
     coverage = (
         f"Covers all {manifest.snapshot_row_count:,} rows of dataset {manifest.dataset},"
         f" snapshot {manifest.snapshot}, each exactly once per round"
-        f" (blocks: {len(blocks):,}, workers: {worker_count:,})."
+        f" (blocks: {manifest.block_count:,}, workers: {worker_count:,})."
     )
     if excluded_row_count := manifest.excluded_row_count:
         coverage += f" The filter keeps {fit.row_count:,} and excludes {excluded_row_count:,}."
@@ -90,14 +89,13 @@ def describe_convergence(fit: FitResult) -> Section:
 def describe_manifest(fit: FitResult, is_verified: bool) -> Section:
     manifest = fit.manifest
     blocks, diagnostics = manifest.blocks, manifest.diagnostics
-    block_counts = Counter(worker for block in blocks for worker in block.workers)
     data = {
         "Dataset": manifest.dataset,
         "Snapshot": manifest.snapshot,
-        "Blocks": format_number(len(blocks)),
+        "Blocks": format_number(manifest.block_count),
         "Rows in the snapshot": format_number(manifest.snapshot_row_count),
         "Rows excluded by the filter": format_number(manifest.excluded_row_count),
-        "Contributing workers": format_number(len(block_counts)),
+        "Contributing workers": format_number(count_contributing_workers(manifest)),
         "Silent workers": abbreviate_names(manifest.silent_workers) or "none",
     }
     run = {
@@ -119,8 +117,10 @@ def describe_manifest(fit: FitResult, is_verified: bool) -> Section:
     cards = [
         Card("Data", fields=data),
         Card("Run", fields=run),
-        Card("Blocks", block_table, note=block_note, is_wide=True),
     ]
+    if rows:
+        title = "Blocks that were read" if manifest.is_compact else "Blocks"
+        cards.append(Card(title, block_table, note=block_note, is_wide=True))
     note = "Verified: every row contributed exactly once to each round, at that round's estimate."
     return Section("manifest", "Manifest", note if is_verified else "Not verified.", cards)
 

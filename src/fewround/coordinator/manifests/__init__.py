@@ -1,0 +1,1 @@
+"""How a result's coverage is stored by difference, and expanded again."""

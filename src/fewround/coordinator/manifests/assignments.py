@@ -1,0 +1,217 @@
+"""Which contribution covered each row, as a log whose entries have only what changed. No I/O.
+
+A contribution's *slot* is its worker and its rank among that worker's contributions, largest
+first. Each block belongs to the slot that covered its first row; the other ranges of a split block
+are listed in full. An entry names only the blocks with a new slot. It needs no removals, because
+it is read with a snapshot.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from itertools import islice
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from fewround.coordinator.core.parts import Part
+from fewround.protocol.datasets import RowRange, Snapshot
+
+Slot = tuple[str, int]
+_Ids = NDArray[np.bytes_]
+
+_ID_TYPE, _NUMBER_TYPE = np.dtype("S16"), np.dtype("<u4")
+# A checkpoint takes about 1.5 bytes a block, and a changed block 18.
+_CHANGED_BLOCK_COST = 12
+_MINIMUM_CHECKPOINT_COST = 1000
+_ENTRY_COST = 20  # reading one more entry takes as long as replaying this many blocks
+_RECENT_OWNER_COUNT = 20_000
+_BATCH_SIZE = 2**15  # the values of one call that holds the interpreter lock
+
+
+class Entry(Struct, frozen=True, array_like=True):
+    """A checkpoint has no `block_ids`. It has all blocks of its snapshot, in the order of id."""
+
+    new_slots: list[Slot]  # numbered after those of the log's earlier entries
+    checkpoint_snapshot: str | None
+    block_ids: bytes
+    slot_numbers: bytes  # one for each block, with the bytes of equal significance together
+    tails: list[tuple[int, RowRange]]  # each range that does not start at row 0, with its slot
+
+
+@dataclass(frozen=True, slots=True)
+class LogHead:
+    """The latest assignment of a log. Only the leader that began the log has it."""
+
+    index: int = -1  # of the last entry
+    parts: Mapping[Slot, Part] = field(default_factory=dict)
+    slot_numbers: Mapping[Slot, int] = field(default_factory=dict)
+    tails: Mapping[RowRange, Slot] = field(default_factory=dict)
+    recent_owners: Mapping[str, Slot] = field(default_factory=dict)  # by block id
+    replay_cost: int = 0  # in blocks, since the last checkpoint
+
+    def find_owners(self, block_ids: Iterable[str]) -> dict[str, Slot]:
+        """Only blocks that have not recently changed their slot need a search of the parts."""
+        missing = set(block_ids)
+        owners = {key: self.recent_owners[key] for key in missing if key in self.recent_owners}
+        missing -= owners.keys()
+        for slot, part in self.parts.items():
+            if not missing:
+                break
+            if len(missing) < len(part) // 4:
+                ranges = [rows for key in missing for rows in part.find_ranges(key)]
+            else:
+                ranges = [rows for rows in part if rows[0] in missing]
+            found = {key: slot for key, start, _ in ranges if not start}
+            owners |= found
+            missing.difference_update(found)
+        return owners
+
+
+def assign_slots(contributions: Sequence[tuple[str, int]]) -> list[Slot]:
+    """Return the slot of each contribution, given its worker and row count."""
+    counts, slots = Counter[str](), {}
+    for index in sorted(range(len(contributions)), key=lambda index: -contributions[index][1]):
+        worker = contributions[index][0]
+        slots[index] = worker, counts[worker]
+        counts[worker] += 1
+    return [slots[index] for index in range(len(contributions))]
+
+
+def append_difference(
+    head: LogHead, parts: Mapping[Slot, Part], snapshot: Snapshot
+) -> tuple[LogHead, Entry | None] | None:
+    """Return the next head and its entry, if it needs one, or None if a checkpoint is cheaper."""
+    if head.index < 0:
+        return None
+    owners: dict[str, Slot] = {}
+    tails = {rows: slot for rows, slot in head.tails.items() if slot in parts}
+    added_tails: dict[RowRange, Slot] = {}
+    checkpoint_cost = max(snapshot.block_count, _MINIMUM_CHECKPOINT_COST)
+    for slot, part in parts.items():
+        if (earlier := head.parts.get(slot)) is part:
+            continue
+        added, removed = (part, ()) if earlier is None else part.compute_difference(earlier)
+        for rows in removed:
+            tails.pop(rows, None)
+        for rows in added:
+            if rows[1]:
+                added_tails[rows] = slot
+            else:
+                owners[rows[0]] = slot
+        if len(owners) * _CHANGED_BLOCK_COST > checkpoint_cost:
+            return None
+    tails |= added_tails
+    if not owners and tails == head.tails:
+        return LogHead(
+            head.index, parts, head.slot_numbers, tails, head.recent_owners, head.replay_cost
+        ), None
+    replay_cost = head.replay_cost + len(owners) + len(tails) + _ENTRY_COST
+    if replay_cost > 2 * checkpoint_cost:
+        return None
+    numbers = _number_slots(head, parts)
+    entry = _create_entry(
+        head,
+        numbers,
+        tails,
+        None,
+        bytes.fromhex("".join(owners)),
+        np.array([numbers[slot] for slot in owners.values()], _NUMBER_TYPE),
+    )
+    if len(head.recent_owners) < _RECENT_OWNER_COUNT:
+        owners = {**head.recent_owners, **owners}
+    return LogHead(head.index + 1, parts, numbers, tails, owners, replay_cost), entry
+
+
+def append_checkpoint(
+    head: LogHead, parts: Mapping[Slot, Part], snapshot: Snapshot
+) -> tuple[LogHead, Entry]:
+    numbers = _number_slots(head, parts)
+    ids, tails = [], dict[RowRange, Slot]()
+    for slot, part in parts.items():
+        block_ids = []
+        for rows in part:
+            if rows[1]:
+                tails[rows] = slot
+            else:
+                block_ids.append(rows[0])
+        ids.append(pack_ids(block_ids))
+    owners = np.repeat([numbers[slot] for slot in parts], [len(entry) for entry in ids])
+    ordered = owners.astype(_NUMBER_TYPE)[_sort_ids(np.concatenate(ids))]
+    entry = _create_entry(head, numbers, tails, snapshot.id, b"", ordered)
+    return LogHead(head.index + 1, parts, numbers, tails), entry
+
+
+class Assignment:
+    """The assignment after the last of `entries`, which are a log from its start.
+
+    `checkpoint_snapshot` is that of `find_checkpoint(entries)`.
+    """
+
+    def __init__(self, entries: Sequence[Entry], checkpoint_snapshot: Snapshot) -> None:
+        self.slots = [slot for entry in entries for slot in entry.new_slots]
+        self.tails = entries[-1].tails
+        entries = entries[find_checkpoint(entries) :]
+        blocks = checkpoint_snapshot.table.iterate_blocks()
+        first = pack_ids(block.id for block in blocks if block.row_count)
+        changed = [np.frombuffer(entry.block_ids, _ID_TYPE) for entry in entries]
+        ids = np.concatenate([first[_sort_ids(first)], *changed])
+        order = _sort_ids(ids)
+        self._ids = ids[order]
+        self._slot_numbers = np.concatenate([_unpack_numbers(entry) for entry in entries])[order]
+
+    def find_slot_numbers(self, ids: _Ids) -> NDArray[np.uint32]:
+        """Return each block's latest slot. The result is arbitrary for a block without rows."""
+        return self._slot_numbers[np.searchsorted(self._ids, ids, side="right") - 1]
+
+
+def find_checkpoint(entries: Sequence[Entry]) -> int:
+    return max(index for index, entry in enumerate(entries) if entry.checkpoint_snapshot)
+
+
+def pack_ids(block_ids: Iterable[str]) -> _Ids:
+    remaining, chunks = iter(block_ids), []
+    while text := "".join(islice(remaining, _BATCH_SIZE)):
+        chunks.append(bytes.fromhex(text))
+    return np.frombuffer(b"".join(chunks), _ID_TYPE)
+
+
+decode_entry = msgspec.msgpack.Decoder(Entry).decode
+
+
+def _sort_ids(ids: _Ids) -> NDArray[np.intp]:
+    """Return the stable order. Sorting by the first half is faster, and nearly always enough."""
+    high, low = ids.view(">u8").reshape(-1, 2).T.astype(np.uint64)
+    order = np.argsort(high)
+    return order if np.diff(high[order]).all() else np.lexsort((low, high))
+
+
+def _number_slots(head: LogHead, slots: Iterable[Slot]) -> dict[Slot, int]:
+    numbers = dict(head.slot_numbers)
+    for slot in slots:
+        numbers.setdefault(slot, len(numbers))
+    return numbers
+
+
+def _create_entry(
+    head: LogHead,
+    numbers: Mapping[Slot, int],
+    tails: Mapping[RowRange, Slot],
+    checkpoint_snapshot: str | None,
+    block_ids: bytes,
+    owners: NDArray[np.uint32],
+) -> Entry:
+    return Entry(
+        list(islice(numbers, len(head.slot_numbers), None)),
+        checkpoint_snapshot,
+        block_ids,
+        owners.view(np.uint8).reshape(-1, _NUMBER_TYPE.itemsize).T.tobytes(),
+        sorted((numbers[slot], rows) for rows, slot in tails.items()),
+    )
+
+
+def _unpack_numbers(entry: Entry) -> NDArray[np.uint32]:
+    planes = np.frombuffer(entry.slot_numbers, np.uint8).reshape(_NUMBER_TYPE.itemsize, -1)
+    return planes.T.copy().view(_NUMBER_TYPE).ravel()
