@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from fewround.columns import memory
-from fewround.storage import cache, checksums, decoder, reader, records, reservation
+from fewround.storage import cache, checksums, decoder, directories, reader, records, reservation
 from fewround.storage import scanner as inventory
 from fewround.storage.reader import BlockUnavailableError
 from fewround.worker.runner import TaskRunner
@@ -34,7 +34,7 @@ def decoded_ranges(monkeypatch):
 @pytest.fixture
 def silent_changes(monkeypatch, inspected_paths):
     """Changes leave no trace in the status of a file, as with bit rot."""
-    for module in (inventory, reader, records):
+    for module in (directories, inventory, reader, records):
         monkeypatch.setattr(module, "get_signature", lambda status: (0, 0, status.st_size, 0, 0))
 
 

@@ -3,11 +3,12 @@
 import os
 import re
 import stat
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from fewround.protocol.datasets import FileProblem
+from fewround.storage.checksums import Signature, get_signature
 from fewround.storage.job_markers import classify_job_files
 
 _TABLE_MARKERS = {
@@ -34,13 +35,19 @@ _TEMPORARY_NAME = re.compile(
 class Listing:
     """Regular files by relative path, and the paths whose rows cannot be listed."""
 
-    files: dict[str, os.stat_result] = field(default_factory=dict)
+    files: dict[str, os.stat_result] = field(default_factory=dict)  # without the unchanged ones
+    unchanged_paths: list[str] = field(default_factory=list)
     problems: list[FileProblem] = field(default_factory=list)
     temporary_paths: list[str] = field(default_factory=list)
 
 
-def list_files(root: Path, on_progress: Callable[[], None]) -> Listing:
-    """List the files under `root`, following links. A `root` that does not exist has none."""
+def list_files(
+    root: Path, on_progress: Callable[[], None], signatures: Mapping[str, Signature | None]
+) -> Listing:
+    """List the files under `root`, following links. A `root` that does not exist has none.
+
+    A file is unchanged if it has its signature in `signatures`.
+    """
     listing = Listing()
     pending: list[tuple[str, frozenset[tuple[int, int]]]] = [(".", frozenset())]
     root_name = str(root)
@@ -59,12 +66,21 @@ def list_files(root: Path, on_progress: Callable[[], None]) -> Listing:
             changed_at = status.st_ctime
             path.encode()
             if stat.S_ISREG(status.st_mode) and ancestors:
-                listing.files[path] = status
+                if signatures.get(path) == get_signature(status):
+                    listing.unchanged_paths.append(path)
+                else:
+                    listing.files[path] = status
                 continue
             child_ancestors = _extend_ancestors(ancestors, status)
             prefix = f"{path}/" if ancestors else ""
             visible_names, temporary_names = _list_directory(Path(full_path))
-            pending += [(prefix + name, child_ancestors) for name in visible_names]
+            for name in visible_names:  # most paths of a rescan end in this short loop
+                on_progress()
+                child = prefix + name
+                if (known := signatures.get(child)) and _has_signature(root_name, child, known):
+                    listing.unchanged_paths.append(child)
+                else:
+                    pending.append((child, child_ancestors))
             listing.temporary_paths += [_escape_path(prefix + name) for name in temporary_names]
             continue
         except FileNotFoundError:
@@ -80,6 +96,14 @@ def list_files(root: Path, on_progress: Callable[[], None]) -> Listing:
             message = str(error)
         listing.problems.append(FileProblem(path, message, changed_at))
     return listing
+
+
+def _has_signature(root_name: str, path: str, signature: Signature) -> bool:
+    """A symbolic link never has that of its target."""
+    try:
+        return get_signature(os.lstat(f"{root_name}/{path}")) == signature
+    except OSError:
+        return False
 
 
 def describe_read_error(error: OSError) -> str:

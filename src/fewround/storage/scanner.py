@@ -6,9 +6,11 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import force_setattr, replace
 
 from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.protocol.datasets import DatasetName, FileEntry, FileProblem, Inventory
@@ -18,7 +20,7 @@ from fewround.storage.directories import Listing, describe_read_error, list_file
 from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recent
 
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
-_RECORD_FORMAT = "records 3"  # must change with `_Record` and `BlockFile`
+_RECORD_FORMAT = "records 4"  # must change with `_Record` and `BlockFile`
 
 
 class _Record(Struct, frozen=True, array_like=True, gc=False):
@@ -27,12 +29,17 @@ class _Record(Struct, frozen=True, array_like=True, gc=False):
     signature: Signature | None  # None if the next scan must inspect the file again
     file: BlockFile | None = None
     problem: str = ""
+    changed_at: float = 0.0
+    modified_at: float = 0.0
 
 
 @dataclass(slots=True)
 class _DatasetState:
     lock: threading.Lock = field(default_factory=threading.Lock)
     records: dict[str, _Record] | None = None  # None before the first scan
+    signatures: dict[str, Signature | None] = field(default_factory=dict)  # of `records`
+    is_outdated: bool = True  # whether `records` have changed since `inventory` was made
+    listing: Listing = field(default_factory=Listing)  # the last one, without its files
     inventory: Inventory = field(default_factory=Inventory)
     files_by_block: dict[str, list[BlockFile]] = field(default_factory=dict)
     # By block identity and checksums, which tell the pieces of a block apart.
@@ -41,6 +48,11 @@ class _DatasetState:
 
     def record_step(self) -> None:
         self.step_count += 1
+
+    def set_records(self, records: dict[str, _Record]) -> None:
+        self.records, self.files_by_block = records, _group_by_block(records)
+        self.signatures = {path: record.signature for path, record in records.items()}
+        self.is_outdated = True
 
 
 class Scanner:
@@ -61,15 +73,24 @@ class Scanner:
         state = self._get_state(dataset)
         with state.lock:
             directory = self.data_directory / dataset
-            listing = list_files(directory, state.record_step)
-            previous = self._load_records(dataset) if state.records is None else state.records
-            records = _update_records(directory, listing.files, previous, state.record_step)
-            _apply_decoding_problems(records, state.decoding_problems)
+            previous, signatures = state.records, state.signatures
+            if previous is None:
+                previous = self._load_records(dataset)
+                signatures = {path: record.signature for path, record in previous.items()}
+            listing = list_files(directory, state.record_step, signatures)
+            others = Listing(problems=listing.problems, temporary_paths=listing.temporary_paths)
+            has_same_files = not listing.files and len(listing.unchanged_paths) == len(previous)
+            if has_same_files and others == state.listing and not state.is_outdated:
+                return state.inventory
+            records = {path: previous[path] for path in listing.unchanged_paths}
+            records |= _create_records(directory, listing.files, state.record_step)
+            if state.decoding_problems:
+                _apply_decoding_problems(records, state.decoding_problems)
             if records != previous:
                 self._save_records(dataset, records)
             inventory = _create_inventory(records, listing, state.inventory.schemas)
-            if records != state.records:
-                state.records, state.files_by_block = records, _group_by_block(records)
+            state.set_records(records)
+            state.listing, state.is_outdated = others, False
             if inventory != state.inventory:
                 state.inventory = inventory
                 self.generation += 1
@@ -96,9 +117,9 @@ class Scanner:
         with state.lock:
             if problem:
                 state.decoding_problems[file.block_id, file.checksums] = problem
+                state.is_outdated = True
             if state.records and state.records.get(file.path, _Record(None)).file == file:
-                state.records[file.path] = _Record(None)
-                state.files_by_block = _group_by_block(state.records)
+                state.set_records(state.records | {file.path: _Record(None)})
 
     def _get_state(self, dataset: str) -> _DatasetState:
         if dataset not in self._states and not _is_dataset_name(dataset):
@@ -107,7 +128,13 @@ class Scanner:
 
     def _load_records(self, dataset: str) -> dict[str, _Record]:
         path = self._records_directory / dataset
-        return load_cached_value(path, _RECORD_FORMAT, dict[str, _Record]) or {}
+        records = load_cached_value(path, _RECORD_FORMAT, dict[str, _Record]) or {}
+        shared: dict[object, Any] = {}  # most files have the same columns
+        for file in (record.file for record in records.values() if record.file):
+            force_setattr(file, "schema", shared.setdefault(file.schema, file.schema))
+            names = shared.setdefault(file.column_names, file.column_names)
+            force_setattr(file, "column_names", names)
+        return records
 
     def _save_records(self, dataset: str, records: dict[str, _Record]) -> None:
         """Save the readable files. A torn or failed write only makes a restart hash them again."""
@@ -117,8 +144,8 @@ class Scanner:
 
 def scan_directory(directory: Path) -> Inventory:
     """Return what a worker would report of `directory`. No state is read or saved."""
-    listing = list_files(directory, lambda: None)
-    return _create_inventory(_update_records(directory, listing.files, {}, lambda: None), listing)
+    listing = list_files(directory, lambda: None, {})
+    return _create_inventory(_create_records(directory, listing.files, lambda: None), listing)
 
 
 def _is_dataset_name(name: str) -> bool:
@@ -129,18 +156,10 @@ def _is_dataset_name(name: str) -> bool:
     return True
 
 
-def _update_records(
-    directory: Path,
-    statuses: dict[str, os.stat_result],
-    previous: dict[str, _Record],
-    on_progress: Callable[[], None],
+def _create_records(
+    directory: Path, changed: dict[str, os.stat_result], on_progress: Callable[[], None]
 ) -> dict[str, _Record]:
-    records = {
-        path: previous[path]
-        for path, status in statuses.items()
-        if path in previous and previous[path].signature == get_signature(status)
-    }
-    changed = {path: status for path, status in statuses.items() if path not in records}
+    records = {}
     with ThreadPoolExecutor(count_usable_cores()) as executor:
         futures = {
             path: executor.submit(_create_record, directory, path, status, on_progress)
@@ -157,7 +176,7 @@ def _apply_decoding_problems(
 ) -> None:
     for path, record in records.items():
         if record.file and (problem := problems.get((record.file.block_id, record.file.checksums))):
-            records[path] = _Record(record.signature, problem=problem)
+            records[path] = replace(record, file=None, problem=problem)
 
 
 def _create_record(
@@ -165,14 +184,16 @@ def _create_record(
 ) -> _Record:
     on_progress()
     signature = None if is_timestamp_recent(status) else get_signature(status)
+    file, problem = None, ""
     try:
-        return _Record(signature, inspect_file(directory, path, on_progress))
+        file = inspect_file(directory, path, on_progress)
     except FileChangedError:
-        return _Record(None, problem="It is being written. Wait until the delivery is complete.")
+        signature, problem = None, "It is being written. Wait until the delivery is complete."
     except OSError as error:
-        return _Record(None, problem=describe_read_error(error))
+        signature, problem = None, describe_read_error(error)
     except ValueError as error:
-        return _Record(signature, problem=describe_content_error(error))
+        problem = describe_content_error(error)
+    return _Record(signature, file, problem, status.st_ctime, status.st_mtime)
 
 
 def describe_content_error(error: Exception) -> str:
@@ -192,10 +213,10 @@ def _create_inventory(
     schemas = (*(schema if schema in used else b"" for schema in known_schemas), *new_schemas)
     schema_indices = {schema: index for index, schema in enumerate(schemas)}
     for path in sorted(records):
-        file, status = records[path].file, listing.files[path]
-        if file is None:
-            is_invalid = records[path].signature is not None
-            problems.append(FileProblem(path, records[path].problem, status.st_ctime, is_invalid))
+        record = records[path]
+        if (file := record.file) is None:
+            is_invalid = record.signature is not None
+            problems.append(FileProblem(path, record.problem, record.changed_at, is_invalid))
         else:
             row_count = file.stop - file.start
             entries.append(
@@ -203,9 +224,9 @@ def _create_inventory(
                     path,
                     file.block_id,
                     row_count,
-                    status.st_ctime,
+                    record.changed_at,
                     file.piece,
-                    status.st_mtime,
+                    record.modified_at,
                     schema_indices[file.schema],
                 )
             )
