@@ -1,4 +1,4 @@
-"""Stored third-order sums T = Σ μ x⊗x⊗x, the second design of journal/stored-sums.md.
+"""Stored third-order sums T = Σ μ x⊗x⊗x, the rejected design of journal/idle-sums.md.
 
 `year` counts the full passes of both designs on benchmarks/nights/scenario.py, in NumPy, and checks
 every certified night against the pooled fit. `costs` times the kernel of T against the product's
@@ -98,9 +98,9 @@ class Night:
         return solved
 
 
-def run_year(row_count, seed, order):
+def run_year(row_count, seed, order, renewal_share):
     scenario, values = Scenario(row_count, seed, is_aggregated=True), {"Intercept": -5.0}
-    versions, shares = {}, []
+    versions, shares, idle_count = {}, [], 0
     for _ in range(365):
         scenario.deliver_night()
         night, files = Night(scenario), scenario.files
@@ -112,10 +112,16 @@ def run_year(row_count, seed, order):
         if certificate:
             assert np.abs((estimate + step - pooled) / errors).max() <= certificate[0]
             assert np.abs(certificate[1] / errors - 1).max() <= 0.01
-        values = dict(zip(night.names, estimate if certificate else pooled, strict=True))
+        is_renewed = bool(certificate) and certificate[0] > renewal_share * TOLERANCE
+        idle_count += is_renewed
+        basis = estimate if certificate and not is_renewed else pooled
+        values = dict(zip(night.names, basis, strict=True))
         shares.append(new_rows / scenario.count_rows() + (certificate is None))
     full_count = sum(share >= 1 for share in shares)
-    print(f"Order {order}: {full_count} full passes, {np.mean(shares):.1%} of the rows a night")
+    print(
+        f"Order {order}: {full_count} full passes, {np.mean(shares):.1%} of the rows a night,"
+        f" {idle_count} passes in idle time"
+    )
 
 
 @numba.njit(fastmath=True)
@@ -189,11 +195,14 @@ def main():
     parser.add_argument("part", choices=["year", "costs"])
     parser.add_argument("--rows", type=float, default=40e9)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument(
+        "--renewal-share", type=float, default=1.0, help="of the tolerance, for a pass in idle time"
+    )
     arguments = parser.parse_args()
     limit_library_threads()
     for order in (2, 3):
         if arguments.part == "year":
-            run_year(arguments.rows, arguments.seed, order)
+            run_year(arguments.rows, arguments.seed, order, arguments.renewal_share)
         else:
             for block_count in (50, 100, 800):
                 time_entries(block_count, 3, order)

@@ -4,12 +4,13 @@ import json
 import os
 import time
 from collections import Counter
+from contextlib import suppress
 
 import psutil
 from nights.records import Night, Timing, compute_read_share
 from support import DATASET, run_command, start_cluster
 
-IDLE_SECONDS = 2.5  # replicas start to prepare their entries within this time
+IDLE_SECONDS = 3.0  # workers start to prepare their sums within this time
 
 
 def measure_cpu_seconds(cluster):
@@ -30,11 +31,20 @@ def time_command(cluster, *words):
 
 
 def wait_for_idle_workers(cluster, worker_count):
+    """Return the `Timing` of the workers' preparation, and a description of their stored sums."""
+    start_time, initial = time.perf_counter(), measure_cpu_seconds(cluster)
     time.sleep(IDLE_SECONDS)
     before = 0.0
     while (after := measure_cpu_seconds(cluster)["worker"]) - before > 0.02 + 0.003 * worker_count:
         before = after
         time.sleep(0.3)
+    seconds = measure_cpu_seconds(cluster) - initial
+    timing = Timing(time.perf_counter() - start_time, seconds["coordinator"], seconds["worker"])
+    byte_count = 0
+    for path in cluster.config.parent.glob("**/sums/*/*"):
+        with suppress(FileNotFoundError):
+            byte_count += path.stat().st_size
+    return timing, [f"{byte_count / 2**20:.0f} MiB of stored sums"]
 
 
 def restart_cluster(cluster, data_root):
@@ -59,9 +69,9 @@ def iterate_nights(arguments, directory, producer_class, incidents=(), refit_wor
     with start_cluster(data_root) as cluster:
         document, timing = time_command(cluster, *fit_words, "--output", result_path)
         timings = {"first commit": Timing(cluster.commit_seconds), "cold fit": timing}
-        yield Night(
-            0, document, producer.check_fit(document), compute_read_share(document), timings
-        )
+        timings["idle time"], events = wait_for_idle_workers(cluster, arguments.workers)
+        read_share = compute_read_share(document)
+        yield Night(0, document, producer.check_fit(document), read_share, timings, events)
         for night in range(1, arguments.nights + 1):
             if incident := incidents.get(night):
                 incident(cluster, data_root)
@@ -77,10 +87,11 @@ def iterate_nights(arguments, directory, producer_class, incidents=(), refit_wor
             read_share = compute_read_share(document)
             label = "refit, full pass" if read_share >= 1 else "refit, stored sums"
             timings = {f"commit{suffix}": commit_timing, label + suffix: timing}
-            if read_share >= 1:
-                wait_for_idle_workers(cluster, arguments.workers)
+            events, manifest = [], document["manifest"]
+            if read_share >= 1 or manifest.keys() & {"next_basis", "expected_jump"}:
+                timings["idle time"], events = wait_for_idle_workers(cluster, arguments.workers)
             if arguments.fit_interval and night % arguments.fit_interval == 0:
                 cluster.run_command("verify", result_path, "--recompute")
                 fit, timings["loaded fit"] = time_command(cluster, *fit_words)
                 producer.check_fit(fit)
-            yield Night(night, document, producer.check_fit(document), read_share, timings)
+            yield Night(night, document, producer.check_fit(document), read_share, timings, events)

@@ -89,12 +89,15 @@ def run_program(program, source, exchanges=None):
 
 def prepare_sums(result, exchanges, source):
     """Do the work of idle workers. Return the events of the night."""
-    requests = run_program(list_next_requests(result, exchanges), source)[0]
-    for request in requests:
+    events = []
+    for request in run_program(list_next_requests(result, exchanges), source)[0]:
+        results = source.open_results(
+            *map(encode_value, (request.get_purpose(), request.get_key()))
+        )
+        events += [] if results.is_prepared else ["a pass in idle time"]
         run_request(request, source, RowCache())
-        keys = map(encode_value, (request.get_purpose(), request.get_key()))
-        source.open_results(*keys).mark_prepared()
-    return ["a pass in idle time"] if requests else []
+        results.mark_prepared()
+    return events
 
 
 def convert_patterns(scenario):

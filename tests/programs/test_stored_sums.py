@@ -11,7 +11,7 @@ import pytest
 
 from fewround import Fit, RefusalError
 from fewround.programs.fit import fit_model
-from fewround.programs.refit import stored_rounds
+from fewround.programs.refit import renewal
 from fewround.programs.refit.preparation import list_next_requests
 from fewround.programs.refit.refit import refit_model
 from fewround.protocol.codec import encode_value
@@ -197,9 +197,21 @@ def test_gradual_change_needs_a_full_read_only_without_idle_time(tmp_path, is_id
     assert set(causes) == (set() if is_idle else {"drift"})
 
 
+def test_recurring_jump_needs_a_full_read_only_the_first_time(tmp_path, monkeypatch):
+    site, is_full = Site(tmp_path, "fuel + age"), []
+    for seed in range(10, 16):
+        new = create_block(seed, 10 if seed % 2 else 1000)
+        site.blocks[f"new-{seed}"] = new.assign(claims=new.claims + 2 * (new.fuel == "diesel"))
+        is_full.append("old-0" in site.refit().read_ids)
+        site.prepare_sums()
+    assert is_full == [True] + [False] * 5
+    monkeypatch.setattr(renewal, "_MAXIMUM_JUMP_REFIT_COUNT", 1)
+    assert "expected_jump" not in site.refit().document["manifest"]
+
+
 def test_unprepared_basis_is_not_used_and_stays_requested(tmp_path, monkeypatch):
     site = Site(tmp_path)
-    monkeypatch.setattr(stored_rounds, "_RENEWAL_SHARE", 0.0)
+    monkeypatch.setattr(renewal, "_RENEWAL_SHARE", 0.0)
     site.blocks["new"] = create_block(10, 100)
     manifest = site.refit().document["manifest"]
     night = site.refit()

@@ -99,7 +99,9 @@ class Execution:
             for entry in records[-1].result.contributions if records else ():
                 entry.aggregate.sums = NO_SUMS  # the records outlive the arrays, which can be large
 
-        if isinstance(step, FitResult) and step.manifest.next_basis:
+        if isinstance(step, FitResult) and (
+            step.manifest.next_basis or step.manifest.expected_jump
+        ):
             request = partial(self._request_preparation, step, steps)
             asyncio.get_running_loop().call_later(_PREPARATION_DELAY_SECONDS, request)
         network_bytes = self._driver.byte_counts[job.job_id]

@@ -134,6 +134,14 @@ class SavedBasis(Record, kw_only=True):
     null_intercept: float
 
 
+class ExpectedJump(Record, kw_only=True):
+    """A change of the estimate in one refit that no basis could cover, and that may recur."""
+
+    step: dict[str, float]  # working parameters, by name
+    refit_count: Count  # since it last occurred
+    basis: SavedBasis  # near the estimate after its next occurrence
+
+
 class RefitEntry(Record, kw_only=True):
     """The fit that a refit started from."""
 
@@ -179,6 +187,7 @@ class FitManifest(Manifest, kw_only=True):
     pilot: PilotEntry
     refit: RefitEntry | None = None
     next_basis: SavedBasis | None = None  # where idle workers compute the next refit's sums
+    expected_jump: ExpectedJump | None = None
 
 
 class Result(Record, kw_only=True, tag_field="kind"):

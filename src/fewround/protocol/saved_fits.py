@@ -5,7 +5,7 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct, structs
 
 from fewround.protocol.datasets import DatasetName
-from fewround.protocol.results import Delivery, FitResult, Label, Record, SavedBasis
+from fewround.protocol.results import Delivery, ExpectedJump, FitResult, Label, Record, SavedBasis
 from fewround.protocol.specification import FitOptions, ModelSpecification
 
 Identifier = Annotated[str, Meta(max_length=200)]  # of a job or a snapshot
@@ -29,6 +29,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     approved_levels: dict[str, list[Label]] = {}  # see `RefitEntry`
     basis: SavedBasis | None = None
     next_basis: SavedBasis | None = None
+    expected_jump: ExpectedJump | None = None
     recent_deliveries: list[Delivery] = []  # see `RefitChanges`
 
 
@@ -46,5 +47,6 @@ def extract_saved_fit(fit: FitResult) -> SavedFit:
         approved_levels=manifest.refit.approved_levels if manifest.refit else {},
         basis=manifest.refit.basis if manifest.refit else None,
         next_basis=manifest.next_basis,
+        expected_jump=manifest.expected_jump,
         recent_deliveries=fit.changes.recent_deliveries if fit.changes else [],
     )

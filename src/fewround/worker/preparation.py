@@ -89,8 +89,9 @@ class Preparation:
             return
         dataset, own_ranges = job.dataset, await asyncio.to_thread(self._save_own_ranges, job)
         used = {self._get_purpose(request): request for request in job.stored_requests}
-        prepared = {self._get_purpose(request): request for request in job.next_requests}
-        is_fit = used.keys().isdisjoint(prepared)
+        purposes = map(self._get_purpose, job.next_requests)
+        prepared = dict(zip(enumerate(purposes), job.next_requests, strict=True))
+        is_fit = not any(purpose in used for _, purpose in prepared)
         for request in used.values():
             await asyncio.to_thread(self._open_results(dataset, request).mark_used)
         keys: list[Hashable] = []

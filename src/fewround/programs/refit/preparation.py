@@ -14,23 +14,23 @@ from fewround.protocol.exchange import Exchange, Request, Steps
 from fewround.protocol.results import FitResult
 
 # The exchanges of a binding that `StoredRefit` answers from stored results.
-BINDING_NAMES = ("level_totals", "ranges")
+_BINDING_NAMES = ("level_totals", "ranges")
 
 
 def list_next_requests(fit: FitResult, exchanges: Iterable[Exchange]) -> Steps[list[Request[Any]]]:
     """Return requests with the keys of the next refit's. `exchanges` are those of `fit`'s job."""
     design, coefficients = load_model(fit)
-    if not (loaded := fit.manifest.next_basis and load_basis(design, fit.manifest.next_basis)):
-        return []
-    basis, mapping = loaded
-    validation = yield from create_validation_request(design.specification, basis.design)
-    effects = mapping.compute_effects(basis, convert_to_working(design, coefficients))
-    return [
-        StoredRoundRequest(validation, basis, effects, None),
-        *(
-            StoredBindingRequest(item.request)
-            for item in exchanges
-            if item.name in BINDING_NAMES
-            and isinstance(item.request, LevelsRequest | GroupTotalsRequest)
-        ),
+    estimate, jump = convert_to_working(design, coefficients), fit.manifest.expected_jump
+    requests: list[Request[Any]] = []
+    for saved in (fit.manifest.next_basis, jump and jump.basis):
+        if loaded := saved and load_basis(design, saved):
+            basis, mapping = loaded
+            validation = yield from create_validation_request(design.specification, basis.design)
+            effects = mapping.compute_effects(basis, estimate)
+            requests.append(StoredRoundRequest(validation, basis, effects, None))
+    return requests + [
+        StoredBindingRequest(item.request)
+        for item in (exchanges if requests else ())
+        if item.name in _BINDING_NAMES
+        and isinstance(item.request, LevelsRequest | GroupTotalsRequest)
     ]

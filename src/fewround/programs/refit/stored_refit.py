@@ -31,12 +31,13 @@ from fewround.programs.pilot.sampling_interval import choose_sampling
 from fewround.programs.pilot.start import convert_start
 from fewround.programs.pilot.summary import summarize_rows
 from fewround.programs.refit.changes import PreviousTotals
+from fewround.programs.refit.renewal import BasisPlanner, MappedBasis
 from fewround.programs.refit.stored_rounds import StoredRound, run_stored_rounds
 from fewround.programs.stored_basis import create_basis, keep_scalings, supports_stored_sums
 from fewround.protocol.aggregate import FloatArray, Result
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import ROUND_NAME, ExchangeDetails, Request, Steps, run_exchange
-from fewround.protocol.results import FitResult, FullReadCause, PilotEntry, SavedBasis
+from fewround.protocol.results import FitManifest, FitResult, FullReadCause, PilotEntry, SavedBasis
 from fewround.protocol.saved_fits import SavedFit
 
 # The previous fit's totals are expanded to second order, which then errs by less than 0.004%.
@@ -51,7 +52,6 @@ class StoredRefit:
         self, previous: SavedFit, start: SavedFit, new_blocks: Sequence[Block] | None
     ) -> None:
         self.basis: SumsBasis | None = None  # that of the fit, once there is one
-        self._next_basis: SavedBasis | None = None
         # Why workers may have had no sums, unless they have lost them.
         self.full_read_cause: FullReadCause | None = None if previous.basis else "first_refit"
         self.inverse_root: FloatArray | None = None  # of the fit's information
@@ -60,6 +60,7 @@ class StoredRefit:
         self._design, coefficients = load_model(previous)
         self._estimate = convert_to_working(self._design, coefficients)
         self._first_basis: SumsBasis | None = None  # the saved one that had the first round
+        self._pending_basis: SavedBasis | None = None  # one that workers are still preparing
         self._has_first_design = False  # whether that basis still fits the bound design
         is_listed = new_blocks is not None and len(new_blocks) <= _MAXIMUM_LISTED_BLOCK_COUNT
         self._new_ids = [block.id for block in new_blocks or ()] if is_listed else None
@@ -77,7 +78,7 @@ class StoredRefit:
                 self._first_basis = basis
                 break
             _exclude_round(self._rounds.pop())
-            self._next_basis = self._previous.next_basis  # the workers continue to prepare it
+            self._pending_basis = self._previous.next_basis
         model = self._previous.model
         return (yield from bind_design(model, frozen, follows_data=True, run=self._run_binding))
 
@@ -100,15 +101,13 @@ class StoredRefit:
         if supports_stored_sums(design) and (
             outcome := (yield from self._run_rounds(design, bound.observation_count))
         ):
-            convergence, proposed = outcome
+            convergence, planner, mapped = outcome
             counted = self._rounds[-len(convergence.rounds) :]
             pilot = PilotEntry(method="start", order=None, start=self._start.job_id)
             pilot.estimate = counted[0].details.estimate or []
             fit = yield from describe_fit(bound, convergence, pilot, self._previous.options)
-            self.basis = counted[-1].request.basis
-            if self.basis is not self._first_basis or not self._next_basis:
-                self._next_basis = proposed.save() if proposed else None
-            fit.manifest.next_basis = self._next_basis
+            self.basis = mapped[0]
+            self._plan_bases(fit.manifest, planner, mapped)
             self.inverse_root = convergence.solution.decomposition.inverse_root
         for entry in self._rounds[: len(self._rounds) - len(counted)]:
             _exclude_round(entry)
@@ -119,24 +118,36 @@ class StoredRefit:
         self.totals = self._get_totals(design)
         return fit
 
+    def _plan_bases(self, manifest: FitManifest, planner: BasisPlanner, last: MappedBasis) -> None:
+        has_moved, jump = last[0] is not self._first_basis, self._previous.expected_jump
+        pending = None if has_moved else self._pending_basis
+        manifest.next_basis = pending or planner.propose_next_basis(last)
+        if has_moved and self._has_first_design:
+            previous = convert_start(planner.step.objective.design, self._start)
+            manifest.expected_jump = planner.detect_jump(last, previous)
+        if jump and not manifest.expected_jump:
+            manifest.expected_jump = planner.update_jump(jump)
+
     def _run_rounds(
         self, design: Design, row_count: int
-    ) -> Steps[tuple[Convergence, SumsBasis | None] | None]:
+    ) -> Steps[tuple[Convergence, BasisPlanner, MappedBasis] | None]:
         if (first := (yield from self._start_rounds(design, row_count))) is None:
             return None
         run_round, tolerance = partial(self._run_round, design), self._previous.options.tolerance
-        return (yield from run_stored_rounds(design, *first, run_round, tolerance))
+        jump = self._previous.expected_jump
+        prepared = load_basis(design, jump.basis) if jump else None
+        return (yield from run_stored_rounds(design, *first, run_round, tolerance, prepared))
 
     def _start_rounds(
         self, design: Design, row_count: int
-    ) -> Steps[tuple[SumsBasis, CoreMapping, StoredRound] | None]:
+    ) -> Steps[tuple[MappedBasis, StoredRound] | None]:
         """Return the first round for `design`, which may be the one that validated the rows."""
         basis = self._first_basis
         loaded = basis and load_basis(design, basis.save())
         if basis and loaded and loaded[0].design == basis.design:
             mapping, self._has_first_design = loaded[1], True
             if (design.factors, design.terms) == (self._design.factors, self._design.terms):
-                return basis, mapping, self._rounds[0]
+                return (basis, mapping), self._rounds[0]
             estimate = mapping.project_estimate(basis, convert_start(design, self._start))
         else:
             self.full_read_cause = "levels" if basis else "first_refit"
@@ -148,7 +159,7 @@ class StoredRefit:
             basis, mapping = create_basis(
                 design, estimate, summary.event_gram, math.log(rate) - summary.offset_center
             )
-        return basis, mapping, (yield from self._run_round(design, basis, mapping, estimate))
+        return (basis, mapping), (yield from self._run_round(design, basis, mapping, estimate))
 
     def _run_round(
         self,
