@@ -293,7 +293,7 @@ def test_arbitrary_runs_stay_within_their_output(content, bit_width, item_size, 
     assert set(memory[:64]) == set(memory[-64:]) == {0xAB}
 
 
-def test_decoding_compiles_nothing_after_warm_up_and_imports_no_pandas(data):
+def test_decoding_and_hashing_compile_nothing_after_warm_up_and_import_no_pandas(data):
     random = np.random.default_rng(3)
     columns = {name: draw_array(random, name, 900, 300, 0.1, 1) for name in ["string", "int64"]}
     columns |= {"flag": [True, None, False] * 300, "amount": [Decimal("1.5")] * 900}
@@ -303,7 +303,7 @@ def test_decoding_compiles_nothing_after_warm_up_and_imports_no_pandas(data):
     script = f"""
 import sys
 from numba.core import event
-from fewround.columns import row_loops
+from fewround.columns import hashing, row_loops
 from fewround.storage import compilation
 from fewround.storage import scanner as inventory
 from fewround.storage import reader
@@ -314,7 +314,9 @@ scanner = inventory.Scanner({str(data.root / "data")!r}, {str(data.root / "state
 with event.install_recorder("numba:compiler_lock") as recorder:
     for file in scanner.scan_dataset("claims").files:
         block_reader = reader.BlockReader(scanner, None)
-        list(block_reader.iterate_batches("claims", file.block_id, 1, 900, {list(columns)}))
+        for source in (block_reader, block_reader.create_uncached_reader({{}})):
+            for batch in source.iterate_batches("claims", file.block_id, 1, 900, {list(columns)}):
+                hashing.hash_rows(batch.columns, batch.row_count, 0)
 print(len(recorder.buffer), "pandas" in sys.modules)
 """
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "0 False\n"

@@ -71,7 +71,7 @@ def _convert_array(array: pa.Array | pa.ChunkedArray) -> Column:
     kind = get_column_kind(array.type)
     if kind == "unsupported":
         return create_unsupported_column(len(array))
-    nulls = _get_nulls(array)
+    nulls = get_nulls(array)
     column = create_numeric_column(kind, _convert_numbers(_fill_nulls(array, nulls)), nulls)
     return replace(column, time_zone=get_time_zone(array.type))
 
@@ -179,7 +179,7 @@ def _view_numbers(array: pa.Array) -> NDArray[Any]:
     return np.from_dlpack(array)  # `to_numpy` would import pandas
 
 
-def _get_nulls(array: pa.Array) -> Nulls:
+def get_nulls(array: pa.Array) -> Nulls:
     if not array.null_count:
         return None
     return _view_numbers(array.is_null().cast(pa.uint8())).astype(np.bool_)
@@ -194,7 +194,7 @@ def _convert_text(array: pa.DictionaryArray) -> Column:
         labels = array.dictionary.cast(pa.large_string()).to_pylist()
     except pa.ArrowInvalid:
         return create_unsupported_column(len(array))  # binary data that is not text
-    nulls = _get_nulls(array)
+    nulls = get_nulls(array)
     wide_indices = _view_numbers(_fill_nulls(array.indices, nulls))
     indices = copy_array(wide_indices, select_index_dtype(len(labels)))
     return create_dictionary_column("string", indices, np.array(labels, object), nulls)

@@ -8,6 +8,7 @@ import pyarrow as pa
 import xxhash
 from numpy.typing import NDArray
 
+from fewround.columns.construction import get_nulls
 from fewround.columns.operations import get_values
 from fewround.columns.row_loops import (
     add_entries,
@@ -52,8 +53,7 @@ def create_digest_column(texts: pa.Array) -> Column:
         np.frombuffer(offsets, np.int64, len(texts) + 1, 8 * texts.offset),
         np.frombuffer(content or b"", np.uint8),
     )
-    nulls = texts.is_null().to_numpy(zero_copy_only=False) if texts.null_count else None
-    return Column("integer", digests, nulls=nulls, is_digest=True)
+    return Column("integer", digests, nulls=get_nulls(texts), is_digest=True)
 
 
 def digest_decimals(decimals: pa.Array, column: Column) -> Column:
@@ -76,6 +76,8 @@ def _add_hashes(values: NDArray[Any], seed: int, totals: Hashes) -> None:
         # As in a factor's labels, 0.1 equals its nearest float32.
         add_float_hashes(narrow_short_decimals(values), seed, totals)
     elif values.dtype == object:
-        totals += mix_words(create_digest_column(pa.array(values, pa.large_string())).values, seed)
+        texts = [text.encode() for text in values.tolist()]  # `pa.array` would import pandas
+        offsets = np.cumsum([0, *map(len, texts)], dtype=np.int64)
+        totals += mix_words(digest_texts(offsets, np.frombuffer(b"".join(texts), np.uint8)), seed)
     else:
         totals += mix_words(values.astype(np.int64, copy=False).view(np.uint64), seed)

@@ -29,7 +29,7 @@ _RETRY_SHARE = 0.02  # of the decoding time, which is spent on trying a slow dis
 _PAGE_CACHE_SHARE = 0.25  # of the memory; no more is assumed to stay in the page cache
 
 
-class _StoredColumn(Struct, frozen=True):
+class StoredColumn(Struct, frozen=True):
     column: Column
     decoding_seconds: float
 
@@ -52,7 +52,7 @@ class StoredColumns:
         self._credit_seconds = _MAXIMUM_CREDIT_SECONDS
 
     def can_load(self, rows: RowsKey, name: str) -> bool:
-        return self._credit_seconds > 0 and self._disk_cache.has_value(*_get_keys(rows, name))
+        return self._credit_seconds > 0 and self._disk_cache.has_value(*get_disk_keys(rows, name))
 
     def load_column(self, rows: RowsKey, name: str, row_count: int) -> Column | None:
         if row_count < MINIMUM_SEGMENT_ROWS or self._credit_seconds <= 0:
@@ -92,7 +92,7 @@ class StoredColumns:
         for rows, used in used_rows:
             unsaved_names = list(used.unsaved_names)
             names = [
-                n for n in unsaved_names if not self._disk_cache.has_value(*_get_keys(rows, n))
+                n for n in unsaved_names if not self._disk_cache.has_value(*get_disk_keys(rows, n))
             ]
             if names and self._credit_seconds <= 0:
                 return
@@ -100,8 +100,10 @@ class StoredColumns:
             for name, column in used.read_columns(names).items() if names else ():
                 check_interrupt()
                 seconds = self._row_seconds.get(name, 0.0) * len(column.values)
-                stored = _StoredColumn(column, seconds)
-                if not self._disk_cache.save_value(*_get_keys(rows, name), stored, _QUOTA_SHARE):
+                stored = StoredColumn(column, seconds)
+                if not self._disk_cache.save_value(
+                    *get_disk_keys(rows, name), stored, _QUOTA_SHARE
+                ):
                     return
             if names and needs_probe:
                 if not self._is_device_faster(rows, names):
@@ -112,17 +114,17 @@ class StoredColumns:
     def _is_device_faster(self, rows: RowsKey, names: Sequence[str]) -> bool:
         gain_seconds = 0.0
         for name in names:
-            self._disk_cache.evict_pages(*_get_keys(rows, name))
+            self._disk_cache.evict_pages(*get_disk_keys(rows, name))
         for name in names:
             stored, wait_seconds = self._time_load(rows, name)
             gain_seconds += (stored.decoding_seconds if stored else 0.0) - wait_seconds
         return gain_seconds > 0
 
-    def _time_load(self, rows: RowsKey, name: str) -> tuple[_StoredColumn | None, float]:
+    def _time_load(self, rows: RowsKey, name: str) -> tuple[StoredColumn | None, float]:
         """Also return the wait for the device, without page faults, which decoding has too."""
         input_count = resource.getrusage(resource.RUSAGE_THREAD).ru_inblock
         start_offset = time.perf_counter() - time.thread_time()
-        stored = self._disk_cache.load_value(*_get_keys(rows, name), _StoredColumn)
+        stored = self._disk_cache.load_value(*get_disk_keys(rows, name), StoredColumn)
         wait_seconds = time.perf_counter() - time.thread_time() - start_offset
         has_read_device = resource.getrusage(resource.RUSAGE_THREAD).ru_inblock > input_count
         return stored, wait_seconds if has_read_device else 0.0
@@ -136,7 +138,7 @@ def get_cache_key(rows: RowsKey, name: str) -> CacheKey:
     return (*rows, name) if len(rows) == 3 else (rows[0], rows[1], name)
 
 
-def _get_keys(rows: RowsKey, name: str) -> tuple[str, str]:
+def get_disk_keys(rows: RowsKey, name: str) -> tuple[str, str]:
     return rows[0], f"column {rows[1:]} {name}"
 
 

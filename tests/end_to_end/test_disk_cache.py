@@ -1,0 +1,78 @@
+"""Workers keep decoded columns on disk. No state of those files changes an answer."""
+
+import dataclasses
+import os
+
+import pytest
+
+from fewround.storage.disk_cache import DiskCache
+from fewround.storage.stored_columns import StoredColumn, get_disk_keys
+from tests.end_to_end.portfolio import FORMULA, assert_matches_pooled_fit, create_table, write_table
+from tests.support.cluster import run_cluster, wait_until
+
+ROW_COUNT = 50_000  # of each file
+COLUMN_COUNT = 5
+
+
+@pytest.fixture
+def table():
+    return create_table(2 * ROW_COUNT)
+
+
+@pytest.fixture
+def cluster(tmp_path, table):
+    for index in range(2):
+        path = tmp_path / f"data/w0/claims/{index}.parquet"
+        write_table(table.slice(index * ROW_COUNT, ROW_COUNT), path)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit_model(cluster)
+        wait_until(lambda: len(list_entries(cluster)) >= 2 * COLUMN_COUNT)
+        yield cluster
+
+
+def get_directory(cluster):
+    return cluster.get_node("w0").state_directory / "disk-cache"
+
+
+def list_entries(cluster):
+    return sorted(get_directory(cluster).glob("[!.]*"))
+
+
+def fit_model(cluster):
+    return cluster.client.fit("claims", FORMULA, exposure="exposure")
+
+
+def test_a_fit_is_right_after_a_power_loss_during_a_build(cluster, table):
+    cluster.kill("w0")
+    for index, path in enumerate(list_entries(cluster)):
+        size = path.stat().st_size
+        os.truncate(path, (0, size // 2, size // 2, size)[index % 4])
+        if index % 4 == 2:  # the size was durable, and the last pages were not
+            os.truncate(path, size)
+    (get_directory(cluster) / ".fewround-0.tmp").write_bytes(b"partial")
+    cluster.recover()
+    assert_matches_pooled_fit(fit_model(cluster).document, table, FORMULA)
+
+
+def test_a_restarted_worker_loads_its_columns_and_a_recomputation_does_not(cluster):
+    fit, cache = fit_model(cluster), DiskCache(get_directory(cluster), None)
+    cluster.kill("w0")
+    for block in fit.document["manifest"]["blocks"]:
+        keys = get_disk_keys((block["id"], 0, ROW_COUNT), "exposure")
+        stored = cache.load_value(*keys, StoredColumn)
+        column = dataclasses.replace(stored.column, dictionary=stored.column.dictionary / 2)
+        assert cache.save_value(*keys, StoredColumn(column, 1.0))
+    cluster.recover()
+    altered_fit = fit_model(cluster)
+    assert altered_fit.verify(cluster.client.recompute(altered_fit))
+    assert not fit.verify(cluster.client.recompute(fit))
+
+
+def test_the_columns_of_a_rewritten_file_are_deleted(cluster, table):
+    old_entries, rows = set(list_entries(cluster)), create_table(2 * ROW_COUNT, seed=1)
+    for index in range(2):
+        path = cluster.data_root / f"w0/claims/{index}.parquet"
+        write_table(rows.slice(index * ROW_COUNT, ROW_COUNT), path)
+    cluster.client.commit_dataset("claims")
+    assert_matches_pooled_fit(fit_model(cluster).document, rows, FORMULA)
+    wait_until(lambda: old_entries.isdisjoint(list_entries(cluster)))
