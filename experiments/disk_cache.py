@@ -4,7 +4,8 @@
 
 `mapped` is a rejected design: it checks the disk cache's files through `mmap`, without a copy.
 `loaded` always copies them, and `chosen` is a worker's own choice between them and Parquet.
-To time a slow disk, run it in a cgroup that limits the bytes read per second.
+The slow disk is a model on top of the real one: it serves whole files at 125 MiB/s, in the order of
+their first requests, which include prefetching, and a read sleeps until its file has been served.
 """
 
 import math
@@ -14,10 +15,13 @@ import re
 import sys
 import tempfile
 import time
+from contextlib import ExitStack
 from pathlib import Path
+from unittest.mock import patch
 
 import xxhash
 
+from fewround.storage import checksums, disk_cache
 from fewround.storage.disk_cache import DiskCache
 from fewround.storage.merging import iterate_merged_batches
 from fewround.storage.reader import BlockReader
@@ -35,6 +39,31 @@ def evict_files(paths):
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+def simulate_slow_disk(stack):
+    served_at = {}  # by inode
+
+    def request_file(file, waits):
+        status = os.stat(file)  # noqa: PTH116
+        if status.st_ino not in served_at:
+            start_time = max([time.perf_counter(), *served_at.values()])
+            served_at[status.st_ino] = start_time + status.st_size / (125 * 2**20)
+        return served_at[status.st_ino] if waits else 0
+
+    def add_delay(module, name, waits):
+        function = getattr(module, name)
+
+        def call_slowly(file, *arguments):
+            deadline, result = request_file(file, waits), function(file, *arguments)
+            time.sleep(max(deadline - time.perf_counter(), 0))
+            return result
+
+        stack.enter_context(patch.object(module, name, call_slowly))
+
+    add_delay(os, "posix_fadvise", False)
+    add_delay(checksums, "_read_extents", True)
+    add_delay(disk_cache, "read_cache_file", True)
+
+
 def check_mapped_files(directory):
     flags = mmap.MAP_SHARED | mmap.MAP_POPULATE
     for path in directory.iterdir():
@@ -48,8 +77,8 @@ def measure_sources(data_directory, directory):
     ranges = [(file.block_id, file.start, file.stop) for file in scanner.list_files()]
     row_count = sum(stop - start for _, start, stop in ranges)
 
-    def read_rows(disk_cache=None, is_forced=False):
-        reader = BlockReader(scanner, 0, disk_cache=disk_cache)
+    def read_rows(cache=None, is_forced=False):
+        reader = BlockReader(scanner, 0, disk_cache=cache)
         if is_forced:
             reader._stored_columns._add_credit = lambda _: None
         for _ in iterate_merged_batches(reader, "claims", ranges, NAMES):
@@ -61,24 +90,27 @@ def measure_sources(data_directory, directory):
         call()
         return f"{math.ceil(1e10 * (time.perf_counter() - started_at) / row_count) / 10:7.1f}"
 
-    reader = read_rows(disk_cache := DiskCache(cache_directory, None))
+    reader = read_rows(cache := DiskCache(cache_directory, None))
     print("decode and save, ns per row:", time_call(lambda: reader.save_columns(lambda: None)))
     groups = list(data_directory.rglob("*.parquet")), list(cache_directory.iterdir())
     print("bytes per row:", [sum(p.stat().st_size for p in paths) / row_count for paths in groups])
     sources = {
         "parquet": read_rows,
-        "loaded": lambda: read_rows(disk_cache, True),
+        "loaded": lambda: read_rows(cache, True),
         "mapped": lambda: check_mapped_files(cache_directory),
-        "chosen": lambda: read_rows(disk_cache),
+        "chosen": lambda: read_rows(cache),
     }
-    for is_evicted in (False, True):
-        figures = {name: "" for name in sources}
-        for name in [*sources] * 3:
-            if is_evicted:
+    for medium in ("page cache", "this disk", "125 MiB/s"):
+        figures = {name: "" for name in sources if (name, medium) != ("mapped", "125 MiB/s")}
+        for name in [*figures] * 3:
+            if medium != "page cache":
                 evict_files(groups[0] + groups[1])
-            figures[name] += time_call(sources[name])
+            with ExitStack() as stack:
+                if medium == "125 MiB/s":
+                    simulate_slow_disk(stack)
+                figures[name] += time_call(sources[name])
         for name, text in figures.items():
-            print(f"{'device' if is_evicted else 'page cache':11}{name:8}{text}")
+            print(f"{medium:11}{name:8}{text}")
 
 
 if __name__ == "__main__":
