@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import chain, compress, islice, repeat
+from itertools import compress, groupby, islice
 from operator import is_not, ne
 from typing import Any, TypeVar
 from zlib import crc32
@@ -12,10 +12,14 @@ import msgspec
 _Value = TypeVar("_Value")
 _Other = TypeVar("_Other")
 # A bucket has one line for each entry, in key order: a newline, the key, a tab, the value as JSON.
-_Page = tuple[bytes, ...]
+# The 65,536 buckets are the leaves of a tree of tuples. An operation on a tuple touches each of
+# its items in memory, so the lowest tuples are short.
+_Node = tuple[Any, ...]
+_Lines = dict[bytes, bytes]  # by the prefix of a line, its new content; empty for a removal
 
-_FAN_OUT = 256  # pages in a map, and buckets in a page
-_EMPTY_PAGE: _Page = (b"",) * _FAN_OUT
+_EMPTY_PAGE: _Node = (b"",) * 16
+_EMPTY_BRANCH: _Node = (_EMPTY_PAGE,) * 64
+_EMPTY_ROOT: _Node = (_EMPTY_BRANCH,) * 64
 _BATCH_SIZE = 2**18  # changes that are in memory at once
 _encode_value = msgspec.json.Encoder().encode
 
@@ -29,16 +33,14 @@ class PackedMap(Mapping[str, _Value]):
 
     def __init__(self, value_type: Any) -> None:
         self._decode = msgspec.json.Decoder(value_type).decode
-        self._pages: tuple[_Page, ...] = (_EMPTY_PAGE,) * _FAN_OUT
+        self._root = _EMPTY_ROOT
         self._entry_count = 0
 
     def __len__(self) -> int:
         return self._entry_count
 
     def __eq__(self, other: object) -> bool:
-        return (
-            self._pages == other._pages if isinstance(other, PackedMap) else super().__eq__(other)
-        )
+        return self._root == other._root if isinstance(other, PackedMap) else super().__eq__(other)
 
     def __hash__(self) -> int:
         return self._entry_count
@@ -48,7 +50,7 @@ class PackedMap(Mapping[str, _Value]):
             return False
         prefix = f"\n{key}\t".encode()
         index = crc32(prefix)
-        return prefix in self._pages[index >> 8 & 255][index & 255]
+        return prefix in self._root[index >> 10 & 63][index >> 4 & 63][index & 15]
 
     def __getitem__(self, key: str) -> _Value:
         value: _Value | None = self.get(key)
@@ -59,7 +61,7 @@ class PackedMap(Mapping[str, _Value]):
     def get(self, key: str, default: Any = None) -> Any:
         prefix = f"\n{key}\t".encode()
         index = crc32(prefix)
-        _, found, rest = self._pages[index >> 8 & 255][index & 255].partition(prefix)
+        _, found, rest = self._root[index >> 10 & 63][index >> 4 & 63][index & 15].partition(prefix)
         return self._decode(rest.partition(b"\n")[0]) if found else default
 
     def __iter__(self) -> Iterator[str]:
@@ -78,68 +80,74 @@ class PackedMap(Mapping[str, _Value]):
 
     def apply_changes(self, changes: Iterable[tuple[str, _Value | None]]) -> "PackedMap[_Value]":
         """Return the map with each key set to its value, or removed if that is None."""
-        pages, entry_count, remaining = list(self._pages), self._entry_count, iter(changes)
+        root, entry_count, remaining = self._root, self._entry_count, iter(changes)
         while batch := _group_changes(islice(remaining, _BATCH_SIZE)):
-            changed_pages = {index: list(pages[index]) for index in {key >> 8 for key in batch}}
-            while batch:
-                index, lines = batch.popitem()
-                page = changed_pages[index >> 8]
-                bucket = page[index & 255]
-                page[index & 255] = merged = _merge_lines(bucket, lines)
-                entry_count += merged.count(b"\n") - bucket.count(b"\n")
-            for index, page in changed_pages.items():
-                pages[index] = tuple(page)
-        return self._replace_pages(tuple(pages), entry_count)
+            branches = list(root)
+            for branch_index, in_branch in groupby(sorted(batch), lambda index: index >> 10):
+                pages = list(branches[branch_index])
+                for page_index, in_page in groupby(in_branch, lambda index: index >> 4 & 63):
+                    buckets = list(pages[page_index])
+                    for index in in_page:
+                        buckets[index & 15], count = _merge_lines(
+                            buckets[index & 15], batch.pop(index)
+                        )
+                        entry_count += count
+                    pages[page_index] = tuple(buckets)
+                branches[branch_index] = tuple(pages)
+            root = tuple(branches)
+        return self._replace_root(root, entry_count)
 
     def compare_entries(
         self, previous: "PackedMap[Any]"
     ) -> Iterator[tuple[str, _Value | None, _Value | None]]:
         """Yield each key whose entries differ, with its value in `previous` and in this map."""
         decode = self._decode
-        pages = zip(previous._pages, self._pages, strict=True)
-        for old_page, page in compress(pages, map(is_not, previous._pages, self._pages)):
-            for index in compress(range(_FAN_OUT), map(ne, old_page, page)):
-                old_lines, lines = set(old_page[index].split(b"\n")), set(page[index].split(b"\n"))
-                old = dict(line.split(b"\t") for line in sorted(old_lines - lines))
-                for line in sorted(lines - old_lines):
-                    key, _, value = line.partition(b"\t")
-                    old_value = old.pop(key, None)
-                    yield key.decode(), decode(old_value) if old_value else None, decode(value)
-                for key, value in old.items():
-                    yield key.decode(), decode(value), None
+        for old_bucket, bucket in _pair_different_buckets(previous._root, self._root):
+            old_lines, lines = old_bucket.split(b"\n"), bucket.split(b"\n")
+            different = set(old_lines).symmetric_difference(lines)
+            old = dict(line.split(b"\t") for line in filter(different.__contains__, old_lines))
+            for line in filter(different.__contains__, lines):
+                key, _, value = line.partition(b"\t")
+                old_value = old.pop(key, None)
+                yield key.decode(), decode(old_value) if old_value else None, decode(value)
+            for key, value in old.items():
+                yield key.decode(), decode(value), None
 
     def share_buckets(self, other: "PackedMap[Any]") -> "PackedMap[_Value]":
         """Return an equal map that takes no memory for the buckets that `other` also has."""
-        pages = list(self._pages)
-        for page_index in compress(range(_FAN_OUT), map(is_not, pages, other._pages)):
-            ours, theirs = pages[page_index], other._pages[page_index]
-            if ours != theirs:
-                shared = list(theirs)
-                for index in compress(range(_FAN_OUT), map(ne, ours, theirs)):
-                    shared[index] = ours[index]
-                theirs = tuple(shared)
-            pages[page_index] = theirs
-        return self._replace_pages(tuple(pages), self._entry_count)
+        return self._replace_root(_share_nodes(self._root, other._root), self._entry_count)
 
     def create_view(self, value_type: type[_Other]) -> "PackedMap[_Other]":
         """Return the same entries, decoded as `value_type`."""
         view = PackedMap[_Other](value_type)
-        view._pages, view._entry_count = self._pages, self._entry_count
+        view._root, view._entry_count = self._root, self._entry_count
         return view
 
     def _iterate_buckets(self) -> Iterator[bytes]:
-        pages = compress(self._pages, map(is_not, self._pages, repeat(_EMPTY_PAGE)))
-        return filter(None, chain.from_iterable(pages))
+        return (bucket for _, bucket in _pair_different_buckets(_EMPTY_ROOT, self._root))
 
-    def _replace_pages(self, pages: tuple[_Page, ...], entry_count: int) -> "PackedMap[_Value]":
+    def _replace_root(self, root: _Node, entry_count: int) -> "PackedMap[_Value]":
         result: PackedMap[_Value] = object.__new__(PackedMap)
-        result._decode, result._pages, result._entry_count = self._decode, pages, entry_count
+        result._decode, result._root, result._entry_count = self._decode, root, entry_count
         return result
 
 
-def _group_changes(changes: Iterable[tuple[str, object]]) -> dict[int, dict[bytes, bytes]]:
-    """Return, by bucket and by the prefix of a line, its new content; empty for a removal."""
-    groups: defaultdict[int, dict[bytes, bytes]] = defaultdict(dict)
+def _pair_different_buckets(first: _Node, second: _Node) -> Iterator[tuple[bytes, bytes]]:
+    for branches in compress(zip(first, second, strict=True), map(is_not, first, second)):
+        for pages in compress(zip(*branches, strict=True), map(is_not, *branches)):
+            yield from compress(zip(*pages, strict=True), map(ne, *pages))
+
+
+def _share_nodes(node: _Node, other: _Node) -> _Node:
+    """Return a node that equals `node`, made of the parts of `other` wherever those are equal."""
+    shared, is_page = list(other), isinstance(node[0], bytes)
+    for index in compress(range(len(node)), map(ne if is_page else is_not, node, other)):
+        shared[index] = node[index] if is_page else _share_nodes(node[index], other[index])
+    return tuple(shared) if any(map(is_not, shared, other)) else other
+
+
+def _group_changes(changes: Iterable[tuple[str, object]]) -> dict[int, _Lines]:
+    groups: defaultdict[int, _Lines] = defaultdict(dict)
     for key, value in changes:
         prefix = f"\n{key}\t".encode()
         line = b"" if value is None else prefix[1:] + _encode_value(value)
@@ -147,9 +155,12 @@ def _group_changes(changes: Iterable[tuple[str, object]]) -> dict[int, dict[byte
     return groups
 
 
-def _merge_lines(bucket: bytes, lines: Mapping[bytes, bytes]) -> bytes:
-    for prefix in lines:
-        if (start := bucket.find(prefix)) >= 0:
-            stop = bucket.find(b"\n", start + 1)
-            bucket = bucket[:start] + bucket[stop:] if stop >= 0 else bucket[:start]
-    return b"\n".join(sorted([*bucket.split(b"\n"), *filter(None, lines.values())]))
+def _merge_lines(bucket: bytes, lines: _Lines) -> tuple[bytes, int]:
+    """Return the new bucket, and the change in its number of entries."""
+    count = 0
+    for prefix in filter(bucket.__contains__, lines):
+        before, _, rest = bucket.partition(prefix)
+        _, newline, after = rest.partition(b"\n")
+        bucket, count = before + newline + after, count - 1
+    added = list(filter(None, lines.values()))
+    return b"\n".join(sorted(bucket.split(b"\n") + added)), count + len(added)

@@ -183,12 +183,15 @@ def print_description(description: dict[str, Any], arguments: Namespace) -> int:
 
 
 def format_section(
-    title: str, lines: list[str], limit: int | None = LISTED_LINE_COUNT
+    title: str, lines: list[str], limit: int | None = LISTED_LINE_COUNT, omitted_count: int = 0
 ) -> list[str]:
-    """Return no line if `lines` is empty."""
+    """Return no line if `lines` is empty. The response itself lacks `omitted_count` entries."""
     shown = lines[:limit]
-    omitted = len(lines) - len(shown)
-    shown += [f"and {omitted:,} more, which --json lists"] if omitted else []
+    omitted, hint = (
+        len(lines) - len(shown) + omitted_count,
+        "" if omitted_count else ", which --json lists",
+    )
+    shown += [f"and {omitted:,} more{hint}"] if omitted else []
     return [f"{title}:", *(f"  {escape_text(line)}" for line in shown)] if lines else []
 
 
@@ -207,6 +210,8 @@ def format_commit(outcome: dict[str, Any]) -> str:
         title = f"The commit of {dataset} is refused, and nothing has changed"
         return "\n".join(format_section(title, causes, None) + silent)
     counts = Counter(change["kind"] for change in changes)
+    omitted = Counter(outcome["omitted_counts"])
+    counts.update({kind: omitted[kind] for kind in omitted.keys() - LOCATION_TITLES.keys()})
     change_lines = [
         f"{change['kind']:<10} {change['path']} ({format_count(change['row_count'], 'row')})"
         for change in sorted(changes, key=lambda change: change["kind"] == "added")
@@ -221,13 +226,20 @@ def format_commit(outcome: dict[str, Any]) -> str:
     }
     return "\n".join(
         [
-            *format_section(", ".join(f"{counts[kind]:,} {kind}" for kind in counts), change_lines),
+            *format_section(
+                ", ".join(f"{counts[kind]:,} {kind}" for kind in counts),
+                change_lines,
+                omitted_count=counts.total() - len(changes),
+            ),
             *format_section("New or changed columns", changed_types),
             *format_section("Kept despite --remove, because they exist", outcome["retained"]),
-            *format_section("Left uncommitted", outcome["uncommitted"]),
+            *format_section(
+                "Left uncommitted", outcome["uncommitted"], omitted_count=omitted["uncommitted"]
+            ),
             *format_section(
                 "Left out as copies of removed or replaced blocks",
                 list(map(format_location, outcome["tombstoned"])),
+                omitted_count=omitted["tombstoned"],
             ),
             *silent,
             conclusion[outcome["status"]],
@@ -265,7 +277,12 @@ def format_description(description: dict[str, Any]) -> str:
     ]
     for key, title in LOCATION_TITLES.items():
         limit = None if key in ("missing", "under_replicated") else LISTED_LINE_COUNT
-        lines += format_section(title, list(map(format_location, description[key])), limit)
+        lines += format_section(
+            title,
+            list(map(format_location, description[key])),
+            limit,
+            description["omitted_counts"].get(key, 0),
+        )
     unreadable = [
         f"{file['path']} on {file['worker']}: {file['message']}"
         for file in description["unreadable"]

@@ -1,7 +1,7 @@
 """Commits and descriptions of datasets, from the repository and the workers' inventories."""
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Mapping, Set
 from contextlib import suppress
 from dataclasses import dataclass
@@ -13,12 +13,17 @@ from msgspec.structs import asdict, replace
 from fewround.datasets.copies import HeldCopies
 from fewround.datasets.difference import Difference, compute_difference
 from fewround.datasets.obstacles import create_obstacle
-from fewround.datasets.outcome import compute_change_times, create_outcome, list_next_members
-from fewround.datasets.replicas import ReplicaIndex, get_file_identity, locate_blocks
+from fewround.datasets.outcome import (
+    compute_change_times,
+    create_outcome,
+    list_next_members,
+    truncate_locations,
+)
+from fewround.datasets.replicas import ReplicaIndex, get_file_identity
 from fewround.datasets.rules import check_rollback, find_obstacles, list_unconfirmed_removals
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.api import CommitRequest
-from fewround.protocol.block_table import PackedBlocks, sort_blocks
+from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import BlockLocation, CommitOutcome, DatasetDescription, Obstacle
 from fewround.protocol.datasets import Inventory
 from fewround.protocol.schema import format_definition
@@ -210,19 +215,28 @@ def _create_description(
 ) -> DatasetDescription:
     dataset = replicas.dataset
     schema = dataset.get_schema(dataset.latest_snapshot) or {}
-    keys = {key for key, _, _ in replicas.blocks.compare_entries(blocks.entries)}
-    keys.update(replicas.copies.under_replicated, replicas.pieces)
-    missing: list[BlockLocation] = []
-    under_replicated: list[BlockLocation] = []
-    uncommitted: list[HeldBlock] = []
-    tombstoned: list[HeldBlock] = []
-    for key in keys:
-        if not (block := blocks.get(key)):
-            (tombstoned if key in committed_ids else uncommitted).append(replicas.blocks[key])
-        elif (replica_count := replicas.count_replicas(key)) < dataset.replica_count:
-            workers = replicas.blocks[key].holders if key in replicas.blocks else ()
-            location = BlockLocation(block.path, block.id, block.row_count, workers, block.holders)
-            (under_replicated if replica_count else missing).append(location)
+    suspects = {*replicas.copies.under_replicated, *replicas.pieces}
+    keys: defaultdict[str, list[str]] = defaultdict(list)
+    for key, block, held in replicas.blocks.compare_entries(blocks.entries):
+        if not block:
+            keys["tombstoned" if key in committed_ids else "uncommitted"].append(key)
+        elif not held:
+            keys["missing"].append(key)
+    for key in suspects:
+        if key in blocks and (count := replicas.count_replicas(key)) < dataset.replica_count:
+            keys["under_replicated" if count else "missing"].append(key)
+
+    def locate_block(key: str) -> BlockLocation:
+        held, committed = replicas.blocks.get(key), blocks.get(key)
+        block, workers = committed or held, held.holders if held else ()
+        last_workers = committed.holders if committed else ()
+        return BlockLocation(block.path, block.id, block.row_count, workers, last_workers)
+
+    omitted_counts = Counter[str]()
+    lists = {
+        name: truncate_locations(map(locate_block, keys[name]), name, omitted_counts)
+        for name in ("missing", "under_replicated", "uncommitted", "tombstoned")
+    }
     return DatasetDescription(
         name=dataset.name,
         worker_count=dataset.worker_count,
@@ -236,9 +250,10 @@ def _create_description(
         block_count=len(blocks),
         row_count=blocks.row_count,
         snapshots=[record.summary for record in reversed(dataset.snapshots.values())],
-        missing=list(sort_blocks(missing)),
-        under_replicated=list(sort_blocks(under_replicated)),
-        uncommitted=locate_blocks(uncommitted),
-        tombstoned=locate_blocks(tombstoned),
+        missing=lists["missing"],
+        under_replicated=lists["under_replicated"],
+        uncommitted=lists["uncommitted"],
+        tombstoned=lists["tombstoned"],
+        omitted_counts=dict(omitted_counts),
         unreadable=replicas.unreadable + replicas.stalled,
     )

@@ -106,7 +106,7 @@ def _check_partial_deletions(difference: Difference) -> Iterator[Obstacle]:
         for worker in blocks[key].holders
     }
     removals, rewrites = [], set()
-    for key in difference.selected - difference.added - difference.superseded:
+    for key in difference.kept - difference.superseded:
         previous, lost_holders = difference.previous[key], difference.list_lost_holders(key)
         new_holders = set(blocks[key].holders).difference(previous.holders)
         if lost_holders and difference.matches_remove(key):

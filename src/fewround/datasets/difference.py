@@ -2,7 +2,7 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field, replace
 from fnmatch import fnmatchcase
 from functools import cached_property
@@ -40,7 +40,11 @@ class Difference:
 
     @cached_property
     def added(self) -> Set[str]:
-        return self.selected - set(self.previous) if self.previous else self.selected
+        return _subtract_keys(self.selected, self.kept)
+
+    @cached_property
+    def kept(self) -> Set[str]:
+        return {key for key in self.previous if key in self.selected}
 
     @cached_property
     def dropped(self) -> Set[str]:
@@ -49,11 +53,9 @@ class Difference:
     @cached_property
     def blocks(self) -> PackedBlocks[HeldBlock]:
         """All blocks of the next snapshot."""
-        selected = ((key, self._create_block(key)) for key in self.selected)
-        changed = (entry for entry in selected if entry[1] != self.previous.get(entry[0]))
-        blocks = self.latest.apply_changes(chain(((key, None) for key in self.dropped), changed))
-        blocks.entries = blocks.entries.share_buckets(self.replicas.whole)
-        return blocks
+        return self.latest.replace_entries(
+            self.replicas.whole.apply_changes(self._list_overrides())
+        )
 
     @property
     def row_count(self) -> int:
@@ -139,6 +141,19 @@ class Difference:
     def matches_remove(self, key: str) -> bool:
         return match_globs(self.request.remove, list_committed_names(self.previous[key]))
 
+    def _list_overrides(self) -> Iterator[tuple[str, HeldBlock | None]]:
+        """Yield the entries in which the next snapshot differs from the workers' whole copies."""
+        replicas = self.replicas
+        if self.selected is not self.held:
+            yield from ((key, None) for key in self.held if key not in self.selected)
+        # Any other block is new, whole and at one path, so its entry is that of its copies.
+        keys = chain(self.kept, replicas.pieces, replicas.copies.duplicated)
+        for key in self.selected if replicas.has_local_paths else keys:
+            if key in self.selected and (block := self._create_block(key)) != replicas.whole.get(
+                key
+            ):
+                yield key, block
+
     def _create_block(self, key: str) -> HeldBlock:
         """Return the entry of a selected identity in the next snapshot."""
         block, previous = self.replicas.blocks[key], self.previous.get(key)
@@ -176,7 +191,7 @@ def compute_difference(
     latest = pack_blocks(latest)
     changed = find_changed_identities(latest, request, replicas)
     previous = {key: block for key in changed if (block := latest.get(key))} if latest else {}
-    held = changed - {key for key in previous if key not in replicas.blocks}
+    held = _subtract_keys(changed, {key for key in previous if key not in replicas.blocks})
     once_committed = (
         {key for key in held if key not in previous and key in committed_ids}
         if committed_ids
@@ -197,7 +212,7 @@ def compute_difference(
         reinstated=reinstated,
         tombstones=tombstones,
         partial=partial,
-        selected=held - (tombstones | partial) if tombstones or partial else held,
+        selected=_subtract_keys(held, tombstones | partial),
         files=None,
     )
     if request.files is None:
@@ -243,7 +258,7 @@ def _select_listed_blocks(difference: Difference, files: Mapping[str, str | None
             listed[name].add(key)
     # A listed path without a file selects the block committed at it, if that has another path.
     absent = {name for name, keys in listed.items() if not keys} - difference.tombstoned_names
-    for key in difference.selected - difference.added - set().union(*listed.values()):
+    for key in difference.kept - set().union(*listed.values()):
         for name in absent.intersection(list_committed_names(difference.previous[key])):
             listed[name].add(key)
     return replace(difference, files=files, listed=listed, selected=set().union(*listed.values()))
@@ -251,7 +266,7 @@ def _select_listed_blocks(difference: Difference, files: Mapping[str, str | None
 
 def _drop_removed_blocks(difference: Difference) -> Difference:
     """Leave out the committed blocks that are still held, and that the request replaces."""
-    matched = set(filter(difference.matches_remove, difference.selected - difference.added))
+    matched = set(filter(difference.matches_remove, difference.kept))
     replaced = {
         key
         for key in difference.superseded
@@ -260,46 +275,63 @@ def _drop_removed_blocks(difference: Difference) -> Difference:
     if difference.request.expect_rows is not None:
         partly_deleted = set(filter(difference.list_lost_holders, matched))
         for dropped in (partly_deleted, matched):
-            candidate = replace(
-                difference, selected=difference.selected - difference.superseded - dropped
-            )
+            candidate = _drop_blocks(difference, difference.superseded | dropped)
             if candidate.is_result_stated:
                 return candidate
-    return replace(difference, selected=difference.selected - replaced)
+    return _drop_blocks(difference, replaced)
+
+
+def _drop_blocks(difference: Difference, keys: Set[str]) -> Difference:
+    if not keys:  # its cached properties stay
+        return difference
+    return replace(difference, selected=_subtract_keys(difference.selected, keys))
+
+
+def _subtract_keys(keys: Set[str], others: Set[str]) -> Set[str]:
+    """Keep the order of `keys`, and do not hold the interpreter lock as `-` would."""
+    return {key: None for key in keys if key not in others}.keys() if others else keys
 
 
 def find_changed_identities(
     latest: PackedBlocks[HeldBlock], request: CommitRequest, replicas: ReplicaIndex
-) -> set[str]:
-    """Return the committed and held identities that a rule can concern."""
+) -> Set[str]:
+    """Return the committed and held identities that a rule can concern.
+
+    Most are in the order of the tables' buckets, in which millions of look-ups are much faster.
+    """
     copies, files = replicas.copies, request.files
     is_whole_list = files is not None and not request.incremental
     if not latest or (is_whole_list and replicas.has_local_paths):
         # One listed path can stand for many blocks.
-        return {key for table in (latest, replicas.blocks) for key in table}
-    changed = {key for key, _, _ in copies.whole.compare_entries(latest.entries)}
-    changed.update(copies.duplicated, copies.pieces)
+        return {key: None for table in (latest, replicas.blocks) for key in table}.keys()
+    changed: dict[str, None] = {}
+
+    def add_keys(keys: Iterable[str]) -> None:
+        for key in keys:
+            changed[key] = None
+
+    add_keys(key for key, _, _ in copies.whole.compare_entries(latest.entries))
+    add_keys(chain(copies.duplicated, copies.pieces))
     if files and request.incremental:
-        changed.update(key for name in files for key in copies.find_identities(name))
+        add_keys(key for name in files for key in copies.find_identities(name))
     elif files:
-        changed.update(
+        add_keys(
             key
             for key, block in copies.whole.iterate_items()
             if files.get(block.path, "") not in (None, block.id)
         )
     if not replicas.has_local_paths:  # a location has one file, so no two blocks share it
-        names = {name for key in changed for name in replicas.list_names(key)}
-        names.update(
-            name for key in changed if (x := latest.get(key)) for name in list_committed_names(x)
-        )
-        changed.update(key for name in names for key in copies.find_identities(name))
+        for key in list(changed):
+            names = replicas.list_names(key)
+            names.update(list_committed_names(block) if (block := latest.get(key)) else ())
+            add_keys(other for name in names for other in copies.find_identities(name))
     for glob in request.remove:
-        changed.update(
+        add_keys(
             key
             for key, block in latest.entries.iterate_items(_get_longest_literal(glob))
             if match_globs([glob], list_committed_names(block))
         )
-    return changed
+    return changed.keys()
 
 
 def _get_longest_literal(glob: str) -> str:

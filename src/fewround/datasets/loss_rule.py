@@ -105,9 +105,7 @@ def _check_omitted_files(difference: Difference) -> Iterator[Obstacle]:
         if changed_at > change_times.get(worker, default_time)
         and displaced.isdisjoint(difference.get_locations(key))
     }
-    for key in (
-        difference.selected - difference.added - difference.superseded
-    ) & replicas.whole.keys():
+    for key in (difference.kept - difference.superseded) & replicas.whole.keys():
         previous, paths = difference.previous[key], set(replicas.list_paths(replicas.whole[key]))
         known = map(replicas.get_path, (*previous.locations, *previous.former_locations))
         if len(paths) > 1 and paths - {previous.path, *known}:
@@ -130,7 +128,7 @@ def _describe_entry(difference: Difference, name: str) -> str:
 def _create_row_count_obstacle(difference: Difference) -> Obstacle:
     """Name the partly deleted files if there are too many rows, since they are the likely cause."""
     found, expected = difference.row_count, difference.request.expect_rows or 0
-    kept = difference.selected - difference.added if found > expected else ()
+    kept = difference.kept if found > expected else ()
     keys = [
         key
         for key in kept

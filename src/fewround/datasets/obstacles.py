@@ -1,12 +1,14 @@
 """The messages of a refused commit. `remedies.py` adds the options that depend on the request."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from heapq import nsmallest
 
 from fewround.datasets.difference import Difference
 from fewround.errors import abbreviate_names
-from fewround.protocol.commit import Obstacle, ObstacleCode
+from fewround.protocol.commit import MAXIMUM_LISTED_FILE_COUNT, Obstacle, ObstacleCode
 from fewround.store.records import HeldBlock
 
+_EXAMPLE_COUNT = 10
 _MESSAGES: dict[ObstacleCode, str] = {
     "silent_members": (
         "These members did not answer, so their new files are unknown: {workers}. Start them, or "
@@ -133,13 +135,16 @@ def create_obstacle(
     columns: Iterable[str] = (),
     **values: int | str,
 ) -> Obstacle:
-    sorted_workers = tuple(sorted(set(workers)))
+    # `sorted` would block the event loop from a thread, with the millions of a first commit.
+    sorted_workers, texts = tuple(sorted(set(workers))), list(examples)
+    texts[:_EXAMPLE_COUNT] = nsmallest(_EXAMPLE_COUNT, texts)
+    sorted_paths = tuple(nsmallest(MAXIMUM_LISTED_FILE_COUNT, set(paths)))
     message = _MESSAGES[code].format(
-        examples=abbreviate_names(sorted(examples)),
+        examples=abbreviate_names(texts, _EXAMPLE_COUNT),
         workers=abbreviate_names(sorted_workers),
         **values,
     )
-    return Obstacle(code, message, tuple(sorted(set(paths))), sorted_workers, tuple(columns))
+    return Obstacle(code, message, sorted_paths, sorted_workers, tuple(columns))
 
 
 def create_block_obstacle(

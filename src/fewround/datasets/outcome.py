@@ -1,14 +1,23 @@
 """What a commit reports and saves, from its difference and its obstacles."""
 
-from collections.abc import Iterator, Mapping
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from heapq import nsmallest
+from itertools import count
+from operator import attrgetter
 
 from msgspec.structs import replace
 
 from fewround.datasets.difference import Difference
 from fewround.datasets.replicas import get_file_identity, locate_blocks
 from fewround.datasets.schema_rule import SchemaChange
-from fewround.protocol.block_table import sort_blocks
-from fewround.protocol.commit import Change, CommitOutcome, Obstacle
+from fewround.protocol.commit import (
+    MAXIMUM_LISTED_FILE_COUNT,
+    BlockLocation,
+    Change,
+    CommitOutcome,
+    Obstacle,
+)
 from fewround.store.records import HeldBlock
 
 
@@ -17,10 +26,12 @@ def create_outcome(
 ) -> CommitOutcome:
     """Return the response, whose `snapshot` is still the previous one."""
     dataset, held_blocks = difference.dataset, difference.replicas.blocks
-    changes = list(sort_blocks(_list_changes(difference)))
+    changes, omitted_counts = _truncate_changes(_list_changes(difference))
     once_committed = {*difference.tombstones, *difference.reinstated, *difference.previous}
-    tombstones = once_committed.intersection(difference.held).difference(difference.selected)
-    retained = filter(difference.matches_remove, difference.selected - difference.added)
+    left_out = [key for key in difference.held if key not in difference.selected]
+    tombstoned = locate_blocks(held_blocks[key] for key in left_out if key in once_committed)
+    uncommitted = locate_blocks(held_blocks[key] for key in left_out if key not in once_committed)
+    retained = filter(difference.matches_remove, difference.kept)
     column_types = schema_change.list_changed_types() if schema_change else {}
     is_declared = column_types.keys() & difference.request.column_types.keys()
     has_snapshot = changes or is_declared or dataset.latest_snapshot is None
@@ -32,15 +43,16 @@ def create_outcome(
         block_count=len(difference.blocks),
         row_count=difference.row_count,
         previous_row_count=difference.latest.row_count,
-        changes=changes,
+        changes=sorted(changes, key=attrgetter("path", "id")),
         obstacles=obstacles,
-        tombstoned=locate_blocks(held_blocks[key] for key in tombstones),
-        uncommitted=sorted(
-            held_blocks[key].path for key in difference.held - difference.selected - tombstones
-        ),
+        tombstoned=truncate_locations(tombstoned, "tombstoned", omitted_counts),
+        uncommitted=[
+            x.path for x in truncate_locations(uncommitted, "uncommitted", omitted_counts)
+        ],
         retained=sorted(difference.blocks[key].path for key in retained),
         silent_workers=difference.replicas.silent_workers,
         column_types=column_types if has_snapshot else {},
+        omitted_counts=dict(omitted_counts),
     )
     if obstacles or difference.request.dry_run:
         return replace(outcome, status="refused" if obstacles else "dry_run")
@@ -65,6 +77,29 @@ def compute_change_times(difference: Difference) -> Mapping[str, float]:
     for worker in sorted(difference.replicas.workers):
         times[worker] = max(times.get(worker, 0.0), files[worker].latest_change_time)
     return times
+
+
+def truncate_locations(
+    locations: Iterable[BlockLocation], name: str, omitted_counts: Counter[str]
+) -> list[BlockLocation]:
+    """Return the first `locations` in path order, and count the others under `name`."""
+    counter = count()
+    counted = (location for location, _ in zip(locations, counter, strict=False))
+    listed = nsmallest(MAXIMUM_LISTED_FILE_COUNT, counted, key=attrgetter("path", "id"))
+    omitted_counts += Counter({name: next(counter) - len(listed)})
+    return listed
+
+
+def _truncate_changes(changes: Iterable[Change]) -> tuple[list[Change], Counter[str]]:
+    """Return the first `changes`, and the number of the others by kind. Additions come last."""
+    counts = Counter[str]()
+
+    def count_change(change: Change) -> tuple[bool, str]:
+        counts[change.kind] += 1
+        return change.kind == "added", change.path
+
+    listed = nsmallest(MAXIMUM_LISTED_FILE_COUNT, changes, key=count_change)
+    return listed, counts - Counter(change.kind for change in listed)
 
 
 def _list_changes(difference: Difference) -> Iterator[Change]:

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Mapping, Set
 from msgspec.structs import replace
 
 from fewround.datasets.copies import HeldCopies
-from fewround.protocol.block_table import get_identity, sort_blocks
+from fewround.protocol.block_table import get_identity
 from fewround.protocol.commit import BlockLocation, UnreadableFile
 from fewround.protocol.datasets import FileEntry, Inventory, Piece
 from fewround.protocol.file_table import find_file
@@ -118,9 +118,5 @@ def _compute_minimum_depth(pieces: list[tuple[str, str, Piece]]) -> int:
     return min(depths, default=1)
 
 
-def locate_blocks(blocks: Iterable[HeldBlock]) -> list[BlockLocation]:
-    """Describe held `blocks` for a response, in path order."""
-    located = (
-        BlockLocation(block.path, block.id, block.row_count, block.holders) for block in blocks
-    )
-    return list(sort_blocks(located))
+def locate_blocks(blocks: Iterable[HeldBlock]) -> Iterator[BlockLocation]:
+    return (BlockLocation(block.path, block.id, block.row_count, block.holders) for block in blocks)

@@ -87,5 +87,5 @@ def check_repeated_files(difference: Difference) -> Iterator[Obstacle]:
 
 
 def _list_renamed(difference: Difference) -> list[str]:
-    kept = difference.selected - difference.added
-    return [key for key in kept if difference.blocks[key].path != difference.previous[key].path]
+    blocks, previous = difference.blocks, difference.previous
+    return [key for key in difference.kept if blocks[key].path != previous[key].path]

@@ -6,7 +6,7 @@ from copy import copy
 from functools import cached_property
 from heapq import merge
 from itertools import islice
-from typing import Any, Generic, Protocol, Self, TypeVar
+from typing import Any, Generic, Self, TypeVar
 
 import xxhash
 from msgspec import Struct
@@ -22,16 +22,7 @@ class Block(Struct, frozen=True, array_like=True, gc=False):
     row_count: int
 
 
-class _Located(Protocol):
-    @property
-    def id(self) -> str: ...
-
-    @property
-    def path(self) -> str: ...
-
-
 _Block = TypeVar("_Block", bound=Block)
-_Item = TypeVar("_Item", bound=_Located)
 
 
 def get_identity(block_id: str, path: str, row_count: int) -> str:
@@ -76,22 +67,18 @@ class PackedBlocks(Mapping[str, _Block], Generic[_Block]):
         return (block for _, block in self.entries.iterate_items())
 
     def apply_changes(self, changes: Iterable[tuple[str, _Block | None]]) -> Self:
-        """Return the table with each identity set to its block, or removed if that is None.
+        """Return the table with each identity set to its block, or removed if that is None."""
+        return self.replace_entries(self.entries.apply_changes(changes))
 
-        An identity occurs at most once in `changes`.
-        """
+    def replace_entries(self, entries: PackedMap[_Block]) -> Self:
+        """Return the table of `entries`, in time proportional to their difference from these."""
         table = copy(self)
-        table.empty_ids = self.empty_ids.copy()
-
-        def update_totals() -> Iterator[tuple[str, _Block | None]]:
-            for identity, block in changes:
-                if previous := self.entries.get(identity):
-                    table._add_to_totals(previous, -1)
-                if block:
-                    table._add_to_totals(block, 1)
-                yield identity, block
-
-        table.entries = self.entries.apply_changes(update_totals())
+        table.entries, table.empty_ids = entries, self.empty_ids.copy()
+        for _, previous, block in entries.compare_entries(self.entries):
+            if previous:
+                table._add_to_totals(previous, -1)
+            if block:
+                table._add_to_totals(block, 1)
         table.empty_ids = +table.empty_ids
         return table
 
@@ -138,7 +125,7 @@ class OrderedBlocks(Sequence[Block]):
         return tuple(sort_blocks(self.table.iterate_blocks()))
 
 
-def sort_blocks(blocks: Iterable[_Item]) -> Iterator[_Item]:
+def sort_blocks(blocks: Iterable[_Block]) -> Iterator[_Block]:
     """Yield `blocks` in the order of path and id. In a thread, it never blocks the event loop."""
     remaining, runs = iter(blocks), []
     while run := sorted(islice(remaining, _SORTED_RUN_LENGTH), key=_get_sort_key):
@@ -146,5 +133,5 @@ def sort_blocks(blocks: Iterable[_Item]) -> Iterator[_Item]:
     return iter(merge(*runs, key=_get_sort_key))
 
 
-def _get_sort_key(block: _Located) -> str:
+def _get_sort_key(block: Block) -> str:
     return f"{block.path}\0{block.id}"

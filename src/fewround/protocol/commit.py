@@ -4,6 +4,9 @@ from typing import Literal
 
 from msgspec import Struct
 
+# In one list of a response. Encoding a longer one would block the leader's event loop.
+MAXIMUM_LISTED_FILE_COUNT = 50_000
+
 ObstacleCode = Literal[
     # Order
     "stale_parent",
@@ -89,6 +92,7 @@ class CommitOutcome(Struct, frozen=True, kw_only=True):
     retained: list[str] = []  # paths that `remove` matches, kept because their files exist
     silent_workers: list[str] = []
     column_types: dict[str, str] = {}  # of the columns that are new or have another type or order
+    omitted_counts: dict[str, int] = {}  # of truncated lists, by name or by kind of change
 
 
 class SnapshotSummary(Struct, frozen=True, gc=False):
@@ -124,3 +128,4 @@ class DatasetDescription(Struct, frozen=True, kw_only=True):
     uncommitted: list[BlockLocation]
     tombstoned: list[BlockLocation]
     unreadable: list[UnreadableFile]
+    omitted_counts: dict[str, int] = {}  # of truncated lists, by name

@@ -68,13 +68,13 @@ def create_entry(
             updated.clear()
             for block in blocks.iterate_blocks():
                 _encoder.encode_into(block, updated, -1)
-        changes = _encode_changes([], updated, len(blocks))
+        _add_header([], updated, len(blocks))
         dataset = replace(dataset, sequence=sequence, checkpoint_sequence=sequence, replay_cost=0)
     else:
-        changes = _encode_changes(removed, updated, updated_count)
+        _add_header(removed, updated, updated_count)
         dataset = replace(dataset, sequence=sequence, replay_cost=replay_cost)
     if blocks.digest == previous.digest and dataset.latest_snapshot and not schema:
-        return LogEntry(dataset, changes, bytes(new_identities), None)
+        return LogEntry(dataset, bytes(updated), bytes(new_identities), None)
 
     # The id depends on the whole history, so a restored store cannot reuse it for other blocks.
     history = (dataset.name, dataset.latest_snapshot, str(blocks.digest), schema)
@@ -85,7 +85,7 @@ def create_entry(
     )
     snapshots = dataset.snapshots | {snapshot_id: snapshot}
     dataset = replace(dataset, latest_snapshot=snapshot_id, snapshots=snapshots)
-    return LogEntry(dataset, changes, bytes(new_identities), snapshot)
+    return LogEntry(dataset, bytes(updated), bytes(new_identities), snapshot)
 
 
 def replay_entries(
@@ -103,7 +103,7 @@ def _iterate_changes(changes: BlockChanges) -> Iterator[tuple[str, HeldBlock | N
         yield get_identity(block.id, block.path, block.row_count), block
 
 
-def _encode_changes(removed: list[str], updated: bytearray, updated_count: int) -> bytes:
-    """Return `BlockChanges` from blocks that are encoded already."""
-    array = b"\xdd" + updated_count.to_bytes(4, "big") + updated  # MessagePack's "array 32"
-    return _encoder.encode((removed, msgspec.Raw(array)))
+def _add_header(removed: list[str], updated: bytearray, updated_count: int) -> None:
+    """Turn the encoded blocks in `updated` into `BlockChanges`, without a copy of them."""
+    array_header = msgspec.Raw(b"\xdd" + updated_count.to_bytes(4, "big"))  # MessagePack's array 32
+    updated[:0] = _encoder.encode((removed, array_header))
