@@ -12,7 +12,7 @@ from fewround.model.design.design import Design
 from fewround.model.design.selection import ColumnPlan, restrict_column_types
 from fewround.model.families.families import get_family
 from fewround.passes.binding.levels import InputSummary, LevelsRequest, LevelsResult, resolve_roles
-from fewround.passes.pilot.stored_sample import StoredPart, ThinnedPart, choose_thinning_interval
+from fewround.passes.pilot.stored_sample import StoredPart, ThinnedPart, choose_tail_weight
 from fewround.passes.shared_cache import compute_key
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result, unpack_result
 
@@ -86,8 +86,8 @@ def _summarize_part(
         kept = dict(list(stored.items())[-_MAXIMUM_ENTRY_COUNT:]) | {keys[0]: stored[keys[0]]}
         part.disk_cache.save_value(part.block_id, file_key, kept)
         if thinned:
-            interval = choose_thinning_interval(thinned.design, request.snapshot_row_count or 0)
-            thinned.save_rows(batches, interval)
+            weight = choose_tail_weight(thinned.design, request.snapshot_row_count or 0)
+            thinned.save_rows(batches, weight)
     return join_entries([stored[key] for key in keys])
 
 

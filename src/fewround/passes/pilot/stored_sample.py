@@ -7,21 +7,23 @@ the first round. See journal/one-decode.md.
 import math
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
-from typing import cast
+from typing import Any, cast
 
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
 from fewround.columns.construction import slice_column
+from fewround.columns.memory import allocate_array
 from fewround.columns.operations import RowIndices, get_values, select_rows
 from fewround.columns.row_loops import find_true_indices, gather_entries
 from fewround.errors import RefusalError
+from fewround.kernels.selection import select_rows as select_encoded_rows
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.model.families.families import get_family
-from fewround.passes.pilot.drawn_rows import compute_seed, draw_indices, mark_events
+from fewround.passes.pilot.drawn_rows import SEGMENT_COUNT, compute_seed, draw_indices, mark_events
 from fewround.passes.pilot.sampling import (
     RowTotals,
     Sampler,
@@ -31,6 +33,7 @@ from fewround.passes.pilot.sampling import (
     compute_totals_key,
     find_rare_rows,
 )
+from fewround.passes.pilot.thinning import draw_runs, has_similar_neighbors
 from fewround.passes.shared_cache import compute_key
 from fewround.passes.stored_results import BlockSource
 from fewround.protocol.aggregate import DataError
@@ -43,25 +46,24 @@ HEAD_INTERVAL = 32
 _RARE_INTERVAL = 128  # rare rows are limited as in a sample with this interval
 _MAXIMUM_LEVEL_COUNT = 2**12  # a column with more is not searched for rare rows
 _MAXIMUM_WHOLE_SHARE = 0.25  # rows with more events are not worth storing
+_MAXIMUM_TAIL_WEIGHT = 32.0
 _VARIANCE_SLACK = 1.35  # by which the score's variance may exceed the conservative forecast
 
 
 class _Head(Struct):
-    """A batch's events and rare rows, and then one in `head_interval` of its other rows."""
+    """A batch's events and rare rows, and then one in `HEAD_INTERVAL` of its other rows."""
 
     seed: int
     totals: RowTotals
     whole_count: int
-    head_interval: int
-    interval: int  # of those other rows together with the batch's tail
     columns: dict[str, Column]
 
 
 class _Tail(Struct):
-    """The batch's remaining thinned rows. They fit only the head with the same two numbers."""
+    """A share of all rows of a batch, for the partial score."""
 
-    whole_count: int
-    interval: int
+    weight: float  # the inverse of that share
+    has_whole_row: NDArray[np.bool_]  # for each event and rare row of the head
     columns: dict[str, Column]
 
 
@@ -96,11 +98,11 @@ def iterate_parts(rows: RowSource, disk_cache: DiskCache) -> Iterator[StoredPart
         yield StoredPart(source, ranges, pending[-1] if pending else None, disk_cache)
 
 
-def choose_thinning_interval(design: Design, row_count: int) -> int:
-    """Return the interval at which a typical frequency model is certified in one round."""
+def choose_tail_weight(design: Design, row_count: int) -> float:
+    """Return the weight at which a typical frequency model is certified in one round."""
     if get_family(design.specification).lower_boundary is None:
-        return HEAD_INTERVAL  # without events, no share of the rows has an accurate score
-    return min(max(round(1 + math.sqrt(row_count) / 4500), 2), HEAD_INTERVAL)
+        return _MAXIMUM_TAIL_WEIGHT  # without events, no share of the rows has an accurate score
+    return min(max(1 + math.sqrt(row_count) / 4500, 2), _MAXIMUM_TAIL_WEIGHT)
 
 
 class ThinnedPart:
@@ -120,34 +122,35 @@ class ThinnedPart:
     def load_heads(self, pooled_row_count: int) -> list[_Head]:
         if self.heads is not None:
             return self.heads
-        interval = choose_thinning_interval(self.design, pooled_row_count)
-        return [head for head, _ in self._read_rows(interval)]
+        weight = choose_tail_weight(self.design, pooled_row_count)
+        return [head for head, _ in self._read_rows(weight)]
 
-    def load_rows(self, interval: int) -> list[tuple[_Head, _Tail]]:
-        """Return rows with at most `interval`. Sparser ones are replaced."""
-        if self.heads is not None and all(head.interval <= interval for head in self.heads):
-            part = self._part
+    def load_rows(self, share: float) -> list[tuple[_Head, _Tail]]:
+        """Return rows whose score is about as accurate as that of `share` of the rows."""
+        part, weight = self._part, max(1 / share, 2.0)
+        if self.heads is not None:
             tails = part.disk_cache.load_value(part.block_id, f"{self._key} tail", list[_Tail])
-            if tails is not None and list(map(_describe_draw, tails)) == list(
-                map(_describe_draw, self.heads)
+            pairs = list(zip(self.heads, tails or (), strict=False))
+            # The variance of the score is proportional to the weight less 1.
+            if len(pairs) == len(self.heads) and all(
+                tail.weight - 1 <= _VARIANCE_SLACK * (weight - 1)
+                and (len(tail.has_whole_row), {*tail.columns})
+                == (head.whole_count, {*head.columns})
+                for head, tail in pairs
             ):
-                return list(zip(self.heads, tails, strict=True))
-        return self._read_rows(interval)
+                return pairs
+        return self._read_rows(weight)
 
-    def save_rows(self, batches: Iterable[Batch], interval: int) -> list[tuple[_Head, _Tail]]:
-        pairs = [pair for batch in batches if (pair := _thin_batch(batch, self.design, interval))]
+    def save_rows(self, batches: Iterable[Batch], weight: float) -> list[tuple[_Head, _Tail]]:
+        pairs = [pair for batch in batches if (pair := _thin_batch(batch, self.design, weight))]
         heads, part = [head for head, _ in pairs], self._part
         if sum(head.whole_count for head in heads) <= _MAXIMUM_WHOLE_SHARE * part.rows.row_count:
             part.disk_cache.save_value(part.block_id, self._key, heads)
             part.disk_cache.save_value(part.block_id, f"{self._key} tail", [x for _, x in pairs])
         return pairs
 
-    def _read_rows(self, interval: int) -> list[tuple[_Head, _Tail]]:
-        return self.save_rows(self._part.rows.iterate_batches(self.names, True), interval)
-
-
-def _describe_draw(rows: _Head | _Tail) -> tuple[int, int, list[str]]:
-    return rows.whole_count, rows.interval, sorted(rows.columns)
+    def _read_rows(self, weight: float) -> list[tuple[_Head, _Tail]]:
+        return self.save_rows(self._part.rows.iterate_batches(self.names, True), weight)
 
 
 def add_stored_rows(
@@ -157,32 +160,29 @@ def add_stored_rows(
     for part in parts:
         for head in ThinnedPart(part, design, encoder.column_names).load_heads(pooled_row_count):
             rows = _encode_columns(encoder, head.columns)
-            sampler.add_thinned_batch(
-                rows, head.seed, head.totals, head.whole_count, head.head_interval
-            )
+            sampler.add_thinned_batch(rows, head.seed, head.totals, head.whole_count, HEAD_INTERVAL)
 
 
 def iterate_stored_rows(
     parts: Iterable[StoredPart], design: Design, share: float
 ) -> Iterator[WeightedBatch]:
-    """Yield rows whose score is about as accurate as that of `share` of the rows."""
+    """Yield each tail, and then the parts that give each whole row a total weight of 1."""
     encoder = Encoder(design, checks_values=False)
-    # The variance of the score is proportional to `interval` - 1.
-    interval = 1 + max(int(_VARIANCE_SLACK * (1 / share - 1)), 1)
     for part in parts:
-        for head, tail in ThinnedPart(part, design, encoder.column_names).load_rows(interval):
-            row_count, split = _count_rows(head.columns), head.whole_count
-            for columns, weight in (
-                (_slice_columns(head.columns, 0, split), 1),
-                (_slice_columns(head.columns, split, row_count), head.interval),
-                (tail.columns, head.interval),
-            ):
-                if rows := _encode_columns(encoder, columns):
-                    yield rows, weight
+        for head, tail in ThinnedPart(part, design, encoder.column_names).load_rows(share):
+            if rows := _encode_columns(encoder, tail.columns):
+                yield rows, tail.weight
+            whole = {name: slice_column(x, 0, head.whole_count) for name, x in head.columns.items()}
+            if rows := _encode_columns(encoder, whole):
+                for mask, weight in (
+                    (~tail.has_whole_row, 1),
+                    (tail.has_whole_row, 1 - tail.weight),
+                ):
+                    if mask.any():
+                        yield select_encoded_rows(rows, find_true_indices(mask)), weight
 
 
-def _thin_batch(batch: Batch, design: Design, interval: int) -> tuple[_Head, _Tail] | None:
-    """Draw one random row of every `interval` adjacent ones, which suits any order of the rows."""
+def _thin_batch(batch: Batch, design: Design, weight: float) -> tuple[_Head, _Tail] | None:
     family = get_family(design.specification)
     selection = Selection(batch, ColumnPlan(design.roles, ()), checks_values=False)
     if not selection.row_count and not selection.errors:
@@ -196,23 +196,30 @@ def _thin_batch(batch: Batch, design: Design, interval: int) -> tuple[_Head, _Ta
     )
     is_rare = _mark_rare_rows(batch)
     is_whole = mark_events(family, rows) | (is_rare if selected is None else is_rare[selected])
-    seed, step = compute_seed(batch) % 2**63, max(round(HEAD_INTERVAL / interval), 1)
-    generator = np.random.default_rng(seed)
-    whole, drawn = find_true_indices(is_whole), draw_indices(rows.row_count, interval, generator)
-    drawn = drawn[~gather_entries(is_whole, drawn)]
-    is_in_head = np.zeros(len(drawn), np.bool_)
-    is_in_head[draw_indices(len(drawn), step, generator)] = True
-    head, tail = np.concatenate([whole, drawn[is_in_head]]), drawn[~is_in_head]
-    if selected is not None:
-        head, tail = selected[head], selected[tail]
-    head_columns: dict[str, Column] = {}
-    tail_columns: dict[str, Column] = {}
-    for name, column in batch.columns.items():  # the second gather finds it in the CPU's cache
-        tail_columns[name], head_columns[name] = (_gather_rows(column, x) for x in (tail, head))
-    totals = compute_row_totals(rows, design)
-    return _Head(seed, totals, len(whole), step * interval, interval, head_columns), _Tail(
-        len(whole), interval, tail_columns
-    )
+    seed, whole = compute_seed(batch) % 2**63, find_true_indices(is_whole)
+    drawn = draw_indices(rows.row_count, HEAD_INTERVAL, np.random.default_rng(seed))
+    indices = np.concatenate([whole, drawn[~gather_entries(is_whole, drawn)]])
+    indices = indices if selected is None else selected[indices]
+    columns = {name: _gather_rows(column, indices) for name, column in batch.columns.items()}
+    head = _Head(seed, compute_row_totals(rows, design), len(whole), columns)
+    return head, _draw_tail(batch, design, weight, indices[: len(whole)], seed + 1)
+
+
+def _draw_tail(batch: Batch, design: Design, weight: float, whole: RowIndices, seed: int) -> _Tail:
+    """Draw runs or, if adjacent rows are similar, one random row of every few."""
+    role_names, row_count = ColumnPlan(design.roles, ()).value_names, batch.row_count
+    predictors = [column for name, column in batch.columns.items() if name not in role_names]
+    roles = [column for name, column in batch.columns.items() if name in role_names]
+    if has_similar_neighbors(row_count, predictors, roles):
+        interval = round(weight)
+        indices = draw_indices(row_count, interval, np.random.default_rng(seed))
+        has_whole_row = np.append(indices, np.uint32(row_count))[whole // interval] == whole
+        columns = {name: _gather_rows(column, indices) for name, column in batch.columns.items()}
+        return _Tail(float(interval), has_whole_row, columns)
+    runs = draw_runs(row_count, 1 / weight, seed)
+    columns = {name: _copy_ranges(column, runs.ranges) for name, column in batch.columns.items()}
+    segments = whole.astype(np.int64) * SEGMENT_COUNT // row_count
+    return _Tail(runs.weight, runs.has_segment[segments], columns)
 
 
 def _mark_rare_rows(batch: Batch) -> NDArray[np.bool_]:
@@ -228,29 +235,35 @@ def _mark_rare_rows(batch: Batch) -> NDArray[np.bool_]:
     return is_rare
 
 
+def _copy_ranges(column: Column, ranges: list[list[int]]) -> Column:
+    def copy_rows(array: NDArray[Any]) -> NDArray[Any]:
+        parts = [array[start:stop] for start, stop in ranges]
+        return np.concatenate(parts, out=allocate_array(sum(map(len, parts)), array.dtype))
+
+    nulls = None if column.nulls is None else copy_rows(column.nulls)
+    nulls = nulls if nulls is not None and nulls.any() else None
+    values = copy_rows(column.values)
+    column = replace(column, values=values, nulls=nulls, is_dictionary_exact=False, bounds=None)
+    return _drop_large_dictionary(column)
+
+
 def _gather_rows(column: Column, indices: RowIndices) -> Column:
-    """A numeric dictionary is dropped if it is larger than the rows."""
-    column = select_rows(column, indices)
+    return _drop_large_dictionary(select_rows(column, indices))
+
+
+def _drop_large_dictionary(column: Column) -> Column:
     entry_count = 0 if column.dictionary is None else len(column.dictionary)
-    if column.kind != "string" and entry_count > max(len(indices), 256):
+    if column.kind != "string" and entry_count > max(len(column.values), 256):
         return replace(column, values=get_values(column), dictionary=None)
     return column
 
 
-def _count_rows(columns: dict[str, Column]) -> int:
-    return len(next(iter(columns.values())).values)
-
-
-def _slice_columns(columns: dict[str, Column], start: int, stop: int) -> dict[str, Column]:
-    return {name: slice_column(column, start, stop) for name, column in columns.items()}
-
-
 def _encode_columns(encoder: Encoder, columns: dict[str, Column]) -> EncodedBatch | None:
-    if not (row_count := _count_rows(columns)):
+    if not (row_count := len(next(iter(columns.values())).values)):
         return None
     rows, errors = encoder.encode_batch(Batch("", 0, row_count, columns, list(columns)))
     check_data_errors(errors)
-    return rows
+    return rows if rows.row_count else None
 
 
 def check_data_errors(errors: Sequence[DataError]) -> None:

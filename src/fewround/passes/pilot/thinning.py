@@ -6,8 +6,10 @@ the exact score. See journal/one-decode.md.
 
 import math
 from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fewround.columns.row_loops import find_true_indices, gather_entries
 from fewround.kernels.selection import select_rows, slice_rows
@@ -16,6 +18,7 @@ from fewround.model.design.design import EncodedBatch
 from fewround.passes.pilot.drawn_rows import SEGMENT_COUNT
 from fewround.passes.pilot.sampling import Sample, WeightedBatch
 from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.rows import Column
 
 _RUN_COUNT = 4  # each in its own part of a batch
 _PART_SEGMENT_COUNT = SEGMENT_COUNT // _RUN_COUNT
@@ -26,6 +29,21 @@ _VARIANCE_RATIO_LIMIT = 3.0
 _ROLE_RATIO_LIMIT = 10.0
 
 
+class Runs(NamedTuple):
+    weight: float  # the inverse of their share of the batch
+    has_segment: NDArray[np.bool_]  # for each of `SEGMENT_COUNT`
+    ranges: list[list[int]]  # the start and stop row of each
+
+
+def draw_runs(row_count: int, share: float, seed: int) -> Runs:
+    length = math.ceil(share * _PART_SEGMENT_COUNT)
+    starts = np.random.default_rng(seed).integers(_PART_SEGMENT_COUNT, size=(_RUN_COUNT, 1))
+    has_segment = ((np.arange(_PART_SEGMENT_COUNT) - starts) % _PART_SEGMENT_COUNT < length).ravel()
+    edges = np.flatnonzero(np.diff(has_segment, prepend=False, append=False))
+    ranges = (-(-edges * row_count // SEGMENT_COUNT)).reshape(-1, 2).tolist()
+    return Runs(_PART_SEGMENT_COUNT / length, has_segment, ranges)
+
+
 def iterate_runs(
     batches: Iterable[tuple[int, EncodedBatch]], sample: Sample, share: float
 ) -> Iterator[WeightedBatch]:
@@ -33,23 +51,20 @@ def iterate_runs(
 
     The last parts come from `sample`, and give each row that it keeps whole a total weight of 1.
     """
-    length = math.ceil(share * _PART_SEGMENT_COUNT)
-    run_weight = _PART_SEGMENT_COUNT / length
+    run_weight = 0.0
     segment_weights: list[FloatArray] = []
     for seed, batch in batches:
-        if has_similar_neighbors(batch):
+        predictors = [*batch.factors, *list_stored_columns(batch.variables)]
+        roles = list(filter(None, (batch.exposure, batch.offset, batch.weights)))
+        if has_similar_neighbors(batch.row_count, predictors, roles):
             segment_weights.append(np.ones(SEGMENT_COUNT))
             yield batch, 1.0
             continue
-        starts = np.random.default_rng(seed).integers(_PART_SEGMENT_COUNT, size=(_RUN_COUNT, 1))
-        is_in_run = (
-            (np.arange(_PART_SEGMENT_COUNT) - starts) % _PART_SEGMENT_COUNT < length
-        ).ravel()
-        segment_weights.append(np.where(is_in_run, run_weight, 0.0))
-        edges = np.flatnonzero(np.diff(is_in_run, prepend=False, append=False))
-        for start, stop in (-(-edges * batch.row_count // SEGMENT_COUNT)).reshape(-1, 2).tolist():
+        run_weight, has_segment, ranges = draw_runs(batch.row_count, share, seed)
+        segment_weights.append(np.where(has_segment, run_weight, 0.0))
+        for start, stop in ranges:
             yield slice_rows(batch, start, stop - start), run_weight
-    for subsample in filter(None, sample.subsamples):
+    for subsample in filter(None, sample.subsamples if run_weight else ()):
         weights = gather_entries(np.concatenate(segment_weights), subsample.segments)
         for weight in (0.0, run_weight):
             indices = find_true_indices((subsample.intervals == 1) & (weights == weight))
@@ -57,13 +72,11 @@ def iterate_runs(
                 yield select_rows(subsample.batch, indices), 1 - weight
 
 
-def has_similar_neighbors(batch: EncodedBatch) -> bool:
+def has_similar_neighbors(row_count: int, predictors: list[Column], roles: list[Column]) -> bool:
     """Return whether a run would be worth far fewer rows, as in sorted files and policy-months."""
-    stride = batch.row_count // _PROBE_COUNT
+    stride = row_count // _PROBE_COUNT
     if stride < 2 * _PROBE_ROW_COUNT:
         return True
-    predictors = [*batch.factors, *list_stored_columns(batch.variables)]
-    roles = list(filter(None, (batch.exposure, batch.offset, batch.weights)))
     probes = np.empty((len(predictors) + len(roles), _PROBE_COUNT, _PROBE_ROW_COUNT))
     for rows, column in zip(probes, predictors + roles, strict=True):
         rows[:] = column.values[: stride * _PROBE_COUNT].reshape(-1, stride)[:, :_PROBE_ROW_COUNT]
