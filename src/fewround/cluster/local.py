@@ -23,7 +23,7 @@ from fewround.cluster.ports import reserve_ports
 from fewround.cluster.processes import is_paused, send_signal, stop_nodes
 from fewround.cluster.readiness import start_stopped_nodes
 from fewround.cluster.state import HOST, ClusterError, Layout, LocalCluster, load_cluster
-from fewround.protocol.datasets import DatasetName
+from fewround.protocol.schema import DatasetName
 
 
 @dataclass(frozen=True)

@@ -5,9 +5,8 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct
 
 from fewround.errors import Reason
-from fewround.protocol.datasets import DatasetName, RowCount
 from fewround.protocol.saved_fits import Identifier, SavedFit
-from fewround.protocol.schema import parse_definition
+from fewround.protocol.schema import DatasetName, RowCount, parse_definition
 from fewround.protocol.specification import FitOptions, ModelSpecification
 
 IdempotencyKey = Annotated[str, Meta(min_length=1, max_length=200)]

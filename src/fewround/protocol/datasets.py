@@ -9,12 +9,9 @@ from msgspec.structs import force_setattr
 
 from fewround.protocol.block_table import Block as Block
 from fewround.protocol.block_table import OrderedBlocks, PackedBlocks, get_identity
-from fewround.protocol.schema import Schema
+from fewround.protocol.schema import RowCount, Schema
 
-# One path component that is neither hidden nor a reference to a parent directory.
-DatasetName = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z")]
 BlockId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
-RowCount = Annotated[int, Meta(ge=0, le=2**53)]
 RowRange = tuple[str, int, int]  # block id, start, stop
 
 

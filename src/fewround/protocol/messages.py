@@ -8,9 +8,10 @@ from msgspec import Meta, Raw, Struct
 
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import create_decoder
-from fewround.protocol.datasets import DatasetName, Inventory, StoreRevision
+from fewround.protocol.datasets import Inventory, StoreRevision
 from fewround.protocol.datasets import RowRange as RowRange
 from fewround.protocol.packing import PackedRanges
+from fewround.protocol.schema import DatasetName
 
 CONNECT_PATH = "/v1/workers/connect"
 # A ping is sent after this many idle seconds; a connection without a reply is closed.

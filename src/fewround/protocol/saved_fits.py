@@ -4,8 +4,8 @@ from typing import Annotated, Any
 
 from msgspec import Meta, Struct, structs
 
-from fewround.protocol.datasets import DatasetName
 from fewround.protocol.results import Delivery, ExpectedJump, FitResult, Label, Record, SavedBasis
+from fewround.protocol.schema import DatasetName
 from fewround.protocol.specification import FitOptions, ModelSpecification
 
 Identifier = Annotated[str, Meta(max_length=200)]  # of a job or a snapshot

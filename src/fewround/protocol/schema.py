@@ -2,10 +2,14 @@
 
 import re
 from functools import lru_cache
-from typing import Literal, cast
+from typing import Annotated, Literal, cast
 
 import msgspec
-from msgspec import Struct
+from msgspec import Meta, Struct
+
+# One path component that is neither hidden nor a reference to a parent directory.
+DatasetName = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z")]
+RowCount = Annotated[int, Meta(ge=0, le=2**53)]
 
 # A column is "mixed" if its files disagree, which only commits before release 0.4.0 allowed.
 LogicalKind = Literal["number", "boolean", "text", "date", "timestamp", "mixed"]

@@ -13,7 +13,8 @@ from msgspec import Struct
 from msgspec.structs import force_setattr, replace
 
 from fewround.cache_files import load_cached_value, save_cached_value
-from fewround.protocol.datasets import DatasetName, FileEntry, FileProblem, Inventory
+from fewround.protocol.datasets import FileEntry, FileProblem, Inventory
+from fewround.protocol.schema import DatasetName
 from fewround.resources import count_usable_cores
 from fewround.storage.checksums import FileChangedError, Signature, get_signature
 from fewround.storage.directories import Listing, describe_read_error, list_files

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from fewround.protocol.datasets import DatasetName
+from fewround.protocol.schema import DatasetName
 
 Count = Annotated[int, Meta(ge=1)]
 Layout = Literal["shuffled", "sorted", "region", "hive", "policy-months", "monthly"]
