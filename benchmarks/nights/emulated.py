@@ -66,7 +66,7 @@ def iterate_nights(arguments, directory):
         cluster.start_nodes(max(arguments.cores // 4, 2))
         print(f"Leader: process {cluster.leader.pid}")
         commit = "dataset", "commit", DATASET
-        output = "--output", result_path
+        output = "--manifest", "compact", "--output", result_path
         fit = "fit", DATASET, "--model", cluster.data_root / f"{DATASET}.toml", *output
         refit = "refit", previous_path, *output
 
@@ -79,7 +79,7 @@ def iterate_nights(arguments, directory):
 
         def run_night(label):
             dataset.night.value += 1
-            return run_step(label, (*commit, "--expect-rows", dataset.row_count), refit)
+            return run_step(label, (*refit, "--commit", "--expect-rows", dataset.row_count))
 
         def run_command(label, *words):
             timings = {label: time_commands(cluster, words)}
