@@ -40,9 +40,6 @@ def check_plan(plan, snapshot, files_by_worker):
             holders = [n for n, files in files_by_worker.items() if has_row(files, block_id, row)]
             assert worker in holders if worker else not holders
     assert set(stops.values()) == {ROW_COUNT}
-    for _, part in plan.parts:
-        partial = {rows for rows in part if rows[1:] != (0, ROW_COUNT)}
-        assert set(part.list_partial_ranges(snapshot)) == partial
 
 
 def run_steps(work, between_steps=lambda: None):

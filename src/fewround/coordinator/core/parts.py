@@ -8,11 +8,8 @@ from zlib import crc32
 
 import msgspec
 
-from fewround.protocol.datasets import Snapshot
 from fewround.protocol.messages import RowRange, count_rows
 from fewround.protocol.packing import NO_KEYS, PackedRanges, RangeKeys, pack_ranges, update_keys
-
-Coverage = tuple[list[int], list[tuple[int, int, int]]]  # whole blocks and ranges, by block index
 
 _BUCKET_COUNT = 256
 _encode = msgspec.json.Encoder().encode
@@ -29,14 +26,13 @@ class Part(Sequence[RowRange]):
     borrowed_block_ids: tuple[str, ...] = ()  # see `Task`
     row_count = 0
     _keys = NO_KEYS
-    _partial_candidates: Sequence[RowRange] = ()  # has each range that is not a whole block
     _packed: PackedRanges | None = None
 
     def __init__(self, ranges: Iterable[RowRange] = (), base: "Part | None" = None) -> None:
         self._buckets: dict[int, bytes] = {}
         if base:
             self._buckets, self._keys = base._buckets.copy(), base._keys
-            self.row_count, self._partial_candidates = base.row_count, base._partial_candidates
+            self.row_count = base.row_count
         self._add_ranges(list(ranges))
 
     def __len__(self) -> int:
@@ -91,24 +87,10 @@ class Part(Sequence[RowRange]):
         common = set(new).intersection(old)
         return [x for x in new if x not in common], [x for x in old if x not in common]
 
-    def list_partial_ranges(self, snapshot: Snapshot) -> Sequence[RowRange]:
-        """Return the ranges that are not whole blocks. Derived parts examine only their own."""
-        self._partial_candidates = [
-            (block_id, start, stop)
-            for block_id, start, stop in self._partial_candidates
-            if not (block := snapshot.get_block(block_id)) or stop - start < block.row_count
-        ]
-        return self._partial_candidates
-
     def pack_ranges(self, file_keys: RangeKeys, version: str) -> PackedRanges:
         if self._packed is None or self._packed.version != version:
             self._packed = pack_ranges(self, self._keys, file_keys, version)
         return self._packed
-
-    def compute_coverage(self, snapshot: Snapshot) -> Coverage:
-        partial, indices = self.list_partial_ranges(snapshot), snapshot.block_indices
-        whole = sorted(indices[rows[0]] for rows in set(self).difference(partial))
-        return whole, [(indices[block_id], start, stop) for block_id, start, stop in partial]
 
     @cached_property
     def _first_range(self) -> RowRange:
@@ -121,7 +103,6 @@ class Part(Sequence[RowRange]):
             buckets[key] = b"%b,%b" % (buckets.get(key, b""), _encode(rows))
         self._keys = update_keys(self._keys, (), ranges)
         self.row_count += count_rows(ranges)
-        self._partial_candidates = [*self._partial_candidates, *ranges]
 
     def _remove_ranges(self, ranges: Collection[RowRange]) -> None:
         for rows in ranges:
@@ -133,8 +114,6 @@ class Part(Sequence[RowRange]):
                 del self._buckets[key]
         self._keys = update_keys(self._keys, list(ranges), ())
         self.row_count -= count_rows(ranges)
-        removed = set(ranges)
-        self._partial_candidates = [x for x in self._partial_candidates if x not in removed]
 
 
 def create_part(ranges: Iterable[RowRange], borrowed_block_ids: Iterable[str]) -> Part:

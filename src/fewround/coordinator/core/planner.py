@@ -14,11 +14,13 @@ from fewround.coordinator.core.row_coverage import RowSet
 from fewround.coordinator.core.scheduler import Schedule
 from fewround.coordinator.core.work_budget import Work, WorkBudget
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
-from fewround.protocol.datasets import Snapshot
+from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.messages import RowRange, count_rows
 
 # A block whose assignment may be outdated, and a former holder that may still have its rows.
 _Change = tuple[str, str | None]
+# In one step of a first plan. A part's update has a fixed cost, so it waits for more ranges.
+_UPDATED_PART_COUNT = 32
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,21 +65,27 @@ class AssignmentPlan:
 
 
 class _DatasetSchedule:
-    """Once `changes` is empty, the assignment of `snapshot` to `workers`."""
+    """Once `is_complete`, the assignment of the snapshot to the workers of `record_changes`."""
 
     def __init__(self, snapshot: Snapshot, workers: Set[str], locations: BlockLocations) -> None:
         self.schedule = Schedule()
         self.unassigned_rows = RowSet({})
-        self.changes: deque[Iterator[_Change]] = deque([((x, None) for x in snapshot.table)])
+        # The rest of the first snapshot, which is assigned before any change.
+        self._first_blocks: Iterator[Block] | None = snapshot.table.iterate_blocks()
+        self._changes: deque[Iterator[_Change]] = deque()
         self._snapshot, self._workers, self._locations = snapshot, workers, locations
         self._is_sliced = False  # the changes have needed more than one call of `apply_changes`
         locations.changed_ids.clear()
 
+    @property
+    def is_complete(self) -> bool:
+        return self._first_blocks is None and not self._changes
+
     def record_changes(self, snapshot: Snapshot, workers: Set[str]) -> None:
-        """Append to `changes` what differs from the previous call. It visits no block."""
+        """Append to `_changes` what differs from the previous call. It visits no block."""
         if snapshot is not self._snapshot:
             entries = snapshot.table.entries.compare_entries(self._snapshot.table.entries)
-            self.changes.append((block_id, None) for block_id, _, _ in entries)
+            self._changes.append((block_id, None) for block_id, _, _ in entries)
         for name in sorted(self._workers - workers):
             self._add_changes(name, _iterate_block_ids(self.schedule.remove_worker(name)))
         changed_ids = self._locations.changed_ids
@@ -94,40 +102,51 @@ class _DatasetSchedule:
         self._snapshot, self._workers = snapshot, workers
 
     def apply_changes(self, speeds: dict[str, float], owners: Owners) -> int:
-        """Assign the blocks of the next `BLOCKS_PER_TICK` changes anew, and return their count."""
-        former_holders: dict[str, tuple[str | None, ...]] = {}  # by block
+        """Assign up to `BLOCKS_PER_TICK` blocks, and return their count."""
         remaining_count = limit = work_budget.BLOCKS_PER_TICK
-        while self.changes and remaining_count:
-            for block_id, name in islice(self.changes[0], remaining_count):
+        if self._first_blocks is not None:
+            blocks = list(islice(self._first_blocks, limit))
+            self._assign_blocks(blocks, speeds, owners, may_be_increment=False)
+            is_whole = len(self._snapshot.table) < limit
+            is_applied = self.schedule.apply_changes(None if is_whole else _UPDATED_PART_COUNT)
+            if is_applied and len(blocks) < limit:
+                self._first_blocks = None
+            return len(blocks) if is_applied else max(len(blocks), limit // 8)
+        former_holders: dict[str, tuple[str | None, ...]] = {}  # by block
+        while self._changes and remaining_count:
+            for block_id, name in islice(self._changes[0], remaining_count):
                 former_holders[block_id] = (*former_holders.get(block_id, ()), name)
                 remaining_count -= 1
             if remaining_count:
-                self.changes.popleft()
-        ranges, workers, locations = [], self._workers, self._locations
+                self._changes.popleft()
         for block_id, names in former_holders.items():
-            holders = dict.fromkeys(filter(None, (*locations.list_holders(block_id), *names)))
-            self.schedule.remove_block(block_id, holders)
+            holders = filter(None, (*self._locations.list_holders(block_id), *names))
+            self.schedule.remove_block(block_id, dict.fromkeys(holders))
             self.unassigned_rows.remove_block(block_id)
-            if (block := self._snapshot.get_block(block_id)) and block.row_count:
-                ranges.append((block_id, 0, block.row_count))
-        candidates = []
-        for rows, all_holders in locations.find_holders(ranges):
-            if ready_holders := [name for name in all_holders if name in workers]:
-                candidates.append((rows, ready_holders))
-            else:
-                self.unassigned_rows.add([rows])
-        self.schedule.add_rows(candidates, speeds, owners, not (self.changes or self._is_sliced))
-        self._is_sliced = bool(self.changes)
-        for part in self.schedule.apply_changes():
-            part.list_partial_ranges(self._snapshot)  # it frees the list of the new ranges
+        blocks = list(filter(None, map(self._snapshot.get_block, former_holders)))
+        self._assign_blocks(blocks, speeds, owners, not (self._changes or self._is_sliced))
+        self._is_sliced = bool(self._changes)
+        self.schedule.apply_changes()
         return limit - remaining_count
 
     def list_holders(self, rows: RowRange) -> Sequence[str]:
         """`rows` must be assigned, so that no piece of a ready worker begins or ends inside it."""
         return next(self._locations.find_holders([rows]))[1]
 
+    def _assign_blocks(
+        self, blocks: list[Block], speeds: dict[str, float], owners: Owners, may_be_increment: bool
+    ) -> None:
+        candidates, workers = [], self._workers
+        ranges = [(block.id, 0, block.row_count) for block in blocks if block.row_count]
+        for rows, holders in self._locations.find_holders(ranges):
+            if ready_holders := [name for name in holders if name in workers]:
+                candidates.append((rows, ready_holders))
+            else:
+                self.unassigned_rows.add([rows])
+        self.schedule.add_rows(candidates, speeds, owners, may_be_increment)
+
     def _add_changes(self, worker: str, block_ids: Iterable[str]) -> None:
-        self.changes.append((block_id, worker) for block_id in block_ids)
+        self._changes.append((block_id, worker) for block_id in block_ids)
 
 
 class AssignmentPlanner:
@@ -148,7 +167,7 @@ class AssignmentPlanner:
                 saved = _DatasetSchedule(snapshot, workers, locations)
             saved.record_changes(snapshot, workers)
             block_count = saved.apply_changes(speeds, self.owners)
-            if not saved.changes:
+            if saved.is_complete:
                 break
             self._schedules[snapshot.dataset] = saved
             yield block_count

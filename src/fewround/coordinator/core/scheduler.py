@@ -4,7 +4,7 @@ import math
 import statistics
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from itertools import chain
+from itertools import chain, islice
 from operator import itemgetter
 
 from fewround.coordinator.core.balancing import assign_evenly
@@ -48,15 +48,17 @@ class Schedule:
         self.row_limits: Mapping[str, float] = {}  # the rows that each worker can keep cached
 
     def get_part(self, worker: str) -> Part | None:
+        self._apply_change(worker)
         return self._parts.get(worker)
 
     def remove_worker(self, worker: str) -> Part | None:
-        """Return its rows. Like `remove_block`, it must not follow a change that is not applied."""
+        """Return its rows."""
+        self._apply_change(worker)
         self._row_counts.pop(worker, None)
         return self._parts.pop(worker, None)
 
     def remove_block(self, block_id: str, workers: Iterable[str]) -> None:
-        """Take the block's rows from `workers`, which must be distinct."""
+        """Take the block's rows from `workers`, which must be distinct. `apply_changes` first."""
         for name in workers:
             if (part := self._parts.get(name)) is not None:
                 for rows in part.find_ranges(block_id):
@@ -131,9 +133,11 @@ class Schedule:
                     self._change_range(name, rows, is_added=sign > 0)
                     loads[name] += sign * (stop - start) / speeds.get(name, 1.0)
 
-    def apply_changes(self) -> list[Part]:
-        """Return the parts that are new."""
-        return list(filter(None, map(self._apply_change, list(self._changes))))
+    def apply_changes(self, worker_count: int | None = None) -> bool:
+        """Update the parts of the workers that changed first. Return whether none remains."""
+        for worker in list(islice(self._changes, worker_count)):
+            self._apply_change(worker)
+        return not self._changes
 
     def list_parts(self) -> list[tuple[str, Part]]:
         """Return each worker's rows: the same object for as long as they do not change."""
@@ -146,15 +150,14 @@ class Schedule:
             changes[rows] = is_added
         self._row_counts[worker] += rows[2] - rows[1] if is_added else rows[1] - rows[2]
 
-    def _apply_change(self, worker: str) -> Part | None:
+    def _apply_change(self, worker: str) -> None:
         if not (changes := self._changes.pop(worker, None)):
-            return None
+            return
         removed = [rows for rows, is_added in changes.items() if not is_added]
         added = [rows for rows, is_added in changes.items() if is_added]
         part = self._parts[worker] = self._parts.get(worker, _NO_ROWS).apply_changes(removed, added)
         if not part:
             del self._parts[worker]
-        return part
 
     def _is_overfilled(self, target: str, row_count: int, owner: str) -> bool:
         """Return whether rows that fit in the cache of `owner` would exceed that of `target`."""

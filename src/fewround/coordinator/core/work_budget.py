@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-BLOCKS_PER_TICK = 8192  # about 60 ms
+BLOCKS_PER_TICK = 4096  # about 50 ms
 FILES_PER_BLOCK = 4  # a look-up of this many files takes as long as the assignment of one block
 
 # It does one step for each item, which is the number of blocks visited or `NEXT_TICK`.
