@@ -5,6 +5,7 @@ from tests.history.history import create_blocks
 from tests.history.oracle import MODELS_BY_FORMULA, compute_totals
 
 TOTAL_PRECISION = 1e-4  # relative, of an expected total
+IDLE_DELAY_SECONDS = 2.0  # after a fit, before workers compute the sums of its refit
 
 
 def list_refits(history):
@@ -51,7 +52,7 @@ def check_refit_changes(history):
 
 
 def may_have_stored_sums(history, job, worker):
-    """Return whether a refit of the same model ran since `worker` last had an empty state."""
+    """Return whether a job of the same model stored sums since `worker` last had an empty state."""
     if history.list_faults(job.submitted_at, job.finished_at):
         return True  # a fault repeats tasks, which then find what their first attempt stored
     emptied_at, restored_at = (
@@ -63,7 +64,7 @@ def may_have_stored_sums(history, job, worker):
     )
     return any(
         other is not job
-        and other.is_refit
+        and (other.is_refit or other.finished_at + IDLE_DELAY_SECONDS < job.finished_at)
         and other.submission["model"] == job.submission["model"]
         and other.submitted_at < job.finished_at
         and other.finished_at > (emptied_at if emptied_at > restored_at else 0)
