@@ -64,8 +64,8 @@ def describe_data_errors(errors: Sequence[DataError], snapshot: Snapshot) -> Ref
     for error in errors:
         counts = row_counts[error.problem]
         columns[error.problem][error.column] = None
-        if (index := snapshot.block_indices.get(error.block_id)) is not None:
-            counts[snapshot.blocks[index].path] += error.row_count
+        if block := snapshot.get_block(error.block_id):
+            counts[block.path] += error.row_count
     lines = [
         _describe_problem(problem, list(columns[problem]), counts)
         for problem, counts in row_counts.items()

@@ -72,7 +72,7 @@ class BlockDifference(NamedTuple):
 class Snapshot(Struct, frozen=True, dict=True):
     """An immutable set of blocks. Blocks with rows have distinct identities.
 
-    Reading `blocks`, `block_indices`, `block_columns` or `ranges_by_block` visits every block.
+    Reading `blocks`, `block_indices` or `block_columns` visits every block.
     """
 
     dataset: str
@@ -123,11 +123,6 @@ class Snapshot(Struct, frozen=True, dict=True):
         """The ids, the paths and the row counts."""
         blocks = self.blocks
         return [b.id for b in blocks], [b.path for b in blocks], [b.row_count for b in blocks]
-
-    @cached_property
-    def ranges_by_block(self) -> dict[str, tuple[RowRange, ...]]:
-        """The row range of each block that has rows. It must not be modified."""
-        return {each.id: ((each.id, 0, each.row_count),) for each in self.blocks if each.row_count}
 
 
 class StoreRevision(Struct, frozen=True):

@@ -1,8 +1,7 @@
 """The inputs and outputs of the coordinator core."""
 
-from collections.abc import Callable, Container, Mapping, Sequence, Set
-from dataclasses import dataclass
-from functools import cached_property
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import Protocol
 
 from msgspec import Struct
@@ -10,6 +9,7 @@ from msgspec import Struct
 from fewround.coordinator.core.parts import Part
 from fewround.errors import Reason
 from fewround.protocol.aggregate import Aggregate
+from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.datasets import Inventory, Snapshot
 from fewround.protocol.messages import (
     Cancellation,
@@ -57,10 +57,15 @@ class LatestCommit:
 
     members: Sequence[str]
     blocks: Mapping[str, _HeldBlock]
+    _is_holder: dict[str, bool] = field(default_factory=dict)
 
-    @cached_property
-    def holders(self) -> Set[str]:
-        return {name for block in self.blocks.values() for name in block.holders}
+    def has_holder(self, worker: str) -> bool:
+        if worker not in self._is_holder:
+            items: Iterable[tuple[str, _HeldBlock]] = self.blocks.items()
+            if isinstance(self.blocks, PackedBlocks):  # a search that decodes only the matches
+                items = self.blocks.entries.iterate_items(worker)
+            self._is_holder[worker] = any(worker in block.holders for _, block in items)
+        return self._is_holder[worker]
 
 
 class JobOpened(Struct, frozen=True, kw_only=True):

@@ -86,5 +86,5 @@ class RemovalCheck:
                 for problem in inventory.problems
             )
             # A volume that is not mounted looks like an empty directory.
-            and (bool(inventory.files) or worker not in commit.holders)
+            and (bool(inventory.files) or not commit.has_holder(worker))
         )
