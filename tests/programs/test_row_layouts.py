@@ -37,6 +37,7 @@ ROLES = {"exposure": "exposure", "offset": "o", "weights": "w", "where": "month 
 @pytest.fixture(autouse=True)
 def use_short_runs(monkeypatch):
     monkeypatch.setattr(builder, "_MINIMUM_RUN_ROW_COUNT", 16)
+    monkeypatch.setattr(builder, "_MINIMUM_SORTED_RUN_COUNT", 1)
     monkeypatch.setattr(row_layout, "_BATCH_ROW_COUNT", 17_000)
 
 

@@ -9,6 +9,7 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from fewround.passes.inference.dense_sums import DenseSumsRequest
+from fewround.passes.layouts import builder
 from fewround.passes.newton.sums import Query, SumsRequest, Thinned
 from fewround.passes.pilot.sampling import Sampling
 from fewround.protocol.aggregate import unpack_result
@@ -90,6 +91,7 @@ def use_small_limits(monkeypatch):
     monkeypatch.setattr(tasks, "_MINIMUM_STEP_ROWS_PER_CORE", ROW_COUNT)
     monkeypatch.setattr(layout_plans, "_MINIMUM_ROW_COUNT", 1)
     monkeypatch.setattr(layout_plans, "_DELAY_SECONDS", 0.0)
+    monkeypatch.setattr(builder, "_MINIMUM_RUN_ROW_COUNT", 128)
 
 
 @run_in_event_loop

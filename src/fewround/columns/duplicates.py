@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.columns.memory import allocate_array
 from fewround.columns.row_loops import find_true_indices, prefetch_entry, view_bits
 from fewround.jit import define_kernel
 from fewround.protocol.aggregate import FloatArray
@@ -22,7 +23,8 @@ def merge_duplicates(
     Rows are compared in full, so a hash collision only leaves equal rows unmerged.
     """
     columns = list(map(view_bits, arrays))
-    table = np.zeros(len(weights) * 3 // 2 + 1, np.uint64)
+    table = allocate_array(len(weights) * 3 // 2 + 1, np.uint64)
+    table.fill(0)
     for start in range(0, len(weights), _TILE_ROW_COUNT):
         check_interrupt()
         hashes = np.ones(min(_TILE_ROW_COUNT, len(weights) - start), np.uint64)

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.columns.memory import allocate_array
 from fewround.columns.row_loops import view_bits
 from fewround.jit import define_kernel
 from fewround.kernels.selection import map_batch, slice_rows
@@ -28,11 +29,11 @@ def partition_rows(
 
 def sort_by_group(groups: NDArray[Any], count: int) -> tuple[Callable[[Column], Column], list[int]]:
     """Return a function that sorts a column by `groups`, and the index after each group."""
-    targets, stops = np.empty(len(groups), np.uint32), np.zeros(count, np.uint32)
+    targets, stops = allocate_array(len(groups), np.uint32), np.zeros(count, np.uint32)
     _assign_targets(groups.astype(np.uint16), targets, stops)
 
     def reorder_array(array: NDArray[Any]) -> NDArray[Any]:
-        source, output = view_bits(array), np.empty_like(array)
+        source, output = view_bits(array), allocate_array(len(array), array.dtype)
         _scatter_values(source, targets, output.view(source.dtype))
         return output
 

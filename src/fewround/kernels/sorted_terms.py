@@ -11,14 +11,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.columns.operations import get_values, select_rows
-from fewround.columns.row_loops import find_true_indices
 from fewround.jit import define_inline
 from fewround.kernels.intrinsics import advance_pointer, get_pointer
 from fewround.kernels.layout import KernelPlan, Layout
 from fewround.kernels.predictor import INVALID_LEVEL_MESSAGE
 from fewround.kernels.tile import CONSTANT_LANE, SCORE_LANE
 from fewround.kernels.vector_ir import LANE_COUNT
-from fewround.model.design.design import Design, EncodedBatch, Term, find_parameter_indices
+from fewround.model.design.design import (
+    Design,
+    EncodedBatch,
+    RowOrder,
+    Term,
+    find_parameter_indices,
+)
 from fewround.protocol.aggregate import FloatArray
 
 _NO_SHIFT, _NO_INDICES = np.zeros(1), np.zeros((1, 0), np.intp)
@@ -41,7 +46,7 @@ def is_sorted_term(term: Term, sorted_factors: Set[int]) -> bool:
 
 
 class SortedTerms:
-    """`layout` has the other terms. The sums are exact for any order of rows."""
+    """`layout` has the other terms."""
 
     def __init__(
         self,
@@ -58,16 +63,13 @@ class SortedTerms:
         self._products = np.zeros((copy_count, len(parameters), effect_count + len(parameters)))
         self._collected = np.zeros((copy_count, 2, effect_count))
 
-    def find_runs(self, batch: EncodedBatch) -> SortedRuns:
-        if not self._terms or not batch.row_count:
+    def describe_runs(self, batch: EncodedBatch, order: RowOrder | None) -> SortedRuns:
+        if order is None or not self._terms or not batch.row_count:
             starts = np.array([0, batch.row_count], np.intp)
             return SortedRuns(starts, _NO_SHIFT, _NO_INDICES, self._products, self._collected)
         columns = {i: batch.factors[i] for term in self._terms for i in term.factor_indices}
-        is_first = np.zeros(batch.row_count, np.bool_)
-        is_first[0] = True
-        for column in columns.values():
-            is_first[1:] |= column.values[1:] != column.values[:-1]
-        rows = find_true_indices(is_first)
+        starts = np.concatenate(([0], order.run_starts, [batch.row_count]), dtype=np.intp)
+        rows = starts[:-1]
         levels = {i: get_values(select_rows(x, rows)).astype(np.intp) for i, x in columns.items()}
         parameters = np.empty((len(rows), len(self._terms)), np.intp)
         for position, term in enumerate(self._terms):
@@ -77,7 +79,6 @@ class SortedTerms:
             except IndexError:
                 raise ValueError(INVALID_LEVEL_MESSAGE) from None
         indices = np.where(parameters < 0, -1, np.searchsorted(self._parameters, parameters))
-        starts = np.append(rows.astype(np.intp), batch.row_count)
         shifts = np.append(self._estimate, 0.0)[parameters].sum(axis=1)
         return SortedRuns(starts, shifts, indices, self._products, self._collected)
 
@@ -87,8 +88,8 @@ class SortedTerms:
         if not len(parameters):
             return
         products = self._products[copy]
-        mixed = np.zeros((layout.parameter_count, len(parameters)))
-        np.add.at(mixed, layout.effect_parameters, products.T[layout.effect_indices])
+        rows, size = products[:, layout.effect_indices], layout.parameter_count
+        mixed = np.transpose([np.bincount(layout.effect_parameters, row, size) for row in rows])
         gradient[parameters] += products[:, SCORE_LANE]
         hessian[:, parameters] += mixed
         hessian[parameters] += mixed.T

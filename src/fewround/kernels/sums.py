@@ -63,7 +63,7 @@ from fewround.kernels.tile import (
 )
 from fewround.kernels.tracing import TRACED_LANE_COUNT
 from fewround.kernels.vectors import combine_columns, fill_column
-from fewround.model.design.design import Design, EncodedBatch
+from fewround.model.design.design import Design, EncodedBatch, RowOrder
 from fewround.model.families.families import Family
 from fewround.protocol.aggregate import FloatArray
 
@@ -160,18 +160,20 @@ class SumsAccumulator:
 
     def add_batch(self, batch: EncodedBatch) -> None:
         self._row_count += batch.row_count
+        order, start = batch.order if self._state.copy_count else None, 0
         for lowering, part in self._lowerer.iterate_parts(batch):
-            key = _PartKey(
-                lowering, batch.sorted_factors if self._state.copy_count else frozenset()
-            )
+            key = _PartKey(lowering, order.factor_indices if order else frozenset())
             if any(key) and key not in self._parts:
                 self._parts[key] = self._create_part(key)
-            self._parts.get(key, self)._add_part(part)
+            part_order = order and order.slice_runs(start, start + part.row_count)
+            self._parts.get(key, self)._add_part(part, part_order)
+            start += part.row_count
 
-    def _add_part(self, batch: EncodedBatch) -> None:
-        roles = (batch.response, batch.exposure, batch.offset, batch.weights)
+    def _add_part(self, batch: EncodedBatch, order: RowOrder | None) -> None:
+        response = None if batch.response.bounds == (0, 0) else batch.response
+        roles = (response, batch.exposure, batch.offset, batch.weights)
         descriptors, _arrays = describe_batch(self._layout, batch, roles)
-        runs = self._sorted_terms.find_runs(batch)
+        runs = self._sorted_terms.describe_runs(batch, order)
         if not _accumulate_batch(self._layout.plan, self._state, descriptors, runs):
             raise ValueError(INVALID_LEVEL_MESSAGE)
 
@@ -277,8 +279,9 @@ def _accumulate_batch(
     first_step = fill_queue(
         state.queue, descriptors, len(descriptor_array), plan.tile_row_count, state.step_count
     )
-    for column in range(EXPOSURE, ROLE_COUNT):  # a batch may lack these columns
-        fill_column(get_column(tile, column), plan.tile_row_count, 0.0 if column == OFFSET else 1.0)
+    for column in range(ROLE_COUNT):  # a batch may lack these columns
+        default = 1.0 if column in (EXPOSURE, WEIGHTS) else 0.0
+        fill_column(get_column(tile, column), plan.tile_row_count, default)
     constant = state.effects[CONSTANT_LANE]
     collect_run(plan, state.tables, runs, -1)
     for run in range(len(runs.shifts)):

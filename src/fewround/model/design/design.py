@@ -12,6 +12,7 @@ from typing import Any, Literal
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from fewround.expressions.nodes import ONE, Expression, create_column
 from fewround.protocol.aggregate import FloatArray, Label
@@ -131,6 +132,18 @@ class Design(Struct, frozen=True, kw_only=True):
 
 
 @dataclass(frozen=True, slots=True)
+class RowOrder:
+    """Runs of rows, in each of which the factors `factor_indices` are constant."""
+
+    factor_indices: frozenset[int]
+    run_starts: NDArray[np.intp]  # ascending; the first run starts at row 0, and is not listed
+
+    def slice_runs(self, start: int, stop: int) -> "RowOrder":
+        is_inside = (self.run_starts > start) & (self.run_starts < stop)
+        return RowOrder(self.factor_indices, self.run_starts[is_inside] - start)
+
+
+@dataclass(frozen=True, slots=True)
 class EncodedBatch:
     """Selected, valid rows, without nulls, as the kernels read them.
 
@@ -145,8 +158,7 @@ class EncodedBatch:
     exposure: Column | None  # zero only on rows that add nothing
     offset: Column | None
     weights: Column | None
-    # The indices of factors whose level seldom changes between rows. They affect only speed.
-    sorted_factors: frozenset[int] = field(default=frozenset(), kw_only=True)
+    order: RowOrder | None = field(default=None, kw_only=True)  # it makes a round faster
 
 
 def has_basis_column(design: Design, term: Term) -> bool:

@@ -10,14 +10,15 @@ from numpy.typing import NDArray
 
 from fewround.columns.construction import concatenate_columns
 from fewround.columns.duplicates import merge_duplicates
+from fewround.columns.memory import allocate_array, copy_array
 from fewround.columns.operations import (
     RowIndices,
     find_nonzero_rows,
     get_float_values,
     get_values,
     index_column,
-    select_rows,
 )
+from fewround.columns.row_loops import gather_entries
 from fewround.expressions.nodes import list_columns
 from fewround.kernels.partition import sort_by_group
 from fewround.model.design.design import Design
@@ -37,7 +38,8 @@ from fewround.protocol.rows import Batch, Column
 
 _MAXIMUM_MERGED_OFFSET = 50.0  # in magnitude; its exponential becomes a factor of the weight
 _MAXIMUM_DICTIONARY_SIZE = 1024  # a numeric column with a larger dictionary is stored plain
-_MINIMUM_RUN_ROW_COUNT = 1024  # the mean length of the runs of a sorted part
+_MINIMUM_RUN_ROW_COUNT = 4096  # the mean length of the runs of a sorted part
+_MINIMUM_SORTED_RUN_COUNT = 400  # with fewer rows, the sums' fixed cost exceeds the gain
 _MINIMUM_UNSORTED_FACTOR_COUNT = 2  # these share one table, so sorting by them saves no update
 
 
@@ -78,7 +80,10 @@ class _Merger:
         for key in list(self.batches[0].columns):
             self.check_interrupt()
             columns[key] = _join_columns([rows.columns.pop(key) for rows in self.batches])
-        self.batches = [_Rows(columns, np.concatenate([rows.weights for rows in self.batches]))]
+        parts = [rows.weights for rows in self.batches]
+        weights = np.concatenate(parts, out=allocate_array(sum(map(len, parts)), np.float64))
+        del parts
+        self.batches = [_Rows(columns, weights)]
         self.batches, self.is_merged = [self._merge_rows(self.batches[0])], True
 
     def _merge_rows(self, rows: _Rows) -> _Rows:
@@ -87,8 +92,8 @@ class _Merger:
         arrays.clear()  # so that each column is freed as soon as it is replaced
         for key, column in rows.columns.items():
             self.check_interrupt()
-            rows.columns[key] = select_rows(column, indices)
-        return _Rows(rows.columns, rows.weights[indices])
+            rows.columns[key] = _select_column(column, indices)
+        return _Rows(rows.columns, gather_entries(rows.weights, indices, allocate_array))
 
 
 class LayoutBuilder:
@@ -152,9 +157,8 @@ class LayoutBuilder:
         for role, column in ((EXPOSURE, exposure), (OFFSET, offset)):
             if column is not None:
                 columns[role] = column
-        weights = np.ones(selection.row_count)
-        if prior_weights is not None:
-            weights[:] = get_values(prior_weights)
+        weights = allocate_array(selection.row_count, np.float64)
+        weights[:] = 1.0 if prior_weights is None else get_values(prior_weights)
         events = find_nonzero_rows(response)
         if len(events):
             event_columns = _select_columns(columns | {RESPONSE: response}, events)
@@ -173,15 +177,22 @@ class LayoutBuilder:
         for name, size in sizes.items():
             groups *= size
             groups += columns[name].values
-        reorder_column, _ = sort_by_group(groups, math.prod(sizes.values()))
+        reorder_column, stops = sort_by_group(groups, math.prod(sizes.values()))
         for key, column in columns.items():
             self._check_interrupt()
             columns[key] = reorder_column(column)
-        return LayoutPart(row_count, columns, frozenset(sizes))
+        return LayoutPart(row_count, columns, frozenset(sizes), np.unique(stops).astype(np.intp))
+
+
+def _select_column(column: Column, indices: RowIndices) -> Column:
+    """Unlike `select_rows`, it allocates from the pool, whose pages need no fault."""
+    values = gather_entries(column.values, indices, allocate_array)
+    nulls = None if column.nulls is None else gather_entries(column.nulls, indices)
+    return replace(column, values=values, nulls=nulls, is_dictionary_exact=False, bounds=None)
 
 
 def _select_columns(columns: Columns, indices: RowIndices) -> dict[str | int, Column]:
-    return {key: select_rows(column, indices) for key, column in columns.items()}
+    return {key: _select_column(column, indices) for key, column in columns.items()}
 
 
 def _multiply_weights(weights: FloatArray, exposure: Column | None, offset: Column | None) -> None:
@@ -210,7 +221,7 @@ def _join_columns(parts: Sequence[Column]) -> Column:
 
 
 def _narrow_weights(weights: FloatArray) -> NDArray[Any]:
-    narrowed = weights.astype(np.float32)
+    narrowed = copy_array(weights, np.float32)
     return narrowed if np.array_equal(narrowed, weights) else weights
 
 
@@ -223,6 +234,8 @@ def _choose_sorted_columns(design: Design, columns: Columns, row_count: int) -> 
     }
     chosen: dict[str, int] = {}
     run_limit = min(row_count // _MINIMUM_RUN_ROW_COUNT, 2**15)
+    if run_limit < _MINIMUM_SORTED_RUN_COUNT:
+        return chosen
     for name in sorted(sizes, key=lambda name: -sizes[name])[:-_MINIMUM_UNSORTED_FACTOR_COUNT]:
         if sizes[name] * math.prod(chosen.values()) <= run_limit:
             chosen[name] = sizes[name]
