@@ -2,10 +2,13 @@
 
 import asyncio
 from collections import Counter
+from functools import partial
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from types import SimpleNamespace
 
 import pytest
 
-from fewround.coordinator import hash_exchanges
 from fewround.coordinator.core.events import (
     MessageReceived,
     TimeElapsed,
@@ -14,8 +17,11 @@ from fewround.coordinator.core.events import (
 )
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.hash_exchanges import DELAY_TIMEOUT_SECONDS, group_blocks
-from fewround.coordinator.hash_samples import HashSampleCollector
+from fewround.coordinator.hashing import exchanges
+from fewround.coordinator.hashing.collector import HashSampleCollector
+from fewround.coordinator.hashing.exchanges import DELAY_TIMEOUT_SECONDS, group_blocks
+from fewround.coordinator.hashing.index_cache import HashIndexCache
+from fewround.coordinator.queries import WorkerQueries
 from fewround.datasets.difference import compute_difference
 from fewround.datasets.hash_index import compute_maximum_hash
 from fewround.datasets.replicas import ReplicaIndex
@@ -52,6 +58,9 @@ class FakeWorkers:
         self.messages, self.read_counts = [], Counter()
         self.paused_until, self.reconnects_at, self.is_hung = 0.0, None, False
         self.failure_message, self.reply_count = None, 1
+        self.queries = WorkerQueries(
+            {x: SimpleNamespace(send_message=partial(self.answer_query, x)) for x in names}
+        )
         for name in names:
             self.driver.handle_event(WorkerConnected(name))
             reply = ScanReply(0, "claims", None, 0.0, "version", inventory)
@@ -64,6 +73,10 @@ class FakeWorkers:
     def send_message(self, name, message):
         self.messages.append((name, message))
         return 0
+
+    def answer_query(self, name, message):
+        if name != "faulty" or self.now >= self.paused_until:
+            self.queries.handle_message(name, self.create_reply(name, message))
 
     def advance_clock(self):
         if self.inject_fault and any(name == "faulty" for name, _ in self.messages):
@@ -115,16 +128,18 @@ class FakeWorkers:
         previous = replicas.blocks if is_committed else {}
         difference = compute_difference(dataset, previous, set(previous), CommitRequest(), replicas)
 
-        async def run_comparison():
-            collector, change = HashSampleCollector(self.driver), SchemaChange(difference)
-            call = asyncio.create_task(collector.compare_rows(difference, change, 1))
+        async def run_comparison(directory):
+            collector = HashSampleCollector(HashIndexCache(Path(directory)), self.queries)
+            arguments = self.driver, "store", difference, SchemaChange(difference)
+            call = asyncio.create_task(collector.compare_rows(*arguments))
             while not call.done():
                 await asyncio.sleep(0)
                 if self.driver.core.jobs:
                     self.advance_clock()
             return call.result().obstacles
 
-        obstacles = asyncio.run(asyncio.wait_for(run_comparison(), 30))
+        with TemporaryDirectory() as directory:
+            obstacles = asyncio.run(asyncio.wait_for(run_comparison(directory), 30))
         assert not self.driver.core.jobs
         assert not self.inject_fault, "The worker 'faulty' received no message"
         return obstacles
@@ -232,8 +247,16 @@ def test_new_leader_reads_only_the_files_whose_sample_no_holder_has_saved(holder
     assert workers.read_counts == {32 * "b": 1}
 
 
+def test_replica_reads_the_files_whose_samples_a_paused_holder_has_saved():
+    workers = FakeWorkers(["faulty", "replica"])
+    workers.saved_ids["faulty"] = {32 * "a", 32 * "b"}
+    pause_worker(workers)
+    assert not workers.compare_rows(is_committed=True)
+    assert workers.saved_ids["replica"] == {32 * "a", 32 * "b"}
+
+
 def test_blocks_that_exceed_one_reply_are_compared_across_exchanges(monkeypatch):
-    monkeypatch.setattr(hash_exchanges, "_MAXIMUM_REPLY_HASHES", 1000)
+    monkeypatch.setattr(exchanges, "_MAXIMUM_REPLY_HASHES", 1000)
     obstacles = FakeWorkers(["w0"]).compare_rows()
     assert [(obstacle.code, obstacle.paths) for obstacle in obstacles] == [
         ("repeated_rows", ("a", "b"))

@@ -1,7 +1,9 @@
 """Races between jobs, commits and terms, with a real store and no network."""
 
 import asyncio
-from contextlib import asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from pathlib import Path
+from tempfile import TemporaryDirectory
 from unittest.mock import Mock
 
 import msgspec
@@ -12,6 +14,7 @@ from fewround.coordinator import execution, jobs
 from fewround.coordinator.datasets import commit_dataset
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Access, Leader
+from fewround.coordinator.standby import DatasetCaches
 from fewround.errors import RefusalError
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import Inventory
@@ -49,11 +52,13 @@ async def commit_files(repository, *paths):
 @asynccontextmanager
 async def run_leader(store):
     """Yield a leader with one worker and one committed file, and the worker's connection."""
-    async with open_repository(store) as repository:
+    async with open_repository(store) as repository, AsyncExitStack() as stack:
         await repository.create_dataset(DatasetCreation(name="claims", worker_count=1))
         await commit_files(repository, "a")
         connection = Connection()
-        leader = Leader("leader", repository, {"worker": connection}, 0.0, Mock(latest=None))
+        connections = {"worker": connection}
+        caches = DatasetCaches(Path(stack.enter_context(TemporaryDirectory())), connections)
+        leader = Leader("leader", repository, connections, 0.0, Mock(latest=None), caches)
         task = asyncio.create_task(leader.run())
         leader.handle_message(connection, Registration(None, ()), 0)
         while not leader._is_confirmed:

@@ -5,6 +5,7 @@ import signal
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import psutil
 import pytest
@@ -62,7 +63,13 @@ def restart_coordinator(deployment, relay_count):
 
 
 def list_relays(deployment):
-    return psutil.Process(deployment.processes[COORDINATOR].pid).children()
+    children = psutil.Process(deployment.processes[COORDINATOR].pid).children()
+    return [child for child in children if not is_lease_guard(child)]
+
+
+def is_lease_guard(process):
+    with suppress(psutil.NoSuchProcess):
+        return "fewround.store.etcd_lease_guard" in process.cmdline()
 
 
 def has_ended(process):

@@ -5,8 +5,8 @@ import pyarrow as pa
 import pytest
 
 from fewround.columns.hashing import create_digest_column
-from fewround.datasets.hash_index import HashIndex, compute_maximum_hash
-from fewround.protocol.hash_samples import HASH_LIMIT, HashSample
+from fewround.datasets.hash_index import compute_maximum_hash
+from fewround.protocol.hash_samples import HASH_LIMIT
 from tests.support.repeats import CORRECT_DELIVERIES, draw_distinct, find_repeated_files
 
 
@@ -124,26 +124,6 @@ def test_small_files_of_recurring_rows_are_accepted(kind):
 def test_sample_has_ten_of_the_rows_that_move_an_estimate(row_count):
     rate = (compute_maximum_hash(row_count) + 1) / HASH_LIMIT
     assert rate == 1 or rate * 0.1 * row_count**0.5 > 9.99
-
-
-def test_merge_drops_removed_blocks_and_takes_the_lower_rate():
-    def create_index(maximum_hash, **hashes):
-        samples = {
-            key: HashSample(maximum_hash, np.uint64(values).tobytes(), b"\1" * len(values), 0, 0)
-            for key, values in hashes.items()
-        }
-        return HashIndex.from_samples(samples, maximum_hash)
-
-    index = create_index(9, a=[1, 5], b=[2, 4, 9]).merge(create_index(8, c=[3, 4]), {"b", "c"})
-    blocks = [index.block_ids[position] for position in index.block_indices]
-    assert sorted(zip(index.hashes.tolist(), blocks, strict=True)) == [
-        (2, "b"),
-        (3, "c"),
-        (4, "b"),
-        (4, "c"),
-    ]
-    assert index.hashes.tolist() == [2, 3, 4, 4] and index.digests.keys() == {"b", "c"}
-    assert (index.statistics.value_counts[2], index.statistics.shared_counts.sum()) == (1, 2)
 
 
 def test_text_has_the_digest_of_its_integer_and_of_no_other():

@@ -3,10 +3,15 @@
 import numpy as np
 import pytest
 
-from fewround.datasets.small_files import add_found_hashes, list_search_hashes, plan_hash_search
+from fewround.datasets.small_files import (
+    list_search_hashes,
+    list_unindexed_hashes,
+    plan_hash_search,
+)
 from fewround.passes.row_hashes import sample_row_hashes
 from fewround.protocol.hash_samples import HASH_LIMIT, HashSettings
 from fewround.protocol.rows import Batch, Column
+from tests.support.repeats import create_index
 
 MAXIMUM_HASH = HASH_LIMIT // 1000
 
@@ -16,27 +21,26 @@ def sample_values(values, maximum_hash=MAXIMUM_HASH, search_hashes=()):
     return sample_row_hashes(batch, HashSettings(1, ()), maximum_hash, search_hashes)
 
 
+def list_small_file_hashes():
+    files = dict(zip(map(str, range(200)), np.split(np.arange(20_000), 200), strict=True))
+    return list_search_hashes(create_index(files, 1, MAXIMUM_HASH, "integer"), 0, 101)
+
+
 @pytest.mark.parametrize("worker_count", [1, 30, 100, 10_000])
 def test_every_plan_finds_the_search_hashes_that_a_search_of_all_rows_finds(worker_count):
-    files = np.split(np.arange(20_000), 200)
-    search_hashes = list_search_hashes([sample_values(values) for values in files])
+    search_hashes = list_small_file_hashes()
     new = np.arange(10_000, 200_000)
     expected = sample_values(new, search_hashes=tuple(search_hashes.tolist()))
 
     search = plan_hash_search(search_hashes, MAXIMUM_HASH, len(new), worker_count)
-    found = add_found_hashes({"new": sample_values(new, *search)}, search_hashes, MAXIMUM_HASH)[
-        "new"
-    ]
+    found = list_unindexed_hashes([sample_values(new, *search)], 0)
 
     assert len(expected.found_hashes) == 400
-    assert found.found_hashes == expected.found_hashes
-    assert found.packed_hashes == expected.packed_hashes
+    assert tuple(np.intersect1d(found.hashes, search_hashes).tolist()) == expected.found_hashes
 
 
 def test_plan_minimizes_the_hashes_that_are_transmitted():
-    search_hashes = list_search_hashes(
-        [sample_values(values) for values in np.split(np.arange(20_000), 200)]
-    )
+    search_hashes = list_small_file_hashes()
 
     maximum_hash, sent = plan_hash_search(search_hashes, MAXIMUM_HASH, 80_000, 800)
     assert 80_000 * maximum_hash / HASH_LIMIT + 800 * len(sent) < 800 * len(search_hashes) / 50

@@ -3,11 +3,13 @@
 import numpy as np
 
 from fewround.datasets.hash_index import HashIndex, compute_maximum_hash
+from fewround.datasets.hash_runs import HashRun
+from fewround.datasets.matches import Comparison
 from fewround.datasets.repeats import find_repeats
 from fewround.datasets.small_files import (
-    add_found_hashes,
+    compute_small_row_limit,
     list_search_hashes,
-    list_small_ids,
+    list_unindexed_hashes,
     plan_hash_search,
 )
 from fewround.passes.row_hashes import sample_row_hashes
@@ -16,30 +18,49 @@ from fewround.protocol.rows import Batch, Column
 from fewround.store.records import HeldBlock
 
 
-def find_repeated_files(kept, new, salt, has_key=False, *, dropped=(), kind="float"):
-    """Return the indices in `new` of the refused files. A file has one number for each row.
+def sample_files(files, salt, maximum_hash, search_hashes=(), kind="float"):
+    """A file has one number for each row. Distinct "integer" ones count as an identifier."""
+    batches = {
+        name: Batch("", 0, len(values), {"value": Column(kind, values)}, ["value"])
+        for name, values in files.items()
+    }
+    return {
+        name: sample_row_hashes(batch, HashSettings(salt, ()), maximum_hash, search_hashes)
+        for name, batch in batches.items()
+    }
 
-    Distinct numbers count as an identifier if `kind` is "integer".
-    """
-    files = {f"kept-{index:05}": values for index, values in enumerate(kept)}
-    files |= {str(index): values for index, values in enumerate(new)}
-    maximum_hash = compute_maximum_hash(sum(map(len, files.values())))
-    indexes = [{}, {}]
-    blocks = {name: HeldBlock(name, name, len(values), ()) for name, values in files.items()}
 
-    def sample_file(values, limit=maximum_hash, search_hashes=()):
-        batch = Batch("", 0, len(values), {"value": Column(kind, values)}, ["value"])
-        return sample_row_hashes(batch, HashSettings(salt, ()), limit, search_hashes)
+def create_index(files, salt, maximum_hash, kind="float"):
+    samples = sample_files(files, salt, maximum_hash, kind=kind)
+    run = HashRun.from_samples(samples, map(len, files.values()), maximum_hash)
+    return HashIndex(maximum_hash, (run,) if files else ())
 
-    search_hashes = list_search_hashes(
-        [sample_file(files[key]) for key in list_small_ids(blocks, maximum_hash)]
+
+def create_comparison(committed, statistics, kept, new, dropped, salt, kind="float"):
+    """`committed` indexes the files in `kept` and those named in `dropped`."""
+    maximum_hash = committed.maximum_hash
+    row_limit = compute_small_row_limit(maximum_hash)
+    index = create_index(new, salt, maximum_hash, kind)
+    search_hashes = np.sort(
+        np.concatenate([list_search_hashes(x, maximum_hash, row_limit) for x in (committed, index)])
     )
-    search = plan_hash_search(search_hashes, maximum_hash, sum(map(len, new)), len(new))
-    for name, values in (files | {f"old-{n}": values for n, values in enumerate(dropped)}).items():
-        indexes[name.isdecimal()][name] = sample_file(values, *search * name.isdecimal())
-    indexes[1] = add_found_hashes(indexes[1], search_hashes, maximum_hash)
-    indexes = [HashIndex.from_samples(samples, maximum_hash) for samples in indexes]
-    return sorted(map(int, find_repeats(blocks, *indexes, has_key)))
+    search = plan_hash_search(search_hashes, maximum_hash, sum(map(len, new.values())), len(new))
+    found = list_unindexed_hashes(sample_files(new, salt, *search, kind).values(), maximum_hash)
+    blocks = {name: HeldBlock(name, name, len(x), ()) for name, x in sorted((kept | new).items())}
+    dropped = committed.find_blocks(dropped)
+    return Comparison(blocks, committed, statistics, dropped, index, row_limit, found)
+
+
+def find_repeated_files(kept, new, salt, has_key=False, *, dropped=(), kind="float"):
+    """Return the indices in `new` of the refused files."""
+    maximum_hash = compute_maximum_hash(sum(map(len, [*kept, *new])))
+    kept = {f"kept-{index:05}": values for index, values in enumerate(kept)}
+    new = {str(index): values for index, values in enumerate(new)}
+    dropped = {f"old-{index}": values for index, values in enumerate(dropped)}
+    committed = create_index(kept | dropped, salt, maximum_hash, kind)
+    statistics = committed.compute_statistics()
+    comparison = create_comparison(committed, statistics, kept, new, dropped, salt, kind)
+    return sorted(map(int, find_repeats(comparison, has_key)))
 
 
 def draw_distinct(generator, file_count, row_count):

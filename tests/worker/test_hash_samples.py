@@ -69,3 +69,14 @@ async def test_ranges_of_one_block_have_separate_samples(data):
     assert tuple(parts) == ranges
     merged = merge_hash_samples(list(parts.values()))
     assert (merged.digest, merged.packed_hashes) == (expected.digest, expected.packed_hashes)
+
+
+@run_in_event_loop
+async def test_query_returns_the_saved_parts_of_a_block_and_discards_nothing(data):
+    (whole, *_), (samples, read_ranges) = list_ranges(data), start_worker(data)
+    part = whole[0], 300, ROW_COUNT
+    await samples.run_task(create_task((part,)))
+    other = await samples.run_task(create_task((whole,), salt=2, reads_files=False))
+    saved = await samples.run_task(create_task((whole,), reads_files=False))
+    assert (other.aggregate.samples, list(dict(saved.aggregate.samples))) == ([], [part])
+    assert read_ranges == [part]

@@ -11,7 +11,7 @@ from fewround.coordinator.datasets import (
     record_members,
 )
 from fewround.coordinator.driver import Driver
-from fewround.coordinator.hash_samples import HashSampleCollector, compute_salt
+from fewround.coordinator.hashing.collector import HashSampleCollector
 from fewround.datasets.difference import Difference
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.api import CommitRequest
@@ -67,8 +67,10 @@ async def _commit_inventories(
     leader.check_serving()  # a worker that connected during the scan may know a later store
 
     async def compare_rows(difference: Difference, change: SchemaChange) -> RowComparison:
-        salt = compute_salt(leader.repository.store_revision.store_id, name)
-        comparison = await leader.hash_samples.compare_rows(difference, change, salt)
+        store_id = leader.repository.store_revision.store_id
+        comparison = await leader.hash_samples.compare_rows(
+            leader.driver, store_id, difference, change
+        )
         leader.check_serving()
         return comparison
 

@@ -3,11 +3,12 @@
 import asyncio
 import secrets
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from msgspec.structs import replace
 
+from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
     Event,
     ExchangeRequested,
@@ -40,8 +41,13 @@ SendMessage = Callable[[str, CoordinatorMessage], int]
 class Driver:
     """`send_message` delivers a message to a worker and returns its size in bytes."""
 
-    def __init__(self, epoch: int, send_message: SendMessage) -> None:
-        self.core = Core(epoch)
+    def __init__(
+        self,
+        epoch: int,
+        send_message: SendMessage,
+        locations: Mapping[str, BlockLocations] | None = None,
+    ) -> None:
+        self.core = Core(epoch, locations)
         self.byte_counts: Counter[str] = Counter()  # by open job
         self._send_message = send_message
         self._is_aborted = False

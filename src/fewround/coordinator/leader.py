@@ -22,11 +22,10 @@ from fewround.coordinator.core.events import (
     WorkerDisconnected,
 )
 from fewround.coordinator.core.worker_registry import LATE_SECONDS, Liveness
-from fewround.coordinator.datasets import ReplicaCache
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.hash_samples import HashSampleCollector
 from fewround.coordinator.jobs import JobService
+from fewround.coordinator.standby import DatasetCaches
 from fewround.protocol.api import FINAL_STATES, ClusterStatus, WorkerStatus
 from fewround.protocol.datasets import StoreRevision
 from fewround.protocol.messages import (
@@ -70,15 +69,18 @@ class Leader:
         connections: Mapping[str, WorkerConnection],
         listening_since: float,
         revision_file: RevisionFile,
+        caches: DatasetCaches,
     ) -> None:
         self.repository = repository
-        self.driver = Driver(repository.epoch, self._send_message)
+        self.driver = Driver(
+            repository.epoch, self._send_message, caches.take_locations(repository)
+        )
         self._tasks = asyncio.TaskGroup()
         self.jobs = JobService(
             repository, self.driver, self._tasks.create_task, partial(run_commit, self)
         )
-        self.hash_samples = HashSampleCollector(self.driver)
-        self.replicas = ReplicaCache()
+        self.hash_samples = caches.hash_samples
+        self.replicas = caches.replicas
         self.commit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._name = name
         self._connections = connections
@@ -102,6 +104,10 @@ class Leader:
                 await self._run_clock()
             finally:
                 self._is_ended = True
+
+    @property
+    def is_serving(self) -> bool:
+        return self._is_confirmed and not (self._has_later_revision or self._is_ended)
 
     def check_serving(self, access: Access = Access.CURRENT) -> None:
         """Raise `ApiError` unless this leadership has `access`."""
@@ -166,10 +172,8 @@ class Leader:
 
         async def prepare_plan() -> None:
             await asyncio.sleep(_PREPARATION_DELAY_SECONDS)
-            if not self.jobs.active:  # active jobs would wait for this computation
-                snapshot = await self.repository.load_snapshot(dataset, snapshot_id)
-                self.driver.handle_event(SnapshotCommitted(snapshot))
-                _ = snapshot.block_columns  # cached for the job's result
+            snapshot = await self.repository.load_snapshot(dataset, snapshot_id)
+            self.driver.handle_event(SnapshotCommitted(snapshot))
 
         if not self._is_ended:
             self._tasks.create_task(prepare_plan())

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Awaitable
 from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
@@ -13,6 +14,8 @@ from fewround.coordinator.connection import WorkerConnection
 from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import RECONNECT_GRACE_SECONDS, Access, Leader
+from fewround.coordinator.retention import expire_jobs
+from fewround.coordinator.standby import DatasetCaches
 from fewround.node import sleep_before_retry
 from fewround.protocol.messages import HeartbeatRequest, RegistrationRequest, WorkerMessage
 from fewround.store.interface import (
@@ -25,6 +28,7 @@ from fewround.store.repository import Repository
 from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 
 _TERM_RETRY_SECONDS = 0.2
+_IDLE_POLL_SECONDS = 0.25
 _OFFER_POLL_SECONDS = 0.25
 _OFFER_POLL_COUNT = 8  # polls, not seconds, so that a pause of this process causes no offer
 
@@ -41,13 +45,17 @@ class Coordinator:
         self._revision_file = RevisionFile(Path(configuration.state_directory, REVISION_FILE_NAME))
         self._connections: dict[str, WorkerConnection] = {}
         self._listening_since = time.monotonic()
+        self._caches = DatasetCaches(Path(configuration.state_directory), self._connections)
 
     async def run(self) -> NoReturn:
         """Lead whenever the store allows it."""
         while True:
             try:
-                await self._store.acquire_leadership(self.configuration.name, self._accept_offer)
-                await self._run_leadership(await Repository.open(self._store))
+                await self._wait_as_standby()
+                self._caches.repository = await Repository.open(
+                    self._store, self._caches.repository
+                )
+                await self._run_leadership(self._caches.repository)
             except* (LeadershipLostError, StoreUnavailableError, StoreFullError) as errors:
                 logger.warning("leadership_ended", error=repr(errors.exceptions[0]))
             await sleep_before_retry(_TERM_RETRY_SECONDS)
@@ -77,7 +85,9 @@ class Coordinator:
             connection.send_message(RegistrationRequest())
 
         def handle_message(message: WorkerMessage, byte_count: int) -> None:
-            if self.leader and self._connections.get(connection.name) is connection:
+            if self._connections.get(connection.name) is not connection:
+                return
+            if not self._caches.queries.handle_message(connection.name, message) and self.leader:
                 self.leader.handle_message(connection, message, byte_count)
 
         try:
@@ -96,16 +106,49 @@ class Coordinator:
         if self.leader:
             self.leader.listening_since = self._listening_since
 
+    async def _wait_as_standby(self) -> None:
+        """Only etcd has standbys that can keep an index of their own."""
+        async with asyncio.TaskGroup() as tasks:
+            if is_following := bool(self.configuration.etcd_endpoints):
+                following = tasks.create_task(_log_failure(self._caches.follow_store(self._store)))
+            await self._store.acquire_leadership(self.configuration.name, self._accept_offer)
+            if is_following:
+                following.cancel()
+
+    async def _prepare_datasets(self, leader: Leader) -> None:
+        """Do what the first commit and job would, unless one of them has come first."""
+        repository, driver = leader.repository, leader.driver
+        for name in list(repository.datasets):
+            while leader.jobs.active or not leader.is_serving:
+                await asyncio.sleep(_IDLE_POLL_SECONDS)
+            if not (snapshot_id := repository.datasets[name].latest_snapshot):
+                continue
+            if not (inventories := dict(driver.core.get_locations(name).inventories)):
+                inventories = await driver.scan_dataset(name)
+            leader.prepare_snapshot(name, snapshot_id)
+            async with leader.commit_locks[name]:
+                dataset = repository.datasets[name]
+                task = await self._caches.prepare_commit(repository, dataset, inventories, driver)
+            await asyncio.wait([task])
+
     async def _run_leadership(self, repository: Repository) -> None:
         name = self.configuration.name
         leader = Leader(
-            name, repository, self._connections, self._listening_since, self._revision_file
+            name,
+            repository,
+            self._connections,
+            self._listening_since,
+            self._revision_file,
+            self._caches,
         )
         logger.info("leadership_started", epoch=repository.epoch)
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._watch_leadership())
                 tasks.create_task(self._offer_leadership_while_isolated(leader))
+                tasks.create_task(_log_failure(self._prepare_datasets(leader)))
+                if days := self.configuration.retention_days:
+                    tasks.create_task(expire_jobs(leader, days))
                 self.leader = leader
                 await leader.run()
         finally:
@@ -155,3 +198,13 @@ class Coordinator:
             logger.info("worker_disconnected", worker=connection.name)
         if self.leader:
             self.leader.drop_connection(connection)
+
+
+async def _log_failure(preparation: Awaitable[None]) -> None:
+    """A commit or a job does the same work again, and reports the error to its client."""
+    try:
+        await preparation
+    except (ApiError, LeadershipLostError):
+        pass
+    except Exception:
+        logger.exception("preparation_failed")

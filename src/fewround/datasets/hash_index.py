@@ -1,21 +1,39 @@
-"""The hash samples of many blocks, merged in the order of their hashes."""
+"""The hash samples of many blocks, as a few runs. A look-up takes time only for its hashes."""
 
 import math
-from collections.abc import Mapping, Set
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from typing import NamedTuple, Self
+from itertools import accumulate
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.protocol.hash_samples import HASH_LIMIT, Hashes, HashSample
+from fewround.datasets.hash_runs import (
+    BLOCK_RECORD,
+    BlockRecords,
+    Entries,
+    HashRun,
+    Indices,
+    compute_filter_masks,
+    expand_ranges,
+    iterate_partitions,
+    locate_values,
+    merge_entries,
+    merge_runs,
+    number_values,
+)
+from fewround.protocol.hash_samples import HASH_LIMIT, Hashes
+
+MAXIMUM_COPIES = 8  # no test distinguishes higher numbers of rows or blocks with one hash
 
 # Repeating m of N rows whose residuals average one standard deviation moves an estimate by
 # m / sqrt(N) standard errors. This rate samples 10 of the rows that move it by 0.1.
 _SAMPLED_ROWS_PER_ROOT = 100
 _MINIMUM_SAMPLED_ROWS = 2**18
-_BUCKETS_PER_ENTRY = 8
+_MAXIMUM_MERGED_WEIGHT = 2**23  # bounds the memory and the writes of a merge, or of a removal
+_MERGE_RATIO = 3  # a run is merged with the later ones once they are this much larger
 
 
 def compute_maximum_hash(row_count: int) -> int:
@@ -24,134 +42,169 @@ def compute_maximum_hash(row_count: int) -> int:
     return min(HASH_LIMIT * sampled_count // max(row_count, 1), HASH_LIMIT - 1)
 
 
-class BlockDigest(NamedTuple):
-    digest: int
-    residue_mask: int
-    has_identifier: bool
-    lowest_hashes: tuple[int, ...]
-    found_hashes: tuple[int, ...]
-
-
-class RepeatStatistics(NamedTuple):
+@dataclass(frozen=True)
+class RepeatStatistics:
     """How often the rows of an index repeat."""
 
-    value_counts: NDArray[np.int64]  # at index n, the distinct hashes that have n > 1 rows
-    sizes: NDArray[np.int64]  # the entries of each block
-    shared_counts: NDArray[np.int64]  # those whose hash is also in another block
+    # At index n, the distinct hashes that have n > 1 rows, up to `MAXIMUM_COPIES`.
+    value_counts: tuple[int, ...] = (0,) * (MAXIMUM_COPIES + 1)
+    shared_count: int = 0  # the entries whose hash is also in another block
+
+    def add_entries(self, entries: Entries, sign: int = 1) -> "RepeatStatistics":
+        """`entries` must have all entries of each of their hashes, or `MAXIMUM_COPIES` of them."""
+        is_shared = entries.mark_shared()
+        repeated = entries.select(is_shared | (entries.counts > 1))
+        totals = np.bincount(number_values(repeated.hashes), repeated.counts).astype(np.int64)
+        counts = np.bincount(np.minimum(totals, MAXIMUM_COPIES), minlength=MAXIMUM_COPIES + 1)
+        return RepeatStatistics(
+            tuple((sign * counts + self.value_counts).tolist()),
+            self.shared_count + sign * int(is_shared.sum()),
+        )
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class HashIndex:
-    """An entry is a hash in a block. Arrays have one element for each entry, and are constant."""
+    """Blocks are numbered in the order of `runs`, all of which have the index's `maximum_hash`.
 
-    maximum_hash: int
-    hashes: Hashes  # ascending
-    counts: NDArray[np.uint8]
-    block_indices: NDArray[np.int32]  # into `block_ids`
-    block_ids: list[str]
-    digests: Mapping[str, BlockDigest]  # by block id
+    Queried hashes ascend, and are at most `maximum_hash`.
+    """
 
-    @classmethod
-    def from_samples(cls, samples: Mapping[str, HashSample], maximum_hash: int) -> Self:
-        """Index `samples`, by block id, up to the lowest of their maxima and `maximum_hash`."""
-        maximum_hash = min([maximum_hash, *(sample.maximum_hash for sample in samples.values())])
-        parts = [sample.truncate(maximum_hash) for sample in samples.values()]
-        hashes = np.frombuffer(b"".join(part.packed_hashes for part in parts), "<u8")
-        counts = np.frombuffer(b"".join(part.packed_counts for part in parts), np.uint8)
-        sizes = np.array([len(part.packed_counts) for part in parts], np.int64)
-        block_indices = np.repeat(np.arange(len(parts), dtype=np.int32), sizes)
-        order = np.argsort(hashes, kind="stable")  # merges the sorted runs
-        digests = {
-            key: BlockDigest(
-                s.digest, s.residue_mask, s.has_identifier, s.lowest_hashes, s.found_hashes
-            )
-            for key, s in samples.items()
-        }
-        return cls(
-            maximum_hash, hashes[order], counts[order], block_indices[order], [*samples], digests
-        )
+    maximum_hash: int = HASH_LIMIT - 1
+    runs: tuple[HashRun, ...] = ()  # oldest first
 
-    def merge(self, other: Self, retained_ids: Set[str]) -> Self:
-        """Return this index's blocks that are in `retained_ids`, and the new blocks of `other`."""
-        maximum_hash = min(self.maximum_hash, other.maximum_hash)
-        is_retained = np.array([key in retained_ids for key in self.block_ids], np.bool_)
-        block_ids = [key for key in self.block_ids if key in retained_ids]
-        size, other_size = self.count_entries(maximum_hash), other.count_entries(maximum_hash)
-        is_kept = is_retained[self.block_indices[:size]]
-        hashes = self.hashes[:size][is_kept]
-        renumbered = np.cumsum(is_retained, dtype=np.int32) - 1
-        block_indices = renumbered[self.block_indices[:size][is_kept]]
-        positions = hashes.searchsorted(other.hashes[:other_size])
-        return type(self)(
-            maximum_hash,
-            np.insert(hashes, positions, other.hashes[:other_size]),
-            np.insert(self.counts[:size][is_kept], positions, other.counts[:other_size]),
-            np.insert(block_indices, positions, other.block_indices[:other_size] + len(block_ids)),
-            block_ids + other.block_ids,
-            {key: self.digests[key] for key in block_ids} | dict(other.digests),
-        )
-
-    def count_entries(self, maximum_hash: int) -> int:
-        return int(self.hashes.searchsorted(np.uint64(maximum_hash), "right"))
-
-    def group_hashes(self, block_ids: Set[str], maximum_hash: int) -> dict[str, set[int]]:
-        """Return the hashes up to `maximum_hash` of each of `block_ids` that the index has."""
-        groups: dict[str, set[int]] = {key: set() for key in block_ids & self.digests.keys()}
-        if groups:
-            is_named = np.array([key in groups for key in self.block_ids], np.bool_)
-            indices = self.block_indices[: self.count_entries(maximum_hash)]
-            entries = np.flatnonzero(is_named[indices])
-            hashes = self.hashes[entries].tolist()
-            for index, value in zip(indices[entries].tolist(), hashes, strict=True):
-                groups[self.block_ids[index]].add(value)
-        return groups
-
-    def find_hashes(self, hashes: Hashes) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-        """Return the indices of the ascending `hashes` that occur, and their first entries."""
-        buckets = (hashes // self._bucket_width).astype(np.int64)
-        is_occupied = self.occupied_buckets[buckets >> 3] >> (buckets & 7) & 1
-        candidates = np.flatnonzero(is_occupied)
-        starts = np.minimum(self.hashes.searchsorted(hashes[candidates]), len(self.hashes) - 1)
-        is_found = self.hashes[starts] == hashes[candidates]
-        return candidates[is_found], starts[is_found]
+    @cached_property
+    def offsets(self) -> list[int]:
+        return [0, *accumulate(len(run.blocks) for run in self.runs)]
 
     @property
-    def _bucket_width(self) -> np.uint64:
-        return np.uint64(self.maximum_hash // (_BUCKETS_PER_ENTRY * len(self.hashes) + 1) + 1)
+    def block_count(self) -> int:
+        return self.offsets[-1]
 
-    @cached_property
-    def occupied_buckets(self) -> NDArray[np.uint8]:
-        """Whether each interval of hashes has an entry. It avoids most searches in `hashes`."""
-        is_occupied = np.zeros(_BUCKETS_PER_ENTRY * len(self.hashes) + 1, np.bool_)
-        is_occupied[(self.hashes // self._bucket_width).view(np.int64)] = True
-        return np.packbits(is_occupied, bitorder="little")
+    @property
+    def entry_count(self) -> int:
+        return sum(len(run.entries.hashes) for run in self.runs)
 
-    @cached_property
-    def statistics(self) -> RepeatStatistics:
-        is_equal = self.hashes[1:] == self.hashes[:-1]
-        is_shared = np.zeros(len(self.hashes), np.bool_)
-        is_shared[1:] = is_equal
-        is_shared[:-1] |= is_equal
-        repeated = np.flatnonzero(is_shared | (self.counts > 1))
-        totals = np.bincount(number_values(self.hashes[repeated]), self.counts[repeated])
-        value_counts = np.bincount(np.minimum(totals, 255).astype(np.int64), minlength=256)
-        sizes = np.bincount(self.block_indices, minlength=len(self.block_ids))
-        shared_counts = np.bincount(self.block_indices[is_shared], minlength=len(self.block_ids))
-        return RepeatStatistics(value_counts, sizes, shared_counts)
+    def add_runs(self, runs: Sequence[HashRun]) -> "HashIndex":
+        """Return the index with the new blocks of `runs`, at the lowest of the sampling rates."""
+        maximum_hash = min([self.maximum_hash, *(run.maximum_hash for run in runs)])
+        merged: list[HashRun] = []
+        for run in HashIndex(maximum_hash, (*self.runs, *runs)).truncate(maximum_hash).runs:
+            merged.append(run)
+            weight = 0  # of the runs after `start`
+            for start in reversed(range(len(merged))):
+                if (total := weight + merged[start].weight) > _MAXIMUM_MERGED_WEIGHT:
+                    break
+                if weight >= _MERGE_RATIO * merged[start].weight:
+                    merged[start:] = [merge_runs(merged[start:])]
+                weight = total
+        return HashIndex(maximum_hash, tuple(merged))
 
+    def truncate(self, maximum_hash: int) -> "HashIndex":
+        return self.remove_blocks(np.zeros(0, np.int64), maximum_hash)
 
-def number_values(hashes: Hashes) -> NDArray[np.int64]:
-    """Return the rank of each of the ascending `hashes` among the distinct ones."""
-    ranks = np.zeros(len(hashes), np.int64)
-    np.cumsum(hashes[1:] != hashes[:-1], out=ranks[1:])
-    return ranks
+    def remove_blocks(self, blocks: Indices, maximum_hash: int = HASH_LIMIT) -> "HashIndex":
+        maximum_hash = min(maximum_hash, self.maximum_hash)
+        runs = (run.remove_blocks(indices, maximum_hash) for run, _, indices in self._split(blocks))
+        return HashIndex(maximum_hash, tuple(run for run in runs if len(run.blocks)))
 
+    def iterate_partitions(self) -> Iterator[Entries]:
+        return iterate_partitions([run.entries for run in self.runs], self.offsets)
 
-def expand_ranges(starts: NDArray[np.int64], sizes: NDArray[np.int64]) -> NDArray[np.int64]:
-    """Return the concatenation of `range(start, start + size)` for each start and size."""
-    indices = np.repeat(starts - (np.cumsum(sizes) - sizes), sizes)
-    indices += np.arange(len(indices))
-    return indices
+    def compute_statistics(self) -> RepeatStatistics:
+        statistics = RepeatStatistics()
+        for entries in self.iterate_partitions():
+            statistics = statistics.add_entries(entries)
+        return statistics
 
+    def extend_statistics(self, statistics: RepeatStatistics, new: "HashIndex") -> RepeatStatistics:
+        """Return the `statistics` of this index with the blocks of `new`, at the same rate."""
+        for entries in new.iterate_partitions():
+            values = entries.hashes[np.diff(number_values(entries.hashes), prepend=-1) > 0]
+            known = self.find_entries(values, MAXIMUM_COPIES)
+            statistics = statistics.add_entries(known, -1)
+            statistics = statistics.add_entries(merge_entries([known, entries]))
+        return statistics
 
-EMPTY_INDEX = HashIndex.from_samples({}, HASH_LIMIT - 1)
+    def count_blocks(self, hashes: Hashes) -> Indices:
+        """Return the number of blocks that have each of `hashes`."""
+        counts, masks = np.zeros(len(hashes), np.int64), compute_filter_masks(hashes)
+        for run in self.runs:
+            indices, _, sizes = run.locate_hashes(hashes, masks)
+            counts[indices] += sizes
+        return counts
+
+    def find_entries(self, hashes: Hashes, limit: int) -> Entries:
+        """Return the newest `limit` entries of each of the distinct `hashes`."""
+        remaining, masks, parts = np.full(len(hashes), limit), compute_filter_masks(hashes), []
+        for run, offset in reversed(list(zip(self.runs, self.offsets, strict=False))):
+            indices, starts, sizes = run.locate_hashes(hashes, masks)
+            sizes = np.minimum(sizes, remaining[indices])
+            remaining[indices] -= sizes
+            parts.append(run.entries.select(expand_ranges(starts, sizes)).shift_blocks(offset))
+        return merge_entries(reversed(parts))
+
+    def find_lowest(self, hashes: Hashes) -> Entries:
+        """Return the blocks' `lowest_hashes` that are among the distinct `hashes`, of any size."""
+        return merge_entries(
+            run.lowest.select(
+                expand_ranges(*locate_values(run.lowest.hashes, hashes))
+            ).shift_blocks(offset)
+            for run, offset in zip(self.runs, self.offsets, strict=False)
+        )
+
+    def list_unsampled_lowest(self, maximum_hash: int) -> Entries:
+        """Return the blocks' `lowest_hashes` above `maximum_hash`."""
+        return merge_entries(
+            run.lowest.select(
+                slice(len(run.lowest.truncate(maximum_hash).hashes), None)
+            ).shift_blocks(offset)
+            for run, offset in zip(self.runs, self.offsets, strict=False)
+        )
+
+    def select_entries(self, blocks: Indices) -> Entries:
+        """Return the entries of `blocks`. This reads every run that has one of them."""
+        parts = []
+        for run, offset, indices in self._split(blocks):
+            if len(indices):
+                is_selected = np.zeros(len(run.blocks), np.bool_)
+                is_selected[indices] = True
+                entries = run.entries.select(np.flatnonzero(is_selected[run.entries.blocks]))
+                parts.append(entries.shift_blocks(offset))
+        return merge_entries(parts)
+
+    def find_blocks(self, block_ids: Iterable[str]) -> Indices:
+        """Return the blocks that the index has among the distinct `block_ids`, ascending."""
+        return self._find_values("id", np.fromiter(block_ids, BLOCK_RECORD["id"]))
+
+    def find_digests(self, digests: Hashes) -> Indices:
+        """Return the blocks that have one of the distinct `digests`, ascending."""
+        return self._find_values("digest", digests)
+
+    def get_records(self, blocks: NDArray[np.integer[Any]]) -> BlockRecords:
+        records = np.zeros(len(blocks), BLOCK_RECORD)
+        for run, offset in zip(self.runs, self.offsets, strict=False):
+            is_inside = (blocks >= offset) & (blocks < offset + len(run.blocks))
+            records[is_inside] = run.blocks[blocks[is_inside] - offset]
+        return records
+
+    def get_ids(self, blocks: NDArray[np.integer[Any]]) -> list[str]:
+        return list(map(bytes.decode, self.get_records(blocks)["id"].tolist()))
+
+    def get_column(self, name: str) -> NDArray[Any]:
+        """Return a field of `BLOCK_RECORD` for all blocks."""
+        columns = (run.blocks[name] for run in self.runs)
+        return np.concatenate([np.zeros(0, BLOCK_RECORD[name]), *columns])
+
+    def _find_values(self, name: str, values: NDArray[Any]) -> Indices:
+        parts, values = [np.zeros(0, np.int64)], np.sort(values)
+        for run, offset in zip(self.runs, self.offsets, strict=False):
+            order = run.id_order if name == "id" else run.digest_order
+            positions = expand_ranges(*locate_values(run.blocks[name], values, order))
+            parts.append(np.sort(order[positions]) + offset)
+        return np.concatenate(parts)
+
+    def _split(self, blocks: Indices) -> Iterator[tuple[HashRun, int, Indices]]:
+        """Yield each run, its first block, and its indices of `blocks`."""
+        for run, offset in zip(self.runs, self.offsets, strict=False):
+            is_inside = (blocks >= offset) & (blocks < offset + len(run.blocks))
+            yield run, offset, blocks[is_inside] - offset

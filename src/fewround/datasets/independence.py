@@ -9,9 +9,9 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.datasets.equal_files import BlockPairs
-from fewround.datasets.hash_index import HashIndex, expand_ranges
-from fewround.store.changelog import BlockTable
+from fewround.datasets.hash_index import HashIndex
+from fewround.datasets.hash_runs import Entries, Indices, expand_ranges, locate_values
+from fewround.datasets.matches import BlockPairs, Matches
 
 FALSE_REFUSAL_PROBABILITY = 1e-6  # of each test
 REQUIRED_EVIDENCE = -math.log(FALSE_REFUSAL_PROBABILITY)  # as a log likelihood ratio
@@ -19,8 +19,6 @@ REQUIRED_EVIDENCE = -math.log(FALSE_REFUSAL_PROBABILITY)  # as a log likelihood 
 _MAXIMUM_MATCH_COUNT = 2**20  # the commonest hashes are omitted to stay below this count
 _REFERENCE_BLOCK_COUNT = 64
 _RECURRING_BLOCK_SHARE = 0.1  # overlaps are accepted if this share of the files has one
-
-Indices = NDArray[np.int64]
 
 
 def measure_underdispersion(
@@ -39,49 +37,48 @@ def measure_underdispersion(
     return (table * np.log(ratios)).sum(axis=1) * is_underdispersed, expected
 
 
-def find_overlapping_files(blocks: BlockTable, committed: HashIndex, new: HashIndex) -> BlockPairs:
+def find_overlapping_files(matches: Matches) -> BlockPairs:
     """Test pairs of files, in which an overlap stands out even if most values are common."""
-    is_new = np.ones(len(new.block_ids), np.bool_)
-    new_pairs, kept_pairs = (_test_pairs(new, is_new, index) for index in (new, committed))
-    is_kept = np.array([key in blocks for key in committed.block_ids], np.bool_)
-    kept_pairs = kept_pairs[:, is_kept[kept_pairs[1]]]
+    comparison = matches.comparison
+    new, committed = comparison.new, comparison.committed
+    new_pairs, kept_pairs = (_test_pairs(new, matches.new, index) for index in (new, committed))
+    kept_pairs = kept_pairs[:, comparison.mark_kept(kept_pairs[1])]
     if not (new_pairs.size or kept_pairs.size):
         return
     # Rows recur if they overlap in three files, two of which are new, or in two committed ones.
     partner_counts = np.bincount(np.r_[new_pairs[0], kept_pairs[0]])
     recurring_count = int(np.count_nonzero(partner_counts[np.unique(new_pairs[0])] > 1))
-    if recurring_count >= _RECURRING_BLOCK_SHARE * len(blocks):
+    if recurring_count >= _RECURRING_BLOCK_SHARE * len(comparison.blocks):
         return
-    is_reference = np.zeros(len(committed.block_ids), np.bool_)
-    is_reference[:: len(is_reference) // _REFERENCE_BLOCK_COUNT + 1] = True
-    recurring_count = len(np.unique(_test_pairs(committed, is_reference, committed)[0]))
-    if recurring_count > _RECURRING_BLOCK_SHARE * np.count_nonzero(is_reference):
+    step = committed.block_count // _REFERENCE_BLOCK_COUNT + 1
+    references = np.arange(0, committed.block_count, step)
+    reference_pairs = _test_pairs(committed, committed.select_entries(references), committed)
+    if len(np.unique(reference_pairs[0])) > _RECURRING_BLOCK_SHARE * len(references):
         return
-    for pairs, index in ((new_pairs, new), (kept_pairs, committed)):
-        yield from ((new.block_ids[i], index.block_ids[j]) for i, j in pairs.T.tolist())
+    kept_pairs[1] += new.block_count
+    yield from map(tuple, np.hstack([new_pairs, kept_pairs]).T.tolist())
 
 
-def _test_pairs(first: HashIndex, is_tested: NDArray[np.bool_], second: HashIndex) -> Indices:
-    """Return the overlapping blocks, as a row of indices into `first` and one into `second`."""
-    entries = np.flatnonzero(is_tested[first.block_indices] & (first.counts == 1))
-    starts = second.hashes.searchsorted(first.hashes[entries])
-    sizes = second.hashes.searchsorted(first.hashes[entries], "right") - starts
+def _test_pairs(first: HashIndex, entries: Entries, second: HashIndex) -> Indices:
+    """Return the overlapping blocks: a row for the `entries` of `first`, and one for `second`."""
+    entries = entries.select(entries.counts == 1)
+    sizes = second.count_blocks(entries.hashes)
     frequencies = np.bincount(sizes)
     totals = np.cumsum(frequencies * np.arange(len(frequencies)))
-    sizes[sizes >= totals.searchsorted(_MAXIMUM_MATCH_COUNT, "right")] = 0
-    matches = expand_ranges(starts, sizes)
-    codes = np.repeat(first.block_indices[entries].astype(np.int64), sizes) * len(second.block_ids)
-    codes += second.block_indices[matches]
-    codes, counts = np.unique(codes[second.counts[matches] == 1], return_counts=True)
-    pairs = np.stack(np.divmod(codes, max(len(second.block_ids), 1)))
+    size_limit = int(totals.searchsorted(_MAXIMUM_MATCH_COUNT, "right"))
+    entries = entries.select((sizes > 0) & (sizes < size_limit))
+    others = second.find_entries(np.unique(entries.hashes), size_limit)
+    others = others.select(others.counts == 1)
+    starts, sizes = locate_values(others.hashes, entries.hashes)
+    codes = np.repeat(entries.blocks.astype(np.int64), sizes) * second.block_count
+    codes += others.blocks[expand_ranges(starts, sizes)]
+    codes, counts = np.unique(codes, return_counts=True)
+    pairs = np.stack(np.divmod(codes, max(second.block_count, 1)))
     is_candidate = (counts > REQUIRED_EVIDENCE) & ((first is not second) | (pairs[0] != pairs[1]))
     pairs, counts = pairs[:, is_candidate], counts[is_candidate]
     if not pairs.size:
         return pairs
-    twin_counts = [
-        np.bincount(index.block_indices[index.counts == 2], minlength=len(index.block_ids))[row]
-        for index, row in zip((first, second), pairs, strict=True)
-    ]
-    table = np.column_stack([twin_counts[0], counts, twin_counts[1]]).astype(float)
-    test_count = len(first.block_ids) * len(second.block_ids)
-    return pairs[:, measure_underdispersion(table)[0] > REQUIRED_EVIDENCE + math.log(test_count)]
+    records = first.get_records(pairs[0]), second.get_records(pairs[1])
+    table = np.column_stack([records[0]["twin_count"], counts, records[1]["twin_count"]])
+    required = REQUIRED_EVIDENCE + math.log(first.block_count * second.block_count)
+    return pairs[:, measure_underdispersion(table.astype(float))[0] > required]

@@ -5,31 +5,29 @@ files. One at or below the `maximum_hash` of the new files' samples is looked up
 """
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
-from itertools import chain
+from collections.abc import Collection
 
 import numpy as np
-from msgspec.structs import replace
 
-from fewround.datasets.equal_files import BlockPairs
-from fewround.datasets.hash_index import BlockDigest
+from fewround.datasets.hash_index import HashIndex
+from fewround.datasets.hash_runs import Entries, list_entries, merge_entries, merge_samples
+from fewround.datasets.matches import BlockPairs, Matches
 from fewround.protocol.hash_samples import HASH_LIMIT, Hashes, HashSample
-from fewround.store.changelog import BlockTable
 
 # A file with this expected sample size is not small: it is twice what `repeats.py` needs.
 _SUFFICIENT_SAMPLE_SIZE = 200
 _MAXIMUM_DENSE_SAMPLE_SIZE = 2**21  # of all new files, if their sampling rate is raised
 
 
-def list_small_ids(blocks: BlockTable, maximum_hash: int) -> set[str]:
-    row_limit = _SUFFICIENT_SAMPLE_SIZE * HASH_LIMIT // maximum_hash
-    return {key for key, block in blocks.items() if 0 < block.row_count < row_limit}
+def compute_small_row_limit(maximum_hash: int) -> int:
+    """Return the row count below which a file is small."""
+    return _SUFFICIENT_SAMPLE_SIZE * HASH_LIMIT // maximum_hash
 
 
-def list_search_hashes(samples: Sequence[HashSample | BlockDigest]) -> Hashes:
-    """Return the `lowest_hashes` of all `samples` in ascending order, with duplicates."""
-    search_hashes = chain.from_iterable([sample.lowest_hashes for sample in samples])
-    return np.sort(np.fromiter(search_hashes, np.uint64))
+def list_search_hashes(index: HashIndex, maximum_hash: int, row_limit: int) -> Hashes:
+    """Return the search hashes above `maximum_hash` in ascending order, with duplicates."""
+    lowest = index.list_unsampled_lowest(maximum_hash)
+    return lowest.hashes[index.get_records(lowest.blocks)["row_count"] < row_limit]
 
 
 def plan_hash_search(
@@ -48,34 +46,37 @@ def plan_hash_search(
     return chosen, tuple(np.unique(search_hashes[search_hashes > chosen]).tolist())
 
 
-def add_found_hashes(
-    samples: Mapping[str, HashSample], search_hashes: Hashes, maximum_hash: int
-) -> dict[str, HashSample]:
-    """Add the `search_hashes` in each sample to its `found_hashes`, and then truncate it."""
-    results = {}
-    for key, sample in samples.items():
-        if len(search_hashes):
-            hashes = sample.hashes[: sample.hashes.searchsorted(search_hashes[-1], "right")]
-            found = hashes[search_hashes[search_hashes.searchsorted(hashes)] == hashes].tolist()
-            sample = replace(sample, found_hashes=tuple(sorted({*found, *sample.found_hashes})))
-        results[key] = sample.truncate(maximum_hash)
-    return results
+def list_unindexed_hashes(samples: Collection[HashSample], maximum_hash: int) -> Entries:
+    """Return the found hashes, and the sampled ones above `maximum_hash`, of each of `samples`."""
+    found = list_entries([sample.found_hashes for sample in samples])
+    if all(sample.maximum_hash <= maximum_hash for sample in samples):
+        return found
+    sampled = merge_samples(samples, HASH_LIMIT)
+    return merge_entries([found, sampled.select(sampled.hashes > maximum_hash)])
 
 
-def find_contained_small_files(
-    blocks: BlockTable,
-    digests: Mapping[str, BlockDigest],
-    new_ids: Sequence[str],
-    minimum_count: int,
-) -> BlockPairs:
+def find_contained_small_files(matches: Matches, minimum_count: int) -> BlockPairs:
     """Find files whose `lowest_hashes`, at least `minimum_count`, are all in other, new files."""
-    finders: defaultdict[int, set[str]] = defaultdict(set)
-    for key in new_ids:
-        for row_hash in digests[key].found_hashes:
-            finders[row_hash].add(key)
-    for key, entry in digests.items() if finders else ():
-        hashes = entry.lowest_hashes
-        if len(hashes) >= minimum_count and hashes[0] in finders and key in blocks:
-            holders = [finders.get(row_hash, set()) - {key} for row_hash in hashes]
-            if all(holders):
-                yield from ((holder, key) for holder in set().union(*holders))
+    comparison, new = matches.comparison, matches.comparison.new
+    indexes, found = (new, comparison.committed), comparison.unindexed
+    tails = [list_search_hashes(x, new.maximum_hash, comparison.small_row_limit) for x in indexes]
+    found = merge_entries([matches.new, found.select(np.isin(found.hashes, np.concatenate(tails)))])
+    hashes = np.unique(found.hashes)
+    for index, offset in zip(indexes, (0, new.block_count), strict=True):
+        lowest = index.find_lowest(hashes)
+        if index is not new:
+            lowest = lowest.select(comparison.mark_kept(lowest.blocks))
+        blocks, counts = np.unique(lowest.blocks, return_counts=True)
+        records = index.get_records(blocks)
+        is_complete = (counts == records["lowest_count"]) & (counts >= minimum_count)
+        is_complete &= records["row_count"] < comparison.small_row_limit
+        lowest = lowest.select(np.isin(lowest.blocks, blocks[is_complete]))
+        holders: defaultdict[int, list[set[int]]] = defaultdict(list)
+        starts, stops = (found.hashes.searchsorted(lowest.hashes, x) for x in ("left", "right"))
+        for block, start, stop in zip(lowest.blocks.tolist(), starts, stops, strict=True):
+            holders[block + offset].append(
+                set(found.blocks[start:stop].tolist()) - {block + offset}
+            )
+        for block, groups in holders.items():
+            if all(groups):
+                yield from ((holder, block) for holder in set[int]().union(*groups))

@@ -12,8 +12,7 @@ from fewround.protocol.schema import ColumnTypes
 HASH_LIMIT = 2**63  # row hashes are uniform below it
 MAXIMUM_COUNT = 255
 LOWEST_HASH_COUNT = 4  # of each file that is too small to have sampled rows
-# With this factor, `maximum_hash` suffices until a dataset loses a third of its rows.
-_RATE_MARGIN = 1.25
+HASH_FORMAT = "samples 5"  # must change with the hash of a row
 
 Hash = Annotated[int, Meta(ge=0, le=HASH_LIMIT - 1)]
 Hashes = NDArray[np.uint64]
@@ -68,8 +67,16 @@ class HashSample(Struct, frozen=True, array_like=True, gc=False):
 
 
 def add_rate_margin(maximum_hash: int) -> int:
-    """Return the maximum hash of the samples that are kept, if `maximum_hash` is required."""
-    return min(int(_RATE_MARGIN * maximum_hash), HASH_LIMIT - 1)
+    """Return the maximum hash of the samples that are kept, if `maximum_hash` is required.
+
+    They suffice until a dataset loses a third of its rows.
+    """
+    return min(maximum_hash * 5 // 4, HASH_LIMIT - 1)
+
+
+def remove_rate_margin(maximum_hash: int) -> int:
+    """Return the lowest required hash for which samples are kept up to `maximum_hash`."""
+    return -(maximum_hash * -4 // 5)
 
 
 def merge_hash_samples(samples: list[HashSample]) -> HashSample:

@@ -19,6 +19,7 @@ from fewround.store.interface import (
     Store,
     StoreFormatError,
     StoreFullError,
+    StoreUnavailableError,
     get_prefix_stop,
 )
 from fewround.store.records import HEAD_KEY, LEADERSHIP_PREFIX, STORE_FORMAT_VERSION, Head
@@ -58,6 +59,15 @@ class FencedStore:
         fenced_store._last_revisions = await fenced_store.read_records(LEADERSHIP_PREFIX, int)
         return fenced_store
 
+    @classmethod
+    async def observe(cls, store: Store) -> Self:
+        """Return the store's present position, for reads without a leadership."""
+        if (head := await read_head(store)) is None or head.is_restoring:
+            raise StoreUnavailableError("The store is empty, or is being restored.")
+        fenced_store = cls(store, head)
+        fenced_store._last_revisions = await fenced_store.read_records(LEADERSHIP_PREFIX, int)
+        return fenced_store
+
     @property
     def store_revision(self) -> StoreRevision:
         head = self.head
@@ -70,6 +80,10 @@ class FencedStore:
         if store_revision.term_id == head.term_id:
             return store_revision.revision > head.revision
         return store_revision.revision > self._last_revisions.get(store_revision.term_id, -1)
+
+    def has_revision(self, store_revision: StoreRevision) -> bool:
+        """Return whether this store has developed from that state, without a restore."""
+        return store_revision.store_id == self.head.store_id and not self.is_behind(store_revision)
 
     async def confirm_leadership(self) -> None:
         await self._store.confirm_leadership()

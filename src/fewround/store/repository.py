@@ -25,7 +25,7 @@ from fewround.store.changelog import (
 )
 from fewround.store.fenced_store import FencedStore, compress_blob
 from fewround.store.identities import IdentitySet
-from fewround.store.interface import ConflictError, Store, StoreFormatError
+from fewround.store.interface import ConflictError, Store, StoreFormatError, StoreUnavailableError
 from fewround.store.records import (
     ASSIGNMENT_PREFIX,
     CHANGE_PREFIX,
@@ -82,6 +82,7 @@ class Repository:
         datasets: dict[str, DatasetRecord],
         jobs: dict[str, JobStatus],
         commits: dict[str, KeyedCommit],
+        previous: "Repository | None",
     ) -> None:
         self._store = store
         self._datasets = datasets
@@ -92,23 +93,45 @@ class Repository:
         self._blocks: dict[str, tuple[int, PackedBlocks[HeldBlock]]] = {}  # with their sequence
         self._committed_ids: dict[str, IdentitySet] = {}
         self._snapshots = LruCache[tuple[str, str], Snapshot](_CACHED_SNAPSHOT_COUNT)
+        # What an earlier object had loaded, with its sequence. Only later entries are replayed.
+        self._earlier: dict[str, tuple[int, PackedBlocks[HeldBlock], IdentitySet]] = {}
+        if previous and store.has_revision(previous.store_revision):
+            self._earlier = previous._earlier | {
+                name: (sequence, blocks, previous._committed_ids[name])
+                for name, (sequence, blocks) in previous._blocks.items()
+                if name in previous._committed_ids
+            }
 
     @classmethod
-    async def open(cls, store: Store) -> Self:
-        """Begin a leadership. This process must have acquired the leadership of `store`."""
+    async def open(cls, store: Store, previous: "Repository | None" = None) -> Self:
+        """Begin a leadership. This process must have acquired the leadership of `store`.
+
+        `previous` saves time if `store` has developed from its state, and is ignored otherwise.
+        """
         fenced_store = await FencedStore.begin(store)
-        datasets, snapshots, jobs, commits = await asyncio.gather(
-            fenced_store.read_records(DATASET_PREFIX, DatasetRecord),
-            fenced_store.read_records(SNAPSHOT_PREFIX, SnapshotRecord),
+        datasets, jobs, commits = await asyncio.gather(
+            _read_datasets(fenced_store),
             fenced_store.read_records(JOB_PREFIX, JobStatus),
             fenced_store.read_records(COMMIT_PREFIX, KeyedCommit),
         )
         await fenced_store.confirm_leadership()  # no other leader wrote between the reads
-        for key, snapshot in snapshots.items():
-            datasets[key.partition("/")[0]].snapshots[snapshot.summary.id] = snapshot
-        ordered_jobs = sorted(jobs.values(), key=lambda job: job.submitted_at)
+        jobs = {job.job_id: job for job in sorted(jobs.values(), key=lambda x: x.submitted_at)}
         commits = {COMMIT_PREFIX + key: commit for key, commit in commits.items()}
-        return cls(fenced_store, datasets, {job.job_id: job for job in ordered_jobs}, commits)
+        return cls(fenced_store, datasets, jobs, commits, previous)
+
+    @classmethod
+    async def read(cls, store: Store, previous: "Repository | None" = None) -> Self:
+        """Return the datasets with their latest blocks, for a standby. It must not write."""
+        first = await FencedStore.observe(store)
+        repository = cls(first, await _read_datasets(first), {}, {}, previous)
+        for dataset in repository.datasets.values():
+            await repository.load_blocks(dataset)
+            await repository.load_committed_ids(dataset.name)
+        # This revision includes every write that the reads have seen.
+        repository._store = await FencedStore.observe(store)
+        if not repository._store.has_revision(first.store_revision):
+            raise StoreUnavailableError("The store was replaced while it was being read.")
+        return repository
 
     @property
     def epoch(self) -> int:
@@ -188,9 +211,11 @@ class Repository:
         async with self._cache_locks[CHANGE_PREFIX + dataset.name]:
             sequence, blocks = self._blocks.get(dataset.name, (0, NO_BLOCKS))
             if sequence != dataset.sequence:
-                blocks = await self._replay_log(
-                    dataset.name, dataset.checkpoint_sequence, dataset.sequence
-                )
+                first, blocks = dataset.checkpoint_sequence, NO_BLOCKS
+                earlier = self._earlier.get(dataset.name)
+                if earlier and first <= earlier[0] <= dataset.sequence:
+                    first, blocks = earlier[0] + 1, earlier[1]
+                blocks = await self._replay_log(dataset.name, first, dataset.sequence, blocks)
                 self._blocks.setdefault(dataset.name, (dataset.sequence, blocks))
             return blocks
 
@@ -360,6 +385,8 @@ class Repository:
         raise KeyError(job_id)
 
     async def _read_log(self, prefix: str, name: str, first: int, last: int) -> list[bytes]:
+        if last < first:
+            return []
         entries = await self._store.read_blobs(
             format_sequence_key(prefix, name, first), format_sequence_key(prefix, name, last)
         )
@@ -370,11 +397,11 @@ class Repository:
             )
         return entries
 
-    async def _replay_log(self, name: str, first: int, last: int) -> PackedBlocks[HeldBlock]:
-        if last == 0:
-            return NO_BLOCKS
+    async def _replay_log(
+        self, name: str, first: int, last: int, blocks: PackedBlocks[HeldBlock] = NO_BLOCKS
+    ) -> PackedBlocks[HeldBlock]:
         entries = await self._read_log(CHANGE_PREFIX, name, first, last)
-        return await asyncio.to_thread(replay_entries, entries)
+        return await asyncio.to_thread(replay_entries, entries, blocks)
 
     def _cache_snapshot(
         self, dataset: DatasetRecord, snapshot_id: str, blocks: PackedBlocks[HeldBlock]
@@ -388,10 +415,21 @@ class Repository:
     async def _load_identity_set(self, name: str) -> IdentitySet:
         async with self._cache_locks[IDENTITY_PREFIX + name]:
             if name not in self._committed_ids:
+                known, _, identities = self._earlier.get(name, (0, None, IdentitySet(b"")))
                 last = self._datasets[name].sequence
-                entries = await self._read_log(IDENTITY_PREFIX, name, 1, last) if last else []
-                self._committed_ids[name] = await asyncio.to_thread(IdentitySet, b"".join(entries))
+                content = b"".join(await self._read_log(IDENTITY_PREFIX, name, known + 1, last))
+                self._committed_ids[name] = await asyncio.to_thread(identities.merge_new, content)
             return self._committed_ids[name]
+
+
+async def _read_datasets(store: FencedStore) -> dict[str, DatasetRecord]:
+    """Another leader may commit between the two reads."""
+    datasets = await store.read_records(DATASET_PREFIX, DatasetRecord)
+    for key, snapshot in (await store.read_records(SNAPSHOT_PREFIX, SnapshotRecord)).items():
+        dataset = datasets.get(key.partition("/")[0])
+        if dataset and snapshot.sequence <= dataset.sequence:
+            dataset.snapshots[snapshot.summary.id] = snapshot
+    return datasets
 
 
 def _create_dataset_records(dataset: DatasetRecord) -> dict[str, object]:

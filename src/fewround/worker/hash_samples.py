@@ -14,6 +14,7 @@ from fewround.passes.registry import decode_request
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.hash_samples import (
+    HASH_FORMAT,
     HASH_LIMIT,
     HashSample,
     HashSettings,
@@ -23,8 +24,6 @@ from fewround.protocol.hash_samples import (
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
 from fewround.storage.scanner import Scanner
 from fewround.worker.tasks import TaskService
-
-_SAMPLE_FORMAT = "samples 5"  # must change with the hash of a row
 
 
 class _SavedHashSamples(Struct, array_like=True):
@@ -37,11 +36,14 @@ class HashSampleService:
         self._scanner = scanner
         self._directory = state_directory / "samples"
         self._tasks = tasks
-        self._saved: dict[str, _SavedHashSamples] = {}  # by dataset
+        self._saved: dict[str, _SavedHashSamples | None] = {}  # by dataset
         self._lock = Lock()  # a thread outlives a cancelled task
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
-        """Run a `HashRequest` on the ranges without a saved sample. Each range gets one sample."""
+        """Run a `HashRequest` on the ranges without a saved sample. Each range gets one sample.
+
+        One that reads no files gets the saved samples of any ranges of its blocks.
+        """
         request = decode_request(task.request)
         assert isinstance(request, HashRequest)
         samples = await asyncio.to_thread(self._find_samples, task, request)
@@ -60,11 +62,17 @@ class HashSampleService:
 
     def _find_samples(self, task: Task, request: HashRequest) -> dict[RowRange, HashSample]:
         with self._lock:
-            samples = self._load_samples(task.dataset, request.settings)
+            saved = self._load_samples(task.dataset)
+        if not (saved and saved.settings.is_compatible(request.settings)):
+            return {}
+        samples, ranges = saved.samples, task.ranges
+        if not request.reads_files:
+            block_ids = {rows[0] for rows in ranges}
+            ranges = tuple(rows for rows in samples if rows[0] in block_ids)
         search_digest = sum(request.search_hashes) % HASH_LIMIT
         return {
             rows: sample.truncate(add_rate_margin(request.maximum_hash))
-            for rows in task.ranges
+            for rows in ranges
             if (sample := samples.get(rows)) and sample.maximum_hash >= request.maximum_hash
             if not request.search_hashes or sample.search_digest == search_digest
         }
@@ -74,24 +82,26 @@ class HashSampleService:
     ) -> None:
         maximum_hash = add_rate_margin(request.maximum_hash)
         with self._lock:
-            samples = self._load_samples(dataset, request.settings) | new
-            self._saved[dataset].samples = {
+            settings, samples = request.settings, new
+            if (saved := self._load_samples(dataset)) and saved.settings.is_compatible(settings):
+                column_types = saved.settings.column_types | settings.column_types
+                settings, samples = (
+                    replace(settings, column_types=column_types),
+                    saved.samples | new,
+                )
+            samples = {
                 rows: sample.truncate(maximum_hash)
                 for rows, sample in samples.items()
                 if self._scanner.find_files(dataset, rows[0])
             }
-            save_cached_value(self._directory / dataset, _SAMPLE_FORMAT, self._saved[dataset])
+            self._saved[dataset] = _SavedHashSamples(settings, samples)
+            save_cached_value(self._directory / dataset, HASH_FORMAT, self._saved[dataset])
 
-    def _load_samples(self, dataset: str, settings: HashSettings) -> dict[RowRange, HashSample]:
-        saved = self._saved.get(dataset) or load_cached_value(
-            self._directory / dataset, _SAMPLE_FORMAT, _SavedHashSamples
-        )
-        if saved is None or not saved.settings.is_compatible(settings):
-            saved = _SavedHashSamples(settings, {})
-        column_types = saved.settings.column_types | settings.column_types
-        saved.settings = replace(settings, column_types=column_types)
-        self._saved[dataset] = saved
-        return saved.samples
+    def _load_samples(self, dataset: str) -> _SavedHashSamples | None:
+        if dataset not in self._saved:
+            path = self._directory / dataset
+            self._saved[dataset] = load_cached_value(path, HASH_FORMAT, _SavedHashSamples)
+        return self._saved[dataset]
 
 
 def _merge_by_range(

@@ -1,26 +1,34 @@
-"""The exchanges of a commit. The core runs each as a job over the blocks that must be hashed."""
+"""The sources of hash samples: those that workers have saved, and the exchanges of a commit."""
 
+import asyncio
 import secrets
 import time
-from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice
+from typing import Protocol
 
 import xxhash
+from msgspec.structs import replace
 
 from fewround.coordinator.core.events import ExchangeRequested, JobOpened
 from fewround.coordinator.core.exchange import ExchangeRun
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import JobFailedError
+from fewround.coordinator.queries import WorkerQueries
 from fewround.errors import RefusalError
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.hash_samples import HASH_LIMIT, HashSample, merge_hash_samples
+from fewround.protocol.messages import RowRange
 from fewround.store.records import HeldBlock
 
 DELAY_TIMEOUT_SECONDS = 60.0  # for rows whose holders answered the commit's scan, and then stopped
-_PRIORITY = 2**31  # above every job, since the commit's client holds the dataset's lock
+IDLE_PRIORITY = -(2**31)
+_COMMIT_PRIORITY = 2**31  # above every job, since the commit's client holds the dataset's lock
+_MAXIMUM_EXCHANGE_BLOCKS = 2**14  # the event loop assigns them in one step
 _MAXIMUM_REPLY_HASHES = 2**21  # expected, of one worker in one exchange
 _HASHES_PER_BLOCK = 16  # the size of a sample's other fields
 
@@ -33,35 +41,58 @@ class HashingError(Exception):
         self.files = files
 
 
+class SampleSource(Protocol):
+    async def collect_samples(
+        self, request: HashRequest, blocks: Sequence[HeldBlock]
+    ) -> dict[str, HashSample]:
+        """Return samples by block id, for a group of `iterate_groups`."""
+
+
+class SavedSamples:
+    """Asks all holders of each block, since any of them may have hashed it or a part of it."""
+
+    def __init__(self, queries: WorkerQueries, dataset: str) -> None:
+        self._queries = queries
+        self._dataset = dataset
+        self._silent_workers: set[str] = set()
+
+    async def collect_samples(
+        self, request: HashRequest, blocks: Sequence[HeldBlock]
+    ) -> dict[str, HashSample]:
+        ranges: defaultdict[str, list[RowRange]] = defaultdict(list)
+        for block in blocks:
+            for worker in block.holders:
+                if worker not in self._silent_workers:
+                    ranges[worker].append((block.id, 0, block.row_count))
+        content = encode_value(replace(request, reads_files=False))
+        replies = await self._queries.run_tasks(self._dataset, content, ranges)
+        self._silent_workers |= ranges.keys() - replies.keys()
+        parts = (part for reply in replies.values() for part in reply.aggregate.samples)
+        return await asyncio.to_thread(_join_samples, blocks, parts)
+
+
 class HashExchanges:
-    def __init__(self, driver: Driver, dataset: str, delay_timeout: float) -> None:
+    """The core runs each exchange as a job. Every block gets a sample, or the call fails."""
+
+    def __init__(
+        self, driver: Driver, dataset: str, delay_timeout: float, priority: int = _COMMIT_PRIORITY
+    ) -> None:
         self._driver = driver
         self._dataset = dataset
         self._delay_timeout = delay_timeout
+        self._priority = priority
 
     async def collect_samples(
-        self, request: HashRequest, blocks: Sequence[HeldBlock], holder_index: int | None = None
+        self, request: HashRequest, blocks: Sequence[HeldBlock]
     ) -> dict[str, HashSample]:
-        """Return the samples by block id. Every block has one if `request` reads files."""
-        samples: dict[str, HashSample] = {}
-        for group in group_blocks(blocks, request.maximum_hash):
-            blocks_by_id = {block.id: block for block in group}
-            aggregate = await self._run_exchange(request, blocks_by_id, holder_index)
-            parts: defaultdict[str, list[HashSample]] = defaultdict(list)
-            row_counts: Counter[str] = Counter()
-            for (block_id, start, stop), sample in aggregate.samples:
-                parts[block_id].append(sample)
-                row_counts[block_id] += stop - start
-            for block in group:
-                if row_counts[block.id] == block.row_count:
-                    samples[block.id] = merge_hash_samples(parts[block.id])
-                elif request.reads_files:
-                    raise HashingError([(block.path, block.holders[0], "a reply lacks its sample")])
+        aggregate = await self._run_exchange(request, {block.id: block for block in blocks})
+        samples = await asyncio.to_thread(_join_samples, blocks, aggregate.samples)
+        if len(samples) < len(blocks):
+            block = next(block for block in blocks if block.id not in samples)
+            raise HashingError([(block.path, block.holders[0], "a reply lacks its sample")])
         return samples
 
-    async def _run_exchange(
-        self, request: HashRequest, blocks: dict[str, HeldBlock], holder_index: int | None
-    ) -> Aggregate:
+    async def _run_exchange(self, request: HashRequest, blocks: dict[str, HeldBlock]) -> Aggregate:
         driver, job_id, content = self._driver, secrets.token_hex(8), encode_value(request)
         hashed = tuple(Block(block.id, block.path, block.row_count) for block in blocks.values())
         driver.open_job(
@@ -69,11 +100,10 @@ class HashExchanges:
                 job_id=job_id,
                 snapshot=Snapshot(self._dataset, job_id, hashed),
                 committed_ids=None,
-                priority=_PRIORITY,
+                priority=self._priority,
                 submitted_at=time.time(),
                 delay_timeout=self._delay_timeout,
                 is_commit=True,
-                holder_index=holder_index,
             )
         )
         run = driver.core.jobs[job_id]
@@ -128,6 +158,31 @@ class HashExchanges:
             for block in map(blocks.__getitem__, {rows[0] for rows in exchange.unreachable})
             for worker in block.holders
         ]
+
+
+def _join_samples(
+    blocks: Sequence[HeldBlock], parts: Iterable[tuple[RowRange, HashSample]]
+) -> dict[str, HashSample]:
+    """Return the sample of each block that adjacent `parts` cover. Others may overlap them."""
+    longest: dict[tuple[str, int], tuple[int, HashSample]] = {}  # by block id and first row
+    for (block_id, start, stop), sample in parts:
+        if stop > longest.get((block_id, start), (start,))[0]:
+            longest[block_id, start] = stop, sample
+    samples = {}
+    for block in blocks:
+        stop, chosen = 0, []
+        while part := longest.get((block.id, stop)):
+            stop = part[0]
+            chosen.append(part[1])
+        if stop == block.row_count:
+            samples[block.id] = merge_hash_samples(chosen)
+    return samples
+
+
+def iterate_groups(blocks: Iterable[HeldBlock], maximum_hash: int) -> Iterator[Sequence[HeldBlock]]:
+    remaining = iter(blocks)
+    while batch := list(islice(remaining, _MAXIMUM_EXCHANGE_BLOCKS)):
+        yield from group_blocks(batch, maximum_hash)
 
 
 def group_blocks(blocks: Sequence[HeldBlock], maximum_hash: int) -> list[Sequence[HeldBlock]]:

@@ -1,0 +1,270 @@
+"""Chooses the hash samples that a commit needs, and completes the index of the committed ones.
+
+The store has none of them. Every coordinator obtains them from the workers, which save theirs.
+"""
+
+import asyncio
+from collections.abc import Collection, Coroutine, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from functools import partial
+from operator import attrgetter
+from typing import TypeVar
+
+import numpy as np
+import xxhash
+from msgspec.structs import replace
+
+from fewround.coordinator.datasets import RowComparison
+from fewround.coordinator.driver import Driver
+from fewround.coordinator.errors import ApiError
+from fewround.coordinator.hashing.exchanges import (
+    DELAY_TIMEOUT_SECONDS,
+    IDLE_PRIORITY,
+    HashExchanges,
+    HashingError,
+    SampleSource,
+    SavedSamples,
+    iterate_groups,
+)
+from fewround.coordinator.hashing.index_cache import HashIndexCache, SnapshotIndex
+from fewround.coordinator.queries import WorkerQueries
+from fewround.datasets.difference import Difference
+from fewround.datasets.hash_index import HashIndex, compute_maximum_hash
+from fewround.datasets.hash_runs import BLOCK_RECORD, Entries, HashRun, merge_entries
+from fewround.datasets.matches import Comparison
+from fewround.datasets.obstacles import create_file_obstacle
+from fewround.datasets.repeats import check_repeated_rows
+from fewround.datasets.schema_rule import SchemaChange
+from fewround.datasets.small_files import (
+    compute_small_row_limit,
+    list_search_hashes,
+    list_unindexed_hashes,
+    plan_hash_search,
+)
+from fewround.passes.row_hashes import HashRequest
+from fewround.protocol.block_table import PackedBlocks
+from fewround.protocol.commit import Obstacle
+from fewround.protocol.hash_samples import (
+    HASH_LIMIT,
+    Hashes,
+    HashSample,
+    HashSettings,
+    remove_rate_margin,
+)
+from fewround.protocol.schema import Schema
+from fewround.store.records import DatasetRecord, HeldBlock
+
+# The index is merged and saved after the job that follows a commit.
+_IDLE_POLL_SECONDS = 0.5
+_IDLE_POLL_COUNT = 6
+
+_T = TypeVar("_T")
+
+
+def create_hash_settings(store_id: str, dataset: DatasetRecord, schema: Schema) -> HashSettings:
+    """Derive the salt from `store_id`, which is random and which no client sees."""
+    salt = xxhash.xxh3_64_intdigest(f"{store_id}/{dataset.name}".encode()) % HASH_LIMIT
+    column_types = {name: definition.type for name, definition in schema.items()}
+    return HashSettings(salt, dataset.key_columns, column_types)
+
+
+class _Samples:
+    """The samples of some blocks. Only those of one exchange are Python objects at a time."""
+
+    def __init__(self, blocks: Mapping[str, HeldBlock], maximum_hash: int) -> None:
+        self.index = HashIndex(maximum_hash)
+        self.unindexed: list[Entries] = []  # see `list_unindexed_hashes`
+        self.lowest_maximum = HASH_LIMIT  # of the samples
+        self.mistyped: dict[str, tuple[str, ...]] = {}  # the columns, by block id
+        self._blocks = blocks
+
+    async def collect_samples(
+        self, source: SampleSource, request: HashRequest, keys: Iterable[str]
+    ) -> None:
+        groups = iterate_groups(map(self._blocks.__getitem__, keys), request.maximum_hash)
+        while group := await asyncio.to_thread(next, groups, None):
+            if samples := await source.collect_samples(request, group):
+                await asyncio.to_thread(self._add_samples, samples, group)
+
+    def _add_samples(self, samples: Mapping[str, HashSample], group: Sequence[HeldBlock]) -> None:
+        index, row_counts = self.index, {block.id: block.row_count for block in group}
+        run = HashRun.from_samples(
+            samples, map(row_counts.__getitem__, samples), index.maximum_hash
+        )
+        if run.maximum_hash < index.maximum_hash:
+            parts = index.iterate_partitions()
+            self.unindexed += [part.select(part.hashes > run.maximum_hash) for part in parts]
+        unindexed = list_unindexed_hashes(samples.values(), run.maximum_hash)
+        self.unindexed.append(unindexed.shift_blocks(index.block_count))
+        self.lowest_maximum = min(self.lowest_maximum, *(x.maximum_hash for x in samples.values()))
+        self.mistyped |= {k: x.mistyped_columns for k, x in samples.items() if x.mistyped_columns}
+        self.index = index.add_runs([run])
+
+
+class HashSampleCollector:
+    """Calls for one dataset must not overlap, except that a commit ends `prepare_index`."""
+
+    def __init__(self, cache: HashIndexCache, queries: WorkerQueries) -> None:
+        self._cache = cache
+        self._queries = queries
+        self._idle_tasks: dict[str, asyncio.Task[object]] = {}  # by dataset
+
+    async def compare_rows(
+        self, driver: Driver, store_id: str, difference: Difference, change: SchemaChange
+    ) -> RowComparison:
+        """Check the new blocks for repeated rows. Only blocks without a saved sample are read."""
+        name, blocks = difference.dataset.name, difference.blocks
+        if (idle_task := self._idle_tasks.get(name)) and idle_task.cancel():
+            await asyncio.wait([idle_task])
+        settings = create_hash_settings(store_id, difference.dataset, change.schema)
+        state = await self._cache.load_index(name, settings, difference.latest, blocks.row_count)
+        request = _create_request(settings, state, blocks.row_count)
+        # Without new blocks, the samples only prepare the index of a later commit.
+        exchanges = HashExchanges(driver, name, DELAY_TIMEOUT_SECONDS if difference.added else 0.0)
+        try:
+            restored = _Samples(blocks, state.index.maximum_hash)
+            for source in (SavedSamples(self._queries, name), exchanges):
+                await _restore_samples(restored, source, request, state, difference.dropped)
+            if obstacles := change.check_conversions(restored.mistyped):
+                return RowComparison(obstacles)
+            if restored.index.runs:
+                state = await self._cache.add_samples(name, state, restored.index)
+            new = await _collect_new_samples(exchanges, request, difference, state.index)
+        except HashingError as error:
+            obstacle = create_file_obstacle("comparison_failed", error.files)
+            return RowComparison([obstacle] if difference.added else [])
+        finally:
+            self._start_idle_task(name, self._save_when_idle(driver, name))
+        if obstacles := await asyncio.to_thread(change.check_conversions, new.mistyped):
+            return RowComparison(obstacles)
+
+        def compare_samples() -> list[Obstacle]:
+            known = state.truncate(new.index.maximum_hash)
+            comparison = Comparison(
+                blocks,
+                known.index,
+                known.statistics,
+                known.index.find_blocks(difference.dropped),
+                new.index,
+                compute_small_row_limit(request.maximum_hash),
+                merge_entries(new.unindexed),
+            )
+            return list(check_repeated_rows(difference, comparison))
+
+        def record_commit() -> None:
+            self._cache.record_commit(state, difference, new.index)
+            self._start_idle_task(name, self._save_when_idle(driver, name))
+
+        obstacles = await asyncio.to_thread(compare_samples) if new.index.runs else []
+        return RowComparison(obstacles, record_commit)
+
+    def prepare_index(
+        self,
+        dataset: str,
+        settings: HashSettings,
+        blocks: PackedBlocks[HeldBlock],
+        driver: Driver | None,
+    ) -> asyncio.Task[bool]:
+        """Start to complete the index of `blocks`. The task returns whether it has succeeded.
+
+        With a leader's `driver`, files without a saved sample are read, at the lowest priority.
+        """
+
+        async def complete_index() -> bool:
+            state = await self._cache.load_index(dataset, settings, blocks, blocks.row_count)
+            request = _create_request(settings, state, blocks.row_count)
+            sources: list[SampleSource] = [SavedSamples(self._queries, dataset)]
+            sources += [HashExchanges(driver, dataset, 0.0, IDLE_PRIORITY)] if driver else []
+            for source in sources:
+                restored = _Samples(blocks, state.index.maximum_hash)
+                try:
+                    with suppress(HashingError, ApiError):
+                        await _restore_samples(restored, source, request, state, ())
+                finally:  # a commit that cancels this task continues from here
+                    if (index := restored.index).runs:
+                        # That commit must check whether these convert.
+                        mistyped = index.find_blocks(list(restored.mistyped))
+                        index = await asyncio.to_thread(index.remove_blocks, mistyped)
+                        state = await self._cache.add_samples(dataset, state, index)
+            await self._cache.save_index(dataset)
+            return not len(state.missing_ids)
+
+        return self._start_idle_task(dataset, complete_index())
+
+    def _start_idle_task(self, dataset: str, work: Coroutine[None, None, _T]) -> asyncio.Task[_T]:
+        if dataset in self._idle_tasks:
+            self._idle_tasks[dataset].cancel()
+        task = self._idle_tasks[dataset] = asyncio.create_task(work)
+        return task
+
+    async def _save_when_idle(self, driver: Driver, dataset: str) -> None:
+        for _ in range(_IDLE_POLL_COUNT):
+            await asyncio.sleep(_IDLE_POLL_SECONDS)
+            if not driver.core.jobs:
+                break
+        await self._cache.save_index(dataset)
+
+
+def _create_request(settings: HashSettings, state: SnapshotIndex, row_count: int) -> HashRequest:
+    """Workers add the margin again, so new samples have the rate of the index."""
+    maximum_hash = remove_rate_margin(state.index.maximum_hash)
+    return HashRequest(settings, max(maximum_hash, compute_maximum_hash(row_count)))
+
+
+async def _restore_samples(
+    samples: _Samples,
+    source: SampleSource,
+    request: HashRequest,
+    state: SnapshotIndex,
+    dropped: Collection[str],
+) -> None:
+    """Add the missing blocks of `state` that stay."""
+
+    def list_missing_ids() -> Iterator[str]:
+        is_restored = np.isin(state.missing_ids, samples.index.get_column("id"), True)
+        keys = map(bytes.decode, np.sort(state.missing_ids[~is_restored]))
+        yield from (key for key in keys if key not in dropped)
+
+    if len(state.missing_ids) > samples.index.block_count:
+        await samples.collect_samples(source, request, list_missing_ids())
+
+
+async def _collect_new_samples(
+    exchanges: HashExchanges, template: HashRequest, difference: Difference, committed: HashIndex
+) -> _Samples:
+    """Small blocks come first: their `lowest_hashes` are search hashes for all new blocks."""
+    blocks, maximum_hash = difference.blocks, template.maximum_hash
+    row_limit = compute_small_row_limit(maximum_hash)
+    list_hashes = partial(list_search_hashes, maximum_hash=maximum_hash, row_limit=row_limit)
+    small_ids: list[str] = []
+    large_ids: list[str] = []
+    holders, row_count = set[str](), 0
+
+    def divide_blocks() -> Hashes:
+        nonlocal row_count
+        for block in filter(attrgetter("row_count"), map(blocks.__getitem__, difference.added)):
+            (small_ids if block.row_count < row_limit else large_ids).append(block.id)
+            holders.update(block.holders)
+            row_count += block.row_count
+        return list_hashes(committed)
+
+    def create_request(search_hashes: Hashes) -> HashRequest:
+        worker_count = min(len(small_ids) + len(large_ids), len(holders))
+        limit, sent_hashes = plan_hash_search(search_hashes, maximum_hash, row_count, worker_count)
+        return replace(template, maximum_hash=limit, search_hashes=sent_hashes)
+
+    search_hashes = await asyncio.to_thread(divide_blocks)
+    samples = _Samples(blocks, committed.maximum_hash)
+    await samples.collect_samples(exchanges, create_request(search_hashes), _sort_ids(small_ids))
+    new_hashes = list_hashes(samples.index)
+    request = create_request(np.sort(np.r_[search_hashes, new_hashes]))
+    if len(new_hashes) and new_hashes[-1] > samples.lowest_maximum and len(small_ids) > 1:
+        samples = _Samples(blocks, committed.maximum_hash)
+        await samples.collect_samples(exchanges, request, _sort_ids(small_ids))
+    await samples.collect_samples(exchanges, request, _sort_ids(large_ids))
+    return samples
+
+
+def _sort_ids(block_ids: list[str]) -> Iterator[str]:
+    """Any part of this order is spread over all workers. The sort releases the interpreter lock."""
+    yield from map(bytes.decode, np.sort(np.fromiter(iter(block_ids), BLOCK_RECORD["id"])))

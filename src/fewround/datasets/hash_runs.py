@@ -1,0 +1,235 @@
+"""The hash samples of a group of blocks, as constant arrays in the order of their hashes."""
+
+import secrets
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import chain
+from typing import Any, NamedTuple, Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fewround.protocol.hash_samples import Hashes, HashSample
+
+Indices = NDArray[np.int64]
+BlockRecords = NDArray[np.void]
+
+BLOCK_RECORD = np.dtype(
+    [
+        ("id", "S32"),
+        ("row_count", "i8"),
+        ("digest", "u8"),
+        ("residue_mask", "u8"),
+        ("lowest_hash", "u8"),
+        ("size", "i4"),  # its entries
+        ("twin_count", "i4"),  # those of exactly two rows
+        ("lowest_count", "u1"),  # the length of its `lowest_hashes`
+        ("has_identifier", "?"),
+    ],
+    align=True,
+)
+_ENTRIES_PER_FILTER_WORD = 4  # fewer than 1% of absent hashes then pass the filter
+_PARTITION_SIZE = 2**20  # entries that are sorted at once
+
+
+class Entries(NamedTuple):
+    """An entry is a hash in a block, with its number of rows. The hashes ascend."""
+
+    hashes: Hashes
+    counts: NDArray[np.uint8]
+    blocks: NDArray[np.int32]
+
+    def select(self, selection: Any) -> "Entries":
+        return Entries(self.hashes[selection], self.counts[selection], self.blocks[selection])
+
+    def truncate(self, maximum_hash: int) -> "Entries":
+        return self.select(slice(self.hashes.searchsorted(np.uint64(maximum_hash), "right")))
+
+    def shift_blocks(self, offset: int) -> "Entries":
+        return self._replace(blocks=self.blocks + np.int32(offset))
+
+    def mark_shared(self) -> NDArray[np.bool_]:
+        """Return whether each entry's hash is in another entry too."""
+        is_equal = self.hashes[1:] == self.hashes[:-1]
+        is_shared = np.zeros(len(self.hashes), np.bool_)
+        is_shared[1:] = is_equal
+        is_shared[:-1] |= is_equal
+        return is_shared
+
+
+NO_ENTRIES = Entries(np.zeros(0, np.uint64), np.zeros(0, np.uint8), np.zeros(0, np.int32))
+
+
+@dataclass(frozen=True, eq=False)
+class HashRun:
+    maximum_hash: int
+    entries: Entries
+    lowest: Entries  # the `lowest_hashes` of all blocks, whatever `maximum_hash` is
+    blocks: BlockRecords
+    id_order: Indices
+    digest_order: Indices
+    filter_words: NDArray[np.uint64]  # a Bloom filter, with one word for each interval of hashes
+    name: str = field(default_factory=lambda: secrets.token_hex(8))
+
+    @classmethod
+    def from_entries(
+        cls, maximum_hash: int, entries: Entries, lowest: Entries, blocks: BlockRecords
+    ) -> Self:
+        entries, blocks = entries.truncate(maximum_hash), blocks.copy()
+        blocks["size"] = np.bincount(entries.blocks, minlength=len(blocks))
+        twins = entries.blocks[entries.counts == 2]
+        blocks["twin_count"] = np.bincount(twins, minlength=len(blocks))
+        words = np.zeros(len(entries.hashes) // _ENTRIES_PER_FILTER_WORD + 1, np.uint64)
+        for start in range(0, len(entries.hashes), _PARTITION_SIZE):
+            hashes = entries.hashes[start : start + _PARTITION_SIZE]
+            indices = _locate_words(hashes, maximum_hash, len(words))
+            np.bitwise_or.at(words, indices, compute_filter_masks(hashes))
+        orders = (np.argsort(blocks[name], kind="stable") for name in ("id", "digest"))
+        return cls(maximum_hash, entries, lowest, blocks, next(orders), next(orders), words)
+
+    @classmethod
+    def from_samples(
+        cls, samples: Mapping[str, HashSample], row_counts: Iterable[int], maximum_hash: int
+    ) -> Self:
+        """Index `samples`, by block id, up to the lowest of their maxima and `maximum_hash`."""
+        parts = samples.values()
+        maximum_hash = min([maximum_hash, *(part.maximum_hash for part in parts)])
+        blocks = np.zeros(len(parts), BLOCK_RECORD)
+        blocks["id"], blocks["row_count"] = list(samples), list(row_counts)
+        for name in ("digest", "residue_mask", "has_identifier"):
+            blocks[name] = [getattr(part, name) for part in parts]
+        blocks["lowest_hash"] = [min(part.lowest_hashes, default=0) for part in parts]
+        blocks["lowest_count"] = [len(part.lowest_hashes) for part in parts]
+        lowest = list_entries([part.lowest_hashes for part in parts])
+        return cls.from_entries(maximum_hash, merge_samples(parts, maximum_hash), lowest, blocks)
+
+    @cached_property
+    def identifier_count(self) -> int:
+        return int(np.count_nonzero(self.blocks["has_identifier"]))
+
+    @cached_property
+    def unsampled_count(self) -> int:
+        """The blocks without entries."""
+        return int(np.count_nonzero(self.blocks["size"] == 0))
+
+    @property
+    def weight(self) -> int:
+        """Its size, in entries. A block takes as much memory as 8 of them."""
+        return len(self.entries.hashes) + 8 * len(self.blocks)
+
+    def locate_hashes(self, hashes: Hashes, masks: Hashes) -> tuple[Indices, Indices, Indices]:
+        """Return the indices of the `hashes` that may occur, their first entries and sizes."""
+        words = self.filter_words[_locate_words(hashes, self.maximum_hash, len(self.filter_words))]
+        indices = np.flatnonzero(words & masks == masks)
+        return indices, *locate_values(self.entries.hashes, hashes[indices])
+
+    def remove_blocks(self, indices: Indices, maximum_hash: int) -> "HashRun":
+        """Return the run without the blocks at `indices` and the hashes above `maximum_hash`."""
+        entries, lowest, blocks = self.entries, self.lowest, self.blocks
+        if len(indices):
+            is_kept = np.ones(len(blocks), np.bool_)
+            is_kept[indices] = False
+            renumbered, blocks = np.cumsum(is_kept, dtype=np.int32) - 1, blocks[is_kept]
+            kept = (part.select(is_kept[part.blocks]) for part in (entries, lowest))
+            entries, lowest = (part._replace(blocks=renumbered[part.blocks]) for part in kept)
+        elif maximum_hash == self.maximum_hash:
+            return self
+        return self.from_entries(maximum_hash, entries, lowest, blocks)
+
+
+def merge_runs(runs: Sequence[HashRun]) -> HashRun:
+    """Return the blocks of `runs`, which have one `maximum_hash`, in their order."""
+    offsets = np.cumsum([0, *(len(run.blocks) for run in runs)]).tolist()
+    entries, lowest = (
+        concatenate_entries(iterate_partitions(parts, offsets))
+        for parts in ([run.entries for run in runs], [run.lowest for run in runs])
+    )
+    blocks = np.concatenate([run.blocks for run in runs], dtype=BLOCK_RECORD)
+    return HashRun.from_entries(runs[0].maximum_hash, entries, lowest, blocks)
+
+
+def iterate_partitions(parts: Sequence[Entries], offsets: Sequence[int]) -> Iterator[Entries]:
+    """Yield the merged `parts` by intervals of hashes. `offsets` are added to their blocks."""
+    count = sum(len(part.hashes) for part in parts) // _PARTITION_SIZE + 1
+    largest = max((part.hashes for part in parts), key=len, default=NO_ENTRIES.hashes)
+    limits = largest[len(largest) * np.arange(1, count) // count]
+    bounds = [[0, *part.hashes.searchsorted(limits).tolist(), None] for part in parts]
+    for index in range(count):
+        yield merge_entries(
+            part.select(slice(*bound[index : index + 2])).shift_blocks(offset)
+            for part, bound, offset in zip(parts, bounds, offsets, strict=False)
+        )
+
+
+def concatenate_entries(parts: Iterable[Entries]) -> Entries:
+    return Entries(*map(np.concatenate, zip(NO_ENTRIES, *parts, strict=True)))
+
+
+def merge_entries(parts: Iterable[Entries]) -> Entries:
+    """Among equal hashes, those of later `parts` come first."""
+    filled = [part for part in parts if len(part.hashes)]
+    if len(filled) == 1:
+        return filled[0]
+    entries = concatenate_entries(reversed(filled))
+    return entries.select(np.argsort(entries.hashes, kind="stable"))
+
+
+def merge_samples(samples: Iterable[HashSample], maximum_hash: int) -> Entries:
+    """Return the entries up to `maximum_hash`. Their blocks are indices into `samples`."""
+    parts = [sample.truncate(maximum_hash) for sample in samples]
+    hashes = np.frombuffer(b"".join([part.packed_hashes for part in parts]), "<u8")
+    counts = np.frombuffer(b"".join([part.packed_counts for part in parts]), np.uint8)
+    return _sort_entries(hashes, counts, [len(part.packed_counts) for part in parts])
+
+
+def list_entries(groups: Sequence[Sequence[int]]) -> Entries:
+    """Return an entry of one row for each hash. Its block is the index of its group."""
+    hashes = np.fromiter(chain.from_iterable(groups), np.uint64)
+    return _sort_entries(hashes, np.ones(len(hashes), np.uint8), list(map(len, groups)))
+
+
+def _sort_entries(hashes: Hashes, counts: NDArray[np.uint8], sizes: list[int]) -> Entries:
+    """Sort by hash and then by block. A stable sort would take 4 times as long."""
+    blocks = np.repeat(np.arange(len(sizes), dtype=np.int32), sizes)
+    order = np.argsort(hashes)
+    entries = Entries(hashes, counts, blocks).select(order)
+    ties = np.flatnonzero(entries.mark_shared())
+    sources = ties[np.lexsort((order[ties], entries.hashes[ties]))]
+    entries.counts[ties], entries.blocks[ties] = entries.counts[sources], entries.blocks[sources]
+    return entries
+
+
+def locate_values(
+    array: NDArray[Any], values: NDArray[Any], order: Indices | None = None
+) -> tuple[Indices, Indices]:
+    """Return the first position and the copies of each value. `order` sorts `array`."""
+    starts = array.searchsorted(values, sorter=order)
+    return starts, array.searchsorted(values, "right", order) - starts
+
+
+def compute_filter_masks(hashes: Hashes) -> Hashes:
+    """Return three bits for each hash, chosen by its lowest 18."""
+    one, bits = np.uint64(1), np.uint64(63)
+    masks: NDArray[Any] = (
+        one << (hashes & bits) | one << (hashes >> 6 & bits) | one << (hashes >> 12 & bits)
+    )
+    return masks
+
+
+def _locate_words(hashes: Hashes, maximum_hash: int, word_count: int) -> Indices:
+    return (hashes // np.uint64(maximum_hash // word_count + 1)).view(np.int64)
+
+
+def number_values(hashes: Hashes) -> Indices:
+    """Return the rank of each of the ascending `hashes` among the distinct ones."""
+    ranks = np.zeros(len(hashes), np.int64)
+    np.cumsum(hashes[1:] != hashes[:-1], out=ranks[1:])
+    return ranks
+
+
+def expand_ranges(starts: Indices, sizes: Indices) -> Indices:
+    """Return the concatenation of `range(start, start + size)` for each start and size."""
+    indices = np.repeat(starts - (np.cumsum(sizes) - sizes), sizes)
+    indices += np.arange(len(indices))
+    return indices
