@@ -1,8 +1,11 @@
 """A coordinator's connection to one worker, as typed messages."""
 
+import asyncio
 import time
 from abc import ABC, abstractmethod
+from collections import deque
 from collections.abc import Callable
+from functools import lru_cache
 
 import msgspec
 import structlog
@@ -12,6 +15,7 @@ from fewround.protocol.codec import encode_value
 from fewround.protocol.inventory_deltas import InventoryDeltas
 from fewround.protocol.messages import (
     CoordinatorMessage,
+    Heartbeat,
     ScanReply,
     WorkerMessage,
     decode_worker_message,
@@ -19,7 +23,19 @@ from fewround.protocol.messages import (
 
 HandleMessage = Callable[[WorkerMessage, int], None]
 
+# A whole inventory of this size takes 2 ms to index, and those of all workers arrive at once.
+_LARGE_INVENTORY_BYTES = 2**15
+
 logger = structlog.get_logger()
+
+
+class _Tagged(msgspec.Struct, array_like=True):
+    """Any message, without its fields."""
+
+    tag: str
+
+
+_decode_tag = msgspec.msgpack.Decoder(_Tagged).decode
 
 
 class WorkerConnection(ABC):
@@ -28,6 +44,8 @@ class WorkerConnection(ABC):
         self.instance_id = credentials.instance_id
         self.last_message_time = time.monotonic()
         self._deltas = InventoryDeltas()
+        self._backlog: deque[bytes | memoryview] = deque()
+        self._backlog_task: asyncio.Task[None] | None = None
 
     @abstractmethod
     def send_message(self, message: CoordinatorMessage) -> int:
@@ -41,8 +59,41 @@ class WorkerConnection(ABC):
     def close(self) -> None: ...
 
     def _dispatch_frame(self, content: bytes | memoryview, handle_message: HandleMessage) -> bool:
-        """Return False if `content` is malformed."""
+        """Return False if `content` is malformed.
+
+        A large inventory waits for those of other connections. Only heartbeats overtake it.
+        """
         self.last_message_time = time.monotonic()
+        if self._backlog:
+            is_deferred = not _has_type(content, Heartbeat)
+        else:
+            is_deferred = len(content) > _LARGE_INVENTORY_BYTES and _has_type(content, ScanReply)
+        if not is_deferred:
+            return self._deliver_frame(content, handle_message)
+        if not self._backlog:
+            self._backlog_task = asyncio.create_task(self._deliver_backlog(handle_message))
+        self._backlog.append(content)
+        return True
+
+    def _discard_backlog(self) -> None:
+        """No message may be delivered once the connection has closed."""
+        if self._backlog_task:
+            self._backlog_task.cancel()
+
+    async def _deliver_backlog(self, handle_message: HandleMessage) -> None:
+        async with _get_backlog_lock(asyncio.get_running_loop()):
+            try:
+                while self._backlog:
+                    await asyncio.sleep(0)  # the event loop serves its sockets
+                    if not self._deliver_frame(self._backlog[0], handle_message):
+                        break
+                    self._backlog.popleft()
+            except Exception:
+                logger.exception("message_failed", worker=self.name)
+        if self._backlog:
+            self.close()
+
+    def _deliver_frame(self, content: bytes | memoryview, handle_message: HandleMessage) -> bool:
         try:
             message = decode_worker_message(content)
             if isinstance(message, ScanReply):
@@ -67,10 +118,25 @@ class DirectConnection(WorkerConnection):
         return len(content)
 
     async def receive_messages(self, handle_message: HandleMessage) -> None:
-        while (content := await self._socket.receive_frame()) is not None:
-            if not self._dispatch_frame(content, handle_message):
-                return
-            del content  # a large reply must not stay until the next one
+        try:
+            while (content := await self._socket.receive_frame()) is not None:
+                if not self._dispatch_frame(content, handle_message):
+                    return
+                del content  # a large reply must not stay until the next one
+        finally:
+            self._discard_backlog()
 
     def close(self) -> None:
         self._socket.close()
+
+
+@lru_cache(maxsize=1)
+def _get_backlog_lock(_: asyncio.AbstractEventLoop) -> asyncio.Lock:
+    return asyncio.Lock()
+
+
+def _has_type(content: bytes | memoryview, message_type: type[WorkerMessage]) -> bool:
+    try:
+        return _decode_tag(content).tag == message_type.__struct_config__.tag
+    except (msgspec.DecodeError, ValueError, RecursionError):
+        return False

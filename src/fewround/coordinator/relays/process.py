@@ -131,7 +131,10 @@ class _RelayedConnection(WorkerConnection):
 
     async def receive_messages(self, handle_message: HandleMessage) -> None:
         self._handle_message = handle_message
-        await self._closed.wait()
+        try:
+            await self._closed.wait()
+        finally:
+            self._discard_backlog()
 
     def handle_frame(self, content: memoryview) -> None:
         """An exception ends only this connection, as it does without a relay."""
@@ -143,6 +146,7 @@ class _RelayedConnection(WorkerConnection):
         self.close()
 
     def close(self) -> None:
+        self._discard_backlog()
         if self._relay.connections.pop(self._id, None):
             self._relay.channel.send_record(ConnectionClosed(self._id))
             self._closed.set()

@@ -1,0 +1,50 @@
+"""Large inventories are delivered one at a time, and in order with their worker's replies."""
+
+import asyncio
+from itertools import pairwise
+from unittest.mock import Mock
+
+from fewround.coordinator.connection import DirectConnection
+from fewround.protocol.codec import encode_value
+from fewround.protocol.datasets import FileEntry, Inventory
+from fewround.protocol.messages import Heartbeat, InventoryDelta, ScanReply
+from tests.support.stores import run_in_event_loop
+
+FILES = tuple(FileEntry(f"{index:04d}", f"{index:032x}", 1) for index in range(1000))
+LARGE_REPLY = ScanReply(1, "claims", None, 0.0, "large", Inventory(FILES))
+SMALL_REPLY = ScanReply(2, "claims", None, 0.0, "large", None)
+
+
+def start_connection(messages, handle_message):
+    """None in `messages` closes the connection."""
+    frames = asyncio.Queue()
+    for message in messages:
+        frames.put_nowait(message and encode_value(message))
+    socket = Mock(receive_frame=frames.get, close=lambda: frames.put_nowait(None))
+    receiving = DirectConnection(socket).receive_messages(lambda x, _: handle_message(x))
+    return asyncio.create_task(receiving)
+
+
+@run_in_event_loop
+async def test_event_loop_runs_between_large_inventories_and_only_heartbeats_overtake():
+    messages, received = [LARGE_REPLY, SMALL_REPLY, Heartbeat()], [[] for _ in range(5)]
+    tasks = [start_connection(messages, each.append) for each in received]
+    counts = []
+    for _ in range(100):
+        await asyncio.sleep(0)
+        counts.append(sum(len(each) > 1 for each in received))
+    assert received == [[Heartbeat(), LARGE_REPLY, SMALL_REPLY]] * 5
+    assert max(after - before for before, after in pairwise([0, *counts])) == 1
+    assert not any(task.done() for task in tasks)
+
+
+@run_in_event_loop
+async def test_nothing_is_delivered_after_a_closure_or_an_invalid_delta():
+    delta = InventoryDelta("unknown", (), 0)
+    invalid = ScanReply(1, "claims", None, 0.0, "next", Inventory(FILES), delta=delta)
+    received = []
+    await start_connection([LARGE_REPLY, None], received.append)
+    await start_connection([invalid, SMALL_REPLY], received.append)
+    for _ in range(10):
+        await asyncio.sleep(0)
+    assert received == []
