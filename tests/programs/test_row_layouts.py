@@ -93,7 +93,7 @@ def assert_exact_sums(design, tables, layout, generator):
     pairs += [(sums.deviance, deviance), (sums.pearson, pearson), (sums.null_sums, null_sums)]
     for actual, expected in pairs:
         np.testing.assert_allclose(actual, expected, 1e-9, 1e-11 * np.max(np.abs(expected)))
-    assert result.row_counts[0] == sum(batch.row_count for batch in batches)
+    assert layout.source_row_count == sum(batch.row_count for batch in batches)
 
 
 @pytest.mark.parametrize("seed", range(3))

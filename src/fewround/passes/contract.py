@@ -50,3 +50,8 @@ class DesignRequest(BatchRequest[Result, EncodedBatch], frozen=True):
     """A pass over the selected rows of a bound design, in batches that are not empty."""
 
     design: Design
+
+    @property
+    def keeps_zero_rows(self) -> bool:
+        """Whether a row with a zero exposure or weight adds nothing, whatever its other values."""
+        return False

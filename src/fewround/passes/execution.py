@@ -85,7 +85,7 @@ def _read_encoded_rows(
         if cache.sample and not list_heavy_variables(design):
             cache.discard_sample()
         with request.accumulate(result, source.row_count) as add_batch:
-            for _, batch in cache.iterate_encoded_batches(source, design):
+            for _, batch in cache.iterate_encoded_batches(source, design, request.keeps_zero_rows):
                 add_batch(batch)
         return pack_result(result)
     if request.reads_all_rows:

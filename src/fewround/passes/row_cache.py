@@ -62,12 +62,16 @@ class RowCache:
             key = (batch.block_id, batch.start, batch.row_count)
             yield replace(batch, masks=self._masks.setdefault(key, {}))
 
-    def iterate_encoded_batches(self, source: RowSource, design: Design) -> Iterator[SeededBatch]:
+    def iterate_encoded_batches(
+        self, source: RowSource, design: Design, keeps_zero_rows: bool = False
+    ) -> Iterator[SeededBatch]:
         """Yield the selected rows of the snapshot to which `design` was bound.
 
         Blocks are immutable and binding has validated them, so their values are not checked again.
         """
         key = get_encoding_key(design)
+        if key not in self._encoded_rows and keeps_zero_rows:
+            key = key, keeps_zero_rows
         if key in self._encoded_rows:
             for item in self._encoded_rows[key].batches:
                 source.check_interrupt()
@@ -76,7 +80,7 @@ class RowCache:
         encoder = Encoder(design, checks_values=False)
         retained: _EncodedRows | None = _EncodedRows()
         for batch in self.iterate_batches(source, encoder.column_names):
-            encoded, errors = encoder.encode_batch(batch)
+            encoded, errors = encoder.encode_batch(batch, keeps_zero_rows)
             check_data_errors(errors)
             if not encoded.row_count:
                 continue

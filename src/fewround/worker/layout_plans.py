@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
+import structlog
 from msgspec import Raw
 from msgspec.structs import replace
 
@@ -111,7 +112,15 @@ class LayoutPlanner:
             plan = self._find_plan(task.dataset, design) or self._create_plan(task.dataset, design)
             others = [x.names for x in self._list_plans(task.dataset, design) if x is not plan]
             request = LayoutRequest(design, plan.names, tuple(others), False, is_concurrent)
+            former_groups, start_time = plan.groups, time.monotonic()
             plan.is_rejected = not await self._build_groups(task, request, plan)
+            if plan.is_rejected or plan.groups != former_groups:
+                structlog.get_logger().info(
+                    "layout_rejected" if plan.is_rejected else "layout_built",
+                    dataset=task.dataset,
+                    row_share=round(plan.row_share, 3),
+                    seconds=round(time.monotonic() - start_time, 2),
+                )
             interval = _RETRY_INTERVAL_SECONDS if plan.is_rejected else _CHECK_INTERVAL_SECONDS
             plan.next_check_time = time.monotonic() + interval
         finally:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fewround.columns.operations import (
     NUMERIC_KINDS,
+    can_be_zero,
     convert_to_labels,
     count_rows,
     get_entries,
@@ -55,10 +56,39 @@ class Encoder:
         expressions += [variable.expression for variable in design.variables]
         self._plan = ColumnPlan(design.roles, expressions)
         self.column_names = self._plan.names
+        roles = design.roles
+        if set(roles.multipliers) <= {roles.exposure, roles.weights}:
+            roles = replace(roles, multipliers=())
+        self._unfiltered_plan = ColumnPlan(roles, expressions)
 
-    def encode_batch(self, batch: Batch) -> tuple[EncodedBatch, list[DataError]]:
-        """Return the selected rows, or no rows and every error."""
-        selection = Selection(batch, self._plan, self._checks_values)
+    def encode_batch(
+        self, batch: Batch, keeps_zero_rows: bool = False
+    ) -> tuple[EncodedBatch, list[DataError]]:
+        """Return the selected rows, or no rows and every error.
+
+        `keeps_zero_rows` saves the copy that removes the rows with a zero exposure or weight, if
+        their variables are within the design's ranges. Their other values may be invalid.
+        """
+        if keeps_zero_rows:
+            rows, errors = self._encode_rows(batch, self._unfiltered_plan)
+            has_zeros = rows.row_count and (can_be_zero(rows.exposure) or can_be_zero(rows.weights))
+            if not errors and (not has_zeros or self._are_within_ranges(rows.variables)):
+                return rows, errors
+        return self._encode_rows(batch, self._plan)
+
+    def _are_within_ranges(self, columns: Sequence[Column]) -> bool:
+        """The argument of a deferred spline is a variable too."""
+        deferred = columns.splines if isinstance(columns, DeferredColumns) else ()
+        for index, variable in enumerate(self._design.variables):
+            if index not in deferred:
+                entries = get_entries(column := columns[index])
+                low, high = column.bounds or (entries.min(), entries.max())
+                if not variable.minimum <= low <= high <= variable.maximum:
+                    return False
+        return True
+
+    def _encode_rows(self, batch: Batch, plan: ColumnPlan) -> tuple[EncodedBatch, list[DataError]]:
+        selection = Selection(batch, plan, self._checks_values)
         if selection.row_count:
             factors = [factor.encode_levels(selection) for factor in self._factors]
             variables = self._evaluate_variables(selection)

@@ -105,9 +105,8 @@ def sum_layouts(
             for batch in layout.iterate_batches(request.design):
                 check_interrupt()
                 add_batch(batch)
-    source_row_count = sum(layout.source_row_count for layout in layouts)
-    result.row_counts[0] = source_row_count * request.reads_all_rows
-    result.thinned_row_count = source_row_count if request.thinned_share else 0
+    if request.thinned_share:
+        result.thinned_row_count = sum(layout.source_row_count for layout in layouts)
     if sampled:
         sample_request = structs.replace(request, queries=sampled)
         if (aggregate := read_sample(sample_request)).errors:

@@ -45,7 +45,7 @@ class QueryResult:
 @dataclass(slots=True)
 class SumsResult:
     queries: tuple[QueryResult, ...]
-    row_counts: FloatArray  # by fold
+    row_counts: FloatArray  # of several folds
     weight_totals: FloatArray  # of several folds, as `sum_informative_weights` counts them
     sample_row_count: int = 0
     thinned_row_count: int = 0  # that were evaluated
@@ -64,6 +64,10 @@ class SumsRequest(SampleRequest[SumsResult], frozen=True):
     @property
     def thinned_share(self) -> float:
         return max((x.rows.share for x in self.queries if isinstance(x.rows, Thinned)), default=0.0)
+
+    @property
+    def keeps_zero_rows(self) -> bool:
+        return self.fold_count == 1
 
     @property
     def is_divisible(self) -> bool:
@@ -90,8 +94,8 @@ class SumsRequest(SampleRequest[SumsResult], frozen=True):
 
         def add_batch(batch: EncodedBatch) -> None:
             for fold, rows in self._split_batch(batch):
-                result.row_counts[fold] += rows.row_count
                 if self.fold_count > 1:
+                    result.row_counts[fold] += rows.row_count
                     result.weight_totals[fold] += sum_informative_weights(rows)
                 for accumulator in by_fold[fold]:
                     accumulator.add_batch(rows)
