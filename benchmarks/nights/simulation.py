@@ -55,7 +55,7 @@ class Source:
 
     start_read = check_interrupt
 
-    borrowed_block_ids = ()
+    borrowed_block_ids = new_block_ids = ()
 
     def select_ranges(self, ranges, next_range):
         return self.select_blocks(block_id for block_id, _, _ in ranges)
@@ -74,6 +74,7 @@ def run_program(program, source, exchanges=None):
             result = stop.value
             break
         rows = source.select_blocks(exchange.block_ids) if exchange.block_ids else source
+        rows.new_block_ids = exchange.new_block_ids
         aggregate = run_request(exchange.request, rows, RowCache())
         if aggregate.errors:
             raise AssertionError(aggregate.errors)

@@ -22,6 +22,7 @@ from fewround.protocol.messages import (
     Heartbeat,
     ReleaseRequest,
     Scan,
+    Task,
 )
 from tests.simulation import faults
 from tests.simulation.promises import ExchangeAudit, require
@@ -185,6 +186,8 @@ class World:
         match instruction:
             case events.Send(name, message):
                 require(name in leader.connected, "a message was sent without a connection")
+                if isinstance(message, Task):
+                    self._check_new_blocks(message)
                 worker = self.workers_by_name[name]
                 self._transmit(self._deliver_to_worker, leader, worker, worker.incarnation, message)
             case events.StartProgram(job_id):
@@ -229,8 +232,18 @@ class World:
             reply_shape=(1, 0),
             accepts_quorum=accepts_quorum,
             block_ids=block_ids,
+            new_block_ids=self._list_new_blocks(index),
         )
         self.handle_event(leader, event)
+
+    def _list_new_blocks(self, exchange_index):
+        return frozenset(block.id for block in self.snapshot.blocks[:: exchange_index + 2])
+
+    def _check_new_blocks(self, task):
+        new_ids = self._list_new_blocks(task.token.exchange_index)
+        expected = sorted(new_ids.intersection(block_id for block_id, _, _ in task.ranges))
+        is_exact = self.jobs[task.token.job_id].is_commit or list(task.new_block_ids) == expected
+        require(is_exact, "a task does not name exactly its new blocks")
 
     def _save_result(self, leader, job_id, status):
         if self.store.is_current(leader.core.epoch):

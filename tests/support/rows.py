@@ -59,7 +59,7 @@ class TableSource:
 
     start_read = check_interrupt
 
-    borrowed_block_ids = ()
+    borrowed_block_ids = new_block_ids = ()
 
     def select_ranges(self, ranges, next_range):
         assert ranges == self.ranges
@@ -120,6 +120,8 @@ def run_program(program, sources, exchanges=None):
         if exchanges is not None and not isinstance(exchange.request, ColumnTypesRequest):
             exchanges.append(exchange)
         request = create_decoder(type(exchange.request)).decode(encode_value(exchange.request))
+        for source in sources:
+            source.new_block_ids = exchange.new_block_ids
         replies = [
             _decode_aggregate(encode_value(compute_reply(request, source)))
             for source in sources

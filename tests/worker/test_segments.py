@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fewround.model.design.saved import load_model
 from fewround.model.design.strata import load_basis
 from fewround.passes import stored_results
-from fewround.passes.refit.stored_round import PreviousFit, StoredRoundRequest, hash_block_ids
+from fewround.passes.refit.stored_round import PreviousFit, StoredRoundRequest
 from fewround.programs.binding.binding import create_validation_request
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.codec import encode_value
@@ -50,12 +50,12 @@ class Worker:
 
     async def run_task(self, block_ids, new_ids=(), borrowed_ids=(), root=None):
         displacement = np.zeros(len(self._basis.estimate))
-        previous = PreviousFit(displacement, self._effects, hash_block_ids(new_ids))
+        previous = PreviousFit(displacement, self._effects)
         self.request = StoredRoundRequest(self._validation, self._basis, self._effects, previous)
         ranges = tuple((block_id, 0, FILE_ROW_COUNT) for block_id in block_ids)
         content = Raw(encode_value(self.request))
         task = Task(Token(1, "job", 0, ""), 0, (0, 0.0), DATASET, ranges, content)
-        task = replace(task, borrowed_block_ids=tuple(borrowed_ids))
+        task = replace(task, borrowed_block_ids=tuple(borrowed_ids), new_block_ids=tuple(new_ids))
         return await TaskRunner(self.data.reader, root or self.root).run_task(task)
 
     async def compute_sums(self, *arguments, **options):

@@ -166,6 +166,7 @@ class Execution:
                 reply_shape=pack_result(exchange.request.create_result()).shape,
                 accepts_quorum=exchange.accepts_quorum,
                 block_ids=exchange.block_ids,
+                new_block_ids=exchange.new_block_ids,
                 measures_speed=not exchange.request.is_stored,
             )
         )

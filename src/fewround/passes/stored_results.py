@@ -40,6 +40,10 @@ class BlockSource(RowSource, Protocol):
     @property
     def borrowed_block_ids(self) -> Sequence[str]: ...
 
+    @property
+    def new_block_ids(self) -> Sequence[str]:
+        """They share no entry with other blocks."""
+
     def select_ranges(self, ranges: Sequence[RowRange], next_range: RowRange | None) -> RowSource:
         """`next_range` will be read afterwards, so it is worth prefetching."""
 
@@ -80,10 +84,6 @@ class BlockRequest(Request[Result], Generic[Result, Entry], frozen=True):
         """Of the requests with the same purpose, only the latest have entries worth keeping."""
         return self.get_key()
 
-    def classify_blocks(self, block_ids: Sequence[str]) -> Sequence[Hashable]:
-        """Return the class of each block. The blocks of an entry have the same class."""
-        return [None] * len(block_ids)
-
     def create_unprepared_reply(self) -> Aggregate | None:
         """Return the reply of a worker that has not prepared its entries, or None to read rows."""
         return None
@@ -99,7 +99,7 @@ class BlockRequest(Request[Result], Generic[Result, Entry], frozen=True):
     def combine_entries(
         self, entries: Iterable[tuple[str, Hashable, Entry]], read: ReadRows
     ) -> Aggregate:
-        """Each of `entries` follows the id and the class of its first block, and is read-only.
+        """Each of `entries` follows its first block's id and whether that is new, and is read-only.
 
         `read` is complete once they are exhausted.
         """
@@ -142,8 +142,8 @@ class _BlockRun:
         request, source = self._request, self._source
         decode_entry = create_decoder(request.get_entry_type()).decode
         ranges = list(split_ranges(source.ranges))
-        block_classes = request.classify_blocks([rows[0] for rows in ranges])
-        classes = dict(zip(ranges, block_classes, strict=True))
+        new_ids = set(source.new_block_ids)
+        classes: dict[RowRange, Hashable] = {rows: rows[0] in new_ids for rows in ranges}
         for segment, block_class in self._results.take_segments(classes):
             entry = decode_entry(segment.content)
             self._add_member(segment.level, block_class, segment.ranges, entry)

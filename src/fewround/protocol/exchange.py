@@ -65,6 +65,8 @@ class Exchange:
     accepts_quorum: bool = False  # True lets the exchange close without the rows of late workers
     details: ExchangeDetails = field(default_factory=ExchangeDetails)
     block_ids: frozenset[str] | None = None  # the snapshot's blocks to cover; None covers all
+    # Blocks that a stored pass sums separately. Each worker is told only of its own.
+    new_block_ids: frozenset[str] = frozenset()
 
 
 # A part of a program, which `yield from` runs.

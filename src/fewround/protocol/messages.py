@@ -73,6 +73,7 @@ class Task(_Message, frozen=True):
     packed_ranges: PackedRanges | None = None  # replaces `ranges` on the wire
     # Blocks that usually belong to another worker. They must not displace this worker's own.
     borrowed_block_ids: tuple[str, ...] = ()
+    new_block_ids: tuple[str, ...] = ()  # those of `Exchange.new_block_ids` that `ranges` has
     is_streaming: bool = False  # set by the worker: the whole task exceeds its column cache
 
 

@@ -55,6 +55,7 @@ class _TaskRows:
     advance_scan: Callable[[int], None]
     results_directory: Path
     borrowed_block_ids: Sequence[str]
+    new_block_ids: Sequence[str]
     next_range: RowRange | None = None
 
     def select_ranges(self, ranges: Sequence[RowRange], next_range: RowRange | None) -> "_TaskRows":
@@ -222,6 +223,7 @@ class TaskRunner:
             partial(self._queue.advance_scan, entry),
             self._results_directory,
             task.borrowed_block_ids,
+            task.new_block_ids,
         )
         cache = RowCache(self._shared_cache, reader.disk_cache if task.is_streaming else None)
         cache = self._row_caches[task.token.job_id].setdefault(ranges, cache)

@@ -92,6 +92,7 @@ class ExchangeRequested(Struct, frozen=True, kw_only=True):
     reply_shape: tuple[int, int]  # see `Aggregate.shape`
     accepts_quorum: bool
     block_ids: frozenset[str] | None = None  # see `Exchange`
+    new_block_ids: frozenset[str] = frozenset()  # see `Exchange`
     measures_speed: bool = True  # False if workers may answer without reading their rows
 
 

@@ -99,11 +99,16 @@ class ExchangeRun:
         # The registry version that the tasks reflect; None once they must be scheduled again.
         self._scheduled_version: int | None = None
 
-    def start_tasks(self, parts: Iterable[tuple[str, Part]]) -> list[Send]:
-        """Give each of `parts` to its worker if that is ready, and schedule the other rows."""
+    def start_tasks(
+        self, parts: Iterable[tuple[str, Part]], new_ranges: Iterable[Sequence[RowRange]]
+    ) -> list[Send]:
+        """Give each of `parts` to its worker if that is ready, and schedule the other rows.
+
+        `new_ranges` has, for each part, its ranges of the request's `new_block_ids`.
+        """
         instructions = [
-            self._create_task(worker, part)
-            for worker, part in parts
+            self._create_task(worker, part, ranges)
+            for (worker, part), ranges in zip(parts, new_ranges, strict=True)
             if self._registry.get_liveness(worker) is Liveness.READY
         ]
         is_timed = self.coverage.token.exchange_index and self._request.measures_speed
@@ -422,7 +427,12 @@ class ExchangeRun:
     def _is_excluded(self, worker: str, row_range: RowRange) -> bool:
         return (worker, None) in self._exclusions or (worker, row_range[0]) in self._exclusions
 
-    def _create_task(self, worker: str, part: Part) -> Send:
+    def _create_task(
+        self, worker: str, part: Part, new_ranges: Sequence[RowRange] | None = None
+    ) -> Send:
+        if new_ranges is None:
+            new_ids = self._request.new_block_ids
+            new_ranges = [rows for rows in part if rows[0] in new_ids] if new_ids else ()
         task = Task(
             self.coverage.token,
             len(self._assignments),
@@ -431,6 +441,7 @@ class ExchangeRun:
             cast(tuple[RowRange, ...], part),  # see `Send`
             Raw(self._request.request),
             borrowed_block_ids=part.borrowed_block_ids,
+            new_block_ids=tuple(sorted({rows[0] for rows in new_ranges})),
         )
         now = self._registry.now
         assignment = Assignment(worker, task, part, now, now)

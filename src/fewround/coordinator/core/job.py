@@ -200,11 +200,12 @@ class JobRun:
         self._covers_snapshot = request.block_ids is None
         if request.block_ids is not None:
             plan = yield from plan.select_blocks(request.block_ids, snapshot, locations)
+        new_ranges, _ = yield from plan.find_ranges(request.new_block_ids, snapshot, locations)
         coverage = RowCoverage(token, plan.unassigned_rows, (part for _, part in plan.parts))
         self.exchange = ExchangeRun(
             self.job, request, coverage, self._registry, locations, self._budget
         )
-        self._first_tasks = self.exchange.start_tasks(plan.parts)
+        self._first_tasks = self.exchange.start_tasks(plan.parts, new_ranges)
 
     def _start_program(self) -> list[Instruction]:
         was_started, self.is_started = self.is_started, True

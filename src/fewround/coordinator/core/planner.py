@@ -34,8 +34,22 @@ class AssignmentPlan:
         self, block_ids: Set[str], snapshot: Snapshot, locations: BlockLocations
     ) -> Generator[int, None, "AssignmentPlan"]:
         """Return the plan that tiles only `block_ids`, with the same worker for each row."""
+        selected, unassigned = yield from self.find_ranges(block_ids, snapshot, locations)
+        parts = []
+        for (worker, _), ranges in zip(self.parts, selected, strict=True):
+            if ranges:
+                parts.append((worker, Part(sorted(ranges))))
+                yield len(ranges) // 2
+        unassigned_rows = RowSet({})
+        unassigned_rows.add(sorted(unassigned))
+        return AssignmentPlan(parts, unassigned_rows)
+
+    def find_ranges(
+        self, block_ids: Set[str], snapshot: Snapshot, locations: BlockLocations
+    ) -> Generator[int, None, tuple[list[list[RowRange]], list[RowRange]]]:
+        """Return the ranges of `block_ids` in each of `parts`, and the unassigned ones."""
         indices: dict[str, list[int]] = {}  # by worker
-        for index, (worker, _) in enumerate(self.parts):
+        for index, (worker, _) in enumerate(self.parts if block_ids else ()):
             indices.setdefault(worker, []).append(index)
         selected: list[list[RowRange]] = [[] for _ in self.parts]
         unassigned: list[RowRange] = []
@@ -54,14 +68,7 @@ class AssignmentPlan:
                     selected[index] += (ranges := self.parts[index][1].find_ranges(block_id))
                     row_count -= count_rows(ranges)
             yield 1 + len(visited) // 8
-        parts = []
-        for (worker, _), ranges in zip(self.parts, selected, strict=True):
-            if ranges:
-                parts.append((worker, Part(sorted(ranges))))
-                yield len(ranges) // 2
-        unassigned_rows = RowSet({})
-        unassigned_rows.add(sorted(unassigned))
-        return AssignmentPlan(parts, unassigned_rows)
+        return selected, unassigned
 
 
 class _DatasetSchedule:

@@ -6,7 +6,6 @@ from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
-import xxhash
 from msgspec import Struct
 
 from fewround.model.design.strata import Effects, SumsBasis
@@ -34,7 +33,6 @@ from fewround.protocol.rows import MERGED_ID_PREFIX, RowSource
 
 # Scaling a stratum's stored sums by exp(shift) multiplies rounding errors by up to exp(|shift|).
 _MAXIMUM_SHIFT = 12.0
-_HASH_BYTES = 8
 
 
 class BlockSums(Struct, array_like=True):
@@ -50,7 +48,6 @@ class PreviousFit(Struct, frozen=True):
 
     displacement: FloatArray
     effects: Effects
-    new_block_hashes: bytes  # see `hash_block_ids`
 
 
 @dataclass(slots=True)
@@ -70,10 +67,6 @@ class StoredRoundResult:
     failure_count: int = 0  # if it is positive, only `validation` and `read` are complete
     unprepared_count: int = 0  # if it is positive, no field is complete
     read: ReadRows = field(default_factory=ReadRows)
-
-
-def hash_block_ids(block_ids: Iterable[str]) -> bytes:
-    return b"".join(xxhash.xxh3_64_digest(block_id.encode()) for block_id in block_ids)
 
 
 class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True):
@@ -100,12 +93,6 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
 
     def get_purpose(self) -> Any:
         return "round", self.basis.design.specification
-
-    def classify_blocks(self, block_ids: Sequence[str]) -> Sequence[Hashable]:
-        """Return whether each block is new."""
-        content = self.previous.new_block_hashes if self.previous else b""
-        hashes = {content[i : i + _HASH_BYTES] for i in range(0, len(content), _HASH_BYTES)}
-        return [xxhash.xxh3_64_digest(block_id.encode()) in hashes for block_id in block_ids]
 
     def create_unprepared_reply(self) -> Aggregate | None:
         if not self.needs_preparation:

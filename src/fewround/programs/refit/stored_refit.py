@@ -18,7 +18,6 @@ from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.passes.refit.stored_round import (
     PreviousFit,
     StoredRoundRequest,
-    hash_block_ids,
 )
 from fewround.passes.refit.stratum_sums import (
     ACTUAL,
@@ -42,7 +41,6 @@ from fewround.protocol.saved_fits import SavedFit
 
 # The previous fit's totals are expanded to second order, which then errs by less than 0.004%.
 _MAXIMUM_EXPANSION = 0.06
-_MAXIMUM_LISTED_BLOCK_COUNT = 2048  # every worker receives 8 bytes for each new block
 
 
 class StoredRefit:
@@ -62,8 +60,7 @@ class StoredRefit:
         self._first_basis: SumsBasis | None = None  # the saved one that had the first round
         self._pending_basis: SavedBasis | None = None  # one that workers are still preparing
         self._has_first_design = False  # whether that basis still fits the bound design
-        is_listed = new_blocks is not None and len(new_blocks) <= _MAXIMUM_LISTED_BLOCK_COUNT
-        self._new_ids = [block.id for block in new_blocks or ()] if is_listed else None
+        self._new_ids = None if new_blocks is None else frozenset(x.id for x in new_blocks)
         self._rounds: list[StoredRound] = []
 
     def bind_design(self, frozen: Design) -> Steps[BoundDesign]:
@@ -174,7 +171,10 @@ class StoredRefit:
         effects = mapping.compute_effects(basis, estimate)
         request = StoredRoundRequest(validation, basis, effects, previous, needs_preparation)
         details = ExchangeDetails((get_coefficient_transform(design) @ estimate).tolist())
-        result = yield from run_exchange(ROUND_NAME, request, details=details)
+        new_ids = (previous and self._new_ids) or frozenset()
+        result = yield from run_exchange(
+            ROUND_NAME, request, details=details, new_block_ids=new_ids
+        )
         _record_reads(details, result.read)
         self._rounds.append(StoredRound(request, estimate, result, details))
         return self._rounds[-1]
@@ -187,7 +187,6 @@ class StoredRefit:
         return PreviousFit(
             mapping.compute_displacement(basis, self._estimate),
             mapping.compute_effects(basis, self._estimate),
-            hash_block_ids(self._new_ids or ()),
         )
 
     def _get_totals(self, design: Design) -> PreviousTotals | None:
