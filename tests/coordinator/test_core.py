@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fewround.coordinator.core import events, exchange
+from fewround.coordinator.core import events, exchange, file_check
 from fewround.coordinator.core.machine import MAXIMUM_RUNNING_JOB_COUNT, Core
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from fewround.protocol.datasets import Block, FileEntry, FileProblem, Inventory, Piece, Snapshot
@@ -409,3 +409,30 @@ def test_tick_in_which_a_delay_begins_does_not_count_towards_its_timeout():
     scenario.advance_time(0.1)
     [refusal] = scenario.outputs
     assert refusal.reason.code == "unreachable_blocks"
+
+
+def test_job_after_a_commit_scans_only_the_workers_that_the_commit_missed():
+    scenario = Scenario(first="abc")
+    scenario.handle_event(events.InventoriesRequested("commit", "claims"))
+    scenario.inventories["second"] = create_inventory("d")
+    scenario.scans["second"], scenario.tasks["second"] = [], []
+    scenario.handle_event(events.WorkerConnected("second"))
+    scenario.open_job(committed_ids=None, is_scanned=True)
+    assert [len(scans) for scans in scenario.scans.values()] == [1, 1]
+    scenario.start_exchange()
+    scenario.complete_task("first")
+    scenario.complete_task("second")
+    assert scenario.outputs[0].scanned_workers == ["first", "second"]
+
+
+@pytest.mark.parametrize("search_count", [0, 32])
+@pytest.mark.parametrize(("path", "is_refused"), [("a.pq", False), ("a.p", True)])
+def test_unreadable_file_refuses_the_job_only_at_a_new_path(
+    monkeypatch, search_count, path, is_refused
+):
+    monkeypatch.setattr(file_check, "_MAXIMUM_PATH_SEARCH_COUNT", search_count)
+    scenario = Scenario(first="abcd", second="")
+    scenario.inventories["second"] = Inventory(problems=(FileProblem(path, "It is truncated."),))
+    scenario.open_job()
+    [output] = scenario.outputs
+    assert isinstance(output, events.RefuseJob if is_refused else events.StartProgram)

@@ -32,6 +32,7 @@ class CommitWorld(World):
             return job
         blocks = [block for block in self.snapshot.blocks if block.row_count]
         blocks = self.random.sample(blocks, self.random.randint(1, len(blocks)))
+        self.random.randrange(4)  # unused, but the schedules of the seeds depend on this draw
         return replace(
             job,
             snapshot=replace(self.snapshot, id=job_id, blocks=tuple(blocks)),
@@ -40,7 +41,6 @@ class CommitWorld(World):
             delay_timeout=DELAY_TIMEOUT_SECONDS,
             get_latest_commit=None,
             is_commit=True,
-            holder_index=self.random.choice([None, None, 0, 1]),
         )
 
     def handle_event(self, leader, event):

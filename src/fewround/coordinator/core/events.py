@@ -82,7 +82,6 @@ class JobOpened(Struct, frozen=True, kw_only=True):
     # just found their holders.
     is_commit: bool = False
     is_scanned: bool = False  # a commit's scan has just ended, so the job needs none
-    holder_index: int | None = None  # of a commit: which ready holder to ask, instead of balancing
 
 
 class ExchangeRequested(Struct, frozen=True, kw_only=True):

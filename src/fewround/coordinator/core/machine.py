@@ -102,8 +102,12 @@ class Core:
                 if event.is_scanned:
                     connected = self.registry.list_workers(Liveness.READY, Liveness.LATE)
                     scan.answered.update(locations.inventories.keys() & connected)
-                elif not event.is_commit:
-                    instructions += scan.request_all_scans()
+                if not event.is_commit:
+                    instructions += [
+                        scan.request_scan(worker)
+                        for worker in self.registry.list_workers(*Liveness)
+                        if worker not in scan.answered
+                    ]
             case ExchangeRequested() if event.job_id in self.jobs:
                 self.jobs[event.job_id].request_exchange(event, self.epoch, self._planner)
             case JobClosed(job_id) if job_id in self.jobs:

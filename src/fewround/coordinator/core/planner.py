@@ -188,9 +188,7 @@ class AssignmentPlanner:
         self._schedules[snapshot.dataset] = saved
         return AssignmentPlan(parts, saved.unassigned_rows.copy())
 
-    def create_commit_plan(
-        self, snapshot: Snapshot, locations: BlockLocations, holder_index: int | None
-    ) -> AssignmentPlan:
+    def create_commit_plan(self, snapshot: Snapshot, locations: BlockLocations) -> AssignmentPlan:
         """Assign rows that no worker has cached, and leave the dataset's schedule as it is."""
         ready = set(self._registry.list_workers(Liveness.READY))
         holders, unassigned_rows = {}, RowSet({})
@@ -199,9 +197,7 @@ class AssignmentPlanner:
             if not (names := sorted(ready.intersection(all_holders))):
                 unassigned_rows.add([rows])
             else:
-                holders[rows] = (
-                    names if holder_index is None else [names[holder_index % len(names)]]
-                )
+                holders[rows] = names
         parts = [(name, Part(ranges)) for name, ranges in assign_evenly(holders).items()]
         return AssignmentPlan(parts, unassigned_rows)
 
