@@ -14,6 +14,7 @@ from fewround.store.records import STORE_FORMAT_VERSION
 from fewround.store.revision_file import RevisionFile
 from tests.support.cluster import run_cluster, run_command
 from tests.support.fixtures import FITS, FORMAT_1, FORMAT_2, get_result_path, read_result
+from tests.support.manifests import convert_to_compact
 
 SOURCES = [(FORMAT_1, source) for source in ("store", "backup-in-sqlite", "backup-in-etcd")]
 SOURCES += [(FORMAT_2, "store"), (FORMAT_2, "backup-in-etcd")]
@@ -81,6 +82,14 @@ def test_every_result_has_its_stored_bytes(cluster, directory):
     assert {*job_ids, read_unfinished_job_id(directory)} <= listed_ids
     for job_id, path in zip(job_ids, paths, strict=True):
         assert cluster.client.wait(job_id) == path.read_bytes(), path.name
+
+
+def test_every_complete_result_has_a_compact_form(cluster, directory):
+    for path in (directory / "results").iterdir():
+        if (document := json.loads(path.read_bytes()))["status"] == "complete":
+            compact = json.loads(cluster.client.wait(document["job_id"], manifest="compact"))
+            assert compact == convert_to_compact(document), path.name
+            assert document["kind"] != "fit" or Fit(compact).verify() == [], path.name
 
 
 def test_snapshots_tombstones_and_pieces_are_unchanged(cluster, directory):

@@ -99,18 +99,18 @@ class Producer:
         request = self.statements[index]
         if client is self.clients[0]:  # the others add the parent and the key themselves
             request = self.workload.commit_requests[-1][index]
-        if saved_fit := self.choose_nightly_fit():
+        is_joint = self.workload.is_current_release and len(self.disks.versions) % 2 == 1
+        if is_joint and (refit := self.create_nightly_refit()):
             options = self.statements[index] | {"parent": self.workload.snapshots[-1]}
-            outcome = self.workload.commit_and_refit(client, saved_fit, options)
+            outcome = self.workload.commit_and_refit(client, refit, options)
         else:
             outcome = self.workload.retry_call(client, "commit_dataset", **request)
         return outcome and outcome["status"] != "refused"
 
-    def choose_nightly_fit(self):
-        """Return the fit that `refit --commit` continues in every other delivery, or None."""
+    def create_nightly_refit(self):
+        """Return the refit that commits every other delivery, or None before the first fit."""
         fits = next(filter(None, list(self.workload.saved_fits.values())), None)
-        is_used = self.workload.is_current_release and len(self.disks.versions) % 2 == 0
-        return fits[-1] if fits and is_used else None
+        return fits and self.workload.create_refit(fits[-1])
 
     def commit_unfinished_delivery(self):
         """`check_snapshots` reports it if the snapshot is then not that of a whole delivery."""

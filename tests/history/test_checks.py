@@ -347,6 +347,11 @@ EDITS = {
         "full_without_a_fault": lambda e: e.append_call("get_status", None, "store_full"),
         "undeleted_source": submit_refit_of_present_job,
     },
+    "check_compact_results": {
+        "other_bytes": lambda e: e.append_call("get_compact_result", "{}", job_id=e.job.id),
+        "other_rows": lambda e: e.contribution["blocks"].append(0),
+        "other_block": lambda e: e.manifest["blocks"][0].update(id="0" * 32),
+    },
     "check_old_store": {
         "answered": lambda e: replace_store(e, "store_behind", None),
         "denied_job": lambda e: replace_store(e, "store_behind", "not_found"),

@@ -135,9 +135,9 @@ class Workload:
             self.complete_job_ids.append(job_id)
         return result_text
 
-    def commit_and_refit(self, client, saved_fit, options):
+    def commit_and_refit(self, client, submission, options):
         """Return the outcome of a refit's commit, and record it as a call of `commit_dataset`."""
-        submission = self.create_refit(saved_fit, commit=options)
+        submission = submission | {"commit": options}
         request = options | {"idempotency_key": submission["idempotency_key"]}
         fields = {"client": client.name, "operation": "commit_dataset", "request": request}
         with self.recorder.record_event(

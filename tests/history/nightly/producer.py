@@ -108,6 +108,11 @@ class NightlyProducer(Producer):
             if is_complete and self.deliver_correction not in self.pending_deliveries:
                 self.accepted_fits[index] = job
 
+    def create_nightly_refit(self):
+        return self.workload.create_refit(
+            self.accepted_fits[0], max_rate_change=MAXIMUM_RATE_CHANGE
+        )
+
     def commit_without_changes(self):
         options = self.generator.choice([{}, {"expect_rows": count_rows(self.disks.versions[-1])}])
         request = options | {"idempotency_key": uuid.uuid4().hex}
