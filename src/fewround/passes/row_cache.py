@@ -125,7 +125,8 @@ class RowCache:
         if parts := self._find_stored_parts(source, design, sampling):
             return iterate_stored_rows(parts, design, share)
         sample = self.load_sample(source, design, sampling)
-        return iterate_runs(self.iterate_encoded_batches(source, design), sample, share)
+        batches = self.iterate_encoded_batches(source, design)
+        return iterate_runs(design, batches, sample, share, self._shared or SharedCache(0))
 
     def discard_sample(self) -> None:
         self.sample_key = self.sample = None

@@ -160,8 +160,18 @@ class TaskService:
             yield from ranges
 
     def _account_time(self) -> None:
-        """Charge the time since the last call to the task that the engine runs first."""
+        """Charge the time since the last call to the task that the engine runs first.
+
+        Streaming tasks of its priority and dataset take turns with it, and get equal shares.
+        """
         now = time.perf_counter()
         if first := min(self._running.values(), key=lambda item: item.task.rank, default=None):
-            first.seconds += now - self._accounted_at
+            sharing = [x for x in self._running.values() if _share_scans(first.task, x.task)]
+            for running in sharing or [first]:
+                running.seconds += (now - self._accounted_at) / max(len(sharing), 1)
         self._accounted_at = now
+
+
+def _share_scans(first: Task, other: Task) -> bool:
+    is_peer = (first.rank[0], first.dataset) == (other.rank[0], other.dataset)
+    return is_peer and first.is_streaming and other.is_streaming

@@ -208,9 +208,7 @@ def _thin_batch(batch: Batch, design: Design, weight: float) -> tuple[_Head, _Ta
 def _draw_tail(batch: Batch, design: Design, weight: float, whole: RowIndices, seed: int) -> _Tail:
     """Draw runs or, if adjacent rows are similar, one random row of every few."""
     role_names, row_count = ColumnPlan(design.roles, ()).value_names, batch.row_count
-    predictors = [column for name, column in batch.columns.items() if name not in role_names]
-    roles = [column for name, column in batch.columns.items() if name in role_names]
-    if has_similar_neighbors(row_count, predictors, roles):
+    if any(has_similar_neighbors(x, name in role_names) for name, x in batch.columns.items()):
         interval = round(weight)
         indices = draw_indices(row_count, interval, np.random.default_rng(seed))
         has_whole_row = np.append(indices, np.uint32(row_count))[whole // interval] == whole

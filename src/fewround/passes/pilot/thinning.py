@@ -13,10 +13,12 @@ from numpy.typing import NDArray
 
 from fewround.columns.row_loops import find_true_indices, gather_entries
 from fewround.kernels.selection import select_rows, slice_rows
-from fewround.model.design.deferred_columns import list_stored_columns
-from fewround.model.design.design import EncodedBatch
+from fewround.model.design.deferred_columns import DeferredColumns
+from fewround.model.design.design import Design, EncodedBatch
 from fewround.passes.pilot.drawn_rows import SEGMENT_COUNT
+from fewround.passes.pilot.sampled_inputs import SampledInputs
 from fewround.passes.pilot.sampling import Sample, WeightedBatch
+from fewround.passes.shared_cache import BatchValues, SharedCache
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column
 
@@ -25,7 +27,8 @@ _PART_SEGMENT_COUNT = SEGMENT_COUNT // _RUN_COUNT
 _PROBE_COUNT, _PROBE_ROW_COUNT = 32, 128
 # Of the variance of the probes' means over that of independent rows. Chance rarely exceeds it.
 _VARIANCE_RATIO_LIMIT = 3.0
-# For exposures, offsets and weights, which cause a small part of the variance of a row's score.
+# For the response, whose events are whole, and for exposures, offsets and weights, which cause a
+# small part of the variance of a row's score.
 _ROLE_RATIO_LIMIT = 10.0
 
 
@@ -37,7 +40,7 @@ class Runs(NamedTuple):
 
 def draw_runs(row_count: int, share: float, seed: int) -> Runs:
     length = math.ceil(share * _PART_SEGMENT_COUNT)
-    starts = np.random.default_rng(seed).integers(_PART_SEGMENT_COUNT, size=(_RUN_COUNT, 1))
+    starts = np.array([[seed >> 8 * run & 255] for run in range(_RUN_COUNT)])
     has_segment = ((np.arange(_PART_SEGMENT_COUNT) - starts) % _PART_SEGMENT_COUNT < length).ravel()
     edges = np.flatnonzero(np.diff(has_segment, prepend=False, append=False))
     ranges = (-(-edges * row_count // SEGMENT_COUNT)).reshape(-1, 2).tolist()
@@ -45,18 +48,21 @@ def draw_runs(row_count: int, share: float, seed: int) -> Runs:
 
 
 def iterate_runs(
-    batches: Iterable[tuple[int, EncodedBatch]], sample: Sample, share: float
+    design: Design,
+    batches: Iterable[tuple[int, EncodedBatch]],
+    sample: Sample,
+    share: float,
+    cache: SharedCache,
 ) -> Iterator[WeightedBatch]:
     """Yield `share` of each batch, or all of it if its adjacent rows are similar.
 
     The last parts come from `sample`, and give each row that it keeps whole a total weight of 1.
     """
-    run_weight = 0.0
+    run_weight, keys = 0.0, [key for key, _ in SampledInputs(design).gathers]
     segment_weights: list[FloatArray] = []
     for seed, batch in batches:
-        predictors = [*batch.factors, *list_stored_columns(batch.variables)]
-        roles = list(filter(None, (batch.exposure, batch.offset, batch.weights)))
-        if has_similar_neighbors(batch.row_count, predictors, roles):
+        values = BatchValues(cache, seed, batch)
+        if any(values.load_value((key, "neighbors"), _test_input, i) for i, key in enumerate(keys)):
             segment_weights.append(np.ones(SEGMENT_COUNT))
             yield batch, 1.0
             continue
@@ -72,15 +78,24 @@ def iterate_runs(
                 yield select_rows(subsample.batch, indices), 1 - weight
 
 
-def has_similar_neighbors(row_count: int, predictors: list[Column], roles: list[Column]) -> bool:
+def _test_input(batch: EncodedBatch, index: int) -> bool:
+    """`index` counts the factors, then the variables, then the roles."""
+    variables = batch.variables
+    stored = variables.stored if isinstance(variables, DeferredColumns) else variables
+    predictors = [*batch.factors, *stored]
+    roles = filter(None, (batch.response, batch.exposure, batch.offset, batch.weights))
+    return has_similar_neighbors([*predictors, *roles][index], index >= len(predictors))
+
+
+def has_similar_neighbors(column: Column, is_role: bool) -> bool:
     """Return whether a run would be worth far fewer rows, as in sorted files and policy-months."""
-    stride = row_count // _PROBE_COUNT
+    stride = len(column.values) // _PROBE_COUNT
     if stride < 2 * _PROBE_ROW_COUNT:
         return True
-    probes = np.empty((len(predictors) + len(roles), _PROBE_COUNT, _PROBE_ROW_COUNT))
-    for rows, column in zip(probes, predictors + roles, strict=True):
-        rows[:] = column.values[: stride * _PROBE_COUNT].reshape(-1, stride)[:, :_PROBE_ROW_COUNT]
-        rows -= rows[0, 0]  # so that a constant column has no rounding error
-    limits = np.repeat([_VARIANCE_RATIO_LIMIT, _ROLE_RATIO_LIMIT], [len(predictors), len(roles)])
-    between = _PROBE_ROW_COUNT * probes.mean(axis=2).var(axis=1)
-    return bool((between > limits * probes.var(axis=(1, 2))).any())
+    rows = column.values[: stride * _PROBE_COUNT].reshape(-1, stride)[:, :_PROBE_ROW_COUNT]
+    probes = np.subtract(rows, rows[0, 0], dtype=np.float64)  # exactly zero for a constant column
+    sums = probes.sum(axis=1)
+    centering = sums.sum() ** 2 / probes.size
+    between = (sums @ sums / _PROBE_ROW_COUNT - centering) / _PROBE_COUNT
+    variance = (np.vdot(probes, probes) - centering) / probes.size
+    return bool(between > (_ROLE_RATIO_LIMIT if is_role else _VARIANCE_RATIO_LIMIT) * variance)
