@@ -72,7 +72,7 @@ class BlockDifference(NamedTuple):
 class Snapshot(Struct, frozen=True, dict=True):
     """An immutable set of blocks. Blocks with rows have distinct identities.
 
-    Reading `blocks`, `block_indices` or `block_columns` visits every block.
+    Only an access to the items of `blocks` takes time for all of them.
     """
 
     dataset: str
@@ -113,16 +113,6 @@ class Snapshot(Struct, frozen=True, dict=True):
         entries = self.table.entries.compare_entries(previous.table.entries)
         pairs = [(old, new) for _, old, new in entries if old != new]
         return BlockDifference([x for x, _ in pairs if x], [x for _, x in pairs if x])
-
-    @cached_property
-    def block_indices(self) -> dict[str, int]:
-        return {block.id: index for index, block in enumerate(self.blocks)}
-
-    @cached_property
-    def block_columns(self) -> tuple[list[str], list[str], list[int]]:
-        """The ids, the paths and the row counts."""
-        blocks = self.blocks
-        return [b.id for b in blocks], [b.path for b in blocks], [b.row_count for b in blocks]
 
 
 class StoreRevision(Struct, frozen=True):
