@@ -16,6 +16,8 @@ MappedBasis = tuple[SumsBasis, CoreMapping]
 
 # A basis is renewed once an error bound exceeds this share of its limit.
 _RENEWAL_SHARE = 0.25
+# A change no larger than the sampling noise of replacing this share of the rows will not recur.
+_NOISE_SHARE = 0.1
 _MAXIMUM_JUMP_REFIT_COUNT = 100  # a jump is no longer expected after more than a quarter of a year
 
 
@@ -50,10 +52,12 @@ class BasisPlanner:
     def detect_jump(self, current: MappedBasis, previous: FloatArray) -> ExpectedJump | None:
         """Return the change since the estimate `previous`, if a basis there would not cover it."""
         (basis, mapping), target = current, self.step.estimate
+        change = target - previous
         origin = structs.replace(basis, estimate=mapping.core_matrix @ previous)
-        if self.can_certify((origin, mapping), target):
+        is_noise = change @ self.step.sums.hessian @ change <= _NOISE_SHARE * len(change)
+        if is_noise or self.can_certify((origin, mapping), target):
             return None
-        names, change = self.step.objective.design.parameter_names, target - previous
+        names = self.step.objective.design.parameter_names
         return ExpectedJump(
             step=dict(zip(names, change.tolist(), strict=True)),
             refit_count=0,
