@@ -14,6 +14,7 @@ from fewround.coordinator.manifests.assignments import (
     LogHead,
     decode_entry,
     find_checkpoint,
+    prepare_log,
 )
 from fewround.coordinator.manifests.compact import convert_to_compact, create_stored_result
 from fewround.coordinator.manifests.full import expand_result
@@ -87,6 +88,9 @@ def test_full_manifest_has_the_reported_coverage(seed):
     dataset = Dataset(generator, generator.choice([20, 300]), generator.choice([60, 128]))
     head, log, kinds = LogHead(), [], set()
     for _ in range(40):
+        if (draw := generator.random()) < 0.2:  # a new leader, which may have had idle time
+            parts = dataset.list_parts()
+            head = prepare_log(parts, dataset.create_snapshot()) if draw < 0.15 else LogHead()
         dataset.change_blocks()
         snapshot, records = dataset.create_snapshot(), []
         with_rows = sorted(key for key, block in dataset.blocks.items() if block.row_count)
@@ -96,7 +100,7 @@ def test_full_manifest_has_the_reported_coverage(seed):
                 dataset.assign_block(block_id)
             read = generator.choice([None, [], generator.sample(with_rows, 4), with_rows])
             records.append(create_round_record(snapshot, dataset.list_parts(), read))
-        stored = store_result(records, snapshot, LogHead() if generator.random() < 0.05 else head)
+        stored = store_result(records, snapshot, head)
         head, log = stored.head, [] if 0 in stored.entries else log
         assert list(stored.entries) == list(range(len(log), head.index + 1))
         log += map(decode_entry, stored.entries.values())

@@ -19,7 +19,7 @@ from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError, JobFailedError
 from fewround.coordinator.execution import Execution
 from fewround.coordinator.levels_cache import LevelsCache
-from fewround.coordinator.manifests.assignments import LogHead
+from fewround.coordinator.manifests.assignments import LogHead, prepare_log
 from fewround.coordinator.manifests.compact import create_stored_result
 from fewround.errors import Reason, RefusalError
 from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
@@ -46,6 +46,7 @@ from fewround.store.interface import (
 from fewround.store.repository import Repository
 
 _FULL_STORE_RETRY_SECONDS = 1.0
+_PLAN_POLL_SECONDS = 0.25
 _MAXIMUM_STATUS_FORMULA_LENGTH = 1000
 _UNSUCCESSFUL_STATES = FINAL_STATES - {"complete"}
 
@@ -193,6 +194,17 @@ class JobService:
                 await self._repository.delete_job(job_id)
         if self._job_ids_by_key.get(status.idempotency_key) == job_id:
             del self._job_ids_by_key[status.idempotency_key]
+
+    async def prepare_assignment_log(self, dataset: str) -> None:
+        """Compute the checkpoint that this leader's first result needs, once there is a plan."""
+        while dataset not in self._assignment_logs:
+            if prepared := self._driver.core.get_prepared_plan(dataset):
+                snapshot, plan = prepared
+                if plan.parts and not plan.unassigned_rows:
+                    head = await asyncio.to_thread(prepare_log, plan.parts, snapshot)
+                    self._assignment_logs.setdefault(dataset, ("", head))
+                return
+            await asyncio.sleep(_PLAN_POLL_SECONDS)
 
     def _find_equivalent_job(self, status: JobStatus) -> JobStatus | None:
         """Return the earlier job with the same idempotency key, unless it must run again."""

@@ -130,6 +130,8 @@ class Coordinator:
                 dataset = repository.datasets[name]
                 task = await self._caches.prepare_commit(repository, dataset, inventories, driver)
             await asyncio.wait([task])
+        names = [name for name, dataset in repository.datasets.items() if dataset.latest_snapshot]
+        await asyncio.gather(*map(leader.jobs.prepare_assignment_log, names))
 
     async def _run_leadership(self, repository: Repository) -> None:
         name = self.configuration.name

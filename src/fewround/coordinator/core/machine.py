@@ -23,9 +23,10 @@ from fewround.coordinator.core.events import (
 )
 from fewround.coordinator.core.inventory_scan import InventoryScan
 from fewround.coordinator.core.job import JobRun
-from fewround.coordinator.core.planner import AssignmentPlanner
+from fewround.coordinator.core.planner import AssignmentPlan, AssignmentPlanner
 from fewround.coordinator.core.work_budget import Work, WorkBudget
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
+from fewround.protocol.datasets import Snapshot
 from fewround.protocol.messages import (
     Contribution,
     Heartbeat,
@@ -121,6 +122,10 @@ class Core:
                 self._preparations[snapshot.dataset] = work
                 self._prepare_plans()
         return instructions + self._update_jobs() + self._report_complete_scans()
+
+    def get_prepared_plan(self, dataset: str) -> tuple[Snapshot, AssignmentPlan] | None:
+        """Return the latest plan that a `SnapshotCommitted` has led to."""
+        return self._planner.prepared_plans.get(dataset)
 
     def get_locations(self, dataset: str) -> BlockLocations:
         return self._locations[dataset]

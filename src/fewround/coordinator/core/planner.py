@@ -159,6 +159,7 @@ class _DatasetSchedule:
 class AssignmentPlanner:
     def __init__(self, registry: WorkerRegistry, budget: WorkBudget) -> None:
         self.owners = Owners()
+        self.prepared_plans: dict[str, tuple[Snapshot, AssignmentPlan]] = {}  # by dataset
         self._registry = registry
         self._budget = budget
         self._schedules: dict[str, _DatasetSchedule] = {}  # by dataset
@@ -212,6 +213,7 @@ class AssignmentPlanner:
         ):
             yield work_budget.NEXT_TICK
         plan = yield from self.create_plan(snapshot, locations)
+        self.prepared_plans[snapshot.dataset] = snapshot, plan
         for name, part in plan.parts:
             part.pack_ranges(locations.file_keys[name], locations.versions[name])
         for name in list(locations.inventories):

@@ -8,7 +8,7 @@ it is read with a snapshot.
 
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import islice
 
 import msgspec
@@ -51,6 +51,7 @@ class LogHead:
     tails: Mapping[RowRange, Slot] = field(default_factory=dict)
     recent_owners: Mapping[str, Slot] = field(default_factory=dict)  # by block id
     replay_cost: int = 0  # in blocks, since the last checkpoint
+    unsaved_checkpoint: bytes | None = None  # entry 0, if it was computed ahead of its first job
 
     def find_owners(self, block_ids: Iterable[str]) -> dict[str, Slot]:
         """Only blocks that have not recently changed their slot need a search of the parts."""
@@ -142,6 +143,14 @@ def append_checkpoint(
     ordered = owners.astype(_NUMBER_TYPE)[_sort_ids(np.concatenate(ids))]
     entry = _create_entry(head, numbers, tails, snapshot.id, b"", ordered)
     return LogHead(head.index + 1, parts, numbers, tails), entry
+
+
+def prepare_log(parts: Sequence[tuple[str, Part]], snapshot: Snapshot) -> LogHead:
+    """Begin a log with a plan that tiles `snapshot`, so that a job adds only a difference."""
+    slots = assign_slots([(worker, part.row_count) for worker, part in parts])
+    by_slot = {slot: part for slot, (_, part) in zip(slots, parts, strict=True)}
+    head, entry = append_checkpoint(LogHead(), by_slot, snapshot)
+    return replace(head, unsaved_checkpoint=msgspec.msgpack.encode(entry))
 
 
 class Assignment:

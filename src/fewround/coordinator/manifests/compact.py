@@ -41,6 +41,7 @@ def create_stored_result(
     for record in list_covering_records(records):
         parts = _collect_parts(record, snapshot)
         if step := append_difference(head, parts, snapshot):
+            entries |= {0: head.unsaved_checkpoint} if head.unsaved_checkpoint else {}
             head, entry = step
         else:  # a new log lets the earlier one be deleted with its jobs
             head, entry = append_checkpoint(head if indices else LogHead(), parts, snapshot)
