@@ -51,9 +51,9 @@ of entries that have not been used since that column was last offered. With room
 passes decode 30, 27, 27, 27 blocks, and a new set of three decodes 3, 3, 0 (`tests/blocks/test_reader.py`).
 Blocks whose files are gone are dropped first.
 
-## A cache on disk: rejected
+## A cache on disk: rejected at first
 
-`experiments/disk_cache.py`, 8 million rows, three runs:
+[columns-on-disk.md](columns-on-disk.md) reverses this. `experiments/disk_cache.py` at release 0.3.0, 8 million rows, three runs:
 
 | | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|

@@ -43,3 +43,18 @@ Short NumPy calls release and retake the GIL, and threads then spend their time 
 | The pooled check of 5 million rows, 8 threads | Chunks of 8,192 rows: 20.5 s | Chunks of 65,536 rows: 2.7 s |
 
 Threads remain below 500 files, because each process needs about a second to start.
+
+## Policy-months
+
+Gains that were measured on independent rows did not hold on a policy's months. Both new layouts draw one
+set of features for each *spell* of equal covariates, from the same distribution, so the true coefficients stay.
+With 10 million rows on a worker:
+
+| Layout | Rows per policy | Rows per distinct covariates | Parquet bytes per row |
+|---|---|---|---|
+| `policy-months` | 12.6 | 9.5 | 4.8 |
+| `monthly` | 8.5, since the 24 months cut lives short | 7.0 over the 24 files; 1 in each | 24.7 |
+
+A month's file must be generated alone, on any machine. Drawing the whole cohort's rows for each month would
+cost 24 times as much, so only its events and spells are drawn again. A window of 12 months was rejected: most
+policies would be cut, and only about 5 rows would share their covariates.

@@ -1,0 +1,67 @@
+# Columns on disk, and a commit that keeps its columns
+
+## Problem
+
+Decoding took 58% of a cold fit, 64% of a fit after a restart, and about 80% of a fit beyond the cache. It is
+bound by Zstandard ([decoding.md](decoding.md)), so the remedy is to decode less often, not faster.
+
+## Loaded, mapped or Parquet
+
+`experiments/disk_cache.py`: one pass over the main job's 17 columns of 10 million rows, in ns per row, as median
+(worst) of three alternating runs on a busy machine. Parquet has 22.3 and 4.8 bytes per row, and the columns 32 and
+29. The slow disk is a model, which the script describes: this machine has no cgroup v2 `io` controller.
+
+| Medium | Source | Independent rows | Policy-months |
+|---|---|---|---|
+| Page cache | Parquet | 45.9 (48.1) | 51.7 (51.9) |
+| | Columns, copied and checked | 6.7 (6.9) | 7.3 (7.5) |
+| | Columns, mapped and checked | 4.7 (4.8) | 5.3 (5.7) |
+| | The worker's choice | 6.3 (7.1) | 7.6 (8.0) |
+| This disk | Parquet | 71 (78) | 57 (62) |
+| | Copied | 57 (59) | 55 (66) |
+| | Mapped | 52 (62) | 56 (56) |
+| | The worker's choice | 57 (67) | 57 (57) |
+| 125 MiB/s | Parquet | 186 (187) | 66 (71) |
+| | Copied | 256 (258) | 233 (234) |
+| | The worker's choice | 211 (211) | 78 (90) |
+
+Mapping saves 2 ns per row, and was rejected: bytes could change after their check, and a truncated file or an
+I/O error would be a SIGBUS. The roofline of a copy is one read from memory and one write, about the mapped figure.
+Writing costs about 20 ns per row beyond the decoding, so no task writes.
+
+Bit-packed columns were not built. They would have 21 bytes per row, so at 125 MiB/s they would only equal Parquet
+on independent rows, and still lose on policy-months.
+
+## The choice
+
+Each entry records what its decoding cost. A load adds that to a credit, and subtracts its wait for the device.
+Without credit the worker decodes, and 2% of that time becomes credit, so a disk that has recovered is found again.
+The credit is at most 0.1 s, and losing it is most of the difference between the choice and Parquet at 125 MiB/s.
+
+- A load's whole wall time was the first idea. A restarted worker's first touch of memory took up to 140 ns per
+  row on this virtual machine, which decoding pays as well, so a fast disk would have looked slow. Only waits count,
+  and only if the thread has read blocks from a device.
+- An average speed for each source needs both to be tried regularly, and is unknown after a restart. The credit needs neither.
+- Whether to write cannot be learnt from loads, since new files are in the page cache. If the columns exceed a
+  quarter of the memory, the first segment is synced, evicted and loaded, and the rest is written only if that beats decoding.
+
+The key has the block's hash, which covers the footer and so the stored type. A column is saved as it is stored,
+before any conversion to the dataset's logical type, so a change of that type invalidates nothing.
+
+## A commit keeps its columns
+
+A commit decodes every column of every new row to hash it, and 0.3.0 discarded them, so that unused columns would
+evict nothing. Offering them to free space alone has the same effect. No work moves into the commit apart from the first
+touch of the memory, which its reservation already paid on independent rows. On policy-months the reservation was a third
+of what was needed, as it followed the files' size, and the cold fit paid the page faults: 1.5 to 1.9 s of 2.0 to 2.5.
+
+It does not help a table whose columns exceed 64 bytes per row before its first model, files under 32,768 rows, rows
+beyond the cache, or a dataset whose key names only some columns. Those cold fits decode as before.
+
+A pool gave each part of a commit to the next free child, so the fit would have found most columns in another child.
+Large files now go to the child that will read them, cut only at segments. Small files are still handed out on demand.
+
+## A commit imported pandas
+
+A profile of a worker's first commit showed 0.5 s of imports among 1.5 s: `pyarrow.array`, on a dictionary's labels,
+imports pandas. The test that forbids this import covered decoding, but not hashing. It now covers both.
