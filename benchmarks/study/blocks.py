@@ -36,7 +36,7 @@ class RowBlock(RowCache):
     def check_interrupt(self):
         pass
 
-    def iterate_encoded_batches(self, source, design):
+    def iterate_encoded_batches(self, source, design, keeps_zero_rows=False):
         self.read_row_count += self.row_count
         return enumerate(self.batches, self.seed << 16)
 
