@@ -91,9 +91,11 @@ class Snapshot(Struct, frozen=True, dict=True):
     def block_count(self) -> int:
         return len(self.blocks)
 
-    @property
+    @cached_property
     def row_count(self) -> int:
-        return self.table.row_count
+        if isinstance(self.blocks, OrderedBlocks):
+            return self.table.row_count
+        return sum([block.row_count for block in self.blocks])
 
     @property
     def digest(self) -> str:

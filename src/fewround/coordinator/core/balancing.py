@@ -5,6 +5,7 @@ A greedy choice gives some workers two of a night's files, even if there is one 
 
 from collections import Counter, defaultdict, deque
 from collections.abc import Mapping, Sequence
+from itertools import chain
 
 from fewround.protocol.messages import RowRange
 
@@ -17,7 +18,8 @@ def assign_evenly(holders: Holders) -> dict[str, list[RowRange]]:
     """Return the ranges of each worker that gets any."""
     assignment = _Assignment(holders)
     row_counts = assignment.row_counts
-    while row_counts and (limit := _REDUCTION_RATIO * max(row_counts.values())):
+    mean = row_counts.total() / (len(set(chain.from_iterable(holders.values()))) or 1)
+    while row_counts and (limit := _REDUCTION_RATIO * max(row_counts.values())) >= mean > 0:
         overloaded = [name for name, count in row_counts.most_common() if count > limit]
         if not all(assignment.reduce_rows(name, limit) for name in overloaded):
             break

@@ -195,7 +195,7 @@ class JobRun:
     ) -> Work:
         snapshot, locations = self.job.snapshot, self._locations
         if self.job.is_commit:
-            self._plan = planner.create_commit_plan(snapshot, locations)
+            self._plan = yield from planner.create_commit_plan(snapshot, locations)
         plan = self._plan = self._plan or (yield from planner.create_plan(snapshot, locations))
         self._covers_snapshot = request.block_ids is None
         if request.block_ids is not None:

@@ -189,7 +189,9 @@ class AssignmentPlanner:
         self._schedules[snapshot.dataset] = saved
         return AssignmentPlan(parts, saved.unassigned_rows.copy())
 
-    def create_commit_plan(self, snapshot: Snapshot, locations: BlockLocations) -> AssignmentPlan:
+    def create_commit_plan(
+        self, snapshot: Snapshot, locations: BlockLocations
+    ) -> Generator[int, None, AssignmentPlan]:
         """Assign rows that no worker has cached, and leave the dataset's schedule as it is."""
         ready = set(self._registry.list_workers(Liveness.READY))
         holders, unassigned_rows = {}, RowSet({})
@@ -199,7 +201,9 @@ class AssignmentPlanner:
                 unassigned_rows.add([rows])
             else:
                 holders[rows] = names
-        parts = [(name, Part(ranges)) for name, ranges in assign_evenly(holders).items()]
+        assignment = assign_evenly(holders)
+        yield len(holders) // 2
+        parts = [(name, Part(ranges)) for name, ranges in assignment.items()]
         return AssignmentPlan(parts, unassigned_rows)
 
     def prepare_plan(self, snapshot: Snapshot, locations: BlockLocations) -> Work:
