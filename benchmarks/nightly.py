@@ -17,6 +17,7 @@ import numpy as np
 from nights import commands, spark
 from nights.deliveries import SmallFileDeliveries, SynthDeliveries, YearDeliveries
 from support import (
+    add_layout_argument,
     create_parser,
     describe_exchanges,
     describe_seconds,
@@ -110,6 +111,7 @@ def main():
     parser.add_argument(
         "--files", type=parse_count, default=40_000, help="of small_files and emulated"
     )
+    add_layout_argument(parser)
     parser.add_argument("--etcd", action="store_true", help="of emulated, with three coordinators")
     parser.add_argument("--fit-interval", type=int, default=0, help="nights between loaded fits")
     parser.add_argument("--python", type=Path, help="of the peers' environment, for spark")

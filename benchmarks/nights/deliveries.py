@@ -26,7 +26,7 @@ class SynthDeliveries:
         self._arguments, self._data_root, self._table = arguments, data_root, None
 
     def run_synth(self, *words):
-        names = ("rows", "workers", "seed")
+        names = ("rows", "workers", "seed", "layout")
         options = [f"--{name}={getattr(self._arguments, name)}" for name in names]
         run_command("synth", self._data_root, *options, *words)
 
