@@ -35,9 +35,7 @@ ROLES = {"exposure": "exposure", "offset": "o", "weights": "w", "where": "month 
 
 
 @pytest.fixture(autouse=True)
-def use_short_runs(monkeypatch):
-    monkeypatch.setattr(builder, "_MINIMUM_RUN_ROW_COUNT", 16)
-    monkeypatch.setattr(builder, "_MINIMUM_SORTED_RUN_COUNT", 1)
+def use_small_batches(monkeypatch):
     monkeypatch.setattr(row_layout, "_BATCH_ROW_COUNT", 17_000)
 
 
@@ -106,13 +104,12 @@ def test_one_layout_gives_the_dense_sums_of_every_formula(family_name, seed):
     options = {name: ROLES[name] for name in names} | FAMILY_OPTIONS[family_name]
     designs = [bind_tables(x, *tables, family=family_name, **options).design for x in FORMULAS]
     layout = build_layout(designs[0], tables, 60_000 if seed == 2 else 2**30)
-    assert any(part.sorted_names for part in layout.parts)
     assert len(set(map(compute_layout_key, designs))) == 1
     for design in designs:
         assert_exact_sums(design, tables, layout, generator)
 
 
-def test_lowered_splines_are_exact_on_sorted_rows():
+def test_lowered_splines_are_exact_on_merged_rows():
     generator = np.random.default_rng(0)
     tables = draw_months(generator, "poisson", 21_000, 2)
     designs = [bind_tables(x, *tables, exposure="exposure").design for x in FORMULAS[::3]]

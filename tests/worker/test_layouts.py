@@ -9,7 +9,6 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from fewround.passes.inference.dense_sums import DenseSumsRequest
-from fewround.passes.layouts import builder
 from fewround.passes.newton.sums import Query, SumsRequest, Thinned
 from fewround.passes.pilot.sampling import Sampling
 from fewround.protocol.aggregate import unpack_result
@@ -28,14 +27,16 @@ FORMULA = "y ~ C(a) + C(b) + C(c) + C(d) + x"
 
 
 class Site:
-    """Each file is one month of the same policies, or has policies of its own."""
+    """Each file is one month of the same policies, or has `month_count` of its own policies."""
 
-    def __init__(self, directory, monkeypatch, repeats_policies=True, cache_bytes=2**28):
+    def __init__(self, directory, monkeypatch, month_count=None, cache_bytes=2**28):
         self.data, self.tables = DataDirectory(directory, cache_bytes), []
         for month in range(FILE_COUNT):
-            generator = np.random.default_rng(0 if repeats_policies else month)
+            generator = np.random.default_rng(month if month_count else 0)
             columns = {name: generator.integers(0, 4, ROW_COUNT) for name in "abcdz"}
             columns["x"] = generator.random(ROW_COUNT)
+            rows = np.arange(ROW_COUNT) // (month_count or 1)
+            columns = {name: values[rows] for name, values in columns.items()}
             columns["y"] = np.random.default_rng([month, 1]).poisson(0.02, ROW_COUNT)
             self.tables.append(pa.table(columns))
             self.data.write_file(f"{month}", columns)
@@ -91,7 +92,6 @@ def use_small_limits(monkeypatch):
     monkeypatch.setattr(tasks, "_MINIMUM_STEP_ROWS_PER_CORE", ROW_COUNT)
     monkeypatch.setattr(layout_plans, "_MINIMUM_ROW_COUNT", 1)
     monkeypatch.setattr(layout_plans, "_DELAY_SECONDS", 0.0)
-    monkeypatch.setattr(builder, "_MINIMUM_RUN_ROW_COUNT", 128)
 
 
 @run_in_event_loop
@@ -154,29 +154,29 @@ async def test_changed_file_drops_its_layout(tmp_path, monkeypatch):
 
 @run_in_event_loop
 async def test_steps_keep_groups_whole_and_ranges_can_be_released(tmp_path, monkeypatch):
-    monkeypatch.setattr(layout_cache, "_MAXIMUM_PART_BYTES", 30 * ROW_COUNT)
-    site = Site(tmp_path, monkeypatch, repeats_policies=False)
+    monkeypatch.setattr(layout_cache, "_MAXIMUM_PART_BYTES", 11 * ROW_COUNT)
+    site = Site(tmp_path, monkeypatch, month_count=4)
     request = site.create_request()
     await site.build_layouts(request)
     assert await site.count_layout_rows(request) == FILE_COUNT * ROW_COUNT
     site.layout_row_count, task = 0, site.create_task(request)
     call = asyncio.create_task(site.service.run_task(task))
     await asyncio.sleep(0)
-    site.service.release_ranges(ReleaseRequest(task.token, 0, site.ranges[-3:]))
+    site.service.release_ranges(ReleaseRequest(task.token, 0, site.ranges[-1:]))
     reply = await call
-    assert set(reply.released_ranges) == set(site.ranges[-3:])
-    assert site.layout_row_count == 4 * ROW_COUNT
+    assert set(reply.released_ranges) == set(site.ranges[-1:])
+    assert site.layout_row_count == 6 * ROW_COUNT  # the rest of the last group has none
     await site.check_reply(task, reply)
 
 
-@pytest.mark.parametrize("repeats_policies", [False, True])
+@pytest.mark.parametrize("month_count", [1, 2, None])
 @run_in_event_loop
-async def test_only_a_compact_layout_evicts_columns(tmp_path, monkeypatch, repeats_policies):
-    site = Site(tmp_path, monkeypatch, repeats_policies, 13 * FILE_COUNT * ROW_COUNT)
+async def test_only_a_compact_layout_evicts_columns(tmp_path, monkeypatch, month_count):
+    site = Site(tmp_path, monkeypatch, month_count, 13 * FILE_COUNT * ROW_COUNT)
     request, cache = site.create_request(), site.data.reader.cache
     await site.build_layouts(request)
     assert cache.used_bytes <= cache.capacity_bytes
-    assert await site.count_layout_rows(request) == repeats_policies * FILE_COUNT * ROW_COUNT
+    assert await site.count_layout_rows(request) == (not month_count) * FILE_COUNT * ROW_COUNT
     assert site.service._layouts._pending is None  # a rejected layout is not built again
 
 

@@ -3,15 +3,11 @@
 Selecting each group by its row indices takes three times as long: it reads a column once per group.
 """
 
-from collections.abc import Callable
-from dataclasses import replace
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.columns.memory import allocate_array
-from fewround.columns.row_loops import view_bits
 from fewround.jit import define_kernel
 from fewround.kernels.selection import map_batch, slice_rows
 from fewround.model.design.design import EncodedBatch
@@ -22,26 +18,18 @@ def partition_rows(
     batch: EncodedBatch, groups: NDArray[np.uint8], count: int
 ) -> list[EncodedBatch]:
     """Return the rows of each group, which may be none. Each of `groups` is below `count`."""
-    reorder_column, stops = sort_by_group(groups, count)
-    ordered = map_batch(batch, reorder_column, batch.row_count)
-    return [slice_rows(ordered, x, y - x) for x, y in zip([0, *stops], stops, strict=False)]
-
-
-def sort_by_group(groups: NDArray[Any], count: int) -> tuple[Callable[[Column], Column], list[int]]:
-    """Return a function that sorts a column by `groups`, and the index after each group."""
-    targets, stops = allocate_array(len(groups), np.uint32), np.zeros(count, np.uint32)
-    _assign_targets(groups.astype(np.uint16), targets, stops)
-
-    def reorder_array(array: NDArray[Any]) -> NDArray[Any]:
-        source, output = view_bits(array), allocate_array(len(array), array.dtype)
-        _scatter_values(source, targets, output.view(source.dtype))
-        return output
+    targets, stops = np.empty(batch.row_count, np.uint32), np.zeros(count, np.uint32)
+    _assign_targets(np.array(groups), targets, stops)
 
     def reorder_column(column: Column) -> Column:
-        nulls = None if column.nulls is None else reorder_array(column.nulls)
-        return replace(column, values=reorder_array(column.values), nulls=nulls)
+        source = column.values.view(f"u{column.values.itemsize}")
+        source.flags.writeable = False  # so that the loop is compiled once for each item size
+        values = np.empty_like(column.values)
+        _scatter_values(source, targets, values.view(source.dtype))
+        return Column(column.kind, values, column.dictionary)
 
-    return reorder_column, stops.tolist()
+    ordered, ends = map_batch(batch, reorder_column, batch.row_count), stops.tolist()
+    return [slice_rows(ordered, x, y - x) for x, y in zip([0, *ends], ends, strict=False)]
 
 
 def compile_partition() -> None:
@@ -52,7 +40,7 @@ def compile_partition() -> None:
 
 @define_kernel
 def _assign_targets(
-    groups: NDArray[np.uint16], targets: NDArray[np.uint32], stops: NDArray[np.uint32]
+    groups: NDArray[np.uint8], targets: NDArray[np.uint32], stops: NDArray[np.uint32]
 ) -> None:
     """Run a counting sort. `stops` begins as zeros, and ends as the index after each group."""
     for group in groups:

@@ -122,7 +122,7 @@ def _predict_batch(
         if not load_features(plan, reader_address, get_pointer(descriptors), start, count, tile):
             return False
         evaluate_predictor(plan, get_pointer(effects), tile, count, queue)
-        advance_queue(queue_array, queue, step_count, count)
+        advance_queue(queue_array, queue, step_count)
         output = advance_pointer(get_pointer(predictor), start)
         for row in range(count):
             output[row] += get_column(tile, PREDICTOR)[row]

@@ -24,7 +24,7 @@ _UNROLL_COUNT = 2  # a step has a positive multiple of this many addresses
 
 
 def allocate_queue(column_count: int, step_count: int) -> NDArray[np.int64]:
-    """Return room for an address and an item size per cache line of a tile of 8-byte columns."""
+    """Return room for an address and an increment per cache line of a tile of 8-byte columns."""
     line_count = column_count * 8 * TILE_ROW_COUNT // _LINE_BYTES
     return np.empty((2, line_count + _UNROLL_COUNT * step_count), np.int64)
 
@@ -54,20 +54,18 @@ def fill_queue(
         first_line = descriptor[VALUES] + 2 * size * row_count
         for offset in range(0, size * row_count, _LINE_BYTES):
             queue[0, int(position)] = first_line + offset
-            queue[1, int(position)] = size
+            queue[1, int(position)] = size * row_count
             position += spacing
     return get_pointer(queue), share
 
 
 @define_inline
-def advance_queue(
-    queue: NDArray[np.int64], first_step: Queue, step_count: int, row_count: int
-) -> None:
-    """Move every address on by `row_count` rows."""
+def advance_queue(queue: NDArray[np.int64], first_step: Queue, step_count: int) -> None:
+    """Move every address to the next tile."""
     addresses = get_pointer(queue)
-    item_sizes = advance_pointer(addresses, queue.shape[1])
+    increments = advance_pointer(addresses, queue.shape[1])
     for slot in range(first_step[1] * step_count):
-        addresses[slot] += item_sizes[slot] * row_count
+        addresses[slot] += increments[slot]
 
 
 def emit_prefetches(builder: Any, addresses: Any, share: Any) -> Any:

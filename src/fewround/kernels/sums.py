@@ -5,7 +5,6 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
-from msgspec import structs
 from numpy.typing import NDArray
 
 from fewround.jit import define_inline, define_kernel
@@ -41,15 +40,7 @@ from fewround.kernels.predictor import (
     load_features,
 )
 from fewround.kernels.prefetching import Queue, advance_queue, allocate_queue, fill_queue
-from fewround.kernels.sorted_terms import (
-    SortedRuns,
-    SortedTerms,
-    collect_run,
-    is_sorted_term,
-    restore_tables,
-)
 from fewround.kernels.tile import (
-    CONSTANT_LANE,
     EXPOSURE,
     OBSERVED,
     OFFSET,
@@ -63,7 +54,7 @@ from fewround.kernels.tile import (
 )
 from fewround.kernels.tracing import TRACED_LANE_COUNT
 from fewround.kernels.vectors import combine_columns, fill_column
-from fewround.model.design.design import Design, EncodedBatch, RowOrder
+from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.families.families import Family
 from fewround.protocol.aggregate import FloatArray
 
@@ -105,15 +96,6 @@ class _Pass(NamedTuple):
     totals: FloatArray  # a row of `TOTAL_COUNT` for the model, and one for the null model
 
 
-class _PartKey(NamedTuple):
-    lowering: Lowering | None
-    sorted_factors: frozenset[int]
-
-    def convert_columns(self, sums: FloatArray) -> FloatArray:
-        """Map the last axis from the part's parameters to those of the design."""
-        return sums @ self.lowering.transform if self.lowering else sums
-
-
 class SumsAccumulator:
     """Adds batches, of about `row_count` rows in all, to the tables of one layout.
 
@@ -132,11 +114,8 @@ class SumsAccumulator:
         with_hessian: bool = True,
         with_expected: bool = False,
         null_intercept: float | None = None,
-        sorted_factors: frozenset[int] = frozenset(),
     ) -> None:
-        sorted_terms = [term for term in design.terms if is_sorted_term(term, sorted_factors)]
-        other_terms = tuple(term for term in design.terms if term not in sorted_terms)
-        self._layout = layout = get_layout(structs.replace(design, terms=other_terms), row_count)
+        self._layout = layout = get_layout(design, row_count)
         self._with_expected = with_expected
         self._row_count = 0
         copy_count, tables = 0, np.zeros((1, layout.effect_count))
@@ -144,53 +123,40 @@ class SumsAccumulator:
             copy_count = 2 if with_expected and not family.is_canonical else 1
             tables = allocate_aligned(copy_count * layout.table_size).reshape(copy_count, -1)
         self._state = _start_pass(layout, family, estimate, copy_count, tables, null_intercept)
-        self._sorted_terms = SortedTerms(design, sorted_terms, layout, estimate, copy_count)
         self._lowerer = BatchLowerer(design)
-        self._parts: dict[_PartKey, SumsAccumulator] = {}  # for rows that need another layout
-        self._create_part: Callable[[_PartKey], SumsAccumulator] = lambda key: SumsAccumulator(
-            key.lowering.convert_design(design) if key.lowering else design,
+        self._lowered: dict[Lowering, SumsAccumulator] = {}
+        self._create_lowered: Callable[[Lowering], SumsAccumulator] = lambda item: SumsAccumulator(
+            item.convert_design(design),
             family,
-            key.lowering.transform @ estimate if key.lowering else estimate,
+            item.transform @ estimate,
             row_count,
             with_hessian=with_hessian,
             with_expected=with_expected,
             null_intercept=null_intercept,
-            sorted_factors=key.sorted_factors,
         )
 
     def add_batch(self, batch: EncodedBatch) -> None:
         self._row_count += batch.row_count
-        order, start = batch.order if self._state.copy_count else None, 0
         for lowering, part in self._lowerer.iterate_parts(batch):
-            key = _PartKey(lowering, order.factor_indices if order else frozenset())
-            if any(key) and key not in self._parts:
-                self._parts[key] = self._create_part(key)
-            part_order = order and order.slice_runs(start, start + part.row_count)
-            self._parts.get(key, self)._add_part(part, part_order)
-            start += part.row_count
+            if lowering and lowering not in self._lowered:
+                self._lowered[lowering] = self._create_lowered(lowering)
+            (self._lowered[lowering] if lowering else self)._add_part(part)
 
-    def _add_part(self, batch: EncodedBatch, order: RowOrder | None) -> None:
-        response = None if batch.response.bounds == (0, 0) else batch.response
-        roles = (response, batch.exposure, batch.offset, batch.weights)
+    def _add_part(self, batch: EncodedBatch) -> None:
+        roles = (batch.response, batch.exposure, batch.offset, batch.weights)
         descriptors, _arrays = describe_batch(self._layout, batch, roles)
-        runs = self._sorted_terms.describe_runs(batch, order)
-        if not _accumulate_batch(self._layout.plan, self._state, descriptors, runs):
+        if not _accumulate_batch(self._layout.plan, self._state, descriptors, int(batch.row_count)):
             raise ValueError(INVALID_LEVEL_MESSAGE)
 
-    def _expand_tables(self) -> list[tuple[FloatArray, FloatArray]]:
-        """Return the gradient and the Hessian of each copy of the tables."""
-        expansions = [expand_tables(self._layout, copy) for copy in self._state.tables]
-        for copy, expansion in enumerate(expansions):
-            self._sorted_terms.complete_sums(copy, *expansion)
-        return expansions
-
     def compute_sums(self) -> Sums:
-        expansions, totals = self._expand_tables(), self._state.totals
-        for key, part in self._parts.items():
-            totals = totals + part._state.totals
-            for (gradient, hessian), sums in zip(expansions, part._expand_tables(), strict=True):
-                gradient += key.convert_columns(sums[0])
-                half = key.convert_columns(key.convert_columns(sums[1]).T) / 2
+        expansions = [expand_tables(self._layout, copy) for copy in self._state.tables]
+        totals = self._state.totals
+        for lowering, part in self._lowered.items():
+            totals, transform = totals + part._state.totals, lowering.transform
+            for (gradient, hessian), copy in zip(expansions, part._state.tables, strict=True):
+                lowered_gradient, lowered_hessian = expand_tables(part._layout, copy)
+                gradient += lowered_gradient @ transform
+                half = transform.T @ lowered_hessian @ transform / 2
                 hessian += half + half.T
         gradient, hessian = expansions[0]
         expected = expansions[-1][1] if self._with_expected else None
@@ -202,7 +168,7 @@ class SumsAccumulator:
         layout = self._layout
         scores = self._state.tables[0].take(layout.effect_indices)
         gradient = np.bincount(layout.effect_parameters, scores, layout.parameter_count)
-        parts = (key.convert_columns(part.compute_gradient()) for key, part in self._parts.items())
+        parts = (part.compute_gradient() @ key.transform for key, part in self._lowered.items())
         return np.asarray(sum(parts, gradient), np.float64)
 
 
@@ -271,7 +237,7 @@ def _start_pass(
 
 @define_kernel
 def _accumulate_batch(
-    plan: KernelPlan, state: _Pass, descriptor_array: NDArray[np.int64], runs: SortedRuns
+    plan: KernelPlan, state: _Pass, descriptor_array: NDArray[np.int64], row_count: int
 ) -> bool:
     """Add a batch to `state`. Return False if it has an invalid level index."""
     descriptors, tile = get_pointer(descriptor_array), get_pointer(state.tile)
@@ -279,46 +245,25 @@ def _accumulate_batch(
     first_step = fill_queue(
         state.queue, descriptors, len(descriptor_array), plan.tile_row_count, state.step_count
     )
-    for column in range(ROLE_COUNT):  # a batch may lack these columns
-        default = 1.0 if column in (EXPOSURE, WEIGHTS) else 0.0
-        fill_column(get_column(tile, column), plan.tile_row_count, default)
-    constant = state.effects[CONSTANT_LANE]
-    collect_run(plan, state.tables, runs, -1)
-    for run in range(len(runs.shifts)):
-        state.effects[CONSTANT_LANE], stop = constant + runs.shifts[run], runs.starts[run + 1]
-        for start in range(runs.starts[run], stop, plan.tile_row_count):
-            count = min(plan.tile_row_count, stop - start)
-            if not _add_tile(plan, state, descriptors, start, count, first_step):
-                return False
-        collect_run(plan, state.tables, runs, run)
-    state.effects[CONSTANT_LANE] = constant
-    restore_tables(plan, state.tables, runs)
-    return True
-
-
-@define_inline
-def _add_tile(
-    plan: KernelPlan, state: _Pass, descriptors: Pointer, start: int, count: int, first_step: Queue
-) -> bool:
-    tile = get_pointer(state.tile)
-    if not load_features(plan, state.reader_address, descriptors, start, count, tile):
-        return False
-    for column in range(ROLE_COUNT):
-        descriptor = get_descriptor(descriptors, len(plan.inputs) + column)
-        output = get_column(tile, column)
-        call_address(state.reader_address, (descriptor, start, count, output, 0.0, 1.0))
-    padding = range(count, min(count + TRACED_LANE_COUNT, plan.tile_row_count))
-    for row in padding:  # so that whole vectors can be processed
-        get_column(tile, WEIGHTS)[row] = 0.0
-    if len(state.null_estimate):
-        has_offset = get_descriptor(descriptors, len(plan.inputs) + OFFSET)[VALUES] != 0
-        _evaluate_null_model(state, tile, count, has_offset)
-    queue = evaluate_predictor(plan, get_pointer(state.effects), tile, count, first_step)
-    _evaluate_loss(state, ALL_TERMS if state.copy_count else SCORE_ONLY, tile, count, 0)
-    _accumulate_tile(plan, state, tile, count, queue)
-    for row in padding:  # for the next tile, if the batch has no weights
-        get_column(tile, WEIGHTS)[row] = 1.0
-    advance_queue(state.queue, first_step, state.step_count, count)
+    for column in range(EXPOSURE, ROLE_COUNT):  # a batch may lack these columns
+        fill_column(get_column(tile, column), plan.tile_row_count, 0.0 if column == OFFSET else 1.0)
+    for start in range(0, row_count, plan.tile_row_count):
+        count = min(plan.tile_row_count, row_count - start)
+        if not load_features(plan, state.reader_address, descriptors, start, count, tile):
+            return False
+        for column in range(ROLE_COUNT):
+            descriptor = get_descriptor(descriptors, len(plan.inputs) + column)
+            output = get_column(tile, column)
+            call_address(state.reader_address, (descriptor, start, count, output, 0.0, 1.0))
+        for row in range(count, min(count + TRACED_LANE_COUNT, plan.tile_row_count)):
+            get_column(tile, WEIGHTS)[row] = 0.0  # so that whole vectors can be processed
+        if len(state.null_estimate):
+            has_offset = get_descriptor(descriptors, len(plan.inputs) + OFFSET)[VALUES] != 0
+            _evaluate_null_model(state, tile, count, has_offset)
+        queue = evaluate_predictor(plan, get_pointer(state.effects), tile, count, first_step)
+        _evaluate_loss(state, ALL_TERMS if state.copy_count else SCORE_ONLY, tile, count, 0)
+        _accumulate_tile(plan, state, tile, count, queue)
+        advance_queue(state.queue, first_step, state.step_count)
     return True
 
 

@@ -8,7 +8,11 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fewround.errors import RefusalError
-from fewround.passes.layouts.builder import LayoutBuilder, UnsupportedRowsError
+from fewround.passes.layouts.builder import (
+    LayoutBuilder,
+    UnsupportedRowsError,
+    estimate_distinct_share,
+)
 from fewround.passes.layouts.request import LayoutRequest, LayoutResult
 from fewround.passes.layouts.row_layout import (
     LayoutPart,
@@ -27,7 +31,8 @@ from fewround.storage.reader import BlockReader
 
 _MAXIMUM_PART_BYTES = 2**28
 _PART_SHARE = 1 / 4  # of the cache's capacity; a build needs about 3 times this in addition
-_MAXIMUM_ROW_SHARE = 0.8  # an unsorted layout with more of its source's rows is not worth keeping
+_PROBE_BYTES_PER_ROW = 16  # so that a probe reads about as many rows as the longest merge
+_MAXIMUM_ROW_SHARE = 0.7  # a layout with more of its source's rows is not worth keeping
 COMPACT_ROW_SHARE = 0.5  # a layout with fewer of its source's rows evicts columns
 _EVICTING_SHARE = 3 / 4  # of the cache's capacity, for all layouts
 
@@ -73,13 +78,14 @@ class LayoutCache:
     def _choose_layouts(
         self, request: SumsRequest, dataset: str, ranges: Sequence[RowRange]
     ) -> tuple[list[RowLayout], tuple[RowRange, ...]]:
-        """Return disjoint layouts, and the other ranges. Only the Hessian gains from sorting."""
+        """Return disjoint layouts, and the other ranges."""
         key, names = compute_layout_key(request.design), list_predictor_columns(request.design)
-        has_hessian = any(x.has_hessian for x in request.queries if x.rows != "sample")
         remaining, layouts = set(ranges), []
         for entry in self._list_entries():
             is_usable = entry.key == key and entry.names >= names and entry.ranges <= remaining
-            is_faster = has_hessian or self._entries.get(entry, 1.0) < COMPACT_ROW_SHARE
+            is_faster = (
+                not request.thinned_share or self._entries.get(entry, 1.0) < COMPACT_ROW_SHARE
+            )
             if is_usable and is_faster and (layout := self._get_layout(dataset, entry)):
                 layouts.append(layout)
                 remaining -= entry.ranges
@@ -109,6 +115,13 @@ class LayoutCache:
         """Return the layout, or the number of rows that fill a part of a splittable request."""
         cache = self._reader.cache
         part_bytes = min(_MAXIMUM_PART_BYTES, int(_PART_SHARE * cache.capacity_bytes))
+        if request.design.roles.where is None:  # otherwise the selection alone may gain enough
+            batches = source.iterate_batches(sorted(request.names), True)
+            if (
+                estimate_distinct_share(batches, part_bytes // _PROBE_BYTES_PER_ROW)
+                > _MAXIMUM_ROW_SHARE
+            ):
+                raise UnsupportedRowsError
         builder = LayoutBuilder(request.design, request.names, part_bytes, source.check_interrupt)
         parts: list[LayoutPart] = []
         row_count = 0
@@ -125,7 +138,7 @@ class LayoutCache:
 
     def _put_layout(self, dataset: str, entry: _Entry, layout: RowLayout, row_count: int) -> bool:
         cache, share = self._reader.cache, layout.count_rows() / row_count
-        if share > _MAXIMUM_ROW_SHARE and not any(part.sorted_names for part in layout.parts):
+        if share > _MAXIMUM_ROW_SHARE:
             return False
         # Reading the other layouts makes them the last candidates for eviction.
         others = [cache.get_value(_get_cache_key(other)) for other in self._list_entries()]

@@ -7,12 +7,11 @@ Kernels and solvers use working parameters, in which each variable is `(value - 
 import itertools
 import math
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any, Literal
 
 import numpy as np
 from msgspec import Struct
-from numpy.typing import NDArray
 
 from fewround.expressions.nodes import ONE, Expression, create_column
 from fewround.protocol.aggregate import FloatArray, Label
@@ -132,18 +131,6 @@ class Design(Struct, frozen=True, kw_only=True):
 
 
 @dataclass(frozen=True, slots=True)
-class RowOrder:
-    """Runs of rows, in each of which the factors `factor_indices` are constant."""
-
-    factor_indices: frozenset[int]
-    run_starts: NDArray[np.intp]  # ascending; the first run starts at row 0, and is not listed
-
-    def slice_runs(self, start: int, stop: int) -> "RowOrder":
-        is_inside = (self.run_starts > start) & (self.run_starts < stop)
-        return RowOrder(self.factor_indices, self.run_starts[is_inside] - start)
-
-
-@dataclass(frozen=True, slots=True)
 class EncodedBatch:
     """Selected, valid rows, without nulls, as the kernels read them.
 
@@ -158,7 +145,6 @@ class EncodedBatch:
     exposure: Column | None  # zero only on rows that add nothing
     offset: Column | None
     weights: Column | None
-    order: RowOrder | None = field(default=None, kw_only=True)  # it makes a round faster
 
 
 def has_basis_column(design: Design, term: Term) -> bool:

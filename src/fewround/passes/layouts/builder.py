@@ -1,16 +1,15 @@
-"""Builds the parts of a `RowLayout`: merges equal rows by adding their weights, then sorts."""
+"""Builds the parts of a `RowLayout`: merges equal rows by adding their weights."""
 
 import math
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fewround.columns.construction import concatenate_columns
 from fewround.columns.duplicates import merge_duplicates
-from fewround.columns.memory import allocate_array, copy_array
+from fewround.columns.hashing import hash_rows
+from fewround.columns.memory import allocate_array
 from fewround.columns.operations import (
     RowIndices,
     find_nonzero_rows,
@@ -19,8 +18,6 @@ from fewround.columns.operations import (
     index_column,
 )
 from fewround.columns.row_loops import gather_entries
-from fewround.expressions.nodes import list_columns
-from fewround.kernels.partition import sort_by_group
 from fewround.model.design.design import Design
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.model.families.families import get_family
@@ -38,9 +35,7 @@ from fewround.protocol.rows import Batch, Column
 
 _MAXIMUM_MERGED_OFFSET = 50.0  # in magnitude; its exponential becomes a factor of the weight
 _MAXIMUM_DICTIONARY_SIZE = 1024  # a numeric column with a larger dictionary is stored plain
-_MINIMUM_RUN_ROW_COUNT = 4096  # the mean length of the runs of a sorted part
-_MINIMUM_SORTED_RUN_COUNT = 400  # with fewer rows, the sums' fixed cost exceeds the gain
-_MINIMUM_UNSORTED_FACTOR_COUNT = 2  # these share one table, so sorting by them saves no update
+_SAMPLING_INTERVAL = 64  # of the rows' hashes
 
 
 class UnsupportedRowsError(Exception):
@@ -139,7 +134,8 @@ class LayoutBuilder:
         for merger in self._mergers:
             merger.merge_batches()
             if merger.batches and len((rows := merger.batches.pop()).weights):
-                parts.append(self._create_part(rows))
+                rows.columns[WEIGHTS] = Column("float", rows.weights)
+                parts.append(LayoutPart(len(rows.weights), rows.columns))
         self._merged_byte_count = 0
         return parts
 
@@ -168,20 +164,6 @@ class LayoutBuilder:
             if is_linear_in_exposure(self._design):
                 _multiply_weights(weights, columns.pop(EXPOSURE, None), columns.pop(OFFSET, None))
             self._mergers[0].add_rows(_Rows(columns, weights))
-
-    def _create_part(self, rows: _Rows) -> LayoutPart:
-        columns, row_count = rows.columns, len(rows.weights)
-        columns[WEIGHTS] = Column("float", _narrow_weights(rows.weights))
-        sizes = _choose_sorted_columns(self._design, columns, row_count)
-        groups = np.zeros(row_count, np.uint16)
-        for name, size in sizes.items():
-            groups *= size
-            groups += columns[name].values
-        reorder_column, stops = sort_by_group(groups, math.prod(sizes.values()))
-        for key, column in columns.items():
-            self._check_interrupt()
-            columns[key] = reorder_column(column)
-        return LayoutPart(row_count, columns, frozenset(sizes), np.unique(stops).astype(np.intp))
 
 
 def _select_column(column: Column, indices: RowIndices) -> Column:
@@ -220,23 +202,12 @@ def _join_columns(parts: Sequence[Column]) -> Column:
     return replace(column, values=values, nulls=is_null)
 
 
-def _narrow_weights(weights: FloatArray) -> NDArray[Any]:
-    narrowed = copy_array(weights, np.float32)
-    return narrowed if np.array_equal(narrowed, weights) else weights
-
-
-def _choose_sorted_columns(design: Design, columns: Columns, row_count: int) -> dict[str, int]:
-    """Return the dictionary sizes of the largest factors' columns that leave long runs."""
-    sizes = {
-        name: len(dictionary)
-        for name in list_columns(*(factor.expression for factor in design.factors))
-        if (dictionary := columns[name].dictionary) is not None and columns[name].nulls is None
-    }
-    chosen: dict[str, int] = {}
-    run_limit = min(row_count // _MINIMUM_RUN_ROW_COUNT, 2**15)
-    if run_limit < _MINIMUM_SORTED_RUN_COUNT:
-        return chosen
-    for name in sorted(sizes, key=lambda name: -sizes[name])[:-_MINIMUM_UNSORTED_FACTOR_COUNT]:
-        if sizes[name] * math.prod(chosen.values()) <= run_limit:
-            chosen[name] = sizes[name]
-    return chosen
+def estimate_distinct_share(batches: Iterable[Batch], maximum_row_count: int) -> float:
+    """Return the distinct rows per row of the first batches, from a sample that needs no copy."""
+    samples, row_count = [], 0
+    for batch in batches:
+        hashes = hash_rows(batch.columns, batch.row_count, 0)
+        samples.append(hashes[hashes < 2**63 // _SAMPLING_INTERVAL])
+        if (row_count := row_count + batch.row_count) >= maximum_row_count:
+            break
+    return _SAMPLING_INTERVAL * len(np.unique(np.concatenate(samples))) / row_count

@@ -6,21 +6,20 @@ from typing import TypeGuard
 
 import numpy as np
 from msgspec import structs
-from numpy.typing import NDArray
 
 from fewround.columns.construction import count_column_bytes, slice_column
-from fewround.errors import RefusalError
 from fewround.expressions.nodes import list_columns
 from fewround.model.design.column_types import copy_column_types
-from fewround.model.design.design import Design, EncodedBatch, Roles, RowOrder
+from fewround.model.design.design import Design, EncodedBatch, Roles
 from fewround.model.design.encoding import Encoder
 from fewround.model.design.selection import restrict_column_types
 from fewround.passes.newton.sums import SumsRequest
+from fewround.passes.pilot.stored_sample import check_data_errors
 from fewround.passes.shared_cache import compute_key
 from fewround.protocol.aggregate import Aggregate, pack_result, unpack_result
 from fewround.protocol.rows import Batch, Column
 
-_BATCH_ROW_COUNT = 2**21
+_BATCH_ROW_COUNT = 2**20
 
 Columns = Mapping[str | int, Column]  # by the name of a stored column, or by one of `_ROLES`
 RESPONSE, EXPOSURE, OFFSET, WEIGHTS = _ROLES = range(4)
@@ -32,8 +31,6 @@ class LayoutPart:
 
     row_count: int
     columns: Columns  # always with `WEIGHTS`; without `RESPONSE` if that is zero
-    sorted_names: frozenset[str]  # these columns are constant between two `run_starts`
-    run_starts: NDArray[np.intp]
 
     def count_bytes(self) -> int:
         return sum(map(count_column_bytes, self.columns.values()))
@@ -53,27 +50,20 @@ class RowLayout:
     def iterate_batches(self, design: Design) -> Iterator[EncodedBatch]:
         roles = copy_column_types(Roles(), design.roles)
         encoder = Encoder(structs.replace(design, roles=roles), checks_values=False)
-        factor_names = [list_columns(factor.expression) for factor in design.factors]
         for part in self.parts:
-            sorted_factors = frozenset(
-                i for i, names in enumerate(factor_names) if part.sorted_names.issuperset(names)
-            )
-            order = RowOrder(sorted_factors, part.run_starts)
             for start in range(0, part.row_count, _BATCH_ROW_COUNT):
                 stop = min(start + _BATCH_ROW_COUNT, part.row_count)
-                batch = _encode_rows(encoder, part.columns, start, stop)
-                yield replace(batch, order=order.slice_runs(start, stop))
+                yield _encode_rows(encoder, part.columns, start, stop)
 
 
 def _encode_rows(encoder: Encoder, columns: Columns, start: int, stop: int) -> EncodedBatch:
     stored = {name: slice_column(columns[name], start, stop) for name in encoder.column_names}
     batch, errors = encoder.encode_batch(Batch("", start, stop - start, stored, tuple(stored)))
-    if errors:
-        raise RefusalError(errors[0].code, errors[0].problem, [errors[0].column])
+    check_data_errors(errors)
     response, exposure, offset, weights = (
         slice_column(columns[role], start, stop) if role in columns else None for role in _ROLES
     )
-    response = response or replace(batch.response, bounds=(0, 0))
+    response = response or batch.response
     return replace(batch, response=response, exposure=exposure, offset=offset, weights=weights)
 
 
