@@ -16,8 +16,9 @@ def test_versions_and_their_differences_match_dictionaries(monkeypatch):
     for _ in range(300):
         table, expected = generator.choice(versions[-3:])
         changes = [
-            (str(generator.randrange(150)), generator.choice([None, *([text] for text in TEXTS)]))
+            (key, generator.choice([None, [key], [key, text], [text, key], [text]]))
             for _ in range(generator.randrange(20))
+            for key, text in [(str(generator.randrange(150)), generator.choice(TEXTS))]
         ]
         table = table.apply_changes(changes)
         expected = {key: value for key, value in (expected | dict(changes)).items() if value}

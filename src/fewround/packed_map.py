@@ -12,6 +12,7 @@ import msgspec
 _Value = TypeVar("_Value")
 _Other = TypeVar("_Other")
 # A bucket has one line for each entry, in key order: a newline, the key, a tab, the value as JSON.
+# An array whose first item is the key omits it, and so begins with a comma.
 # The 65,536 buckets are the leaves of a tree of tuples. An operation on a tuple touches each of
 # its items in memory, so the lowest tuples are short.
 _Node = tuple[Any, ...]
@@ -20,7 +21,8 @@ _Lines = dict[bytes, bytes]  # by the prefix of a line, its new content; empty f
 _EMPTY_PAGE: _Node = (b"",) * 16
 _EMPTY_BRANCH: _Node = (_EMPTY_PAGE,) * 64
 _EMPTY_ROOT: _Node = (_EMPTY_BRANCH,) * 64
-_BATCH_SIZE = 2**18  # changes that are in memory at once
+_BATCH_SIZE = 2**16  # changes that are in memory at once
+_COMMA = ord(",")
 _encode_value = msgspec.json.Encoder().encode
 
 
@@ -62,7 +64,7 @@ class PackedMap(Mapping[str, _Value]):
         prefix = f"\n{key}\t".encode()
         index = crc32(prefix)
         _, found, rest = self._root[index >> 10 & 63][index >> 4 & 63][index & 15].partition(prefix)
-        return self._decode(rest.partition(b"\n")[0]) if found else default
+        return self._decode_value(prefix[1:-1], rest.partition(b"\n")[0]) if found else default
 
     def __iter__(self) -> Iterator[str]:
         for bucket in self._iterate_buckets():
@@ -70,13 +72,13 @@ class PackedMap(Mapping[str, _Value]):
 
     def iterate_items(self, text: str = "") -> Iterator[tuple[str, _Value]]:
         """Yield at least the entries that have a string that contains `text`."""
-        content, decode = _encode_value(text)[1:-1], self._decode
+        content, decode = _encode_value(text)[1:-1], self._decode_value
         for bucket in self._iterate_buckets():
             if content in bucket:
                 for line in bucket.split(b"\n")[1:]:
                     if content in line:
                         key, _, value = line.partition(b"\t")
-                        yield key.decode(), decode(value)
+                        yield key.decode(), decode(key, value)
 
     def apply_changes(self, changes: Iterable[tuple[str, _Value | None]]) -> "PackedMap[_Value]":
         """Return the map with each key set to its value, or removed if that is None."""
@@ -101,7 +103,7 @@ class PackedMap(Mapping[str, _Value]):
         self, previous: "PackedMap[Any]"
     ) -> Iterator[tuple[str, _Value | None, _Value | None]]:
         """Yield each key whose entries differ, with its value in `previous` and in this map."""
-        decode = self._decode
+        decode = self._decode_value
         for old_bucket, bucket in _pair_different_buckets(previous._root, self._root):
             old_lines, lines = old_bucket.split(b"\n"), bucket.split(b"\n")
             different = set(old_lines).symmetric_difference(lines)
@@ -109,9 +111,13 @@ class PackedMap(Mapping[str, _Value]):
             for line in filter(different.__contains__, lines):
                 key, _, value = line.partition(b"\t")
                 old_value = old.pop(key, None)
-                yield key.decode(), decode(old_value) if old_value else None, decode(value)
+                yield (
+                    key.decode(),
+                    decode(key, old_value) if old_value else None,
+                    decode(key, value),
+                )
             for key, value in old.items():
-                yield key.decode(), decode(value), None
+                yield key.decode(), decode(key, value), None
 
     def share_buckets(self, other: "PackedMap[Any]") -> "PackedMap[_Value]":
         """Return an equal map that takes no memory for the buckets that `other` also has."""
@@ -122,6 +128,12 @@ class PackedMap(Mapping[str, _Value]):
         view = PackedMap[_Other](value_type)
         view._root, view._entry_count = self._root, self._entry_count
         return view
+
+    def _decode_value(self, key: bytes, content: bytes) -> _Value:
+        value: _Value = self._decode(
+            b'["%b"%b' % (key, content) if content[0] == _COMMA else content
+        )
+        return value
 
     def _iterate_buckets(self) -> Iterator[bytes]:
         return (bucket for _, bucket in _pair_different_buckets(_EMPTY_ROOT, self._root))
@@ -150,7 +162,12 @@ def _group_changes(changes: Iterable[tuple[str, object]]) -> dict[int, _Lines]:
     groups: defaultdict[int, _Lines] = defaultdict(dict)
     for key, value in changes:
         prefix = f"\n{key}\t".encode()
-        line = b"" if value is None else prefix[1:] + _encode_value(value)
+        line = b""
+        if value is not None:
+            content = _encode_value(value)
+            if content.startswith(b'["%b",' % prefix[1:-1]):
+                content = content[len(prefix) + 1 :]
+            line = prefix[1:] + content
         groups[crc32(prefix) & 0xFFFF][prefix] = line
     return groups
 

@@ -12,7 +12,7 @@ from fewround.protocol.datasets import FileEntry, Inventory, Piece
 from fewround.protocol.file_table import FileTable, compare_files, find_file
 from fewround.store.records import DatasetRecord, HeldBlock
 
-_BATCH_SIZE = 2**18  # changed blocks that are objects at once
+_BATCH_SIZE = 2**16  # changed blocks that are objects at once
 _get_content = attrgetter("path", "block_id", "piece", "modified_at")
 
 

@@ -47,6 +47,10 @@ class Difference:
         return {key for key in self.previous if key in self.selected}
 
     @cached_property
+    def left_out(self) -> Set[str]:
+        return set() if self.selected is self.held else _subtract_keys(self.held, self.selected)
+
+    @cached_property
     def dropped(self) -> Set[str]:
         return {key for key in self.previous if key not in self.selected}
 
@@ -144,8 +148,7 @@ class Difference:
     def _list_overrides(self) -> Iterator[tuple[str, HeldBlock | None]]:
         """Yield the entries in which the next snapshot differs from the workers' whole copies."""
         replicas = self.replicas
-        if self.selected is not self.held:
-            yield from ((key, None) for key in self.held if key not in self.selected)
+        yield from ((key, None) for key in self.left_out)
         # Any other block is new, whole and at one path, so its entry is that of its copies.
         keys = chain(self.kept, replicas.pieces, replicas.copies.duplicated)
         for key in self.selected if replicas.has_local_paths else keys:
@@ -301,7 +304,9 @@ def find_changed_identities(
     """
     copies, files = replicas.copies, request.files
     is_whole_list = files is not None and not request.incremental
-    if not latest or (is_whole_list and replicas.has_local_paths):
+    if not latest:
+        return replicas.blocks.keys()  # a view, which takes no memory
+    if is_whole_list and replicas.has_local_paths:
         # One listed path can stand for many blocks.
         return {key: None for table in (latest, replicas.blocks) for key in table}.keys()
     changed: dict[str, None] = {}

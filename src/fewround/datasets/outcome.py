@@ -28,7 +28,7 @@ def create_outcome(
     dataset, held_blocks = difference.dataset, difference.replicas.blocks
     changes, omitted_counts = _truncate_changes(_list_changes(difference))
     once_committed = {*difference.tombstones, *difference.reinstated, *difference.previous}
-    left_out = [key for key in difference.held if key not in difference.selected]
+    left_out = difference.left_out
     tombstoned = locate_blocks(held_blocks[key] for key in left_out if key in once_committed)
     uncommitted = locate_blocks(held_blocks[key] for key in left_out if key not in once_committed)
     retained = filter(difference.matches_remove, difference.kept)

@@ -5,13 +5,15 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from itertools import chain
 from operator import attrgetter
+from os.path import commonprefix
 from typing import Any, NamedTuple
 
 import msgspec
 import xxhash
 from msgspec import Struct
+from msgspec.structs import astuple
 
-from fewround.protocol.datasets import FileEntry
+from fewround.protocol.datasets import FileEntry, Piece
 
 _CHUNK_SIZE = 32  # files; a chunk has fewer than twice as many
 
@@ -25,12 +27,25 @@ class FileChanges(NamedTuple):
 
 class _Chunk(Struct, frozen=True, gc=False):
     first_path: str
-    content: bytes  # the encoded entries
+    content: bytes  # the encoded `_Columns`
     latest_change_time: float
 
 
+class _Columns(Struct, array_like=True, gc=False):
+    """The fields of a chunk's files. Each path omits the prefix that all of them have."""
+
+    prefix: str
+    paths: list[str]
+    block_ids: bytes
+    row_counts: list[int]
+    change_times: list[float]
+    pieces: list[Piece | None]
+    modification_times: list[float]
+    schema_indices: list[int]
+
+
 _encode = msgspec.msgpack.Encoder().encode
-_decode_files = msgspec.msgpack.Decoder(list[FileEntry]).decode
+_decode_columns = msgspec.msgpack.Decoder(_Columns).decode
 _get_path = attrgetter("path")
 _get_first_path = attrgetter("first_path")
 _get_change_time = attrgetter("changed_at")
@@ -137,12 +152,20 @@ def _list_unshared_files(table: FileTable, other: FileTable) -> list[FileEntry]:
 
 def _create_chunks(files: Sequence[FileEntry]) -> list[_Chunk]:
     size = _CHUNK_SIZE if len(files) >= 2 * _CHUNK_SIZE else 2 * _CHUNK_SIZE
-    return [
-        # A copy, because the encoder leaves spare capacity in its result.
-        _Chunk(part[0].path, bytes(memoryview(_encode(part))), max(map(_get_change_time, part)))
-        for part in (files[start : start + size] for start in range(0, len(files), size))
-    ]
+    return [_create_chunk(files[start : start + size]) for start in range(0, len(files), size)]
+
+
+def _create_chunk(files: Sequence[FileEntry]) -> _Chunk:
+    paths, block_ids, row_counts, change_times, *others = zip(*map(astuple, files), strict=True)
+    prefix = commonprefix([paths[0], paths[-1]])  # noqa: RUF071, any common characters will do
+    suffixes = [path[len(prefix) :] for path in paths]
+    packed_ids = bytes.fromhex("".join(block_ids))
+    content = _encode((prefix, suffixes, packed_ids, row_counts, change_times, *others))
+    # A copy, because the encoder leaves spare capacity in its result.
+    return _Chunk(paths[0], bytes(memoryview(content)), max(change_times))
 
 
 def _decode_chunk(chunk: _Chunk) -> list[FileEntry]:
-    return _decode_files(chunk.content)
+    prefix, suffixes, packed_ids, *others = astuple(_decode_columns(chunk.content))
+    block_ids = packed_ids.hex(" ", 16).split()
+    return list(map(FileEntry, map(prefix.__add__, suffixes), block_ids, *others))
