@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from fewround.coordinator.core import events, exchange, file_check
+from fewround.coordinator.core.block_locations import hash_block_id
 from fewround.coordinator.core.machine import MAXIMUM_RUNNING_JOB_COUNT, Core
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from fewround.protocol.datasets import Block, FileEntry, FileProblem, Inventory, Piece, Snapshot
@@ -395,7 +396,7 @@ def test_state_of_replaced_blocks_is_freed():
         reply = ScanReply(night, "claims", None, 0.0, "v", create_inventory(block_ids))
         core.handle_event(events.WorkerConnected("only", block_ids))
         core.handle_event(events.MessageReceived("only", reply))
-    assert core._locations["claims"]._whole.keys() == set(block_ids)
+    assert core._locations["claims"]._whole.keys() == set(map(hash_block_id, block_ids))
     owners = core._planner.owners
     assert [owners.get_owner(block_id, 0) for block_id in block_ids] == ["only"] * len(owners)
 

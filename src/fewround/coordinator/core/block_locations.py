@@ -6,6 +6,7 @@ from itertools import chain, islice, pairwise
 from typing import NamedTuple
 
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
 from fewround.coordinator.core import work_budget
 from fewround.protocol.datasets import FileEntry, Inventory, Snapshot
@@ -19,6 +20,14 @@ from fewround.protocol.packing import (
     hash_ranges,
     update_keys,
 )
+
+
+def hash_block_id(block_id: str) -> int:
+    """Return a key that takes a third of the id's memory.
+
+    A collision can only send a task to a worker that lacks the block, and reports that.
+    """
+    return xxh3_64_intdigest(block_id.encode())
 
 
 class _OtherFiles(NamedTuple):
@@ -45,7 +54,8 @@ class BlockLocations:
         self.retired_workers: set[str] = set()
         self.rescanned_at = 0.0  # one rescan serves all the delayed jobs of the dataset
         self._scan_ids: dict[str, int] = {}
-        self._whole: dict[str, tuple[str, ...]] = {}  # a worker occurs once for each of its copies
+        # By `hash_block_id`, a worker's name for each whole copy.
+        self._whole: dict[int, tuple[str, ...]] = {}
         self._pieces: dict[str, list[tuple[str, int, int]]] = {}
         self._piece_counts: Counter[str] = Counter()  # by worker
         self._other_files: dict[str, _OtherFiles] = {}  # by worker
@@ -81,14 +91,14 @@ class BlockLocations:
 
     def list_holders(self, block_id: str) -> Sequence[str]:
         """Return the workers that have some of the block's rows."""
-        whole, pieces = self._whole.get(block_id, ()), self._pieces.get(block_id)
+        whole, pieces = self._whole.get(hash_block_id(block_id), ()), self._pieces.get(block_id)
         return (*whole, *(name for name, _, _ in pieces)) if pieces else whole
 
     def find_holders(self, ranges: Iterable[RowRange]) -> Iterator[tuple[RowRange, Sequence[str]]]:
         """Cut `ranges` at the boundaries of pieces, and yield each part with its holders."""
         for row_range in ranges:
             block_id, start, stop = row_range
-            whole = self._whole.get(block_id, ())
+            whole = self._whole.get(hash_block_id(block_id), ())
             pieces = self._pieces.get(block_id)
             if not pieces:
                 is_distinct = len(set(whole)) == len(whole)
@@ -144,23 +154,23 @@ class BlockLocations:
                 self._pieces.setdefault(file.block_id, []).append(piece)
                 self._piece_counts[worker] += 1
             elif file.row_count:  # empty files have one id, and no row to find
-                holders = whole.get(file.block_id, ())
+                holders = whole.get(key := hash_block_id(file.block_id), ())
                 if holders not in extended:
                     extended[holders] = (*holders, worker)
-                whole[file.block_id] = extended[holders]
+                whole[key] = extended[holders]
 
     def _remove_copies(self, worker: str, files: Iterable[FileEntry]) -> None:
         for file in files:
-            block_id = file.block_id
+            block_id, key = file.block_id, hash_block_id(file.block_id)
             if file.piece:
                 self._pieces[block_id].remove((worker, file.piece.start, file.piece.stop))
                 self._piece_counts[worker] -= 1
                 if not self._pieces[block_id]:
                     del self._pieces[block_id]
             elif file.row_count:
-                holders = self._whole.pop(block_id)
+                holders = self._whole.pop(key)
                 index = holders.index(worker)
                 if len(holders) > 1:
-                    self._whole[block_id] = holders[:index] + holders[index + 1 :]
-            if block_id not in self._whole and block_id not in self._pieces:
+                    self._whole[key] = holders[:index] + holders[index + 1 :]
+            if key not in self._whole and block_id not in self._pieces:
                 self.dropped_ids.append(block_id)

@@ -1,10 +1,10 @@
 """Which worker has which rows cached."""
 
-from xxhash import xxh3_64_intdigest
+from fewround.coordinator.core.block_locations import hash_block_id
 
 
 class Owners:
-    """By block id and start row. It is a preference, so a hash can stand for the id."""
+    """By block id and start row."""
 
     def __init__(self) -> None:
         self._first: dict[int, str] = {}  # of the ranges that start at row 0
@@ -16,19 +16,19 @@ class Owners:
     def get_owner(self, block_id: str, start: int) -> str | None:
         if start:
             return self._later.get(block_id, {}).get(start)
-        return self._first.get(xxh3_64_intdigest(block_id.encode()))
+        return self._first.get(hash_block_id(block_id))
 
     def set_owner(self, block_id: str, start: int, worker: str) -> None:
         if start:
             self._later.setdefault(block_id, {})[start] = worker
         else:
-            self._first[xxh3_64_intdigest(block_id.encode())] = worker
+            self._first[hash_block_id(block_id)] = worker
 
     def add_cached_blocks(self, worker: str, block_ids: tuple[str, ...]) -> None:
         """Make `worker` the owner of those blocks that have none."""
-        for key in map(xxh3_64_intdigest, map(str.encode, block_ids)):
+        for key in map(hash_block_id, block_ids):
             self._first.setdefault(key, worker)
 
     def remove_block(self, block_id: str) -> None:
-        self._first.pop(xxh3_64_intdigest(block_id.encode()), None)
+        self._first.pop(hash_block_id(block_id), None)
         self._later.pop(block_id, None)
