@@ -26,8 +26,8 @@ class LogEntry(Struct, frozen=True):
     """What a commit writes."""
 
     dataset: DatasetRecord
-    changes: bytes  # encoded `BlockChanges`
-    new_identities: bytes  # as `pack_identities` returns them
+    changes: bytearray  # encoded `BlockChanges`
+    new_identities: bytearray  # as `pack_identities` returns them
     snapshot: SnapshotRecord | None  # None if only holders or members have changed
 
 
@@ -74,7 +74,7 @@ def create_entry(
         _add_header(removed, updated, updated_count)
         dataset = replace(dataset, sequence=sequence, replay_cost=replay_cost)
     if blocks.digest == previous.digest and dataset.latest_snapshot and not schema:
-        return LogEntry(dataset, bytes(updated), bytes(new_identities), None)
+        return LogEntry(dataset, updated, new_identities, None)
 
     # The id depends on the whole history, so a restored store cannot reuse it for other blocks.
     history = (dataset.name, dataset.latest_snapshot, str(blocks.digest), schema)
@@ -85,7 +85,7 @@ def create_entry(
     )
     snapshots = dataset.snapshots | {snapshot_id: snapshot}
     dataset = replace(dataset, latest_snapshot=snapshot_id, snapshots=snapshots)
-    return LogEntry(dataset, bytes(updated), bytes(new_identities), snapshot)
+    return LogEntry(dataset, updated, new_identities, snapshot)
 
 
 def replay_entries(

@@ -186,7 +186,7 @@ def group_entries(
     yield group
 
 
-async def compress_blob(content: bytes, level: int = 3) -> bytes:
+async def compress_blob(content: bytes | bytearray, level: int = 3) -> bytes:
     parameters = zstandard.ZstdCompressionParameters.from_level(
         level,
         source_size=len(content),

@@ -15,7 +15,7 @@ def pack_identities(identities: Iterable[str]) -> bytes:
 class IdentitySet(Set[str]):
     """Immutable identities of 32 hexadecimal digits, which take 16 bytes each."""
 
-    def __init__(self, packed: bytes) -> None:
+    def __init__(self, packed: bytes | bytearray) -> None:
         halves = np.frombuffer(packed, dtype=">u8").astype(np.uint64).reshape(-1, 2)
         order = np.argsort(halves[:, 0])
         self._high, self._low = halves[order, 0].data, halves[order, 1].data
@@ -24,7 +24,7 @@ class IdentitySet(Set[str]):
     def _from_iterable(cls, identities: Iterable[str]) -> set[str]:  # type: ignore[override]
         return set(identities)
 
-    def merge_new(self, packed: bytes) -> Self:
+    def merge_new(self, packed: bytes | bytearray) -> Self:
         """Return the union with the identities in `packed`, none of which is in this set."""
         added, merged = IdentitySet(packed), copy.copy(self)
         indices = np.searchsorted(self._high, added._high)
