@@ -12,6 +12,7 @@ from fewround.protocol.messages import RowRange, count_rows
 from fewround.protocol.packing import NO_KEYS, PackedRanges, RangeKeys, pack_ranges, update_keys
 
 _BUCKET_COUNT = 256
+_MAXIMUM_RECORDED_COUNT = 16  # of the changes from a part's base; more would take much memory
 _encode = msgspec.json.Encoder().encode
 _decode_ranges = msgspec.json.Decoder(list[RowRange]).decode
 
@@ -27,9 +28,12 @@ class Part(Sequence[RowRange]):
     row_count = 0
     _keys = NO_KEYS
     _packed: PackedRanges | None = None
+    # The `_version` of the part that it was derived from, and the added and removed ranges.
+    _last_changes: tuple[object, list[RowRange], list[RowRange]] | None = None
 
     def __init__(self, ranges: Iterable[RowRange] = (), base: "Part | None" = None) -> None:
         self._buckets: dict[int, bytes] = {}
+        self._version = object()
         if base:
             self._buckets, self._keys = base._buckets.copy(), base._keys
             self.row_count = base.row_count
@@ -53,11 +57,13 @@ class Part(Sequence[RowRange]):
     def largest_row_count(self) -> int:
         return max((stop - start for _, start, stop in self), default=0)
 
-    def apply_changes(self, removed: Collection[RowRange], added: Iterable[RowRange]) -> "Part":
+    def apply_changes(self, removed: Collection[RowRange], added: Collection[RowRange]) -> "Part":
         """Return another part. This one must have each of `removed`, and none of `added`."""
         part = Part(added, self)
         if removed:
             part._remove_ranges(removed)
+        if len(added) + len(removed) <= _MAXIMUM_RECORDED_COUNT:
+            part._last_changes = self._version, list(added), list(removed)
         return part
 
     def has_block(self, block_id: str) -> bool:
@@ -77,6 +83,8 @@ class Part(Sequence[RowRange]):
 
     def compute_difference(self, earlier: "Part") -> tuple[list[RowRange], list[RowRange]]:
         """Return the added and the removed ranges. Only the buckets that differ are decoded."""
+        if self._last_changes and self._last_changes[0] is earlier._version:
+            return self._last_changes[1:]
         new, old = (
             _decode_bucket(b"".join([x for key, x in ours.items() if theirs.get(key) != x]))
             for ours, theirs in (

@@ -220,6 +220,7 @@ class AssignmentPlanner:
         self.prepared_plans[snapshot.dataset] = snapshot, plan
         for name, part in plan.parts:
             part.pack_ranges(locations.file_keys[name], locations.versions[name])
+        yield work_budget.NEXT_TICK  # a job that follows its own commit needs no more
         for name in list(locations.inventories):
             yield locations.list_other_files(name, snapshot)[1] // work_budget.FILES_PER_BLOCK
 
