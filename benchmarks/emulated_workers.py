@@ -6,6 +6,7 @@ costs them only its delivery.
 """
 
 import asyncio
+import gc
 import multiprocessing
 import time
 from dataclasses import dataclass, field
@@ -261,4 +262,5 @@ def run_workers(urls, token, ca_file, indices, *state_arguments):
             )
 
     limit_library_threads()
+    gc.disable()  # a collection would pause hundreds of workers at once
     uvloop.run(serve())
