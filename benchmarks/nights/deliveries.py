@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 from nights.scenario import FORMULA, Scenario
 from support import DATASET, check_fit, run_command
 
-from fewround.synthetic.pooled import read_pooled_rows
+from fewround.synthetic.pooled import list_pooled_files, read_pooled_rows
 from fewround.synthetic.portfolio import MAIN_FORMULA
 
 
@@ -56,6 +56,18 @@ class SmallFileDeliveries(SynthDeliveries):
             return
         for path in self._withheld_paths[night - 1]:
             (self._data_root.parent / path.name).rename(path)
+
+    def deliver_files(self, night):
+        """Read each file only once, since that takes longer than a night."""
+        self.write_files(night)
+        paths = (
+            self._withheld_paths[night - 1]
+            if night
+            else list_pooled_files(self._data_root, DATASET)
+        )
+        tables = [pq.ParquetFile(path).read(use_threads=False) for path in paths]
+        self._table = pa.concat_tables([self._table, *tables] if night else tables).combine_chunks()
+        return len(self._table)
 
 
 class YearDeliveries:

@@ -18,7 +18,7 @@ MAXIMUM_HASH = HASH_LIMIT // 1000
 
 def sample_values(values, maximum_hash=MAXIMUM_HASH, search_hashes=()):
     batch = Batch("", 0, len(values), {"value": Column("integer", values)}, ["value"])
-    return sample_row_hashes(batch, HashSettings(1, ()), maximum_hash, search_hashes)
+    return sample_row_hashes(batch, HashSettings(1, ()), maximum_hash, search_hashes)[0]
 
 
 def list_small_file_hashes():

@@ -25,7 +25,7 @@ def sample_files(files, salt, maximum_hash, search_hashes=(), kind="float"):
         for name, values in files.items()
     }
     return {
-        name: sample_row_hashes(batch, HashSettings(salt, ()), maximum_hash, search_hashes)
+        name: sample_row_hashes(batch, HashSettings(salt, ()), maximum_hash, search_hashes)[0]
         for name, batch in batches.items()
     }
 

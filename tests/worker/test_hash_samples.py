@@ -1,6 +1,9 @@
 """A worker's saved hash samples: which ranges a commit's task reads, and what its reply covers."""
 
+from decimal import Decimal
+
 import numpy as np
+import pyarrow as pa
 import pytest
 from msgspec import Raw
 
@@ -8,6 +11,7 @@ from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.codec import encode_value
 from fewround.protocol.hash_samples import HASH_LIMIT, HashSettings, merge_hash_samples
 from fewround.protocol.messages import Task, Token
+from fewround.protocol.schema import decode_schema
 from fewround.worker import tasks
 from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.idle import IdleQueue
@@ -80,3 +84,43 @@ async def test_query_returns_the_saved_parts_of_a_block_and_discards_nothing(dat
     saved = await samples.run_task(create_task((whole,), reads_files=False))
     assert (other.aggregate.samples, list(dict(saved.aggregate.samples))) == ([], [part])
     assert read_ranges == [part]
+
+
+def create_columns(generator, row_count):
+    numbers = generator.integers(-300, 300, row_count) * generator.choice([1, 10**9])
+    nulls = generator.random(row_count) < generator.choice([0, 0.2, 1], p=[0.6, 0.35, 0.05])
+    return {
+        "id": generator.permutation(row_count) // generator.choice([1, 2]),
+        "number": pa.array(numbers, mask=nulls),
+        "share": numbers / generator.choice([1, 4, 10]),
+        "short": (numbers / 10).astype(np.float32),
+        "text": pa.array(numbers.astype(str), pa.string(), mask=nulls),
+        "flag": numbers > 0,
+        "day": pa.array((numbers % 1000).astype(np.int32), pa.date32()),
+    }
+
+
+@pytest.mark.parametrize("seed", range(8))
+@run_in_event_loop
+async def test_small_files_have_the_same_samples_together_as_alone(tmp_path, seed):
+    data, generator = DataDirectory(tmp_path), np.random.default_rng(seed)
+    for index in range(6):
+        columns = create_columns(generator, int(generator.choice([3, 300])))
+        if seed == 4:  # only their digests keep every digit
+            columns["long"] = [Decimal(10**20 + index)] * len(columns["id"])
+        if seed == 5 and index == 3:
+            columns["id"] = ["none"] * len(columns["id"])
+        path = f"month={index % 2}/{index}" if seed % 2 else str(index)
+        data.write_file(path, columns, compression="gzip" if seed == 6 else "zstd")
+    ranges = [(entry.block_id, 0, entry.row_count) for entry in data.scan_files().values()]
+    schema = decode_schema(data.scanner.find_files(DATASET, ranges[0][0])[0].schema)
+    settings = HashSettings(1, (), {name: column.type for name, column in schema.items()})
+    request, engine = Raw(encode_value(HashRequest(settings, 2**61))), TaskRunner(data.reader)
+
+    async def compute_samples(*selected):
+        reply = await engine.run_task(Task(TOKEN, 0, (0, 0.0), DATASET, selected, request))
+        return reply.aggregate.samples
+
+    expected = [sample for rows in ranges for sample in await compute_samples(rows)]
+    assert await compute_samples(*ranges) == expected
+    assert len(expected) == 6

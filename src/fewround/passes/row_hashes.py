@@ -1,9 +1,12 @@
-"""The pass of a commit: a sample of the hashes of each batch's rows."""
+"""The pass of a commit: a sample of the row hashes of each batch, or of each merged file."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from fewround.columns.definitions import PANDAS_INDEX_PREFIX
 from fewround.columns.hashing import hash_rows
@@ -11,6 +14,7 @@ from fewround.errors import RefusalError, suggest_match
 from fewround.model.design.column_types import ConversionError, convert_to_type
 from fewround.passes.contract import ColumnRequest
 from fewround.protocol.aggregate import DataError, RangeHashSamples
+from fewround.protocol.datasets import RowRange
 from fewround.protocol.hash_samples import (
     HASH_LIMIT,
     LOWEST_HASH_COUNT,
@@ -21,7 +25,7 @@ from fewround.protocol.hash_samples import (
     add_rate_margin,
     pack_counts,
 )
-from fewround.protocol.rows import Batch
+from fewround.protocol.rows import Batch, Column
 
 _EXAMINED_ROW_COUNT = 4096  # of each batch, for the residue mask and for an identifier
 _MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
@@ -36,8 +40,6 @@ class HashResult:
 
 class HashRequest(ColumnRequest[HashResult], frozen=True):
     """Asks for every row hash up to at least `maximum_hash`. Its columns are not cached."""
-
-    merges_blocks = False
 
     settings: HashSettings
     maximum_hash: Hash
@@ -61,19 +63,42 @@ class HashRequest(ColumnRequest[HashResult], frozen=True):
     def add_batch(self, result: HashResult, batch: Batch) -> None:
         maximum_hash = add_rate_margin(self.maximum_hash)
         try:
-            sample = sample_row_hashes(batch, self.settings, maximum_hash, self.search_hashes)
+            samples = sample_row_hashes(batch, self.settings, maximum_hash, self.search_hashes)
         except RefusalError as error:
             result.errors.append(
                 DataError(error.reason.code, "", error.reason.message, batch.block_id)
             )
         else:
-            rows = batch.block_id, batch.start, batch.start + batch.row_count
-            result.samples.append((rows, sample))
+            result.samples += zip(_list_ranges(batch), samples, strict=True)
 
 
 def sample_row_hashes(
     batch: Batch, settings: HashSettings, maximum_hash: int, search_hashes: tuple[int, ...] = ()
-) -> HashSample:
+) -> list[HashSample]:
+    """Return the sample of `batch`, or of each file that is merged into it."""
+    columns, mistyped_names = _convert_columns(batch, settings)
+    if mistyped_names and batch.merged_ranges:  # the error has the pass repeated for single files
+        raise RefusalError("invalid_value", f"{mistyped_names[0]!r} does not have its type.")
+    hashes, samples, stop = hash_rows(columns, batch.row_count, settings.salt), [], 0
+    candidates = [column for column in columns.values() if column.kind in ("integer", "string")]
+    for _, first_row, stop_row in _list_ranges(batch):
+        rows = slice(stop, stop := stop + stop_row - first_row)
+        sample = _sample_hashes(hashes[rows], maximum_hash, search_hashes)
+        has_identifier = any(_is_identifier(column, rows) for column in candidates)
+        samples.append(
+            replace(sample, has_identifier=has_identifier, mistyped_columns=mistyped_names)
+        )
+    return samples
+
+
+def _list_ranges(batch: Batch) -> Sequence[RowRange]:
+    return batch.merged_ranges or [(batch.block_id, batch.start, batch.start + batch.row_count)]
+
+
+def _convert_columns(
+    batch: Batch, settings: HashSettings
+) -> tuple[dict[str, Column], tuple[str, ...]]:
+    """Return the columns to hash, and the names of those that do not have their logical type."""
     columns = {name: c for name, c in batch.columns.items() if c.kind != "unsupported"}
     for name in settings.key_columns:
         if name not in columns:
@@ -91,17 +116,24 @@ def sample_row_hashes(
             except ConversionError:
                 mistyped_names.append(name)
     names = settings.key_columns or [x for x in columns if not x.startswith(PANDAS_INDEX_PREFIX)]
-    columns = {name: columns[name] for name in names}
-    hashes = hash_rows(columns, batch.row_count, settings.salt)
+    return {name: columns[name] for name in names}, tuple(mistyped_names)
+
+
+def _examine_rows(values: NDArray[Any]) -> NDArray[Any]:
+    return values[:: -(-len(values) // _EXAMINED_ROW_COUNT)]
+
+
+def _is_identifier(column: Column, rows: slice) -> bool:
+    if rows.stop - rows.start < _MINIMUM_IDENTIFIER_ROW_COUNT:
+        return False
+    values = _examine_rows(column.values[rows])
+    can_differ = column.dictionary is None or len(column.dictionary) >= len(values)
+    return can_differ and bool(np.diff(np.sort(values)).all())
+
+
+def _sample_hashes(hashes: Hashes, maximum_hash: int, search_hashes: tuple[int, ...]) -> HashSample:
     sampled, counts = np.unique(hashes[hashes <= maximum_hash], return_counts=True)
-    examined = slice(None, None, -(-batch.row_count // _EXAMINED_ROW_COUNT))
-    residues = hashes[examined] % np.uint64(63)
-    has_identifier = batch.row_count >= _MINIMUM_IDENTIFIER_ROW_COUNT and any(
-        column.kind in ("integer", "string")
-        and (column.dictionary is None or len(column.dictionary) >= len(residues))
-        and np.diff(np.sort(column.values[examined])).all()
-        for column in columns.values()
-    )
+    residues = _examine_rows(hashes) % np.uint64(63)
     residue_mask = int(np.bitwise_or.reduce(np.uint64(1) << residues))
     digest = int(hashes.sum()) % HASH_LIMIT
     lowest = sampled if len(sampled) >= LOWEST_HASH_COUNT else np.unique(hashes)
@@ -111,11 +143,10 @@ def sample_row_hashes(
         pack_counts(counts),
         digest,
         residue_mask,
-        has_identifier,
+        False,
         tuple(lowest[:LOWEST_HASH_COUNT].tolist()),
         _find_hashes(hashes, np.array(search_hashes, np.uint64)) if search_hashes else (),
         sum(search_hashes) % HASH_LIMIT,
-        tuple(mistyped_names),
     )
 
 

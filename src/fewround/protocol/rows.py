@@ -63,6 +63,7 @@ class Batch:
     column_names: Sequence[str]  # every column that the block has
     masks: ConditionMasks = field(default_factory=dict)  # a cache that later passes may share
     categories: Mapping[str, Categories] = field(default_factory=dict)  # of a data frame's columns
+    merged_ranges: Sequence[tuple[str, int, int]] = ()  # of a merged batch, in order
 
 
 class RowSource(Protocol):

@@ -68,7 +68,10 @@ def _merge_files(
     start_seconds = time.thread_time()
     missing_names = [name for name in names if name not in columns]
     columns |= reader.decode_files(dataset, files, missing_names) if missing_names else {}
-    if remaining_names := [name for name in names if name not in columns]:
+    remaining_names = [name for name in names if name not in columns]
+    if names and not reader.can_merge_files(files, remaining_names):
+        return iterate_block_batches(reader, dataset, ranges, column_names)
+    if remaining_names:
         batches = list(iterate_block_batches(reader, dataset, ranges, remaining_names))
         for name in remaining_names:
             if column := concatenate_columns([batch.columns[name] for batch in batches]):
@@ -79,4 +82,4 @@ def _merge_files(
     if not columns.keys() >= set(names):
         return iterate_block_batches(reader, dataset, ranges, column_names)
     reader.record_columns(dataset, rows, columns, partial(_merge_files, dataset, files))
-    return [Batch(merged_id, 0, row_count, columns, all_names)]
+    return [Batch(merged_id, 0, row_count, columns, all_names, merged_ranges=ranges)]

@@ -207,6 +207,18 @@ class BlockReader:
                 return file
         return None
 
+    def can_merge_files(self, files: Sequence[BlockFile], remaining_names: Sequence[str]) -> bool:
+        """A commit must read each file alone to convert its types, or to digest `remaining_names`.
+
+        Those are the columns that `decode_files` has left out.
+        """
+        if (types := self._hashed_types) is None:
+            return True
+        by_schema = {file.schema: file for file in files}
+        return not any(_list_converted_columns(file, types) for file in by_schema.values()) and all(
+            dict(file.partitions).keys() >= set(remaining_names) for file in files
+        )
+
     def decode_files(
         self, dataset: str, files: Sequence[BlockFile], column_names: Sequence[str]
     ) -> dict[str, Column]:
