@@ -181,6 +181,16 @@ async def test_only_a_compact_layout_evicts_columns(tmp_path, monkeypatch, month
 
 
 @run_in_event_loop
+async def test_scans_beyond_the_cache_do_not_evict_a_compact_layout(tmp_path, monkeypatch):
+    site = Site(tmp_path, monkeypatch, cache_bytes=13 * FILE_COUNT * ROW_COUNT)
+    request = site.create_request()
+    await site.build_layouts(request)
+    for _ in range(3):
+        await site.plain_engine.run_task(site.create_task(request))
+    assert await site.count_layout_rows(request) == FILE_COUNT * ROW_COUNT
+
+
+@run_in_event_loop
 async def test_core_that_is_never_idle_builds_beside_its_jobs(tmp_path, monkeypatch):
     site = Site(tmp_path, monkeypatch)
     site.engine._queue.add_entry((5, 0.0))  # outranks idle work

@@ -21,6 +21,7 @@ _ENTRY_OVERHEAD_BYTES = 1024  # the Python objects of an entry
 _RECENT_BYTES = 2**27  # one batch of the columns of several models
 _MAXIMUM_REJECTED_KEYS = 200_000
 _WORKING_SET_SECONDS = 600.0  # a borrowed column may evict one that is unused for this long
+_RETENTION_SECONDS = 120.0  # after its last use, for a value that replaces many columns
 _WORKING_MEMORY_BYTES = 2**30  # a worker's memory apart from this cache
 
 
@@ -30,6 +31,7 @@ class _Entry:
     byte_count: int
     used_at: int  # a value of `ColumnCache._clock`
     use_time: float  # monotonic seconds
+    retention_seconds: float = 0.0  # after `use_time`, in which only an inactive entry is evicted
 
 
 class ColumnCache:
@@ -117,7 +119,10 @@ class ColumnCache:
             now = next(self._clock)
             if byte_count > limit or not self._evict_entries(byte_count, now, False):
                 return False
-            self._entries.put_value(key, _Entry(value, byte_count, now, time.monotonic()))
+            entry = _Entry(
+                value, byte_count, now, time.monotonic(), is_evicting * _RETENTION_SECONDS
+            )
+            self._entries.put_value(key, entry)
             return True
 
     def remove_value(self, key: CacheKey) -> None:
@@ -137,6 +142,7 @@ class ColumnCache:
 
     def _evict_entries(self, byte_count: int, unused_since: int, is_borrowed: bool) -> bool:
         """Free `byte_count` bytes of inactive entries or those last used before `unused_since`."""
+        retained_keys: set[CacheKey] = set()
         while self._entries.used_size + byte_count > self.capacity_bytes:
             if self._inactive_keys is None:
                 self._inactive_keys = self._list_inactive_keys()
@@ -145,6 +151,13 @@ class ColumnCache:
             if entry and key[0] not in self._borrowed_block_ids:
                 if is_borrowed and time.monotonic() - entry.use_time < _WORKING_SET_SECONDS:
                     return False
+                is_retained = time.monotonic() - entry.use_time < entry.retention_seconds
+                if not self._inactive_keys and is_retained:
+                    if key in retained_keys:
+                        return False
+                    retained_keys.add(key)
+                    self._entries.get_value(key)  # so that the next entry becomes the first
+                    continue
                 if not self._inactive_keys and entry.used_at > unused_since:
                     return False
             del self._inactive_keys[-1:]

@@ -34,7 +34,7 @@ _PART_SHARE = 1 / 4  # of the cache's capacity; a build needs about 3 times this
 _PROBE_BYTES_PER_ROW = 16  # so that a probe reads about as many rows as the longest merge
 _MAXIMUM_ROW_SHARE = 0.7  # a layout with more of its source's rows is not worth keeping
 COMPACT_ROW_SHARE = 0.5  # a layout with fewer of its source's rows evicts columns
-_EVICTING_SHARE = 3 / 4  # of the cache's capacity, for all layouts
+_EVICTING_SHARE = 7 / 8  # of the cache's capacity, for all layouts
 
 
 class _Entry(NamedTuple):

@@ -140,9 +140,7 @@ class TaskRunner:
             pass
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
-        if _uses_column_cache(task) and not isinstance(
-            inspect_request(task.request), LayoutRequest
-        ):
+        if _uses_column_cache(task):
             self._activate_blocks(task)
         entry = self._queue.add_entry(task.rank, self._get_scan(task))
         self._reader.cache.set_sharing(self._queue.has_concurrent_scans())
@@ -211,7 +209,7 @@ class TaskRunner:
             reader = reader.create_uncached_reader(request.settings.column_types)
         elif not request.uses_column_cache:
             reader = reader.create_uncached_reader()
-        elif task.token.job_id == PREPARATION_JOB_ID:
+        elif not _uses_column_cache(task):
             reader = reader.create_read_only_reader()
         rows = _TaskRows(
             reader,
@@ -251,6 +249,6 @@ class TaskRunner:
 
 
 def _uses_column_cache(task: Task) -> bool:
-    return (
-        task.token.job_id != PREPARATION_JOB_ID and inspect_request(task.request).uses_column_cache
-    )
+    request = inspect_request(task.request)
+    is_preparation = task.token.job_id == PREPARATION_JOB_ID or isinstance(request, LayoutRequest)
+    return request.uses_column_cache and not is_preparation
