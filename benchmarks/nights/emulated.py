@@ -17,14 +17,18 @@ from support import DATASET
 # A night of five years that reach 40 billion rows, whatever the number of committed files.
 DELIVERED_FILE_ROWS = 27_000
 _IDLE_CPU_SHARE = 0.3
-_IDLE_TIMEOUT_SECONDS = 120
+_IDLE_TIMEOUT_SECONDS = 600
+_STANDBY_DELAY_SECONDS = 3  # a standby follows the store once that is quiet
 
 
 def wait_for_idle_coordinators(cluster):
     deadline, before = time.monotonic() + _IDLE_TIMEOUT_SECONDS, None
+    idle_seconds = 0
     while time.monotonic() < deadline:
         after = [sum(process.cpu_times()[:2]) for process in cluster.coordinators.values()]
-        if before and max(x - y for x, y in zip(after, before, strict=True)) < _IDLE_CPU_SHARE:
+        shares = [x - y for x, y in zip(after, before or after, strict=True)]
+        idle_seconds = idle_seconds + 1 if before and max(shares) < _IDLE_CPU_SHARE else 0
+        if idle_seconds >= (_STANDBY_DELAY_SECONDS if len(after) > 1 else 1):
             return
         before = after
         time.sleep(1)
@@ -102,3 +106,5 @@ def iterate_nights(arguments, directory):
         cluster.replace_leader()
         wait_for_idle_coordinators(cluster)
         yield run_night("night after a failover")
+        cluster.replace_leader()
+        yield run_night("night right after a failover")

@@ -199,3 +199,25 @@ async def test_commit_continues_the_preparation_that_it_ends(site):
     await site.expect_refusal(leader, files[0])
     assert preparation.cancelled() and len(site.requested[exchanges.SavedSamples]) <= 45
     await site.check_index(leader)
+
+
+@pytest.mark.parametrize("row_count", [1, 3, 20, 60])
+@run_in_event_loop
+async def test_small_new_file_is_found_inside_another(site, row_count):
+    """About one row in 20 is sampled, so the lowest hashes are sampled, unsampled or both."""
+    leader = site.start_coordinator("a")
+    site.write_file(60_000)
+    await site.commit(leader)
+    for _ in range(10):
+        await site.expect_refusal(leader, file := site.write_file(row_count))
+        del site.files[file.path]
+
+
+@run_in_event_loop
+async def test_small_files_that_each_have_a_sampled_row_of_their_own_are_hashed_once(site):
+    files = [site.write_file(150) for _ in range(400)]
+    leader = site.start_coordinator("a")
+    await site.commit(leader)
+    index = (await leader.cache.load_index("claims", SETTINGS, site.blocks, 60_000)).index
+    assert len(index.list_unsampled_lowest(index.maximum_hash).hashes)
+    assert len(site.requested[exchanges.HashExchanges]) == len(files)

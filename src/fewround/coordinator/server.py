@@ -1,5 +1,6 @@
 """The coordinator process: its listener, the workers' endpoint, health checks and metrics."""
 
+import sys
 from collections import Counter
 from functools import partial
 
@@ -37,10 +38,14 @@ from fewround.protocol.messages import CONNECT_PATH
 from fewround.protocol.specification import ModelSpecification
 from fewround.store.factory import open_store
 
+# While a thread computes, the event loop waits this long after each of its system calls.
+_THREAD_SWITCH_SECONDS = 0.0005
+
 
 def run_coordinator(configuration: CoordinatorConfiguration) -> None:
     """Serve until SIGTERM."""
     check_specification(ModelSpecification(formula="y ~ C(x)"))  # loads the parser
+    sys.setswitchinterval(_THREAD_SWITCH_SECONDS)
     run_node(configuration.name, _serve_requests(configuration))
 
 

@@ -32,7 +32,7 @@ MAXIMUM_COPIES = 8  # no test distinguishes higher numbers of rows or blocks wit
 # m / sqrt(N) standard errors. This rate samples 10 of the rows that move it by 0.1.
 _SAMPLED_ROWS_PER_ROOT = 100
 _MINIMUM_SAMPLED_ROWS = 2**18
-_MAXIMUM_MERGED_WEIGHT = 2**23  # bounds the memory and the writes of a merge, or of a removal
+_MAXIMUM_MERGED_WEIGHT = 2**22  # bounds the memory and the writes of a merge, or of a removal
 _MERGE_RATIO = 3  # a run is merged with the later ones once they are this much larger
 
 

@@ -1,8 +1,9 @@
 """The hash samples of a group of blocks, as constant arrays in the order of their hashes."""
 
+import mmap
 import secrets
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
 from functools import cached_property
 from itertools import chain
 from typing import Any, NamedTuple, Self
@@ -29,8 +30,11 @@ BLOCK_RECORD = np.dtype(
     ],
     align=True,
 )
+ARRAY_TYPES: tuple[Any, ...] = ("u8", "u1", "i4", "u8", "u1", "i4", BLOCK_RECORD, "i8", "i8", "u8")
 _ENTRIES_PER_FILTER_WORD = 4  # fewer than 1% of absent hashes then pass the filter
 _PARTITION_SIZE = 2**20  # entries that are sorted at once
+_CHUNK_SIZE = 2**15  # hashes whose temporary arrays fit in a core's cache
+_MINIMUM_MAPPED_BYTES = 2**16
 
 
 class Entries(NamedTuple):
@@ -70,7 +74,7 @@ class HashRun:
     id_order: Indices
     digest_order: Indices
     filter_words: NDArray[np.uint64]  # a Bloom filter, with one word for each interval of hashes
-    name: str = field(default_factory=lambda: secrets.token_hex(8))
+    name: str  # unique
 
     @classmethod
     def from_entries(
@@ -81,12 +85,25 @@ class HashRun:
         twins = entries.blocks[entries.counts == 2]
         blocks["twin_count"] = np.bincount(twins, minlength=len(blocks))
         words = np.zeros(len(entries.hashes) // _ENTRIES_PER_FILTER_WORD + 1, np.uint64)
-        for start in range(0, len(entries.hashes), _PARTITION_SIZE):
-            hashes = entries.hashes[start : start + _PARTITION_SIZE]
+        for chunk in _iterate_chunks(len(entries.hashes)):
+            hashes = entries.hashes[chunk]
             indices = _locate_words(hashes, maximum_hash, len(words))
             np.bitwise_or.at(words, indices, compute_filter_masks(hashes))
         orders = (np.argsort(blocks[name], kind="stable") for name in ("id", "digest"))
-        return cls(maximum_hash, entries, lowest, blocks, next(orders), next(orders), words)
+        return cls.from_arrays(
+            maximum_hash, map(_map_array, (*entries, *lowest, blocks, *orders, words))
+        )
+
+    @classmethod
+    def from_arrays(cls, maximum_hash: int, arrays: Iterable[NDArray[Any]], name: str = "") -> Self:
+        """`arrays` are as in `list_arrays`."""
+        *fields, blocks, id_order, digest_order, words = arrays
+        entries, lowest, name = (
+            Entries(*fields[:3]),
+            Entries(*fields[3:]),
+            name or secrets.token_hex(8),
+        )
+        return cls(maximum_hash, entries, lowest, blocks, id_order, digest_order, words, name)
 
     @classmethod
     def from_samples(
@@ -99,10 +116,15 @@ class HashRun:
         blocks["id"], blocks["row_count"] = list(samples), list(row_counts)
         for name in ("digest", "residue_mask", "has_identifier"):
             blocks[name] = [getattr(part, name) for part in parts]
-        blocks["lowest_hash"] = [min(part.lowest_hashes, default=0) for part in parts]
+        blocks["lowest_hash"] = [(*part.lowest_hashes, 0)[0] for part in parts]
         blocks["lowest_count"] = [len(part.lowest_hashes) for part in parts]
         lowest = list_entries([part.lowest_hashes for part in parts])
-        return cls.from_entries(maximum_hash, merge_samples(parts, maximum_hash), lowest, blocks)
+        return cls.from_entries(maximum_hash, merge_samples(parts, 0, maximum_hash), lowest, blocks)
+
+    def list_arrays(self) -> list[NDArray[Any]]:
+        """Their types are `ARRAY_TYPES`."""
+        orders = self.id_order, self.digest_order
+        return [*self.entries, *self.lowest, self.blocks, *orders, self.filter_words]
 
     @cached_property
     def identifier_count(self) -> int:
@@ -120,8 +142,11 @@ class HashRun:
 
     def locate_hashes(self, hashes: Hashes, masks: Hashes) -> tuple[Indices, Indices, Indices]:
         """Return the indices of the `hashes` that may occur, their first entries and sizes."""
-        words = self.filter_words[_locate_words(hashes, self.maximum_hash, len(self.filter_words))]
-        indices = np.flatnonzero(words & masks == masks)
+        may_occur, words = np.empty(len(hashes), np.bool_), self.filter_words
+        for chunk in _iterate_chunks(len(hashes)):
+            bits = words.take(_locate_words(hashes[chunk], self.maximum_hash, len(words)))
+            may_occur[chunk] = bits & masks[chunk] == masks[chunk]
+        indices = np.flatnonzero(may_occur)
         return indices, *locate_values(self.entries.hashes, hashes[indices])
 
     def remove_blocks(self, indices: Indices, maximum_hash: int) -> "HashRun":
@@ -175,25 +200,30 @@ def merge_entries(parts: Iterable[Entries]) -> Entries:
     return entries.select(np.argsort(entries.hashes, kind="stable"))
 
 
-def merge_samples(samples: Iterable[HashSample], maximum_hash: int) -> Entries:
-    """Return the entries up to `maximum_hash`. Their blocks are indices into `samples`."""
-    parts = [sample.truncate(maximum_hash) for sample in samples]
-    hashes = np.frombuffer(b"".join([part.packed_hashes for part in parts]), "<u8")
-    counts = np.frombuffer(b"".join([part.packed_counts for part in parts]), np.uint8)
-    return _sort_entries(hashes, counts, [len(part.packed_counts) for part in parts])
+def merge_samples(samples: Collection[HashSample], first_hash: int, last_hash: int) -> Entries:
+    """Return the entries in a range of hashes. Their blocks are indices into `samples`."""
+    hashes = np.frombuffer(b"".join([sample.packed_hashes for sample in samples]), "<u8")
+    counts = np.frombuffer(b"".join([sample.packed_counts for sample in samples]), np.uint8)
+    entries = Entries(hashes, counts, _number_blocks([len(x.packed_counts) for x in samples]))
+    is_selected = (hashes >= np.uint64(first_hash)) & (hashes <= np.uint64(last_hash))
+    return _sort_entries(entries if is_selected.all() else entries.select(is_selected))
 
 
 def list_entries(groups: Sequence[Sequence[int]]) -> Entries:
     """Return an entry of one row for each hash. Its block is the index of its group."""
     hashes = np.fromiter(chain.from_iterable(groups), np.uint64)
-    return _sort_entries(hashes, np.ones(len(hashes), np.uint8), list(map(len, groups)))
+    blocks = _number_blocks(list(map(len, groups)))
+    return _sort_entries(Entries(hashes, np.ones(len(hashes), np.uint8), blocks))
 
 
-def _sort_entries(hashes: Hashes, counts: NDArray[np.uint8], sizes: list[int]) -> Entries:
-    """Sort by hash and then by block. A stable sort would take 4 times as long."""
-    blocks = np.repeat(np.arange(len(sizes), dtype=np.int32), sizes)
-    order = np.argsort(hashes)
-    entries = Entries(hashes, counts, blocks).select(order)
+def _number_blocks(sizes: list[int]) -> NDArray[np.int32]:
+    return np.repeat(np.arange(len(sizes), dtype=np.int32), sizes)
+
+
+def _sort_entries(entries: Entries) -> Entries:
+    """Equal hashes keep their order. A stable sort of all entries would be slower."""
+    order = np.argsort(entries.hashes)
+    entries = entries.select(order)
     ties = np.flatnonzero(entries.mark_shared())
     sources = ties[np.lexsort((order[ties], entries.hashes[ties]))]
     entries.counts[ties], entries.blocks[ties] = entries.counts[sources], entries.blocks[sources]
@@ -210,11 +240,25 @@ def locate_values(
 
 def compute_filter_masks(hashes: Hashes) -> Hashes:
     """Return three bits for each hash, chosen by its lowest 18."""
-    one, bits = np.uint64(1), np.uint64(63)
-    masks: NDArray[Any] = (
-        one << (hashes & bits) | one << (hashes >> 6 & bits) | one << (hashes >> 12 & bits)
-    )
+    masks = np.zeros(len(hashes), np.uint64)
+    for chunk in _iterate_chunks(len(hashes)):
+        for shift in (0, 6, 12):
+            masks[chunk] |= np.uint64(1) << (hashes[chunk] >> shift & 63)
     return masks
+
+
+def _iterate_chunks(size: int) -> Iterator[slice]:
+    return (slice(start, start + _CHUNK_SIZE) for start in range(0, size, _CHUNK_SIZE))
+
+
+def _map_array(array: NDArray[Any]) -> NDArray[Any]:
+    """Return a constant copy outside the heap, in which merged runs would leave large gaps."""
+    if array.nbytes < _MINIMUM_MAPPED_BYTES or not array.flags.writeable:
+        return array
+    mapped = np.frombuffer(mmap.mmap(-1, array.nbytes, mmap.MAP_PRIVATE), array.dtype)
+    mapped[:] = array
+    mapped.flags.writeable = False
+    return mapped
 
 
 def _locate_words(hashes: Hashes, maximum_hash: int, word_count: int) -> Indices:

@@ -30,6 +30,18 @@ def list_search_hashes(index: HashIndex, maximum_hash: int, row_limit: int) -> H
     return lowest.hashes[index.get_records(lowest.blocks)["row_count"] < row_limit]
 
 
+def needs_second_search(index: HashIndex, searched_hash: int) -> bool:
+    """Return whether search hashes above `searched_hash` could show one block inside another.
+
+    They cannot if each block that has any also has a sampled hash that no other block has.
+    """
+    blocks = index.list_unsampled_lowest(searched_hash).blocks
+    lowest = np.sort(index.get_records(blocks)["lowest_hash"])
+    return index.block_count > 1 and bool(
+        (lowest > index.maximum_hash).any() or (index.count_blocks(lowest) > 1).any()
+    )
+
+
 def plan_hash_search(
     search_hashes: Hashes, maximum_hash: int, row_count: int, worker_count: int
 ) -> tuple[int, tuple[int, ...]]:
@@ -51,8 +63,7 @@ def list_unindexed_hashes(samples: Collection[HashSample], maximum_hash: int) ->
     found = list_entries([sample.found_hashes for sample in samples])
     if all(sample.maximum_hash <= maximum_hash for sample in samples):
         return found
-    sampled = merge_samples(samples, HASH_LIMIT)
-    return merge_entries([found, sampled.select(sampled.hashes > maximum_hash)])
+    return merge_entries([found, merge_samples(samples, maximum_hash + 1, HASH_LIMIT)])
 
 
 def find_contained_small_files(matches: Matches, minimum_count: int) -> BlockPairs:

@@ -7,7 +7,6 @@ import asyncio
 from collections.abc import Collection, Coroutine, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
-from operator import attrgetter
 from typing import TypeVar
 
 import numpy as np
@@ -39,6 +38,7 @@ from fewround.datasets.small_files import (
     compute_small_row_limit,
     list_search_hashes,
     list_unindexed_hashes,
+    needs_second_search,
     plan_hash_search,
 )
 from fewround.passes.row_hashes import HashRequest
@@ -82,9 +82,18 @@ class _Samples:
         self, source: SampleSource, request: HashRequest, keys: Iterable[str]
     ) -> None:
         groups = iterate_groups(map(self._blocks.__getitem__, keys), request.maximum_hash)
-        while group := await asyncio.to_thread(next, groups, None):
-            if samples := await source.collect_samples(request, group):
-                await asyncio.to_thread(self._add_samples, samples, group)
+        indexing: asyncio.Future[None] | None = None  # it overlaps the next exchange
+        try:
+            while group := await asyncio.to_thread(next, groups, None):
+                if samples := await source.collect_samples(request, group):
+                    if indexing:
+                        await asyncio.shield(indexing)
+                    indexing = asyncio.create_task(
+                        asyncio.to_thread(self._add_samples, samples, group)
+                    )
+        finally:
+            if indexing:
+                await asyncio.shield(indexing)
 
     def _add_samples(self, samples: Mapping[str, HashSample], group: Sequence[HeldBlock]) -> None:
         index, row_counts = self.index, {block.id: block.row_count for block in group}
@@ -242,10 +251,11 @@ async def _collect_new_samples(
 
     def divide_blocks() -> Hashes:
         nonlocal row_count
-        for block in filter(attrgetter("row_count"), map(blocks.__getitem__, difference.added)):
-            (small_ids if block.row_count < row_limit else large_ids).append(block.id)
-            holders.update(block.holders)
-            row_count += block.row_count
+        for key in difference.added:
+            if (block := blocks[key]).row_count:
+                (small_ids if block.row_count < row_limit else large_ids).append(key)
+                holders.update(block.holders)
+                row_count += block.row_count
         return list_hashes(committed)
 
     def create_request(search_hashes: Hashes) -> HashRequest:
@@ -258,7 +268,7 @@ async def _collect_new_samples(
     await samples.collect_samples(exchanges, create_request(search_hashes), _sort_ids(small_ids))
     new_hashes = list_hashes(samples.index)
     request = create_request(np.sort(np.r_[search_hashes, new_hashes]))
-    if len(new_hashes) and new_hashes[-1] > samples.lowest_maximum and len(small_ids) > 1:
+    if needs_second_search(samples.index, samples.lowest_maximum):
         samples = _Samples(blocks, committed.maximum_hash)
         await samples.collect_samples(exchanges, request, _sort_ids(small_ids))
     await samples.collect_samples(exchanges, request, _sort_ids(large_ids))

@@ -28,7 +28,7 @@ from fewround.store.records import HeldBlock
 DELAY_TIMEOUT_SECONDS = 60.0  # for rows whose holders answered the commit's scan, and then stopped
 IDLE_PRIORITY = -(2**31)
 _COMMIT_PRIORITY = 2**31  # above every job, since the commit's client holds the dataset's lock
-_MAXIMUM_EXCHANGE_BLOCKS = 2**14  # the event loop assigns them in one step
+_MAXIMUM_EXCHANGE_BLOCKS = 2**13  # the event loop assigns them in one step
 _MAXIMUM_REPLY_HASHES = 2**21  # expected, of one worker in one exchange
 _HASHES_PER_BLOCK = 16  # the size of a sample's other fields
 

@@ -19,12 +19,11 @@ from fewround.cache_files import (
     write_cache_file,
 )
 from fewround.datasets.hash_index import HashIndex, RepeatStatistics
-from fewround.datasets.hash_runs import BLOCK_RECORD, Entries, HashRun
+from fewround.datasets.hash_runs import ARRAY_TYPES, HashRun
 from fewround.protocol.hash_samples import HASH_FORMAT, HashSettings
 
 _LIST_NAME = "runs"
 _FORMAT = f"hash index 1, {HASH_FORMAT}"
-_ARRAY_TYPES: tuple[Any, ...] = ("u8", "u1", "i4", "u8", "u1", "i4", BLOCK_RECORD, "i8", "i8", "u8")
 
 
 class RunList(Struct, frozen=True):
@@ -41,10 +40,7 @@ def save_index(directory: Path, index: HashIndex, run_list: RunList) -> None:
         directory.mkdir(PRIVATE_DIRECTORY_MODE, parents=True, exist_ok=True)
         unused = {path.name for path in directory.iterdir()} - {_LIST_NAME}
         for run in index.runs:
-            arrays: list[NDArray[Any]] = [*run.entries, *run.lowest, run.blocks]
-            for number, array in enumerate(
-                [*arrays, run.id_order, run.digest_order, run.filter_words]
-            ):
+            for number, array in enumerate(run.list_arrays()):
                 name = f"{run.name}.{number}"
                 if name not in unused:
                     write_cache_file(directory / name, _FORMAT + name, array.view(np.uint8).data)
@@ -66,13 +62,9 @@ def load_index(directory: Path, run_list: RunList) -> HashIndex:
 
 def _load_run(directory: Path, run_name: str, maximum_hash: int) -> HashRun | None:
     arrays: list[NDArray[Any]] = []
-    for number, array_type in enumerate(_ARRAY_TYPES):
+    for number, array_type in enumerate(ARRAY_TYPES):
         name = f"{run_name}.{number}"
         if (payload := read_cache_file(directory / name, _FORMAT + name)) is None:
             return None
         arrays.append(np.frombuffer(payload, array_type))
-    blocks, id_order, digest_order, filter_words = arrays[6:]
-    entries, lowest = Entries(*arrays[:3]), Entries(*arrays[3:6])
-    return HashRun(
-        maximum_hash, entries, lowest, blocks, id_order, digest_order, filter_words, run_name
-    )
+    return HashRun.from_arrays(maximum_hash, arrays, run_name)
