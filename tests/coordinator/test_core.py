@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fewround.coordinator.core import events, exchange, file_check
+from fewround.coordinator.core import events, exchange, file_check, work_budget
 from fewround.coordinator.core.block_locations import hash_block_id
 from fewround.coordinator.core.machine import MAXIMUM_RUNNING_JOB_COUNT, Core
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
@@ -62,9 +62,8 @@ class Scenario:
 
     def open_job(self, job_id="job", **fields):
         defaults = {"committed_ids": set("abcdt"), "priority": 0, "delay_timeout": 60}
-        self.handle_event(
-            events.JobOpened(job_id=job_id, snapshot=SNAPSHOT, submitted_at=0, **defaults | fields)
-        )
+        defaults["snapshot"] = SNAPSHOT
+        self.handle_event(events.JobOpened(job_id=job_id, submitted_at=0, **defaults | fields))
 
     def start_exchange(self, accepts_quorum=False, job_id="job"):
         if job_id not in self.core.jobs:
@@ -437,3 +436,32 @@ def test_unreadable_file_refuses_the_job_only_at_a_new_path(
     scenario.open_job()
     [output] = scenario.outputs
     assert isinstance(output, events.RefuseJob if is_refused else events.StartProgram)
+
+
+@pytest.mark.parametrize("is_lost_before_plan", [False, True])
+def test_loss_of_all_workers_is_handled_in_bounded_steps(monkeypatch, is_lost_before_plan):
+    monkeypatch.setattr(work_budget, "BLOCKS_PER_TICK", 5)
+    block_ids = {f"w{index}": [f"{index}-{x}" for x in range(10)] for index in range(10)}
+    blocks = [Block(x, f"{x}.pq", ROW_COUNT) for ids in block_ids.values() for x in ids]
+    scenario = Scenario(**block_ids)
+    scenario.open_job(snapshot=Snapshot("claims", "1", tuple(blocks)), committed_ids=None)
+    if not is_lost_before_plan:
+        scenario.start_exchange()
+        scenario.advance_time(3)
+    scenario.paused.update(block_ids)
+    for worker in block_ids:
+        scenario.handle_event(events.WorkerDisconnected(worker))
+        scenario.tasks[worker].clear()
+    if is_lost_before_plan:
+        scenario.start_exchange()
+    scenario.advance_time(4)
+    run = scenario.core.jobs["job"]
+    assert (run.delay_reason.code, len(run.exchange.unreachable)) == ("unreachable_blocks", 21)
+    scenario.paused.clear()
+    for worker in block_ids:
+        scenario.handle_event(events.WorkerConnected(worker))
+    scenario.advance_time(2)
+    for worker, tasks in scenario.tasks.items():
+        for task in tasks:
+            scenario.complete_task(worker, task)
+    assert sorted(entry[1] for entry in scenario.get_coverage()) == sorted(x.id for x in blocks)

@@ -10,6 +10,7 @@ from typing import cast
 from msgspec import Raw
 from msgspec.structs import replace
 
+from fewround.coordinator.core import work_budget
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
     AcceptedContribution,
@@ -92,6 +93,7 @@ class ExchangeRun:
         self._exclusions: dict[tuple[str, str | None], float] = {}
         self._failure_counts: Counter[str] = Counter()
         self._has_hedges = False
+        self._has_deferred_rows = False  # `_schedule_rows` has left some to its next call
         # Only tasks with a lower index measure speed; the others also decode.
         self._repeated_task_count = 0
         self._reply_bytes = 8 * request.reply_shape[0]
@@ -343,7 +345,8 @@ class ExchangeRun:
         )
 
     def _schedule_rows(self) -> list[Send]:
-        self._scheduled_version = self._registry.version
+        """Once many ranges are unreachable, the other rows wait with them for a change."""
+        self._scheduled_version, self._has_deferred_rows = self._registry.version, False
         ready = set(self._registry.list_workers(Liveness.READY))
         unhedged_parts: dict[int, Part] = {}  # by id
         running: defaultdict[str, list[Part]] = defaultdict(list)  # the hedged tasks, by worker
@@ -374,12 +377,17 @@ class ExchangeRun:
         self._has_hedges |= bool(running)
         self.unreachable, self.error = [], None
         is_unrestricted = not running and not self._exclusions
-        candidates = []
+        candidates: list[Candidate] = []
         for candidate in self._locations.find_holders(pending):
+            if max(len(candidates), len(self.unreachable)) > _get_range_limit():
+                self._has_deferred_rows = True
+                break
             if not (is_unrestricted and candidate[1] and ready.issuperset(candidate[1])):
                 candidate = self._filter_holders(*candidate, ready, running)
             if candidate[1]:
                 candidates.append(candidate)
+        if self._has_deferred_rows and len(self.unreachable) <= _get_range_limit():
+            self._scheduled_version = None
         schedule = Schedule()
         schedule.add_rows(candidates, self._registry.speeds, Owners())
         return [
@@ -388,8 +396,8 @@ class ExchangeRun:
 
     def _reserve_part(self, part: Sequence[RowRange]) -> bool:
         """Return whether `part` may be divided among other holders now, and not at a later tick."""
-        if not self._budget.reserve_blocks(len(part)):
-            self._scheduled_version = None
+        if len(self.unreachable) > _get_range_limit() or not self._budget.reserve_blocks(len(part)):
+            self._has_deferred_rows = True
             return False
         return True
 
@@ -455,6 +463,11 @@ class ExchangeRun:
         worker, part = entry.worker, cast(Part, entry.task.ranges)
         keys, version = self._locations.file_keys[worker], self._locations.versions[worker]
         return Send(worker, entry.task, part.pack_ranges(keys, version))
+
+
+def _get_range_limit() -> int:
+    """Return how many ranges one call of `_schedule_rows` may assign, or find unreachable."""
+    return 4 * work_budget.BLOCKS_PER_TICK
 
 
 def _send_ranges(entry: Assignment) -> Send:
