@@ -15,7 +15,12 @@ from pathlib import Path
 
 import numpy as np
 from nights import commands, spark
-from nights.deliveries import SmallFileDeliveries, SynthDeliveries, YearDeliveries
+from nights.deliveries import (
+    SmallFileDeliveries,
+    SmallNightDeliveries,
+    SynthDeliveries,
+    YearDeliveries,
+)
 from support import (
     add_layout_argument,
     create_parser,
@@ -54,7 +59,12 @@ def emulate_nights(arguments, directory):
 CASES = {
     "large_files": create_command_case(SynthDeliveries, rows="5e7", workers=1, cores=1, nights=5),
     "restart": create_command_case(
-        SynthDeliveries, [commands.restart_cluster] * 3, rows="2e7", workers=4, cores=4, nights=5
+        SmallNightDeliveries,
+        [commands.restart_cluster] * 3,
+        rows="2e7",
+        workers=4,
+        cores=4,
+        nights=3,
     ),
     "small_files": create_command_case(
         SmallFileDeliveries, [commands.restart_cluster], rows="4e6", workers=800, cores=32, nights=5

@@ -70,6 +70,23 @@ class SmallFileDeliveries(SynthDeliveries):
         return len(self._table)
 
 
+class SmallNightDeliveries(SmallFileDeliveries):
+    """Adds 0.1% of the rows to large files, as one file with one copy."""
+
+    def write_files(self, night):
+        if night:
+            super().write_files(night)
+            return
+        self.run_synth()
+        file_rows, source = self._arguments.rows // 1000, self._data_root.parent / "nights"
+        options = "--rows", file_rows * self._arguments.nights, "--file-rows", file_rows
+        run_command("synth", source, *options, "--workers=1", "--seed", self._arguments.seed + 1)
+        directory, self._withheld_paths = min(self._data_root.glob(f"*/{DATASET}")), []
+        for index, path in enumerate(list_pooled_files(source, DATASET)):
+            self._withheld_paths.append([directory / f"night-{index}.parquet"])
+            path.rename(self._data_root.parent / f"night-{index}.parquet")
+
+
 class YearDeliveries:
     """The year of nights/scenario.py. Every file has two replicas."""
 
