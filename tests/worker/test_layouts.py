@@ -38,6 +38,7 @@ class Site:
             rows = np.arange(ROW_COUNT) // (month_count or 1)
             columns = {name: values[rows] for name, values in columns.items()}
             columns["y"] = np.random.default_rng([month, 1]).poisson(0.02, ROW_COUNT)
+            columns["month"] = np.full(ROW_COUNT, month)
             self.tables.append(pa.table(columns))
             self.data.write_file(f"{month}", columns)
         entries = self.data.scan_files()
@@ -120,6 +121,20 @@ async def test_new_column_and_new_file_extend_the_layout(tmp_path, monkeypatch):
     await site.build_layouts(site.create_request("y ~ C(z)"))
     request = site.create_request(f"{FORMULA} + C(z)")
     assert await site.count_layout_rows(request) == FILE_COUNT * ROW_COUNT
+
+
+@run_in_event_loop
+async def test_column_that_prevents_merging_affects_only_its_formulas(tmp_path, monkeypatch):
+    site = Site(tmp_path, monkeypatch)
+    monthly, request = site.create_request(f"{FORMULA} + I(x * month + z)"), site.create_request()
+    for item in (monthly, request, monthly):
+        await site.build_layouts(item)
+    assert await site.count_layout_rows(monthly) == 0
+    assert site.service._layouts._pending is None
+    assert await site.count_layout_rows(request) == FILE_COUNT * ROW_COUNT
+    factors = site.create_request("y ~ C(a) + I(month + z)")
+    await site.build_layouts(factors)
+    assert await site.count_layout_rows(factors) == FILE_COUNT * ROW_COUNT
 
 
 @run_in_event_loop

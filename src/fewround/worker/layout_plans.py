@@ -34,12 +34,13 @@ _DELAY_SECONDS = 0.25  # so that the fit's remaining exchanges come first
 # A build costs about this many rounds. If the cores are not idle by then, it runs beside the jobs.
 _BUILD_ROUND_COUNT = 8
 _CHECK_INTERVAL_SECONDS = 15.0  # after it, a round has evicted layouts built again
-_RETRY_INTERVAL_SECONDS = 600.0  # after a rejected layout
+_RETRY_INTERVAL_SECONDS = 3600.0  # after a rejected layout
 _MAXIMUM_PLAN_COUNT = 4  # for each key
 _MAXIMUM_KEY_COUNT = 16
+_MAXIMUM_REJECTION_COUNT = 256
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Plan:
     """The layouts of one set of columns. Each core has one for its part of each group."""
 
@@ -54,6 +55,10 @@ class LayoutPlanner:
     def __init__(self, queue: IdleQueue) -> None:
         self._queue = queue
         self._plans = LruCache[tuple[str, bytes], list[_Plan]](_MAXIMUM_KEY_COUNT)
+        # The time of the next attempt, by dataset, key and the columns that have had no layout.
+        self._retry_times = LruCache[tuple[str, bytes, frozenset[str]], float](
+            _MAXIMUM_REJECTION_COUNT
+        )
         self._pending: tuple[Task, Design] | None = None  # whose layouts are being built
         self._round_count = 0  # that have needed a build since `_pending` was set
 
@@ -70,11 +75,13 @@ class LayoutPlanner:
             return
         borrowed_ids, design = set(task.borrowed_block_ids), request.design
         ranges = tuple(rows for rows in task.ranges if rows[0] not in borrowed_ids)
-        if count_rows(ranges) < _MINIMUM_ROW_COUNT or not design.terms[1:]:
+        if count_rows(ranges) < _MINIMUM_ROW_COUNT or not list_predictor_columns(design):
             return
         plan = self._find_plan(task.dataset, design)
         is_recent = plan and time.monotonic() < plan.next_check_time
         if plan and is_recent and (plan.is_rejected or not _regroup_ranges(plan, ranges)[1]):
+            return
+        if not plan and self._is_rejected(task.dataset, design, list_predictor_columns(design)):
             return
         if self._pending is None:
             self._pending = Task(_TOKEN, 0, (0, 0.0), task.dataset, ranges, task.request), design
@@ -98,10 +105,18 @@ class LayoutPlanner:
         names = list_predictor_columns(design)
         return next((x for x in self._list_plans(dataset, design) if x.names >= names), None)
 
+    def _is_rejected(self, dataset: str, design: Design, names: frozenset[str]) -> bool:
+        """More columns never merge more rows, so a rejection also holds for its supersets."""
+        key, now = (dataset, compute_layout_key(design)), time.monotonic()
+        return any(
+            item[:2] == key and item[2] <= names and now < (self._retry_times.get_value(item) or 0)
+            for item in self._retry_times.list_keys()
+        )
+
     def _create_plan(self, dataset: str, design: Design) -> _Plan:
         """It extends the most compact plan, so that a sequence of formulas needs few builds."""
         plans, plan = self._list_plans(dataset, design), _Plan(list_predictor_columns(design))
-        if plans and not plans[0].is_rejected:
+        if plans and not self._is_rejected(dataset, design, plan.names | plans[0].names):
             plan.names |= plans[0].names
         kept = [item for item in plans if item.row_share < COMPACT_ROW_SHARE]
         plans[:] = [*sorted(kept, key=lambda x: x.next_check_time)[1 - _MAXIMUM_PLAN_COUNT :], plan]
@@ -110,7 +125,8 @@ class LayoutPlanner:
     async def _build_layouts(self, task: Task, design: Design, is_concurrent: bool) -> None:
         try:
             plan = self._find_plan(task.dataset, design) or self._create_plan(task.dataset, design)
-            others = [x.names for x in self._list_plans(task.dataset, design) if x is not plan]
+            plans = self._list_plans(task.dataset, design)
+            others = [x.names for x in plans if x is not plan]
             request = LayoutRequest(design, plan.names, tuple(others), False, is_concurrent)
             former_groups, start_time = plan.groups, time.monotonic()
             plan.is_rejected = not await self._build_groups(task, request, plan)
@@ -123,6 +139,10 @@ class LayoutPlanner:
                 )
             interval = _RETRY_INTERVAL_SECONDS if plan.is_rejected else _CHECK_INTERVAL_SECONDS
             plan.next_check_time = time.monotonic() + interval
+            if not plan.groups:
+                plans.remove(plan)
+                key = task.dataset, compute_layout_key(design), plan.names
+                self._retry_times.put_value(key, plan.next_check_time)
         finally:
             if is_concurrent or self._round_count < _BUILD_ROUND_COUNT:  # or it has been replaced
                 self._pending = None
