@@ -89,10 +89,9 @@ class HashRun:
             hashes = entries.hashes[chunk]
             indices = _locate_words(hashes, maximum_hash, len(words))
             np.bitwise_or.at(words, indices, compute_filter_masks(hashes))
-        orders = (np.argsort(blocks[name], kind="stable") for name in ("id", "digest"))
-        return cls.from_arrays(
-            maximum_hash, map(_map_array, (*entries, *lowest, blocks, *orders, words))
-        )
+        arrays: list[NDArray[Any]] = [*entries, *lowest, blocks]
+        arrays += [np.argsort(blocks[name], kind="stable") for name in ("id", "digest")]
+        return cls.from_arrays(maximum_hash, map(_map_array, [*arrays, words]))
 
     @classmethod
     def from_arrays(cls, maximum_hash: int, arrays: Iterable[NDArray[Any]], name: str = "") -> Self:
