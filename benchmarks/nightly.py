@@ -83,9 +83,15 @@ CASES = {
 }
 
 
+def describe_leader(runs):
+    stall_seconds = max(run.stall_seconds for run in runs)
+    peak_bytes = max(run.peak_bytes for run in runs)
+    return f"longest stall {stall_seconds:.2f} s; peak {peak_bytes / 2**30:.2f} GiB"
+
+
 def print_night(night):
     steps = [f"{label} {timing.seconds:.3f} s" for label, timing in night.timings.items()]
-    figures = []
+    figures = [describe_leader([x]) for x in night.timings.values() if x.stall_seconds is not None]
     if night.drift is not None:
         figures = [f"{night.read_share:.2%} of the rows read", f"drift {night.drift:.1e} SE"]
     print(f"Night {night.number}: {'; '.join([*steps, *figures, *night.events])}")
@@ -103,8 +109,7 @@ def print_summary(timings, read_shares, round_counts):
         if runs[0].worker_seconds is not None:
             text += f", workers {statistics.fmean(run.worker_seconds for run in runs):.2f} s"
         if runs[0].stall_seconds is not None:
-            text += f"; longest stall {max(run.stall_seconds for run in runs):.2f} s"
-            text += f"; peak {max(run.peak_bytes for run in runs) / 2**30:.2f} GiB"
+            text += f"; {describe_leader(runs)}"
         print(text)
     if read_shares:
         print(
