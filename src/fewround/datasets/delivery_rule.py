@@ -94,10 +94,7 @@ def _check_partial_deletions(difference: Difference) -> Iterator[Obstacle]:
     if not difference.latest:
         return
     blocks, members = difference.replicas.blocks, set(difference.dataset.members)
-    replaced = {
-        difference.find_successor(difference.previous[key].get_locations()): key
-        for key in difference.dropped
-    }
+    replaced = difference.predecessors
     grown_directories = {
         (worker, dirname(blocks[key].path))
         for key in difference.added

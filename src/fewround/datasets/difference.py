@@ -74,6 +74,15 @@ class Difference:
         return keys
 
     @cached_property
+    def predecessors(self) -> Mapping[str, str]:
+        """By added block, the dropped one that it replaces: of several, the lowest identity."""
+        keys: dict[str, str] = {}
+        for key in self.dropped:
+            if successor := self.find_successor(self.previous[key].get_locations()):
+                keys[successor] = min(key, keys.get(successor, key))
+        return keys
+
+    @cached_property
     def tombstoned_names(self) -> Set[str]:
         return set().union(*map(self.replicas.list_names, self.tombstones))
 

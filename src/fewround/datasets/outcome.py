@@ -18,7 +18,6 @@ from fewround.protocol.commit import (
     CommitOutcome,
     Obstacle,
 )
-from fewround.store.records import HeldBlock
 
 
 def create_outcome(
@@ -103,17 +102,17 @@ def _truncate_changes(changes: Iterable[Change]) -> tuple[list[Change], Counter[
 
 
 def _list_changes(difference: Difference) -> Iterator[Change]:
-    predecessors: dict[str, HeldBlock] = {}
-    for key in sorted(difference.dropped):
+    predecessors = difference.predecessors
+    for key in difference.dropped:
         block = difference.previous[key]
-        successor = difference.find_successor(block.get_locations())
-        if successor is None or predecessors.setdefault(successor, block) is not block:
+        if predecessors.get(difference.find_successor(block.get_locations()) or "") != key:
             yield Change("removed", block.path, block.id, block.row_count)
     for key in difference.selected:
         block = difference.blocks[key]
         if key in difference.added:
             change = Change("added", block.path, block.id, block.row_count)
-            if old := predecessors.get(key):
+            if key in predecessors:
+                old = difference.previous[predecessors[key]]
                 change = replace(
                     change, kind="replaced", previous_id=old.id, previous_row_count=old.row_count
                 )
