@@ -10,6 +10,7 @@ TEXTS = ["", "a", "line\nbreak", "tab\tand\\", '"quoted"', "é€", "\n7\t"]
 
 def test_versions_and_their_differences_match_dictionaries(monkeypatch):
     monkeypatch.setattr(packed_map, "_BATCH_SIZE", 7)
+    monkeypatch.setattr(packed_map, "_CACHED_CHANGE_COUNT", 30)
     # Few buckets, so that each has many entries.
     monkeypatch.setattr(packed_map, "crc32", lambda prefix: sum(prefix) % 7 * 1031)
     generator, versions = random.Random(3), [(PackedMap(list[str]), {})]
@@ -31,6 +32,7 @@ def test_versions_and_their_differences_match_dictionaries(monkeypatch):
             key for key, _ in table.iterate_items(text)
         }
         other, known = generator.choice(versions)
+        assert list(table.compare_entries(other)) == list(table.compare_entries(other))
         assert sorted(table.compare_entries(other)) == [
             (key, known.get(key), expected.get(key))
             for key in sorted(known | expected)

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import compress, groupby, islice
+from itertools import chain, compress, groupby, islice
 from operator import is_not, ne
 from typing import Any, TypeVar
 from zlib import crc32
@@ -16,12 +16,14 @@ _Other = TypeVar("_Other")
 # The 65,536 buckets are the leaves of a tree of tuples. An operation on a tuple touches each of
 # its items in memory, so the lowest tuples are short.
 _Node = tuple[Any, ...]
+_Change = tuple[bytes, bytes, bytes]  # a key, and its old and new values; empty if it has none
 _Lines = dict[bytes, bytes]  # by the prefix of a line, its new content; empty for a removal
 
 _EMPTY_PAGE: _Node = (b"",) * 16
 _EMPTY_BRANCH: _Node = (_EMPTY_PAGE,) * 64
 _EMPTY_ROOT: _Node = (_EMPTY_BRANCH,) * 64
 _BATCH_SIZE = 2**16  # changes that are in memory at once
+_CACHED_CHANGE_COUNT = 2**12
 _COMMA = ord(",")
 _encode_value = msgspec.json.Encoder().encode
 
@@ -37,6 +39,7 @@ class PackedMap(Mapping[str, _Value]):
         self._decode = msgspec.json.Decoder(value_type).decode
         self._root = _EMPTY_ROOT
         self._entry_count = 0
+        self._last_comparison: list[tuple[_Node, list[_Change]]] = []  # shared with views
 
     def __len__(self) -> int:
         return self._entry_count
@@ -104,20 +107,8 @@ class PackedMap(Mapping[str, _Value]):
     ) -> Iterator[tuple[str, _Value | None, _Value | None]]:
         """Yield each key whose entries differ, with its value in `previous` and in this map."""
         decode = self._decode_value
-        for old_bucket, bucket in _pair_different_buckets(previous._root, self._root):
-            old_lines, lines = old_bucket.split(b"\n"), bucket.split(b"\n")
-            different = set(old_lines).symmetric_difference(lines)
-            old = dict(line.split(b"\t") for line in filter(different.__contains__, old_lines))
-            for line in filter(different.__contains__, lines):
-                key, _, value = line.partition(b"\t")
-                old_value = old.pop(key, None)
-                yield (
-                    key.decode(),
-                    decode(key, old_value) if old_value else None,
-                    decode(key, value),
-                )
-            for key, value in old.items():
-                yield key.decode(), decode(key, value), None
+        for key, old, new in self._compare_lines(previous._root):
+            yield key.decode(), decode(key, old) if old else None, decode(key, new) if new else None
 
     def share_buckets(self, other: "PackedMap[Any]") -> "PackedMap[_Value]":
         """Return an equal map that takes no memory for the buckets that `other` also has."""
@@ -127,7 +118,20 @@ class PackedMap(Mapping[str, _Value]):
         """Return the same entries, decoded as `value_type`."""
         view = PackedMap[_Other](value_type)
         view._root, view._entry_count = self._root, self._entry_count
+        view._last_comparison = self._last_comparison
         return view
+
+    def _compare_lines(self, previous: _Node) -> Iterator[_Change]:
+        """A commit, its log entry and the next plan all compare the same two versions."""
+        for root, changes in self._last_comparison:
+            if root is previous:
+                yield from changes
+                return
+        remaining = _iterate_changes(previous, self._root)
+        changes = list(islice(remaining, _CACHED_CHANGE_COUNT))
+        if len(changes) < _CACHED_CHANGE_COUNT:
+            self._last_comparison[:] = [(previous, changes)]
+        yield from chain(changes, remaining)
 
     def _decode_value(self, key: bytes, content: bytes) -> _Value:
         value: _Value = self._decode(
@@ -139,9 +143,24 @@ class PackedMap(Mapping[str, _Value]):
         return (bucket for _, bucket in _pair_different_buckets(_EMPTY_ROOT, self._root))
 
     def _replace_root(self, root: _Node, entry_count: int) -> "PackedMap[_Value]":
+        if root is self._root:
+            return self
         result: PackedMap[_Value] = object.__new__(PackedMap)
         result._decode, result._root, result._entry_count = self._decode, root, entry_count
+        result._last_comparison = []
         return result
+
+
+def _iterate_changes(previous: _Node, root: _Node) -> Iterator[_Change]:
+    for old_bucket, bucket in _pair_different_buckets(previous, root):
+        old_lines, lines = old_bucket.split(b"\n"), bucket.split(b"\n")
+        different = set(old_lines).symmetric_difference(lines)
+        old = dict(line.split(b"\t") for line in filter(different.__contains__, old_lines))
+        for line in filter(different.__contains__, lines):
+            key, _, value = line.partition(b"\t")
+            yield key, old.pop(key, b""), value
+        for key, value in old.items():
+            yield key, value, b""
 
 
 def _pair_different_buckets(first: _Node, second: _Node) -> Iterator[tuple[bytes, bytes]]:

@@ -25,8 +25,8 @@ from fewround.protocol.schema import (
     parse_definition,
 )
 
-# By column, each of its definitions in a set of files, with the identities of those files.
-_FileDefinitions = dict[str, dict[ColumnDefinition, list[str]]]
+# By column, each of its definitions in a set of files, with the encoded schemas that have it.
+_FileDefinitions = dict[str, dict[ColumnDefinition, list[bytes]]]
 
 
 class SchemaChange:
@@ -92,7 +92,8 @@ class SchemaChange:
             yield create_obstacle("unknown_column", columns=[name], column=name, hint=hint)
         for name, definitions in sorted(self._delivered.items()):
             if name not in self._declared and (conflicts := self._find_conflicts(name)):
-                keys = [key for definition in conflicts for key in definitions[definition]]
+                schemas = {content for item in conflicts for content in definitions[item]}
+                keys = [x for x in self._difference.added if self._find_file_schema(x) in schemas]
                 yield self._create_obstacle(name, keys)
 
     def check_conversions(self, mistyped: Mapping[str, Sequence[str]]) -> list[Obstacle]:
@@ -161,13 +162,10 @@ class SchemaChange:
         )
 
     def _list_definitions(self, keys: Iterable[str]) -> _FileDefinitions:
-        keys_by_schema = defaultdict(list)
-        for key in keys:
-            keys_by_schema[self._find_file_schema(key)].append(key)
         columns: _FileDefinitions = defaultdict(lambda: defaultdict(list))
-        for content, schema_keys in sorted(keys_by_schema.items()):
-            for name, definition in decode_schema(content).items() if content else ():
-                columns[name][definition] += schema_keys
+        for content in sorted({self._find_file_schema(key) for key in keys} - {b""}):
+            for name, definition in decode_schema(content).items():
+                columns[name][definition].append(content)
         return columns
 
     def _find_file_schema(self, key: str) -> bytes:
