@@ -38,6 +38,9 @@ from fewround.worker.read_timeout import READ_TIMEOUT_SECONDS, wait_for_reader
 # A job's core stays idle this long for its next task, if only jobs of lower priority wait. A batch
 # of theirs cannot be interrupted, so it would delay every exchange. See journal/priority.md.
 _RESERVATION_SECONDS = 0.2
+# For the same reason, idle work waits this long after any job's task, for a script's next job.
+_QUIET_SECONDS = 0.3
+_QUIET_RANK = (IDLE_RANK[0] - 1, 0.0)
 
 logger = structlog.get_logger()
 
@@ -162,11 +165,14 @@ class TaskRunner:
             message = f"{type(error).__name__}; the worker's log has the details"
             return TaskFailure(task.token, task.index, None, message)
         finally:
+            loop = asyncio.get_running_loop()
+            if task.rank < _QUIET_RANK:
+                delay = self._queue.add_entry(_QUIET_RANK)
+                loop.call_later(_QUIET_SECONDS, self._queue.release_entry, delay)
             if aggregate is None:
                 self._queue.release_entry(entry)
             else:
                 self._reserved_entries.setdefault(task.token.job_id, []).append(entry)
-                loop = asyncio.get_running_loop()
                 loop.call_later(_RESERVATION_SECONDS, self._queue.release_entry, entry)
             self._reader.cache.set_sharing(self._queue.has_concurrent_scans())
         seconds = time.perf_counter() - start_time - entry.waited_seconds

@@ -50,7 +50,7 @@ class _DenseMatrix:
         for start in range(0, len(roots), TILE_ROW_COUNT):
             rows, tile = slice(start, start + TILE_ROW_COUNT), self._tile[: len(roots) - start]
             tile.fill(0.0)
-            tile.ravel()[indices[:, rows]] = values[:, rows]
+            tile.ravel()[indices[:, rows].ravel()] = values[:, rows].ravel()
             product += tile.T @ tile
         return product
 
