@@ -65,3 +65,32 @@ Large files now go to the child that will read them, cut only at segments. Small
 
 A profile of a worker's first commit showed 0.5 s of imports among 1.5 s: `pyarrow.array`, on a dictionary's labels,
 imports pandas. The test that forbids this import covered decoding, but not hashing. It now covers both.
+
+## What each part gains
+
+One run each against 0.3.0, with 40 million independent rows on 4 cores, before any other change to these cases.
+Keeping the commit's columns took a cold fit from 1.17 to 0.44 s (its first exchange from 0.70 to 0.01). The disk cache
+took a restarted fit from 1.71 to 0.33 s, and a later streaming fit from 1.54 to 0.47. A night's commit of 2 million
+rows takes 0.291 s against 0.294 (medians of three runs).
+
+## Regressions
+
+Separate clusters on a busy machine differed by 30% with identical code, so single fits were alternated between two
+running clusters: 6 million rows, medians of seven, as a multiple of 0.3.0's time.
+
+| `evaluate` | Poisson | `--where` | Tweedie | Binomial | Gaussian | `verify --recompute` |
+|---|---|---|---|---|---|---|
+| 0.94 | 0.77 | 0.98 | 1.02 | 1.09 | 1.12 | 1.20 |
+
+- The recomputation now decodes every row, so that no cache can confirm its own error. Flat indices saved 17 of about 560 ns
+  per row; smaller tiles were slower. The rest of this regression remains.
+- That method hides idle work, which delays both clusters. In a series of fits on one cluster, idle work started in each gap
+  between two jobs, and its batch delayed the next job's first exchanges: 162 and 164 ms per fit. It now waits until 0.3 s after
+  any job's task: 145 and 154 ms. 0.3.0 took 139 and 95 in the same runs, so such series of small fits may still be slower.
+- Penalties, splines, selection and inference were only compared on separate clusters, before that change. They took 1.1 to
+  2.0 times as long, as did the cases above by that method, and need a quiet machine.
+
+## Not done
+
+Layouts are not saved on disk, so a restarted worker's first fit of policy-months reads the plain columns. Policy-months
+decode at 50 ns per row although they have a fifth of the bytes; the time is in the page loops, probably in their short runs.
