@@ -7,9 +7,9 @@ import gc
 import io
 import signal
 import sys
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
-from typing import Any
+from typing import Any, NoReturn
 
 import structlog
 import uvloop
@@ -17,6 +17,10 @@ from threadpoolctl import threadpool_limits
 
 # Decoded messages create many short-lived containers and few cycles.
 _ALLOCATIONS_PER_COLLECTION = 100_000
+# A full collection visits every element of every container, such as the tables of a large commit.
+_COLLECTIONS_PER_IDLE_FULL = 10  # of the middle generation
+_COLLECTIONS_PER_FORCED_FULL = 200
+_IDLE_POLL_SECONDS = 1.0
 # glibc would return temporary arrays to the kernel, and fault their pages in again on each use.
 # With one arena, threads reuse each other's freed memory.
 _MALLOC_OPTIONS = {-1: 2**26, -3: 2**25, -8: 1}  # M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX
@@ -67,6 +71,15 @@ def configure_allocator() -> None:
 def limit_library_threads() -> None:
     """Keep BLAS in the calling thread: a node decides its own parallelism."""
     threadpool_limits(1)
+
+
+async def collect_garbage_while_idle(is_idle: Callable[[], bool]) -> NoReturn:
+    """Postpone full collections, though not for ever, until `is_idle` returns True."""
+    gc.set_threshold(*gc.get_threshold()[:2], _COLLECTIONS_PER_FORCED_FULL)
+    while True:
+        await asyncio.sleep(_IDLE_POLL_SECONDS)
+        if gc.get_count()[2] >= _COLLECTIONS_PER_IDLE_FULL and is_idle():
+            gc.collect()
 
 
 async def sleep_before_retry(seconds: float) -> None:

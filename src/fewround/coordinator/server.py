@@ -1,5 +1,6 @@
 """The coordinator process: its listener, the workers' endpoint, health checks and metrics."""
 
+import asyncio
 import sys
 from collections import Counter
 from functools import partial
@@ -32,7 +33,7 @@ from fewround.coordinator.worker_socket import (
 )
 from fewround.limits import MAXIMUM_REQUEST_BYTES
 from fewround.model.formula.parser import check_specification
-from fewround.node import run_node
+from fewround.node import collect_garbage_while_idle, run_node
 from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.messages import CONNECT_PATH
 from fewround.protocol.specification import ModelSpecification
@@ -66,10 +67,12 @@ async def _serve_requests(configuration: CoordinatorConfiguration) -> None:
         ]
     )
     runner = await start_runner(application)
+    collection = asyncio.create_task(collect_garbage_while_idle(coordinator.is_idle))
     try:
         async with open_listener(coordinator, partial(_check_worker, coordinator), runner):
             await coordinator.run()
     finally:
+        collection.cancel()
         await store.close()
         coordinator.close_connections()
         await runner.cleanup()

@@ -60,6 +60,12 @@ class Coordinator:
                 logger.warning("leadership_ended", error=repr(errors.exceptions[0]))
             await sleep_before_retry(_TERM_RETRY_SECONDS)
 
+    def is_idle(self) -> bool:
+        leader = self.leader
+        return leader is None or not (
+            leader.jobs.active or any(lock.locked() for lock in leader.commit_locks.values())
+        )
+
     def get_leader(self, access: Access = Access.CURRENT) -> Leader:
         """Return the current `Leader`, or raise `ApiError` if this coordinator must not answer."""
         if self.leader is None:
