@@ -128,6 +128,7 @@ def main():
     )
     add_layout_argument(parser)
     parser.add_argument("--etcd", action="store_true", help="of emulated, with three coordinators")
+    parser.add_argument("--compact", action="store_true", help="refit with --manifest compact")
     parser.add_argument("--fit-interval", type=int, default=0, help="nights between loaded fits")
     parser.add_argument("--python", type=Path, help="of the peers' environment, for spark")
     parser.set_defaults(repeats=1)

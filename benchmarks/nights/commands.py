@@ -64,6 +64,7 @@ def iterate_nights(arguments, directory, producer_class, incidents=(), refit_wor
     producer = producer_class(arguments, data_root)
     producer.deliver_files(0)
     fit_words = "fit", DATASET, "--formula", producer.formula, "--exposure", "exposure"
+    refit_words = [*refit_words, *(("--manifest", "compact") if arguments.compact else ())]
     previous_path, result_path = directory / "previous.json", directory / "result.json"
     incidents = dict(enumerate(incidents, arguments.nights + 1 - len(incidents)))
     with start_cluster(data_root) as cluster:

@@ -81,13 +81,19 @@ def sample_row_hashes(
         raise RefusalError("invalid_value", f"{mistyped_names[0]!r} does not have its type.")
     hashes, samples, stop = hash_rows(columns, batch.row_count, settings.salt), [], 0
     candidates = [column for column in columns.values() if column.kind in ("integer", "string")]
+    is_found = _find_hashes(hashes, np.array(search_hashes, np.uint64)) if search_hashes else None
+    search_digest = sum(search_hashes) % HASH_LIMIT
     for _, first_row, stop_row in _list_ranges(batch):
         rows = slice(stop, stop := stop + stop_row - first_row)
-        sample = _sample_hashes(hashes[rows], maximum_hash, search_hashes)
-        has_identifier = any(_is_identifier(column, rows) for column in candidates)
-        samples.append(
-            replace(sample, has_identifier=has_identifier, mistyped_columns=mistyped_names)
+        found = () if is_found is None else np.unique(hashes[rows][is_found[rows]]).tolist()
+        sample = replace(
+            _sample_hashes(hashes[rows], maximum_hash),
+            has_identifier=any(_is_identifier(column, rows) for column in candidates),
+            found_hashes=tuple(found),
+            search_digest=search_digest,
+            mistyped_columns=mistyped_names,
         )
+        samples.append(sample)
     return samples
 
 
@@ -131,7 +137,7 @@ def _is_identifier(column: Column, rows: slice) -> bool:
     return can_differ and bool(np.diff(np.sort(values)).all())
 
 
-def _sample_hashes(hashes: Hashes, maximum_hash: int, search_hashes: tuple[int, ...]) -> HashSample:
+def _sample_hashes(hashes: Hashes, maximum_hash: int) -> HashSample:
     sampled, counts = np.unique(hashes[hashes <= maximum_hash], return_counts=True)
     residues = _examine_rows(hashes) % np.uint64(63)
     residue_mask = int(np.bitwise_or.reduce(np.uint64(1) << residues))
@@ -143,16 +149,14 @@ def _sample_hashes(hashes: Hashes, maximum_hash: int, search_hashes: tuple[int, 
         pack_counts(counts),
         digest,
         residue_mask,
-        False,
-        tuple(lowest[:LOWEST_HASH_COUNT].tolist()),
-        _find_hashes(hashes, np.array(search_hashes, np.uint64)) if search_hashes else (),
-        sum(search_hashes) % HASH_LIMIT,
+        lowest_hashes=tuple(lowest[:LOWEST_HASH_COUNT].tolist()),
     )
 
 
-def _find_hashes(hashes: Hashes, search_hashes: Hashes) -> tuple[int, ...]:
-    """Return the `search_hashes` in `hashes`. A filter by their low bits leaves few to sort."""
+def _find_hashes(hashes: Hashes, search_hashes: Hashes) -> NDArray[np.bool_]:
+    """Return which `hashes` are `search_hashes`. A filter by their low bits leaves few to sort."""
     is_candidate = np.zeros(_FILTER_MASK + 1, np.bool_)
     is_candidate[search_hashes.view(np.int64) & _FILTER_MASK] = True
-    candidates = hashes[is_candidate[hashes.view(np.int64) & _FILTER_MASK]]
-    return tuple(np.intersect1d(candidates, search_hashes).tolist())
+    is_found: NDArray[np.bool_] = is_candidate[hashes.view(np.int64) & _FILTER_MASK]
+    is_found[is_found.copy()] = np.isin(hashes[is_found], search_hashes)
+    return is_found
