@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 from scipy.linalg.lapack import dposv, dpotrs
 
 from fewround.kernels.sums import compute_sums
@@ -156,21 +157,23 @@ class PilotRequest(SampleRequest[PilotResult], frozen=True):
     def add_sample(
         self, result: PilotResult, sample: Sample, check_interrupt: Callable[[], None]
     ) -> None:
+        row_counts = np.array(
+            [subsample.batch.row_count if subsample else 0 for subsample in sample.subsamples]
+        )
+        # A sparse sample's noise is far larger than the error that a further pass would remove.
+        sparsity = max(sample.totals.row_count / max(int(row_counts.sum()), 1), 1.0)
         fitter = LocalFitter(
             self.design,
             get_family(self.design.specification),
             create_predictor_bounds(self.design),
             self.initial_estimate,
-            self.settings,
+            replace(self.settings, decrement_limit=sparsity * self.settings.decrement_limit),
             self.event_information,
             check_interrupt,
         )
         start = fitter.evaluate_subsamples(sample.subsamples, self.initial_estimate)
         if start is None:
             return
-        row_counts = np.array(
-            [subsample.batch.row_count if subsample else 0 for subsample in sample.subsamples]
-        )
         result.sample_row_count = result.evaluated_row_count = int(row_counts.sum())
         result.pairs[0].add_fit(start, self.initial_estimate)
         weights = EXTRAPOLATION_WEIGHTS[self.settings.order]
