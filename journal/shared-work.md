@@ -55,6 +55,8 @@ fits with five different filters. Its columns take about 1,530 MiB.
 
 ## The partial score
 
+[One decode for each fit](one-decode.md) later replaced the comparison of two runs by a test in each batch.
+
 After a score round, the second round's bound was 2·10⁻⁵ against a tolerance of 0.01. So the score
 was far more accurate than it had to be. The score of one in k rows, with all claims counted exactly,
 leaves a variance of about (k − 1) × 1.3 × the share of claims, in squared standard errors.
