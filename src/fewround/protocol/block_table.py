@@ -129,8 +129,15 @@ def sort_blocks(blocks: Iterable[_Block]) -> Iterator[_Block]:
     """Yield `blocks` in the order of path and id. In a thread, it never blocks the event loop."""
     remaining, runs = iter(blocks), []
     while run := sorted(islice(remaining, _SORTED_RUN_LENGTH), key=_get_sort_key):
-        runs.append(run)
+        runs.append(_drain_run(run))
     return iter(merge(*runs, key=_get_sort_key))
+
+
+def _drain_run(run: list[_Block]) -> Iterator[_Block]:
+    """Release each block as it is yielded, because freeing all at once holds the lock too."""
+    run.reverse()
+    while run:
+        yield run.pop()
 
 
 def _get_sort_key(block: Block) -> str:

@@ -114,6 +114,8 @@ def check_limits(history):
 
 def explain_false_refusal(history, job):
     reason, days = job.final_body["reason"], get_job_days(history, job)
+    if reason["code"] == "commit_refused":
+        return cause_checks.explain_false_refusal(history, job)
     if days is None:
         return "it has no snapshot of a delivery"
     if reason["code"] in cause_checks.BLOCK_CODES:
