@@ -54,6 +54,16 @@ Wrong guesses:
 - **A rejected set of columns also rejected its subsets**, so one model with `C(month)` disabled layouts
   for the models without it. It now rejects only its supersets.
 
+## Months in separate files: the target is missed
+
+A loaded fit of 10 million rows for each worker takes, in CPU ms on each: summary 20, local fits 18, partial score
+18, round 24, and about 20 for messages and the scan. Four times fewer than 0.3.0 would be 68. The two steps on the
+sample do not gain from a layout, and are the next to shorten.
+
+A worker with several cores deals whole files to its children, so each merges only its own months. With 16 million
+rows in 24 files, a loaded fit took 3.57 times fewer core-seconds than 0.3.0 on one core, and 1.13 times fewer on
+four (one run each). The children would have to divide a layout by the rows' hashes, not by their ranges.
+
 ## Independent rows: the target is missed
 
 Commit 4ace3e8 sorts the rows by the largest factors. A term of those factors then only shifts the
