@@ -40,6 +40,19 @@ The rules were compared with their previous code over 21,000 random commits on t
 blocks, members and descriptions. One differed: of two dropped blocks with the same successor, the old rule chose by the order of a set.
 `tests/coordinator/test_commit_histories.py` keeps the full computation as its oracle.
 
+`benchmarks/nightly.py emulated --cores 4 --files N --etcd`, one run for each size, 15 minutes apart on a busy machine, with a
+tracer in the coordinators. The code predates the cached comparison of two versions and the removal of the schema rule's lists of keys,
+which held about 250 MiB in a first commit; neither was measured afterwards.
+
+| Files | First commit, s | Night: median (worst) of five, s | Leader's CPU time in a night, s | Longest stall: night; first commit, s | Peak memory, GiB |
+|---|---|---|---|---|---|
+| 40,000 | 11 | 0.77 (1.05) | 0.47 | 0.07; 0.17 | 0.99 |
+| 1,500,000 | 290 | 2.00 (2.20) | 1.52 | 0.35; 1.49 | 2.46 |
+
+This misses the limits of 1.3 times, 0.5 s and 2 GiB. In a night, the index and the rules took 0.16 s against about 0.05, and the
+threads that find the new blocks and create the stored result 0.42 s against 0.08, which includes their waits for the interpreter lock.
+The rest was not profiled. Of the first commit, 235 s were its hash exchanges.
+
 ## Wrong guesses
 
 - **Copying 65,536 pointers is free.** A copy or a comparison of a tuple touches the reference count of each item, which is a cache miss for each bucket.
