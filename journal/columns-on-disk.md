@@ -90,6 +90,14 @@ running clusters: 6 million rows, medians of seven, as a multiple of 0.3.0's tim
 - Penalties, splines, selection and inference were only compared on separate clusters, before that change. They took 1.1 to
   2.0 times as long, as did the cases above by that method, and need a quiet machine.
 
+## Other files
+
+The monthly layout with another seed, rewritten by Polars, was first timed at the end: 20 million rows, three alternating runs
+on a busy machine. Cold was 1.7 times as fast as 0.3.0, but restarted only 1.3. After a model's first fit, the warm-up repeated
+its first task, which only finds levels, so the fit still drew its sample: 0.16 to 0.21 s. The warm-up now repeats the latest task
+that reads all columns. Restarted is then 2.2 times as fast (1.05 in the worst pair), and cold was 2.6 in that series. The first commit
+took 1.09 and 1.17 times as long in the two series; it now pays the page faults of the columns that it keeps.
+
 ## Not done
 
 Layouts are not saved on disk, so a restarted worker's first fit of policy-months reads the plain columns. Policy-months

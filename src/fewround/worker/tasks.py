@@ -95,7 +95,7 @@ class TaskService:
             self._account_time()
             if self._running.get(key) is running:  # a new session may have repeated the task
                 del self._running[key]
-            if request.is_warming and task.token.exchange_index == 0:
+            if request.is_warming:
                 self.warm_up.record_task(task, is_whole)
 
     def describe_progress(self) -> tuple[TaskProgress, ...]:

@@ -20,7 +20,7 @@ _MINIMUM_ROW_COUNT = 4_000_000  # fewer are decoded in a fraction of a second
 
 
 class WarmUp:
-    """Repeats the first task of the latest fit, and discards its result."""
+    """Repeats the latest task that read all columns of a model, and discards its result."""
 
     def __init__(self, queue: IdleQueue, scanner: Scanner, path: Path, cache_bytes: int) -> None:
         self.idle_queue = queue
