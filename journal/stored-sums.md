@@ -1,5 +1,7 @@
 # Stored sums for the nightly refit
 
+Later changes are in segments.md and idle-sums.md.
+
 ## The problem
 
 A night changes about 2% of the files, but a refit validated, sampled, summed and scored every row:
