@@ -11,7 +11,7 @@
 
 | Design | Full passes in a refit | Passes in idle time | Source |
 |---|---|---|---|
-| Level totals keyed by all labels, no idle work | 28 | 0 | 0.3.0 |
+| No idle work | 28 | 0 | 0.3.0 |
 | Renew the basis at half of a limit | 12 | 28 | Product |
 | Renew it at a quarter | 12 | 40 | Product |
 | **The same, and a basis for the last jump**, seeds 0 and 1 | **2, 3** | 93, 91 | Product |
@@ -29,7 +29,7 @@ Third order needs less idle CPU: 5 passes at 6.4 times the cost are 32 of ours. 
 disk space, makes each night's new rows and each unforeseen full pass 6.4 times as costly while the user
 waits, and needs a new certificate and a further exchange (see stored-sums.md). It stays an experiment.
 
-An idle pass over 20 million rows took 1.0 core-seconds, for both replicas. Each basis took 1 to 2 MiB
+An idle pass over 20 million rows took 1.0 core-seconds, against 1.1 for a cold fit. Each basis took 1 to 2 MiB
 there, and 25 MiB for 40,000 files. A worker keeps up to four used and four unused bases of a model.
 
 ## Adopting a basis

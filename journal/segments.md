@@ -44,6 +44,20 @@ unless a column needs a conversion or a digest.
 A first commit of 200,000 files of 10 rows had not finished after 20 minutes. The list of search hashes
 was converted and summed for each file; it now is for each merged batch.
 
+With 4 workers on 4 shared cores, `cluster up` with that commit then took 100 s. Three nights each read only
+their 8 new files, in 4.4 to 6.5 s, and agreed with a dense fit within 4e-6 standard errors.
+
+## A night of 40,000 files against 1,000
+
+| | 1,000 | 40,000 | Ratio |
+|---|---|---|---|
+| Full manifest, two runs | 0.31, 0.37 s | 0.92, 1.13 s | 3.0, 3.0 |
+| Compact manifest | 0.33 s | 0.68 s | 2.0 |
+
+The full block list costs 0.4 s. The goal of 1.5 is missed: workers still use 2.9 core-seconds, about half
+for the 800 new files by the figures above. The next steps are a scan that updates the inventory by its
+changes, and one read of each new file.
+
 ## Not done
 
 One read for both hashes and sums. A new small file is decoded twice, for 0.3 ms each time.
