@@ -88,6 +88,9 @@ raised, because each job holds a sample of up to 160 MiB on every core.
 [Performance](../docs/performance.md) has the final figures, which include the [columns on disk](columns-on-disk.md).
 Without any disk cache, a first and a later fit are only 1.19 and 1.13 times as fast as in 0.3.0 (one run).
 
+The first fit's 1.5 is not reached reliably. Six alternating pairs with the final storage gave 0.79, 1.38, 1.39, 1.56,
+1.63 and 1.75, on cores whose speed changed by a factor of two. Its two decodes take about 90% of its time.
+
 ## Not done
 
 - **A first fit with one decode.** 400 million rows per core need 2.6 times 0.3.0's speed for 45 s, and two
