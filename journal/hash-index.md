@@ -44,7 +44,8 @@ A worker takes 0.095 s for a new file of a million rows and 19 columns, of which
 It was not changed.
 
 Small new files used to be hashed twice: once for their lowest hashes, and once to search for those of all small files. The
-first request now has the search of the committed ones, which nearly always covers the new ones too.
+first request now has the search of the committed ones, which nearly always covers the new ones too. A first version judged
+that from the small files alone, and so missed a small file whose rows were divided between a small and a large one.
 
 ## Differences from the old computation
 

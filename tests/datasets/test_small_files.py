@@ -6,6 +6,7 @@ import pytest
 from fewround.datasets.small_files import (
     list_search_hashes,
     list_unindexed_hashes,
+    needs_second_search,
     plan_hash_search,
 )
 from fewround.passes.row_hashes import sample_row_hashes
@@ -49,3 +50,15 @@ def test_plan_minimizes_the_hashes_that_are_transmitted():
         MAXIMUM_HASH,
         tuple(search_hashes[search_hashes > MAXIMUM_HASH].tolist()),
     )
+
+
+def test_small_files_are_searched_again_if_a_large_one_may_have_their_sampled_rows():
+    maximum_hash = HASH_LIMIT // 100
+    files = dict(zip(map(str, range(40)), np.split(np.arange(4000), 40), strict=True))
+    counts = {key: len(sample_values(rows, maximum_hash).hashes) for key, rows in files.items()}
+    # Each has a sampled row of its own, and lowest hashes that the first search has not covered.
+    files = {key: rows for key, rows in files.items() if counts[key] in (1, 2)}
+    index = create_index(files, 1, maximum_hash, "integer")
+    assert not needs_second_search(index, maximum_hash, has_other_blocks=False)
+    assert needs_second_search(index, maximum_hash, has_other_blocks=True)
+    assert not needs_second_search(index, HASH_LIMIT - 1, has_other_blocks=True)

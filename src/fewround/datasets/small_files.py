@@ -30,15 +30,18 @@ def list_search_hashes(index: HashIndex, maximum_hash: int, row_limit: int) -> H
     return lowest.hashes[index.get_records(lowest.blocks)["row_count"] < row_limit]
 
 
-def needs_second_search(index: HashIndex, searched_hash: int) -> bool:
+def needs_second_search(index: HashIndex, searched_hash: int, has_other_blocks: bool) -> bool:
     """Return whether search hashes above `searched_hash` could show one block inside another.
 
-    They cannot if each block that has any also has a sampled hash that no other block has.
+    They cannot if each block that has any also has a sampled hash that no other block has. That is
+    unknown with `has_other_blocks`, which says that some new blocks are not yet in `index`.
     """
     blocks = index.list_unsampled_lowest(searched_hash).blocks
     lowest = np.sort(index.get_records(blocks)["lowest_hash"])
     return index.block_count > 1 and bool(
-        (lowest > index.maximum_hash).any() or (index.count_blocks(lowest) > 1).any()
+        (has_other_blocks and len(blocks))
+        or (lowest > index.maximum_hash).any()
+        or (index.count_blocks(lowest) > 1).any()
     )
 
 

@@ -268,7 +268,7 @@ async def _collect_new_samples(
     await samples.collect_samples(exchanges, create_request(search_hashes), _sort_ids(small_ids))
     new_hashes = list_hashes(samples.index)
     request = create_request(np.sort(np.r_[search_hashes, new_hashes]))
-    if needs_second_search(samples.index, samples.lowest_maximum):
+    if needs_second_search(samples.index, samples.lowest_maximum, bool(large_ids)):
         samples = _Samples(blocks, committed.maximum_hash)
         await samples.collect_samples(exchanges, request, _sort_ids(small_ids))
     await samples.collect_samples(exchanges, request, _sort_ids(large_ids))
