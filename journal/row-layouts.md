@@ -100,3 +100,4 @@ estimated 1.5 to 1.7 times fewer core-seconds.
 Such rows may hold invalid values, so every batch was copied without them. The kernel skips a row's loss by
 selection, but multiplies its variables by zero, so only a variable that is not finite can do harm. A round now
 keeps the rows if every variable is within the design's range, and copies the batch otherwise.
+With 2% of such rows, encoding and summing a batch takes 13.7 ns per row instead of 34.8 (medians of 15).
