@@ -89,4 +89,21 @@ def check_repeated_commits(history):
             yield f"{describe_call(call)} returned {snapshot}, expected {snapshots[key]}"
 
 
-CHECKS = [check_finished_deliveries, check_snapshot_sequence, check_repeated_commits]
+def check_refit_commits(history):
+    """A job is refused as `commit_refused` exactly if its result has a refused commit."""
+    for job in history.jobs.values():
+        if not job.result:
+            continue
+        commit_status = (job.result.get("commit") or {}).get("status")
+        code = (job.result.get("reason") or {}).get("code")
+        is_missing = "commit" in job.submission and job.status == "complete" and not commit_status
+        if is_missing or (commit_status == "refused") != (code == "commit_refused"):
+            yield f"Job {job.id} is {job.status} with code {code} and commit status {commit_status}"
+
+
+CHECKS = [
+    check_finished_deliveries,
+    check_snapshot_sequence,
+    check_repeated_commits,
+    check_refit_commits,
+]

@@ -316,6 +316,11 @@ EDITS = {
         "other_order": lambda e: e.get_last_response("get_dataset")["snapshots"].reverse(),
     },
     "check_repeated_commits": {"later_snapshot": repeat_unchanged_commit},
+    "check_refit_commits": {
+        "refit_after_refused_commit": lambda e: e.result.update(commit={"status": "refused"}),
+        "refusal_without_refused_commit": lambda e: e.refuse_job("commit_refused", commit={}),
+        "omitted_commit": lambda e: e.job.submission.update(commit={}),
+    },
     "check_termination": {
         "unfinished_job": leave_job_unfinished,
         "timeout": lambda e: e.events.append({"type": "timeout", "end": 0, "message": "No leader"}),
