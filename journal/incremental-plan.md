@@ -64,6 +64,12 @@ machine with a load of 15 to 20. Single runs; repeated steps vary by 50%.
 | Holders by hash, not by id | 495 to 438 MiB |
 | A commit's exchange builds no block table, and does not try to balance below the mean | Each had 17% of the leader's time while it hashed a first commit |
 
+End to end, five nights on SQLite took 0.96 to 1.07 s at 1.5 million files, and the five that ran at the same
+time at 40,000 took 0.78 to 0.94: a ratio of 1.16. Runs at different times are not comparable on this
+machine: the night at 40,000 files took 0.57 s in one run and 1.34 s in another. The leader's 0.9 s at that
+load had no large item: 0.25 in the core, 0.05 each to decode messages and to run the program, and 0.04 each
+to index the copies and to store the result.
+
 ## Wrong guesses
 
 - Comparing 256 shared buckets was expected to take 15 µs a part. It took 160, because each comparison
@@ -75,6 +81,8 @@ machine with a load of 15 to 20. Single runs; repeated steps vary by 50%.
 
 ## What remains
 
+- The leader's peak is 2.06 GiB at 1.5 million files, against a limit of 2. The core has 0.43 of it, and keeps
+  its own index of holders beside that of the commit's rules. One shared index would save about 0.15.
 - A job that arrives in a new leader's first half minute at 1.5 million files waits for the first plan.
   Vectorizing it for blocks whose owner is known would be the next step.
 - An exchange stops looking for holders once 16,384 ranges are unreachable, so the reason of such a delay
