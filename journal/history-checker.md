@@ -362,3 +362,62 @@ covers only the new rows.
 | The simulation's hooks for commits and removed blocks | Yes: the base world has the same faults, random draws and conditions | Accepted |
 | `test_pool.py`: a missing block fails the task of hashes, not one range | Yes, for the new protocol | Accepted |
 | `test_runner.py`, `test_tasks.py` and `test_levels_cache.py` build their request with a helper | Yes: no assertion changed | Accepted |
+
+## Release 0.4.0: the caches and incremental tables since fdc93b5
+
+### Histories
+
+Each had `--nightly`, four workers on a shared machine, and 110 to 120 s of faults. Seeds 101 and 102 ran at ff1cfda,
+103 at f532ad4, and the others at c1d28ef.
+
+| Store, seed, options | Faults | Main fits | Nightly fits | Main refits with a commit | Violations |
+|---|---|---|---|---|---|
+| etcd, 101; `--small-limits` | 38 | 384 | 67 | 8 | 0 |
+| SQLite, 102; key | 56 | 544 | 96 | 11 | 0 |
+| etcd, 103; identifier, short pauses | 47 | 328 | 72 | 9 | 0 |
+| etcd, 104; key, `--small-limits` | 54 | 315 | 75 | 10 | 0 |
+| SQLite, 105; identifier, `--small-limits`, short pauses | 41 | 385 | 74 | 8 | 0 |
+| etcd, 106; short pauses, files of 150,000 rows | 55 | 618 | 95 | 15 | 0 |
+| All | 291 | 2,574 | 479 | 61 | 0 |
+
+The largest drift was 0.0031.
+
+### Policy-months
+
+The history's rows are few, so a separate script, which is not in the repository, ran three workers with two replicas on
+`synth` data: 6 million rows as `policy-months` and as `monthly`, and 4.5 million in files of 12,000 rows. Each ran with
+the default cache and with one of 5 to 6 MB for each core. It fitted up to 16 models (filters, weights, an offset, a
+spline, folds, robust errors, five families) and refitted four of them, with pauses for idle work. In between it rewrote
+a file's claims, exposures or covariates; overwrote, zeroed, truncated, swapped and deleted the workers' state files,
+also while they ran; and killed workers, children and the leader, also during `refit --commit`.
+
+Each result was compared with a dense NumPy Newton step on the delivered files, and had to be within its own
+`drift_bound` plus 2·10⁻⁵. In four runs that I measured, each rewrite moved a coefficient by 0.02 to 7 standard errors.
+
+| Commit | Runs | Results | Wrong | Largest drift | Largest error of a standard error |
+|---|---|---|---|---|---|
+| ff1cfda | 4 | 432 | 0 | 0.0041 | 0.45% |
+| cba806e | 6 | 698 | 0 | 0.0048 | 0.49% |
+| c1d28ef | 6 | 747 | 0 | 0.0049 | 0.49% |
+
+Seven commits were refused because a killed worker did not answer, as documented.
+
+**Mistakes in the script.** Four refits of the spline seemed to exceed their bounds, because the reference took its
+boundary knots from the rewritten rows, and a refit keeps the earlier ones. At cba806e it also gave one column as both
+offset and exposure, and recomputed a fit whose files had been replaced. Both were rightly refused.
+
+**Not covered.** Layouts or stored samples across `--column-type`, clustered errors, penalties, a full disk at this
+size, and an upgrade during a history.
+
+### Review of the fault tests' changes
+
+| Change | As strict? | Action |
+|---|---|---|
+| `check_true_causes` accepts `commit_refused` | No. Nothing related the refusal to the commit's outcome, so a complete refit after a refused commit passed | Added `check_refit_commits`, with three edits that fail it |
+| `check_read_blocks` lets an earlier fit explain stored sums | Weaker by necessity, as idle workers now store them. A fit that uses stored sums still fails | Accepted |
+| Every other delivery commits through a refit | The same checks apply. The recorded call spans the refit too, so a later fault can excuse a refusal, and these keys are repeated only by retries | Accepted: the other deliveries keep the exact interval |
+| `test_planner.py` no longer checks `compute_coverage` | Yes: `test_manifests.py` checks the reported coverage | Accepted |
+| `test_preparation.py` awaits only the blocks outside the job's task | Yes: the task stores its own, and a new test covers requested entries | Accepted |
+| The simulation's commits have no `holder_index` | Yes: the field is gone, and the random draw is kept | Accepted |
+| `test_periods.py` expects numeric text to convert in an earlier release's refit | Yes: it compares names and estimates, and other text must still be refused | Accepted |
+| The other changes in `coordinator/`, `worker/` and `store/` | Yes: they follow new interfaces | Accepted |
