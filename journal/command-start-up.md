@@ -150,3 +150,16 @@ Each cell has the runs' medians in ms. `--tls` uses a deployment with one coordi
 
 Not tried: formatting a fit without the table of job kinds, whose imports take about 5 ms on the busy
 machine, since it would be a second dispatch; and hiding `uuid` and `decimal` (9 ms) from msgspec.
+
+## After the work on nights and rows
+
+The margin did not hold. These are the differences of `fit --formula` at 9b9c22c, in ms, on idle machines:
+
+| Machine | 0.3.0 | 9b9c22c |
+|---|---|---|
+| First, three alternating runs | 106, 127, 125 | 51, 71, 70 |
+| Second, five | 113, 122, 124, 132, 136 | 70, 72, 72, 70, 73 |
+
+The ratio is 0.56 to 0.58, as before, so the cause is the machines' speed and no new import. But the target is absolute,
+and is missed. `Client.fit` of the tiny job also rose from 42 to 50 ms on the second machine, which is not profiled.
+The largest remaining imports are msgspec with `uuid` and `decimal` (13 ms), `socket` (6) and the result types (7).

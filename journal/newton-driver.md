@@ -42,7 +42,8 @@ Whether a task is divisible now depends on the request's fields, so the worker's
 | `main_job.py`, medians of three alternating runs, command: cold; loaded | 0.478 s; 0.265 | 0.431; 0.231 |
 | The same from Python | 0.378; 0.178 | 0.398; 0.189 |
 
-The timings are of commit fdc93b5, which also has the schema and the shorter start of the command.
+The timings are of commit fdc93b5, which also has the schema and the shorter start of the command. At 9b9c22c, three
+alternating runs from Python gave 0.237 s cold against 0.408, and 0.167 s loaded against 0.159.
 
 A wrong guess: the sample's loop stopped at its first overshoot and now backtracks, and folds now take adjusted steps.
 Both were expected to change some counts, and changed none.
