@@ -24,41 +24,46 @@ from support import (
 from fewround import Client, Fit
 
 
+def list_words(arguments, formula):
+    if arguments.refit:
+        words = ["refit", arguments.refit]
+    else:
+        words = ["fit", arguments.dataset, "--formula", formula, "--exposure", "exposure"]
+    if arguments.commit:
+        words += ["--commit", "--expect-rows", arguments.commit]
+    return [*words, "--manifest", arguments.manifest]
+
+
 def time_fits(cluster, truth, arguments):
     generator, all_seconds = random.Random(arguments.label), []
     for index in range(arguments.repeats):
         time.sleep(max(arguments.start_at + index * arguments.period - time.time(), 0))
         formula = create_unseen_formula(truth, generator) if arguments.unseen else truth["formula"]
-        commit_seconds = 0.0
-        if arguments.commit:
-            stated = ["--expect-rows", arguments.expect_rows] if arguments.expect_rows else []
-            _, commit_seconds = cluster.run_command("dataset", "commit", arguments.dataset, *stated)
-        if arguments.refit:
-            words = ["refit", arguments.refit]
-        else:
-            words = ["fit", arguments.dataset, "--formula", formula, "--exposure", "exposure"]
         if arguments.python:
             start_time = time.perf_counter()
             fit = Client(cluster.config).fit(arguments.dataset, formula, exposure="exposure")
             seconds, document = time.perf_counter() - start_time, fit.document
         else:
-            document, seconds = cluster.run_command(*words)
-        all_seconds.append(commit_seconds + seconds)
+            document, seconds = cluster.run_command(*list_words(arguments, formula))
+        all_seconds.append(seconds)
         (arguments.results / f"{arguments.label}-{index}.json").write_text(json.dumps(document))
         manifest = document["manifest"]
         worker_count = len({entry["worker"] for entry in manifest["rounds"][-1]["contributions"]})
         entries = manifest["exchanges"] + manifest["rounds"]
         worker_seconds = sum(entry.get("worker_seconds", 0) for entry in entries) / worker_count
+        longest_seconds = sum(entry.get("longest_worker_seconds", 0) for entry in entries)
         read_share = (
             sum(e.get("read_row_count", 0) for e in entries) / manifest["snapshot_row_count"]
         )
         print(
-            f"commit {commit_seconds:.2f} s, fit {seconds:.2f} s ({describe_exchanges(document)}), "
-            f"{worker_count} workers for {worker_seconds:.2f} s, "
+            f"{seconds:.2f} s (before the start "
+            f"{manifest['started_at'] - manifest['submitted_at']:.3f}, "
+            f"{describe_exchanges(document)}), "
+            f"{worker_count} workers for {worker_seconds:.2f} s (longest {longest_seconds:.2f}), "
             + f"{read_share:.1%} of the rows read, "
             * bool(arguments.refit)
             + f"{manifest['diagnostics']['network_bytes'] / worker_count / 1000:.0f} KB each, "
-            f"bounds {manifest['diagnostics']['round_drift_bounds']}",
+            f"bound {manifest['diagnostics']['drift_bound']:.1g}",
             flush=True,
         )
     print(f"{arguments.label}: {describe_seconds(all_seconds)}")
@@ -111,8 +116,8 @@ def main():
     parser.add_argument("--unseen", action="store_true", help="a new formula each time")
     parser.add_argument("--refit", type=Path, help="a result file to refit, instead of a fit")
     parser.add_argument("--python", action="store_true", help="fit through the Python client")
-    parser.add_argument("--commit", action="store_true", help="commit before each fit")
-    parser.add_argument("--expect-rows", type=int, help="of the commit")
+    parser.add_argument("--commit", type=int, metavar="ROWS", help="the refit commits ROWS rows")
+    parser.add_argument("--manifest", choices=["full", "compact"], default="full")
     parser.add_argument("--start-at", type=float, default=0, help="Unix seconds")
     parser.add_argument("--period", type=float, default=0, help="seconds between starts")
     arguments = parser.parse_args()
