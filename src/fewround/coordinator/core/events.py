@@ -93,6 +93,7 @@ class ExchangeRequested(Struct, frozen=True, kw_only=True):
     block_ids: frozenset[str] | None = None  # see `Exchange`
     new_block_ids: frozenset[str] = frozenset()  # see `Exchange`
     measures_speed: bool = True  # False if workers may answer without reading their rows
+    rank: tuple[int, float] = (0, 0.0)  # of its tasks; the core sets it
 
 
 class JobClosed(Struct, frozen=True):

@@ -4,6 +4,8 @@ import itertools
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Set
 
+from msgspec.structs import replace
+
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
     Event,
@@ -110,7 +112,9 @@ class Core:
                         if worker not in scan.answered
                     ]
             case ExchangeRequested() if event.job_id in self.jobs:
-                self.jobs[event.job_id].request_exchange(event, self.epoch, self._planner)
+                run = self.jobs[event.job_id]
+                request = replace(event, rank=(-run.job.priority, run.job.submitted_at))
+                run.request_exchange(request, self.epoch, self._planner)
             case JobClosed(job_id) if job_id in self.jobs:
                 instructions += self.jobs.pop(job_id).cancel_tasks()
             case InventoriesRequested(request_id, dataset, awaited_workers):
