@@ -64,9 +64,9 @@ class Source:
         return BlockResults(self._directory, purpose, key, lambda _: True)
 
 
-def run_program(program, source, exchanges=None):
+def run_program(program, source):
     """Return the result, and the ids of the blocks read, once for each pass."""
-    aggregate, exchanges = None, [] if exchanges is None else exchanges
+    aggregate, exchanges = None, []
     while True:
         try:
             exchanges.append(exchange := program.send(aggregate))
@@ -88,10 +88,10 @@ def run_program(program, source, exchanges=None):
     return result, [block_id for block_ids in reads for block_id in block_ids]
 
 
-def prepare_sums(result, exchanges, source):
+def prepare_sums(result, source):
     """Do the work of idle workers. Return the events of the night."""
     events = []
-    for request in run_program(list_next_requests(result, exchanges), source)[0]:
+    for request in list_next_requests(result):
         results = source.open_results(
             *map(encode_value, (request.get_purpose(), request.get_key()))
         )
@@ -125,12 +125,12 @@ def iterate_nights(arguments, directory):
         known, files = files, list_blocks(scenario)
         if result:
             program = create_refit(result, files, known)
-        source, exchanges = Source(patterns, files, directory), []
-        result, read_ids = run_program(program, source, exchanges)
+        source = Source(patterns, files, directory)
+        result, read_ids = run_program(program, source)
         if night and (broken := list_broken_limits(result.changes)):
             raise AssertionError(f"night {night} raised a false alarm: {broken}")
         document = convert_to_document(result)
         read_share = sum(files[key].row_count for key in read_ids) / scenario.count_rows()
-        events = prepare_sums(result, exchanges, source)
+        events = prepare_sums(result, source)
         yield Night(night, document, scenario.check_fit(document), read_share, events=events)
         scenario.deliver_night()

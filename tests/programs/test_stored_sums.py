@@ -65,7 +65,7 @@ class Site:
     def prepare_sums(self):
         """Do the work of idle workers."""
         sources = self.create_sources()
-        for request in run_program(list_next_requests(self._parse_fit(), self.exchanges), sources):
+        for request in self._next_requests:
             for source in sources:
                 compute_reply(request, source)
             keys = map(encode_value, (request.get_purpose(), request.get_key()))
@@ -75,8 +75,13 @@ class Site:
         return msgspec.json.decode(json.dumps(self.document), type=FitResult)
 
     def _run_job(self, program):
+        def record_requests():
+            fit = yield from program
+            self._next_requests = list_next_requests(fit)
+            return fit
+
         self.exchanges = []
-        document = run_program(program, self.create_sources(), self.exchanges)
+        document = run_program(record_requests(), self.create_sources(), self.exchanges)
         self.document = complete_document(document)
 
     def refit(self):

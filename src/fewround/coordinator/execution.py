@@ -3,8 +3,6 @@
 import asyncio
 import time
 from collections.abc import Set
-from functools import partial
-from typing import cast
 
 import xxhash
 from msgspec import Raw
@@ -91,9 +89,7 @@ class Execution:
             raise RefusalError("invalid_value", message, [snapshot.dataset])
 
         records = self.records
-        steps: list[Exchange] = []
         while isinstance(step, Exchange):
-            steps.append(step)
             aggregates = await self._collect_replies(step, records)
             step = await asyncio.to_thread(resume_program, self._program, aggregates, snapshot)
             for entry in records[-1].result.contributions if records else ():
@@ -102,8 +98,8 @@ class Execution:
         if isinstance(step, FitResult) and (
             step.manifest.next_basis or step.manifest.expected_jump
         ):
-            request = partial(self._request_preparation, step, steps)
-            asyncio.get_running_loop().call_later(_PREPARATION_DELAY_SECONDS, request)
+            loop = asyncio.get_running_loop()
+            loop.call_later(_PREPARATION_DELAY_SECONDS, self._request_preparation, step)
         network_bytes = self._driver.byte_counts[job.job_id]
         return complete_result(
             step,
@@ -117,14 +113,11 @@ class Execution:
             diagnostics=replace(step.manifest.diagnostics, network_bytes=network_bytes),
         )
 
-    def _request_preparation(self, fit: FitResult, steps: list[Exchange]) -> None:
-        snapshot = self._job.snapshot
-        requests = resume_program(cast(Program, list_next_requests(fit, steps)), None, snapshot)
-        if isinstance(requests, list):  # a snapshot without a schema would need an exchange
-            encoded = tuple(Raw(encode_value(request)) for request in requests)
-            self._driver.broadcast_message(
-                PreparationRequest(self._job.job_id, snapshot.dataset, encoded)
-            )
+    def _request_preparation(self, fit: FitResult) -> None:
+        encoded = tuple(Raw(encode_value(request)) for request in list_next_requests(fit))
+        self._driver.broadcast_message(
+            PreparationRequest(self._job.job_id, self.snapshot.dataset, encoded)
+        )
 
     async def _collect_replies(
         self, exchange: Exchange, records: list[ExchangeRecord]

@@ -11,9 +11,11 @@ from functools import partial
 from typing import Generic, TypeVar
 
 from fewround.model.design.design import Design, EncodedBatch
-from fewround.protocol.aggregate import Result
+from fewround.model.sketch import SketchKey
+from fewround.protocol.aggregate import Aggregate, Result
 from fewround.protocol.exchange import Request
-from fewround.protocol.rows import Batch
+from fewround.protocol.rows import Batch, RowSource
+from fewround.storage.disk_cache import DiskCache
 
 Rows = TypeVar("Rows")
 
@@ -44,6 +46,14 @@ class ColumnRequest(BatchRequest[Result, Batch], frozen=True):
     def list_columns(self) -> Sequence[str] | None:
         """Return the names of the columns to read, or None for all."""
         raise NotImplementedError
+
+    def bind_key(self, get_key: Callable[[], SketchKey]) -> "ColumnRequest[Result]":
+        """Return the request that a worker runs. `get_key` reads the key that workers share."""
+        return self
+
+    def read_stored_result(self, source: RowSource, disk_cache: DiskCache) -> Aggregate | None:
+        """Return the result of rows that exceed the column cache, or None to read all batches."""
+        return None
 
 
 class DesignRequest(BatchRequest[Result, EncodedBatch], frozen=True):

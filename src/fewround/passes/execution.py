@@ -7,12 +7,9 @@ import numpy as np
 
 from fewround.errors import RefusalError
 from fewround.model.sketch import SketchKey
-from fewround.passes.binding.levels import LevelsRequest
-from fewround.passes.binding.stored_levels import summarize_parts
 from fewround.passes.contract import ColumnRequest, DesignRequest
-from fewround.passes.inference.cluster_sketch import SketchRequest, read_sketch_key
+from fewround.passes.inference.cluster_sketch import read_sketch_key
 from fewround.passes.pilot.sampling import SampleRequest
-from fewround.passes.pilot.stored_sample import iterate_parts
 from fewround.passes.pilot.tails import list_heavy_variables
 from fewround.passes.row_cache import RowCache
 from fewround.passes.stored_results import BlockRequest, run_block_request
@@ -36,13 +33,12 @@ def run_request(
 ) -> Aggregate:
     """Return the result of the rows of `source`. `cache` must belong to the same rows."""
     try:
-        if isinstance(request, SketchRequest):
-            request = request.bind_key(get_key())
         # An overflow is an outcome that each pass or its caller handles, not a fault.
         with np.errstate(all="ignore"):
             if isinstance(request, BlockRequest):
                 aggregate = run_block_request(request, source)
             elif isinstance(request, ColumnRequest):
+                request = request.bind_key(get_key)
                 aggregate = _read_columns(request, source, cache, request.merges_blocks)
             else:
                 assert isinstance(request, DesignRequest)
@@ -59,10 +55,9 @@ def run_request(
 def _read_columns(
     request: ColumnRequest[Any], source: RowSource, cache: RowCache, merges_blocks: bool
 ) -> Aggregate:
-    if isinstance(request, LevelsRequest) and request.snapshot_row_count is not None:
-        parts = cache.disk_cache and merges_blocks and iterate_parts(source, cache.disk_cache)
-        if parts and (stored := summarize_parts(request, parts)):
-            return stored
+    disk_cache = cache.disk_cache if merges_blocks else None
+    if disk_cache and (stored := request.read_stored_result(source, disk_cache)):
+        return stored
     result, names = request.create_result(), request.list_columns()
     if names is None:
         batches = source.iterate_batches([], merges_blocks)

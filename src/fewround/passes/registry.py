@@ -11,6 +11,7 @@ import fewround
 from fewround.passes.binding.column_types import ColumnTypesRequest
 from fewround.passes.binding.levels import LevelsRequest, MomentsRequest
 from fewround.passes.binding.quantiles import DistinctValuesRequest, WindowCountsRequest
+from fewround.passes.binding.stored_levels import StoredLevelsRequest
 from fewround.passes.group_totals import GroupTotalsRequest
 from fewround.passes.inference.cluster_sketch import SketchRequest
 from fewround.passes.inference.clusters import (
@@ -61,6 +62,7 @@ AnyRequest = (
     | ShapeRequest
     | SketchRequest
     | StoredBindingRequest
+    | StoredLevelsRequest
     | StoredRoundRequest
     | SummaryRequest
     | SumsRequest

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fewround import __version__
 from fewround.errors import ReasonCode, RefusalError, abbreviate_names
 from fewround.passes.binding.column_types import ColumnTypesRequest
-from fewround.passes.binding.levels import LevelsRequest
+from fewround.passes.binding.stored_levels import StoredLevelsRequest
 from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates, pack_result
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange, Program
@@ -35,7 +35,7 @@ def resume_program(
         step = next(program) if merged is None else program.send(merged)
         while isinstance(step.request, ColumnTypesRequest) and snapshot.schema is not None:
             step = program.send(pack_result(step.request.create_stored_result(snapshot.schema)))
-        if isinstance(step.request, LevelsRequest) and step.request.snapshot_row_count is not None:
+        if isinstance(step.request, StoredLevelsRequest):
             request = replace(step.request, snapshot_row_count=snapshot.row_count)
             return dataclasses.replace(step, request=request)
         return step

@@ -1,7 +1,7 @@
 """The program of a fit: levels, summary, pilot and rounds."""
 
 import math
-from typing import cast
+from typing import Any, cast
 
 import msgspec
 from msgspec import structs
@@ -9,7 +9,7 @@ from msgspec import structs
 from fewround.model.design.design import Design
 from fewround.model.design.saved import load_model
 from fewround.model.families.families import get_family
-from fewround.passes.binding.levels import LevelsRequest
+from fewround.passes.binding.stored_levels import StoredLevelsRequest
 from fewround.passes.pilot.settings import Settings
 from fewround.programs.binding.binding import BoundDesign, bind_design
 from fewround.programs.inference.coefficients import (
@@ -71,15 +71,19 @@ def fit_model(
     if start is not None:
         check_start(link, start)
     frozen = None if design_from is None else _load_frozen_design(design_from, specification)
-    bound = yield from bind_design(specification, frozen, run=_run_binding_exchange)
-    return (yield from fit_design(bound, options, start, settings))
+    requests: list[Request[Any]] = []
 
+    def run_binding_exchange(name: str, request: Request[Result]) -> Steps[Result]:
+        if name == "levels":  # workers may use stored statistics, which a recomputation must not
+            request = cast(Request[Result], StoredLevelsRequest(**structs.asdict(request)))
+        else:
+            requests.append(request)
+        return run_exchange(name, request)
 
-def _run_binding_exchange(name: str, request: Request[Result]) -> Steps[Result]:
-    """Let workers use stored statistics, which a recomputation must not."""
-    if name == "levels" and isinstance(request, LevelsRequest):
-        request = cast(Request[Result], structs.replace(request, snapshot_row_count=0))
-    return run_exchange(name, request)
+    bound = yield from bind_design(specification, frozen, run=run_binding_exchange)
+    fit = yield from fit_design(bound, options, start, settings)
+    fit.binding_requests.extend(requests)
+    return fit
 
 
 def _load_frozen_design(fit: SavedFit, specification: ModelSpecification) -> Design:

@@ -4,6 +4,7 @@ To add a field, give it a default: it is then omitted while it has that value, a
 earlier releases stay readable. A field without a default is always written, and always required.
 """
 
+from functools import cached_property
 from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
@@ -364,7 +365,7 @@ class CrossValidation(Record, kw_only=True):
     log_likelihood: float | None = None  # only of a negative binomial; comparable across shapes
 
 
-class FitResult(Result, kw_only=True, tag="fit"):
+class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
     model: ModelSpecification
     row_count: Count
     deviance: float
@@ -394,6 +395,11 @@ class FitResult(Result, kw_only=True, tag="fit"):
     shape_estimate: ShapeEstimate | None = None
     holdout: HoldoutFigures | None = None
     cross_validation: CrossValidation | None = None
+
+    @cached_property
+    def binding_requests(self) -> list[Any]:
+        """Those of its job that a refit needs as stored results. They are not saved or copied."""
+        return []
 
     @property
     def pearson_dispersion(self) -> float | None:

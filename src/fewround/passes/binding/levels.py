@@ -88,9 +88,6 @@ class LevelsRequest(ColumnRequest[LevelsResult], frozen=True):
     specification: ModelSpecification | None
     roles: Roles
     queries: tuple[InputQuery, ...]
-    # Unless it is None, a task that exceeds the column cache stores its statistics and thinned
-    # rows. `resume_program` sets its value.
-    snapshot_row_count: int | None = None
 
     @property
     def is_divisible(self) -> bool:

@@ -1,6 +1,6 @@
 """The result of a `LevelsRequest` as one entry for each input, which other formulas can reuse."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import replace
 
 from msgspec import structs
@@ -12,9 +12,16 @@ from fewround.model.design.design import Design
 from fewround.model.design.selection import ColumnPlan, restrict_column_types
 from fewround.model.families.families import get_family
 from fewround.passes.binding.levels import InputSummary, LevelsRequest, LevelsResult, resolve_roles
-from fewround.passes.pilot.stored_sample import StoredPart, ThinnedPart, choose_tail_weight
+from fewround.passes.pilot.stored_sample import (
+    StoredPart,
+    ThinnedPart,
+    choose_tail_weight,
+    iterate_parts,
+)
 from fewround.passes.shared_cache import compute_key
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result, unpack_result
+from fewround.protocol.rows import RowSource
+from fewround.storage.disk_cache import DiskCache
 
 _MAXIMUM_ENTRY_COUNT = 256  # of one part
 
@@ -51,19 +58,24 @@ def join_entries(entries: Sequence[LevelsResult]) -> LevelsResult:
     )
 
 
-def summarize_parts(request: LevelsRequest, parts: Iterable[StoredPart]) -> Aggregate | None:
-    """Read only the inputs without a stored entry. Return None if the rows have an error."""
-    keys, total = list_entry_keys(request), pack_result(request.create_result())
-    for part in parts:
-        if (result := _summarize_part(request, keys, part)) is None:
-            return None
-        total = merge_aggregates([total, pack_result(result)])
-    summaries = unpack_result(total, request.create_result()).summaries
-    return None if any(len(x.levels) > MAXIMUM_LEVEL_COUNT for x in summaries) else total
+class StoredLevelsRequest(LevelsRequest, frozen=True):
+    """A task that exceeds the column cache stores its statistics and thinned rows."""
+
+    snapshot_row_count: int = 0  # set by `resume_program`
+
+    def read_stored_result(self, source: RowSource, disk_cache: DiskCache) -> Aggregate | None:
+        """Read only the inputs without a stored entry. Return None if the rows have an error."""
+        keys, total = list_entry_keys(self), pack_result(self.create_result())
+        for part in iterate_parts(source, disk_cache):
+            if (result := _summarize_part(self, keys, part)) is None:
+                return None
+            total = merge_aggregates([total, pack_result(result)])
+        summaries = unpack_result(total, self.create_result()).summaries
+        return None if any(len(x.levels) > MAXIMUM_LEVEL_COUNT for x in summaries) else total
 
 
 def _summarize_part(
-    request: LevelsRequest, keys: Sequence[bytes], part: StoredPart
+    request: StoredLevelsRequest, keys: Sequence[bytes], part: StoredPart
 ) -> LevelsResult | None:
     """Columns that are read anyway are also thinned, so that the sample needs no other pass."""
     file_key = f"{(part.key + keys[0]).hex()} levels"
@@ -86,7 +98,7 @@ def _summarize_part(
         kept = dict(list(stored.items())[-_MAXIMUM_ENTRY_COUNT:]) | {keys[0]: stored[keys[0]]}
         part.disk_cache.save_value(part.block_id, file_key, kept)
         if thinned:
-            weight = choose_tail_weight(thinned.design, request.snapshot_row_count or 0)
+            weight = choose_tail_weight(thinned.design, request.snapshot_row_count)
             thinned.save_rows(batches, weight)
     return join_entries([stored[key] for key in keys])
 

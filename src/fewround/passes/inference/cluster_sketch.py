@@ -63,8 +63,8 @@ class SketchRequest(ClusterRequest[Sketch], frozen=True):
         products = np.zeros((size, size) if self.is_small else 0)
         return Sketch(np.zeros((size, self.bucket_count)), products, 0, set())
 
-    def bind_key(self, key: SketchKey) -> "KeyedSketchRequest":
-        return KeyedSketchRequest(**msgspec.structs.asdict(self), key=key)
+    def bind_key(self, get_key: Callable[[], SketchKey]) -> "KeyedSketchRequest":
+        return KeyedSketchRequest(**msgspec.structs.asdict(self), key=get_key())
 
 
 class KeyedSketchRequest(SketchRequest, frozen=True):

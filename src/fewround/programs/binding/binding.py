@@ -26,6 +26,7 @@ from fewround.programs.binding.bases import Basis, fit_bases, list_spline_argume
 from fewround.programs.binding.column_statistics import (
     ColumnStatistics,
     create_levels_request,
+    create_typed_request,
     summarize_inputs,
 )
 from fewround.programs.binding.column_types import copy_frozen_types
@@ -143,6 +144,12 @@ def create_validation_request(
     """Return the request with which `bind_design` validates the rows."""
     roles, queries = _list_inputs(parse_model(specification), frozen)
     return (yield from create_levels_request(specification, roles, queries))[0]
+
+
+def recreate_validation_request(design: Design) -> LevelsRequest:
+    """Do the same without an exchange, for a design that `bind_design` has just returned."""
+    inputs = _list_inputs(parse_model(design.specification), design)
+    return create_typed_request(design.specification, *inputs)
 
 
 def _list_inputs(model: ParsedModel, frozen: Design | None) -> tuple[Roles, list[InputQuery]]:

@@ -71,6 +71,13 @@ def create_levels_request(
     """Return the request with the types of its columns, and the definitions of those columns."""
     names = ColumnPlan(roles, [query.input.expression for query in queries]).names
     roles, schema = yield from bind_column_types(roles, names)
+    return create_typed_request(specification, roles, queries), schema
+
+
+def create_typed_request(
+    specification: ModelSpecification, roles: Roles, queries: Sequence[InputQuery]
+) -> LevelsRequest:
+    """`roles` must have the type of each column of `queries`."""
     factor_columns = {create_column(key) for key, item in roles.column_types if item.is_factor}
     queries = [
         replace(x, kind="factor")
@@ -78,7 +85,7 @@ def create_levels_request(
         else x
         for x in queries
     ]
-    return LevelsRequest(specification, roles, tuple(queries)), schema
+    return LevelsRequest(specification, roles, tuple(queries))
 
 
 def summarize_inputs(

@@ -73,7 +73,8 @@ def compare_fit(
     fit = yield from program
     assert isinstance(fit, FitResult)
     changes = yield from describe_changes(start, fit, new_blocks, bounds)
-    return replace(fit, changes=replace(changes, previous_job_id=previous.job_id))
+    fit.changes = replace(changes, previous_job_id=previous.job_id)
+    return fit
 
 
 def _add_defaults(previous: SavedFit, design: Design) -> SavedFit:
