@@ -158,6 +158,7 @@ class Execution:
                 digest=f"{xxhash.xxh3_64_hexdigest(request)}/{estimate_digest}",
                 reply_shape=pack_result(exchange.request.create_result()).shape,
                 accepts_quorum=exchange.accepts_quorum,
+                quorum_share=exchange.quorum_share,
                 block_ids=exchange.block_ids,
                 new_block_ids=exchange.new_block_ids,
                 measures_speed=not exchange.request.is_stored,

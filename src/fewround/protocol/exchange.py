@@ -63,6 +63,7 @@ class Exchange:
     name: str  # the phase that users see
     request: Request[Any]
     accepts_quorum: bool = False  # True lets the exchange close without the rows of late workers
+    quorum_share: float = 0.75  # of the snapshot's rows: the minimum with `accepts_quorum`
     details: ExchangeDetails = field(default_factory=ExchangeDetails)
     block_ids: frozenset[str] | None = None  # the snapshot's blocks to cover; None covers all
     # Blocks that a stored pass sums separately. Each worker is told only of its own.

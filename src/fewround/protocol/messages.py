@@ -42,7 +42,9 @@ class RegistrationRequest(_Message, frozen=True):
 
 
 class HeartbeatRequest(_Message, frozen=True):
-    """A standby's test of the connection. The worker replies with `Heartbeat`."""
+    """A probe of the connection. The worker replies with `Heartbeat`."""
+
+    sent_at: float | None = None  # by the clock of a leader's core
 
 
 class LeaderState(_Message, frozen=True):
@@ -116,6 +118,7 @@ class TaskProgress(Struct, frozen=True, array_like=True, gc=False):
 class Heartbeat(_Message, frozen=True):
     tasks: tuple[TaskProgress, ...] = ()
     is_warming_up: bool = False  # it has restarted, and is decoding its rows again
+    probed_at: Annotated[float, Meta(ge=0, le=1e12)] | None = None  # `HeartbeatRequest.sent_at`
 
 
 class Release(_Message, frozen=True):

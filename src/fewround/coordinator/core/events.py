@@ -15,6 +15,7 @@ from fewround.protocol.messages import (
     Cancellation,
     Contribution,
     Heartbeat,
+    HeartbeatRequest,
     Release,
     ReleaseRequest,
     Scan,
@@ -90,6 +91,7 @@ class ExchangeRequested(Struct, frozen=True, kw_only=True):
     digest: str
     reply_shape: tuple[int, int]  # see `Aggregate.shape`
     accepts_quorum: bool
+    quorum_share: float = 0.75  # see `Exchange`
     block_ids: frozenset[str] | None = None  # see `Exchange`
     new_block_ids: frozenset[str] = frozenset()  # see `Exchange`
     measures_speed: bool = True  # False if workers may answer without reading their rows
@@ -129,7 +131,7 @@ Event = (
 
 class Send(Struct, frozen=True):
     worker: str
-    message: Scan | Task | Cancellation | ReleaseRequest
+    message: Scan | Task | Cancellation | ReleaseRequest | HeartbeatRequest
     packed_ranges: PackedRanges | None = None  # replaces a task's ranges, which are then a `Part`
 
 

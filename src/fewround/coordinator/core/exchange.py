@@ -48,7 +48,6 @@ from fewround.protocol.messages import (
     count_rows,
 )
 
-_QUORUM_SHARE = 0.75
 # Responsive workers lose at most this share of the snapshot's rows in an exchange, plus one task.
 _TRANSFER_BUDGET = 0.25
 _MAXIMUM_RELEASE_COUNT = 24  # in one tick; each costs the coordinator several messages
@@ -321,7 +320,7 @@ class ExchangeRun:
         return parts
 
     def _has_quorum_rows(self) -> bool:
-        minimum = _QUORUM_SHARE * self._job.snapshot.row_count
+        minimum = self._request.quorum_share * self._job.snapshot.row_count
         return self._request.accepts_quorum and self.covered_row_count >= minimum
 
     def _limit_held_sums(self, aggregate: Aggregate) -> None:
@@ -444,7 +443,7 @@ class ExchangeRun:
         task = Task(
             self.coverage.token,
             len(self._assignments),
-            (-self._job.priority, self._job.submitted_at),
+            self._request.rank,
             self._job.snapshot.dataset,
             cast(tuple[RowRange, ...], part),  # see `Send`
             Raw(self._request.request),
