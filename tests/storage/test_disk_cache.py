@@ -1,3 +1,4 @@
+import asyncio
 import errno
 import os
 import random
@@ -13,6 +14,9 @@ from fewround.columns.construction import convert_column
 from fewround.protocol.rows import Column
 from fewround.storage import disk_cache
 from fewround.storage.disk_cache import DiskCache
+from fewround.worker import disk_upkeep
+from fewround.worker.idle import IdleQueue
+from tests.support.stores import run_in_event_loop
 
 ARRAYS = {
     "text": pa.array(["é", None, "", "é"]),
@@ -101,15 +105,24 @@ def test_a_failed_write_leaves_no_file(tmp_path, monkeypatch):
     assert not list(tmp_path.iterdir())
 
 
-def test_a_filling_disk_stops_writes_and_shrinks_the_cache(tmp_path, monkeypatch):
-    for index in range(10):
-        DiskCache(tmp_path, None).save_value("block", str(index), VALUE)
-    usage = shutil.disk_usage(tmp_path)._replace(total=10**6, free=50_000)
-    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
-    cache = DiskCache(tmp_path, None)
-    assert not cache.save_value("block", "new", VALUE)
-    cache.retain_blocks({"block"})
-    assert len(list(tmp_path.iterdir())) == 5
+@pytest.mark.parametrize("capacity_bytes", [None, 10**6])
+def test_a_delivery_gets_all_of_the_space_of_the_cache(tmp_path, monkeypatch, capacity_bytes):
+    delivered_bytes, usage = 0, shutil.disk_usage(tmp_path)._replace(total=10**6)
+
+    def get_usage(_):
+        return usage._replace(free=usage.total - delivered_bytes - count_bytes(tmp_path))
+
+    monkeypatch.setattr(shutil, "disk_usage", get_usage)
+    cache, value = DiskCache(tmp_path, capacity_bytes), np.zeros(10_000, np.uint8)
+    assert not all(cache.save_value("block", str(index), value) for index in range(100))
+    assert count_bytes(tmp_path) > 400_000
+    for delivered_bytes in range(0, usage.total, 20_000):
+        assert get_usage(tmp_path).free >= 0
+        cache.shrink_to_quota()
+        if delivered_bytes == 500_000:
+            assert count_bytes(tmp_path) > 150_000
+    assert not count_bytes(tmp_path)
+    assert not DiskCache(tmp_path, capacity_bytes).save_value("block", "new", VALUE)
 
 
 @pytest.mark.parametrize(("capacity_bytes", "expected_count"), [(None, 1), (0, 0)])
@@ -118,6 +131,24 @@ def test_entries_of_removed_blocks_and_of_a_disabled_cache_are_deleted(
 ):
     for block_id in "ab":
         DiskCache(tmp_path, None).save_value(block_id, "key", VALUE)
-    DiskCache(tmp_path, capacity_bytes).retain_blocks({"a"})
+    cache = DiskCache(tmp_path, capacity_bytes)
+    cache.retain_blocks({"a"})
+    cache.shrink_to_quota()
     assert len(list(tmp_path.iterdir())) == expected_count
     assert not DiskCache(tmp_path, None).has_value("b", "key")
+
+
+@run_in_event_loop
+async def test_a_worker_without_jobs_shrinks_its_cache(tmp_path, monkeypatch):
+    cache = DiskCache(tmp_path, None)
+    assert cache.save_value("block", "key", VALUE)
+    monkeypatch.setattr(disk_upkeep, "_QUOTA_CHECK_SECONDS", 0.01)
+    queue = IdleQueue(engine=None)
+    disk_upkeep.DiskUpkeep(queue, None, cache)
+    await asyncio.sleep(0.05)
+    assert cache.has_value("block", "key")
+    usage = shutil.disk_usage(tmp_path)._replace(free=0)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    async with asyncio.timeout(30):
+        while cache.has_value("block", "key"):
+            await asyncio.sleep(0.01)

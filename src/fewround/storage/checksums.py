@@ -5,7 +5,7 @@ import io
 import os
 import stat
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -19,6 +19,7 @@ from fewround.storage.partitions import Partitions
 READ_BYTES = 2**19  # read at once, and hashed while still in the L2 cache
 _EXTENT_BYTES = 2**16  # each extent of a file has its own checksum
 _CHECKSUM_BYTES = 8
+_PREFETCH_STEP_BYTES = 2**20  # Linux truncates a request to about the device's largest transfer
 
 Signature = tuple[int, int, int, int, int]
 
@@ -41,6 +42,13 @@ def open_regular_file(path: Path | str) -> Iterator[int]:
         yield descriptor
     finally:
         os.close(descriptor)
+
+
+def prefetch_file(path: Path | str) -> None:
+    """Have the kernel read a file in the background."""
+    with suppress(OSError), open_regular_file(path) as descriptor:
+        for offset in range(0, os.fstat(descriptor).st_size, _PREFETCH_STEP_BYTES):
+            os.posix_fadvise(descriptor, offset, _PREFETCH_STEP_BYTES, os.POSIX_FADV_WILLNEED)
 
 
 def hash_file(

@@ -5,6 +5,7 @@ aligned to a cache line. It is copied into memory and checked there, never mappe
 could change after its check, and an I/O error would end the process.
 """
 
+import math
 import os
 import shutil
 import threading
@@ -27,6 +28,7 @@ from fewround.cache_files import (
 )
 from fewround.columns.memory import allocate_array
 from fewround.storage.block_results import compute_code_version
+from fewround.storage.checksums import prefetch_file
 
 _ALIGNMENT = 64
 _SIZE_BYTES = 8
@@ -35,6 +37,7 @@ _MINIMUM_FREE_SHARE = 0.05  # of the file system
 _UNUSED_SECONDS = 3 * 86400.0  # a full cache evicts only older entries, so a scan keeps its share
 _RECOUNT_SECONDS = 10.0  # for which a full cache is not counted again
 _ALLOWANCE_SHARE = 1 / 16  # of the quota: what all processes may write between their counts
+_RECOUNT_FREE_SHARE = 15 / 16  # `shrink_to_quota` counts when the free space falls to this share
 
 _Value = TypeVar("_Value")
 
@@ -62,6 +65,7 @@ class DiskCache:
         self._lock = threading.Lock()
         self._quota_bytes = self._used_bytes = self._allowance_bytes = 0
         self._counted_at = -_RECOUNT_SECONDS
+        self._free_bytes = math.inf  # the most since `shrink_to_quota` last counted the entries
 
     def has_value(self, block_id: str, key: str) -> bool:
         return self.is_enabled and os.access(self._get_path(block_id, key), os.R_OK)
@@ -100,20 +104,33 @@ class DiskCache:
             os.fdatasync(file.fileno())
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
+    def prefetch_value(self, block_id: str, key: str) -> None:
+        if self.is_enabled:
+            prefetch_file(self._get_path(block_id, key))
+
     def retain_blocks(self, block_ids: Set[str]) -> None:
-        """Remove the entries of other blocks, and the least recently used beyond the quota."""
         prefixes = set(map(_hash_text, block_ids))
         with suppress(OSError):
             remove_abandoned_files(self._directory)
+            for entry in self._list_entries():
+                if not (entry.name.startswith(".") or entry.name.partition("-")[0] in prefixes):
+                    Path(self._directory, entry.name).unlink(missing_ok=True)
+
+    def shrink_to_quota(self) -> None:
+        """Remove the least recently used entries, if the free space has fallen."""
+        with suppress(OSError):
+            free_bytes = shutil.disk_usage(self._directory).free
+            if free_bytes > _RECOUNT_FREE_SHARE * self._free_bytes:
+                self._free_bytes = max(self._free_bytes, free_bytes)
+                return
             entries = self._list_entries()
             used_bytes = sum(entry.byte_count for entry in entries)
             quota_bytes = self._compute_quota(used_bytes)
-            entries.sort(key=lambda entry: entry.name.partition("-")[0] in prefixes)
             for entry in entries:
-                is_held = entry.name.partition("-")[0] in prefixes
-                if not entry.name.startswith(".") and (used_bytes > quota_bytes or not is_held):
+                if used_bytes > quota_bytes and not entry.name.startswith("."):
                     Path(self._directory, entry.name).unlink(missing_ok=True)
                     used_bytes -= entry.byte_count
+            self._free_bytes = free_bytes
 
     def _get_path(self, block_id: str, key: str) -> str:
         return f"{self._directory}/{_hash_text(block_id)}-{_hash_text(key)}"

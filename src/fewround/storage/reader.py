@@ -20,6 +20,7 @@ from fewround.storage.checksums import (
     VerifiedFile,
     get_signature,
     open_regular_file,
+    prefetch_file,
 )
 from fewround.storage.decoder import FileDecoder, decode_small_files
 from fewround.storage.disk_cache import DiskCache
@@ -30,7 +31,6 @@ from fewround.storage.scanner import describe_content_error
 from fewround.storage.stored_columns import RowsKey, StoredColumns, get_cache_key
 
 _MAXIMUM_PREFETCH_BYTES = 2**26
-_PREFETCH_STEP_BYTES = 2**20  # Linux truncates a request to about the device's largest transfer
 _MAXIMUM_KEPT_ROW_BYTES = 64  # of all columns that a commit keeps before any model has used some
 
 BatchReader = Callable[["BlockReader", Sequence[str]], Iterable[Batch]]  # given the column names
@@ -89,12 +89,7 @@ class BlockReader:
                 for rows in ((block_id, segment_start, segment_stop), (block_id, start, part_stop))
             ):
                 return
-            path = self._scanner.data_directory / dataset / file.path
-            with suppress(OSError), open_regular_file(path) as descriptor:
-                for offset in range(0, file.size, _PREFETCH_STEP_BYTES):
-                    os.posix_fadvise(
-                        descriptor, offset, _PREFETCH_STEP_BYTES, os.POSIX_FADV_WILLNEED
-                    )
+            prefetch_file(self._scanner.data_directory / dataset / file.path)
 
     def iterate_batches(
         self, dataset: str, block_id: str, start: int, stop: int, column_names: Sequence[str]

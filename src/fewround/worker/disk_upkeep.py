@@ -1,4 +1,7 @@
-"""The idle work of the disk cache: it drops removed blocks, and saves the columns that jobs use."""
+"""The upkeep of the disk cache: it drops removed blocks, and saves the columns that jobs use.
+
+It also gives space back while other files fill the disk, whether the worker is idle or not.
+"""
 
 import asyncio
 import time
@@ -9,6 +12,7 @@ from fewround.worker.idle import IdleQueue
 
 _DELAY_SECONDS = 1.0  # after the start of the latest task
 _LISTING_SECONDS = 600.0
+_QUOTA_CHECK_SECONDS = 1.0
 
 
 class DiskUpkeep:
@@ -17,9 +21,15 @@ class DiskUpkeep:
         self._scanner = scanner
         self._disk_cache = disk_cache
         self._listed_state: tuple[int, float] | None = None
+        queue.submit_work("disk-quota", self._enforce_quota, is_concurrent=True)
 
     def postpone_work(self) -> None:
         self._queue.submit_work("disk-cache", self._update_cache, _DELAY_SECONDS)
+
+    async def _enforce_quota(self) -> None:
+        while True:
+            await asyncio.to_thread(self._disk_cache.shrink_to_quota)
+            await asyncio.sleep(_QUOTA_CHECK_SECONDS)
 
     async def _update_cache(self) -> None:
         await asyncio.to_thread(self._remove_entries)
