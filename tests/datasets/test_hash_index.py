@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fewround import mapped_arrays
 from fewround.datasets import hash_index, hash_runs
 from fewround.datasets.hash_index import MAXIMUM_COPIES, HashIndex, RepeatStatistics
 from fewround.datasets.repeats import find_repeats
@@ -24,6 +25,7 @@ NIGHT_COUNT = 14
 def use_small_partitions(monkeypatch):
     monkeypatch.setattr(hash_runs, "_PARTITION_SIZE", 1500)
     monkeypatch.setattr(hash_index, "_MAXIMUM_MERGED_WEIGHT", 8000)
+    monkeypatch.setattr(mapped_arrays, "_MINIMUM_FILE_BYTES", 0)
 
 
 def draw_night(generator, fresh, kept):
@@ -86,9 +88,10 @@ def test_every_night_finds_the_repeats_of_the_full_comparison(delivery, seed):
 
         kept |= new  # as with --allow-repeats, so that later nights have repeats in the index
         if dropped:
+            removed = index.select_entries(comparison.dropped)
             index = index.remove_blocks(comparison.dropped)
-            statistics = index.compute_statistics()
-        statistics = index.extend_statistics(statistics, comparison.new)
+            statistics = index.extend_statistics(statistics, [removed], -1)
+        statistics = index.extend_statistics(statistics, comparison.new.iterate_partitions())
         index = index.add_runs(comparison.new.runs)
         expected_index = expected_index.merge(added, kept.keys())
         counts = expected_index.statistics.value_counts

@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+import tempfile
 from collections import Counter
 from functools import partial
 
@@ -47,6 +48,7 @@ def run_coordinator(configuration: CoordinatorConfiguration) -> None:
     """Serve until SIGTERM."""
     check_specification(ModelSpecification(formula="y ~ C(x)"))  # loads the parser
     sys.setswitchinterval(_THREAD_SWITCH_SECONDS)
+    tempfile.tempdir = str(configuration.state_directory)  # /tmp may be in memory
     run_node(configuration.name, _serve_requests(configuration))
 
 

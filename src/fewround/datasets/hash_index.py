@@ -108,7 +108,10 @@ class HashIndex:
         return HashIndex(maximum_hash, tuple(run for run in runs if len(run.blocks)))
 
     def iterate_partitions(self) -> Iterator[Entries]:
-        return iterate_partitions([run.entries for run in self.runs], self.offsets)
+        for entries in iterate_partitions([run.entries for run in self.runs], self.offsets):
+            for run in self.runs:
+                run.storage.release_pages()
+            yield entries
 
     def compute_statistics(self) -> RepeatStatistics:
         statistics = RepeatStatistics()
@@ -116,19 +119,21 @@ class HashIndex:
             statistics = statistics.add_entries(entries)
         return statistics
 
-    def extend_statistics(self, statistics: RepeatStatistics, new: "HashIndex") -> RepeatStatistics:
-        """Return the `statistics` of this index with the blocks of `new`, at the same rate."""
-        for entries in new.iterate_partitions():
+    def extend_statistics(
+        self, statistics: RepeatStatistics, partitions: Iterable[Entries], sign: int = 1
+    ) -> RepeatStatistics:
+        """Add to `statistics` the effect of adding other blocks to this index, times `sign`."""
+        for entries in partitions:
             values = entries.hashes[np.diff(number_values(entries.hashes), prepend=-1) > 0]
             known = self.find_entries(values, MAXIMUM_COPIES)
-            statistics = statistics.add_entries(known, -1)
-            statistics = statistics.add_entries(merge_entries([known, entries]))
+            statistics = statistics.add_entries(known, -sign)
+            statistics = statistics.add_entries(merge_entries([known, entries]), sign)
         return statistics
 
     def count_blocks(self, hashes: Hashes) -> Indices:
         """Return the number of blocks that have each of `hashes`."""
         counts, masks = np.zeros(len(hashes), np.int64), compute_filter_masks(hashes)
-        for run in self.runs:
+        for run, _ in self._read_runs():
             indices, _, sizes = run.locate_hashes(hashes, masks)
             counts[indices] += sizes
         return counts
@@ -136,7 +141,7 @@ class HashIndex:
     def find_entries(self, hashes: Hashes, limit: int) -> Entries:
         """Return the newest `limit` entries of each of the distinct `hashes`."""
         remaining, masks, parts = np.full(len(hashes), limit), compute_filter_masks(hashes), []
-        for run, offset in reversed(list(zip(self.runs, self.offsets, strict=False))):
+        for run, offset in self._read_runs(reverse=True):
             indices, starts, sizes = run.locate_hashes(hashes, masks)
             sizes = np.minimum(sizes, remaining[indices])
             remaining[indices] -= sizes
@@ -149,7 +154,7 @@ class HashIndex:
             run.lowest.select(
                 expand_ranges(*locate_values(run.lowest.hashes, hashes))
             ).shift_blocks(offset)
-            for run, offset in zip(self.runs, self.offsets, strict=False)
+            for run, offset in self._read_runs()
         )
 
     def list_unsampled_lowest(self, maximum_hash: int) -> Entries:
@@ -158,7 +163,7 @@ class HashIndex:
             run.lowest.select(
                 slice(len(run.lowest.truncate(maximum_hash).hashes), None)
             ).shift_blocks(offset)
-            for run, offset in zip(self.runs, self.offsets, strict=False)
+            for run, offset in self._read_runs()
         )
 
     def select_entries(self, blocks: Indices) -> Entries:
@@ -182,7 +187,7 @@ class HashIndex:
 
     def get_records(self, blocks: NDArray[np.integer[Any]]) -> BlockRecords:
         records = np.zeros(len(blocks), BLOCK_RECORD)
-        for run, offset in zip(self.runs, self.offsets, strict=False):
+        for run, offset in self._read_runs():
             is_inside = (blocks >= offset) & (blocks < offset + len(run.blocks))
             records[is_inside] = run.blocks[blocks[is_inside] - offset]
         return records
@@ -192,12 +197,14 @@ class HashIndex:
 
     def get_column(self, name: str) -> NDArray[Any]:
         """Return a field of `BLOCK_RECORD` for all blocks."""
-        columns = (run.blocks[name] for run in self.runs)
-        return np.concatenate([np.zeros(0, BLOCK_RECORD[name]), *columns])
+        column = np.empty(self.block_count, BLOCK_RECORD[name])
+        for run, offset in self._read_runs():
+            column[offset : offset + len(run.blocks)] = run.blocks[name]
+        return column
 
     def _find_values(self, name: str, values: NDArray[Any]) -> Indices:
         parts, values = [np.zeros(0, np.int64)], np.sort(values)
-        for run, offset in zip(self.runs, self.offsets, strict=False):
+        for run, offset in self._read_runs():
             order = run.id_order if name == "id" else run.digest_order
             positions = expand_ranges(*locate_values(run.blocks[name], values, order))
             parts.append(np.sort(order[positions]) + offset)
@@ -205,6 +212,12 @@ class HashIndex:
 
     def _split(self, blocks: Indices) -> Iterator[tuple[HashRun, int, Indices]]:
         """Yield each run, its first block, and its indices of `blocks`."""
-        for run, offset in zip(self.runs, self.offsets, strict=False):
+        for run, offset in self._read_runs():
             is_inside = (blocks >= offset) & (blocks < offset + len(run.blocks))
             yield run, offset, blocks[is_inside] - offset
+
+    def _read_runs(self, reverse: bool = False) -> Iterator[tuple[HashRun, int]]:
+        """Yield each run and its first block, so that only one run is resident at a time."""
+        for index in sorted(range(len(self.runs)), reverse=reverse):
+            yield self.runs[index], self.offsets[index]
+            self.runs[index].storage.release_pages()

@@ -1,16 +1,15 @@
 """The hash samples of a group of blocks, as constant arrays in the order of their hashes."""
 
-import mmap
 import secrets
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from functools import cached_property
 from itertools import chain
 from typing import Any, NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.mapped_arrays import MappedArrays
 from fewround.protocol.hash_samples import Hashes, HashSample
 
 Indices = NDArray[np.int64]
@@ -34,7 +33,6 @@ ARRAY_TYPES: tuple[Any, ...] = ("u8", "u1", "i4", "u8", "u1", "i4", BLOCK_RECORD
 _ENTRIES_PER_FILTER_WORD = 4  # fewer than 1% of absent hashes then pass the filter
 _PARTITION_SIZE = 2**20  # entries that are sorted at once
 _CHUNK_SIZE = 2**15  # hashes whose temporary arrays fit in a core's cache
-_MINIMUM_MAPPED_BYTES = 2**16
 
 
 class Entries(NamedTuple):
@@ -67,6 +65,8 @@ NO_ENTRIES = Entries(np.zeros(0, np.uint64), np.zeros(0, np.uint8), np.zeros(0, 
 
 @dataclass(frozen=True, eq=False)
 class HashRun:
+    """Whoever reads an array other than `filter_words` then calls `storage.release_pages`."""
+
     maximum_hash: int
     entries: Entries
     lowest: Entries  # the `lowest_hashes` of all blocks, whatever `maximum_hash` is
@@ -75,6 +75,9 @@ class HashRun:
     digest_order: Indices
     filter_words: NDArray[np.uint64]  # a Bloom filter, with one word for each interval of hashes
     name: str  # unique
+    identifier_count: int  # the blocks that have an identifier
+    unsampled_count: int  # the blocks without entries
+    storage: MappedArrays
 
     @classmethod
     def from_entries(
@@ -91,18 +94,28 @@ class HashRun:
             np.bitwise_or.at(words, indices, compute_filter_masks(hashes))
         arrays: list[NDArray[Any]] = [*entries, *lowest, blocks]
         arrays += [np.argsort(blocks[name], kind="stable") for name in ("id", "digest")]
-        return cls.from_arrays(maximum_hash, map(_map_array, [*arrays, words]))
+        return cls.from_arrays(maximum_hash, [*arrays, words])
 
     @classmethod
     def from_arrays(cls, maximum_hash: int, arrays: Iterable[NDArray[Any]], name: str = "") -> Self:
         """`arrays` are as in `list_arrays`."""
-        *fields, blocks, id_order, digest_order, words = arrays
-        entries, lowest, name = (
+        *stored, words = arrays
+        has_identifier, sizes = stored[6]["has_identifier"], stored[6]["size"]
+        storage = MappedArrays(stored)
+        *fields, blocks, id_order, digest_order = storage.arrays
+        return cls(
+            maximum_hash,
             Entries(*fields[:3]),
             Entries(*fields[3:]),
+            blocks,
+            id_order,
+            digest_order,
+            MappedArrays([words], may_use_file=False).arrays[0],
             name or secrets.token_hex(8),
+            int(np.count_nonzero(has_identifier)),
+            int(np.count_nonzero(sizes == 0)),
+            storage,
         )
-        return cls(maximum_hash, entries, lowest, blocks, id_order, digest_order, words, name)
 
     @classmethod
     def from_samples(
@@ -124,15 +137,6 @@ class HashRun:
         """Their types are `ARRAY_TYPES`."""
         orders = self.id_order, self.digest_order
         return [*self.entries, *self.lowest, self.blocks, *orders, self.filter_words]
-
-    @cached_property
-    def identifier_count(self) -> int:
-        return int(np.count_nonzero(self.blocks["has_identifier"]))
-
-    @cached_property
-    def unsampled_count(self) -> int:
-        """The blocks without entries."""
-        return int(np.count_nonzero(self.blocks["size"] == 0))
 
     @property
     def weight(self) -> int:
@@ -248,16 +252,6 @@ def compute_filter_masks(hashes: Hashes) -> Hashes:
 
 def _iterate_chunks(size: int) -> Iterator[slice]:
     return (slice(start, start + _CHUNK_SIZE) for start in range(0, size, _CHUNK_SIZE))
-
-
-def _map_array(array: NDArray[Any]) -> NDArray[Any]:
-    """Return a constant copy outside the heap, in which merged runs would leave large gaps."""
-    if array.nbytes < _MINIMUM_MAPPED_BYTES or not array.flags.writeable:
-        return array
-    mapped = np.frombuffer(mmap.mmap(-1, array.nbytes, mmap.MAP_PRIVATE), array.dtype)
-    mapped[:] = array
-    mapped.flags.writeable = False
-    return mapped
 
 
 def _locate_words(hashes: Hashes, maximum_hash: int, word_count: int) -> Indices:

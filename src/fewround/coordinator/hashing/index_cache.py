@@ -25,6 +25,7 @@ from fewround.store.records import HeldBlock
 # Lowering the sampling rate rewrites every run, so it waits until the rate is this far too high.
 _IDLE_RATE_EXCESS = 1.1
 _COMMIT_RATE_EXCESS = 1.25  # only a large delivery gets here, and its commit cannot wait
+_MAXIMUM_SUBTRACTED_ENTRIES = 2**20  # after a larger removal, the statistics are counted again
 
 BlockIds = NDArray[np.bytes_]
 
@@ -46,12 +47,20 @@ class SnapshotIndex:
         missing_ids = self.missing_ids
         if len(missing_ids):
             missing_ids = missing_ids[~np.isin(missing_ids, added.get_column("id"), True)]
-        statistics = state.index.extend_statistics(state.statistics, added)
+        statistics = state.index.extend_statistics(state.statistics, added.iterate_partitions())
         index = state.index.add_runs(added.runs)
         return replace(state, index=index, statistics=statistics, missing_ids=missing_ids)
 
     def remove_blocks(self, blocks: Indices) -> "SnapshotIndex":
-        return self._replace_index(self.index.remove_blocks(blocks)) if len(blocks) else self
+        if not len(blocks):
+            return self
+        index = self.index.remove_blocks(blocks)
+        if self.index.entry_count - index.entry_count > _MAXIMUM_SUBTRACTED_ENTRIES:
+            return self._replace_index(index)
+        statistics = index.extend_statistics(
+            self.statistics, [self.index.select_entries(blocks)], -1
+        )
+        return replace(self, index=index, statistics=statistics)
 
     def truncate(self, maximum_hash: int, excess: float = 1) -> "SnapshotIndex":
         if self.index.maximum_hash <= excess * maximum_hash:

@@ -1,6 +1,7 @@
 """A dataset's hash index on the coordinator's disk: cache files for each run, and their list.
 
-Runs are read whole and verified, so nothing that later happens to a file can affect a commit.
+Runs are read whole, verified and copied, so nothing that later happens to a file can affect
+a commit.
 """
 
 from contextlib import suppress
@@ -45,6 +46,7 @@ def save_index(directory: Path, index: HashIndex, run_list: RunList) -> None:
                 if name not in unused:
                     write_cache_file(directory / name, _FORMAT + name, array.view(np.uint8).data)
                 unused.discard(name)
+            run.storage.release_pages()
         save_cached_value(directory / _LIST_NAME, _FORMAT, run_list)
         for name in unused:
             (directory / name).unlink()
