@@ -192,7 +192,8 @@ def test_preparation_waits_for_a_worker_that_may_return():
     cluster, blocks = create_ring(2, 20)
     cluster.registry.remove_worker("w1")
     work = cluster.planner.prepare_plan(Snapshot("claims", "1", tuple(blocks)), cluster.locations)
-    assert (next(work), next(work), len(cluster.planner.owners)) == (NEXT_TICK, NEXT_TICK, 0)
+    assert (next(work), next(work)) == (NEXT_TICK, NEXT_TICK)
+    assert {cluster.planner.owners.get_owner(block.id, 0) for block in blocks} == {None}
     cluster.registry.add_worker("w1")
     run_steps(work)
     assert {cluster.planner.owners.get_owner(block.id, 0) for block in blocks} == {"w0", "w1"}

@@ -9,6 +9,7 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from fewround.coordinator.core import work_budget
+from fewround.coordinator.core.compact_dict import CompactDict
 from fewround.protocol.datasets import FileEntry, Inventory, Snapshot
 from fewround.protocol.file_table import compare_files
 from fewround.protocol.messages import RowRange, ScanReply
@@ -20,6 +21,8 @@ from fewround.protocol.packing import (
     hash_ranges,
     update_keys,
 )
+
+_BATCH_SIZE = 256  # of the look-ups of a caller that may not need all results
 
 
 def hash_block_id(block_id: str) -> int:
@@ -54,8 +57,9 @@ class BlockLocations:
         self.retired_workers: set[str] = set()
         self.rescanned_at = 0.0  # one rescan serves all the delayed jobs of the dataset
         self._scan_ids: dict[str, int] = {}
-        # By `hash_block_id`, a worker's name for each whole copy.
-        self._whole: dict[int, tuple[str, ...]] = {}
+        # By `hash_block_id`, the workers with a whole copy.
+        self._whole = CompactDict[tuple[str, ...]]()
+        self._further_copies: Counter[tuple[str, int]] = Counter()  # by worker and that key
         self._pieces: dict[str, list[tuple[str, int, int]]] = {}
         self._piece_counts: Counter[str] = Counter()  # by worker
         self._other_files: dict[str, _OtherFiles] = {}  # by worker
@@ -83,31 +87,32 @@ class BlockLocations:
         keys = self.file_keys.get(worker, NO_KEYS)
         ranges = (list(map(get_file_range, files)) for files in (removed, added))
         self.file_keys[worker] = update_keys(keys, *ranges)
-        if (changed_ids := self.changed_ids.setdefault(worker, [])) is not None:
-            changed_ids += [file.block_id for file in chain(removed, added)]
-            if len(changed_ids) > max(len(keys) // 4, 64):
-                self.changed_ids[worker] = None
+        self.record_changed_blocks(worker, (file.block_id for file in chain(removed, added)))
         return True
+
+    def record_changed_blocks(self, worker: str, block_ids: Iterable[str]) -> None:
+        if (changed_ids := self.changed_ids.setdefault(worker, [])) is not None:
+            limit = max(len(self.file_keys.get(worker, ())) // 4, 64)
+            changed_ids += islice(block_ids, limit + 1)
+            if len(changed_ids) > limit:
+                self.changed_ids[worker] = None
 
     def list_holders(self, block_id: str) -> Sequence[str]:
         """Return the workers that have some of the block's rows."""
-        whole, pieces = self._whole.get(hash_block_id(block_id), ()), self._pieces.get(block_id)
+        whole = self._whole.get_value(hash_block_id(block_id)) or ()
+        pieces = self._pieces.get(block_id)
         return (*whole, *(name for name, _, _ in pieces)) if pieces else whole
 
     def find_holders(self, ranges: Iterable[RowRange]) -> Iterator[tuple[RowRange, Sequence[str]]]:
         """Cut `ranges` at the boundaries of pieces, and yield each part with its holders."""
-        for row_range in ranges:
-            block_id, start, stop = row_range
-            whole = self._whole.get(hash_block_id(block_id), ())
-            pieces = self._pieces.get(block_id)
-            if not pieces:
-                is_distinct = len(set(whole)) == len(whole)
-                yield row_range, whole if is_distinct else tuple(dict.fromkeys(whole))
-                continue
-            inner = {row for _, *rows in pieces for row in rows if start < row < stop}
-            for low, high in pairwise([start, *sorted(inner), stop]):
-                partial = [name for name, first, last in pieces if first <= low and high <= last]
-                yield (block_id, low, high), tuple(dict.fromkeys((*whole, *partial)))
+        remaining = iter(ranges)
+        while batch := list(islice(remaining, _BATCH_SIZE)):
+            holders = self._whole.list_values([xxh3_64_intdigest(x[0].encode()) for x in batch])
+            for rows, whole in zip(batch, holders, strict=True):
+                if rows[0] in self._pieces:
+                    yield from self._cut_range(rows, whole or ())
+                else:
+                    yield rows, whole or ()
 
     def list_other_files(self, worker: str, snapshot: Snapshot) -> tuple[list[FileEntry], int]:
         """Return the worker's files whose blocks `snapshot` lacks, and the count of those examined.
@@ -122,6 +127,16 @@ class BlockLocations:
         others = [file for file in candidates if not snapshot.has_block(file.block_id)]
         self._other_files[worker] = _OtherFiles(snapshot, files, others)
         return others, len(candidates)
+
+    def _cut_range(
+        self, row_range: RowRange, whole: Sequence[str]
+    ) -> Iterator[tuple[RowRange, Sequence[str]]]:
+        block_id, start, stop = row_range
+        pieces = self._pieces[block_id]
+        inner = {row for _, *rows in pieces for row in rows if start < row < stop}
+        for low, high in pairwise([start, *sorted(inner), stop]):
+            partial = [name for name, first, last in pieces if first <= low and high <= last]
+            yield (block_id, low, high), tuple(dict.fromkeys((*whole, *partial)))
 
     def _may_hold_removed_block(self, worker: str, previous: Snapshot, snapshot: Snapshot) -> bool:
         if previous is snapshot:
@@ -146,31 +161,39 @@ class BlockLocations:
         return np.sort(hash_ranges((block.id, 0, block.row_count) for block in removed))
 
     def _add_copies(self, worker: str, files: Iterable[FileEntry]) -> None:
-        whole = self._whole
-        extended: dict[tuple[str, ...], tuple[str, ...]] = {}  # blocks share equal tuples
+        keys = []
         for file in files:
             if file.piece:
                 piece = worker, file.piece.start, file.piece.stop
                 self._pieces.setdefault(file.block_id, []).append(piece)
                 self._piece_counts[worker] += 1
             elif file.row_count:  # empty files have one id, and no row to find
-                holders = whole.get(key := hash_block_id(file.block_id), ())
-                if holders not in extended:
-                    extended[holders] = (*holders, worker)
-                whole[key] = extended[holders]
+                keys.append(xxh3_64_intdigest(file.block_id.encode()))
+        changes: dict[int, tuple[str, ...]] = {}
+        extended: dict[tuple[str, ...] | None, tuple[str, ...]] = {}  # blocks share equal tuples
+        for key, holders in zip(keys, self._whole.list_values(keys), strict=True):
+            if key in changes or (holders and worker in holders):
+                self._further_copies[worker, key] += 1
+            elif holders in extended:
+                changes[key] = extended[holders]
+            else:
+                changes[key] = extended[holders] = (*(holders or ()), worker)
+        self._whole.set_values(changes.items())
 
     def _remove_copies(self, worker: str, files: Iterable[FileEntry]) -> None:
         for file in files:
             block_id, key = file.block_id, hash_block_id(file.block_id)
+            holders = self._whole.get_value(key) or ()
             if file.piece:
                 self._pieces[block_id].remove((worker, file.piece.start, file.piece.stop))
                 self._piece_counts[worker] -= 1
                 if not self._pieces[block_id]:
                     del self._pieces[block_id]
+            elif count := self._further_copies.pop((worker, key), 0):
+                if count > 1:
+                    self._further_copies[worker, key] = count - 1
             elif file.row_count:
-                holders = self._whole.pop(key)
-                index = holders.index(worker)
-                if len(holders) > 1:
-                    self._whole[key] = holders[:index] + holders[index + 1 :]
-            if key not in self._whole and block_id not in self._pieces:
+                holders = tuple(name for name in holders if name != worker)
+                self._whole.set_values([(key, holders or None)])
+            if not holders and block_id not in self._pieces:
                 self.dropped_ids.append(block_id)

@@ -1,5 +1,6 @@
 """The row ranges of one task, with the forms that are derived from them."""
 
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import cached_property
 from itertools import chain
@@ -11,7 +12,7 @@ import msgspec
 from fewround.protocol.messages import RowRange, count_rows
 from fewround.protocol.packing import NO_KEYS, PackedRanges, RangeKeys, pack_ranges, update_keys
 
-_BUCKET_COUNT = 256
+_BUCKET_COUNT = 64
 _MAXIMUM_RECORDED_COUNT = 16  # of the changes from a part's base; more would take much memory
 _encode = msgspec.json.Encoder().encode
 _decode_ranges = msgspec.json.Decoder(list[RowRange]).decode
@@ -71,9 +72,9 @@ class Part(Sequence[RowRange]):
 
     def find_ranges(self, block_id: str) -> list[RowRange]:
         bucket = self._buckets.get(_find_bucket(block_id), b"")
-        if _encode(block_id) not in bucket:
-            return []
-        return [rows for rows in _decode_bucket(bucket) if rows[0] == block_id]
+        _, *rests = bucket.split(b",[%b," % _encode(block_id))
+        bounds = (rest.partition(b"]")[0].split(b",") for rest in rests)
+        return [(block_id, int(start), int(stop)) for start, stop in bounds]
 
     def iterate_ranges(self, offset: int) -> Iterator[RowRange]:
         """Decode the ranges lazily, from a bucket that `offset` selects."""
@@ -105,10 +106,11 @@ class Part(Sequence[RowRange]):
         return _decode_bucket(next(iter(self._buckets.values())))[0]
 
     def _add_ranges(self, ranges: list[RowRange]) -> None:
-        buckets = self._buckets
+        groups: defaultdict[int, list[RowRange]] = defaultdict(list)
         for rows in ranges:
-            key = _find_bucket(rows[0])
-            buckets[key] = b"%b,%b" % (buckets.get(key, b""), _encode(rows))
+            groups[_find_bucket(rows[0])].append(rows)
+        for key, group in groups.items():
+            self._buckets[key] = b"%b,%b" % (self._buckets.get(key, b""), _encode(group)[1:-1])
         self._keys = update_keys(self._keys, (), ranges)
         self.row_count += count_rows(ranges)
 

@@ -11,7 +11,7 @@ from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.owners import Owners
 from fewround.coordinator.core.parts import Part
 from fewround.coordinator.core.row_coverage import RowSet
-from fewround.coordinator.core.scheduler import Schedule
+from fewround.coordinator.core.scheduler import Candidate, Schedule
 from fewround.coordinator.core.work_budget import Work, WorkBudget
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.datasets import Block, Snapshot
@@ -143,10 +143,12 @@ class _DatasetSchedule:
     def _assign_blocks(
         self, blocks: list[Block], speeds: dict[str, float], owners: Owners, may_be_increment: bool
     ) -> None:
-        candidates, workers = [], self._workers
+        candidates, workers = list[Candidate](), set(self._workers)
         ranges = [(block.id, 0, block.row_count) for block in blocks if block.row_count]
         for rows, holders in self._locations.find_holders(ranges):
-            if ready_holders := [name for name in holders if name in workers]:
+            if holders and workers.issuperset(holders):
+                candidates.append((rows, holders))
+            elif ready_holders := [name for name in holders if name in workers]:
                 candidates.append((rows, ready_holders))
             else:
                 self.unassigned_rows.add([rows])

@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import chain, islice
 from operator import itemgetter
 
@@ -77,19 +77,22 @@ class Schedule:
             row_counts.setdefault(name, 0)
         unowned = self._assign_to_owners(_split_large_ranges(candidates, row_counts), owners)
         if may_be_increment:
-            new = [each for each in unowned if not owners.get_owner(*each[0][:2])]
+            new = [candidate for candidate, owner in unowned if not owner]
             if count_rows(map(itemgetter(0), new)) < _INCREMENT_SHARE * sum(row_counts.values()):
                 self._choose_owners(new, speeds, owners)
-                unowned = self._assign_to_owners(iter(unowned), owners)
-        unowned.sort(key=lambda candidate: candidate[0][1] - candidate[0][2])  # largest first
-        for rows, holders in unowned:
-            block_id, start, stop = rows
-            _, owner = min(
-                [((row_counts[x] + stop - start) / speeds.get(x, 1.0), x) for x in holders]
-            )
-            if not owners.get_owner(block_id, start):  # an absent owner gets its rows back
-                owners.set_owner(block_id, start, owner)
+                unowned = self._assign_to_owners([candidate for candidate, _ in unowned], owners)
+        unowned.sort(key=lambda item: item[0][0][1] - item[0][0][2])  # largest first
+        chosen: dict[RowRange, str] = {}
+        for (rows, holders), absent_owner in unowned:
+            row_count, lowest_load, owner = rows[2] - rows[1], math.inf, ""
+            for name in holders:
+                load = (row_counts[name] + row_count) / speeds.get(name, 1.0)
+                if load < lowest_load or (load == lowest_load and name < owner):
+                    lowest_load, owner = load, name
+            if not absent_owner:  # it gets its rows back
+                chosen[rows] = owner
             self._change_range(owner, rows, is_added=True)
+        owners.set_owners(chosen)
 
     def rebalance_rows(
         self,
@@ -180,33 +183,39 @@ class Schedule:
             for block_id, start, _ in ranges:
                 owners.set_owner(block_id, start, name)
 
-    def _assign_to_owners(self, candidates: Iterator[Candidate], owners: Owners) -> list[Candidate]:
-        """Return the candidates that have several holders and no owner among them."""
-        unowned = []
-        for candidate in candidates:
+    def _assign_to_owners(
+        self, candidates: Sequence[Candidate], owners: Owners
+    ) -> list[tuple[Candidate, str | None]]:
+        """Return the candidates with several holders and no owner among them, with any owner."""
+        unowned: list[tuple[Candidate, str | None]] = []
+        known = owners.list_owners(list(map(itemgetter(0), candidates)))
+        for candidate, owner in zip(candidates, known, strict=True):
             rows, holders = candidate
-            owner = holders[0] if len(holders) == 1 else owners.get_owner(rows[0], rows[1])
-            if owner and owner in holders:
+            if len(holders) == 1:
+                self._change_range(holders[0], rows, is_added=True)
+            elif owner and owner in holders:
                 self._change_range(owner, rows, is_added=True)
             else:
-                unowned.append(candidate)
+                unowned.append((candidate, owner))
         return unowned
 
 
 def _split_large_ranges(
     candidates: Sequence[Candidate], assigned_counts: Mapping[str, int]
-) -> Iterator[Candidate]:
+) -> list[Candidate]:
     """Divide each range that exceeds one worker's share equally among its holders."""
     row_counts = [stop - start for (_, start, stop), _ in candidates]
     total_row_count = sum(row_counts) + sum(assigned_counts.values())
     share = max(total_row_count / max(len(assigned_counts), 1), 2 * _MINIMUM_PART_ROWS)
+    divided = []
     for candidate, row_count in zip(candidates, row_counts, strict=True):
         if row_count <= share:
-            yield candidate
+            divided.append(candidate)
             continue
         (block_id, start, _), holders = candidate
         part_count = min(len(holders), row_count // _MINIMUM_PART_ROWS)
         for index in range(part_count):
             low = start + row_count * index // part_count
             high = start + row_count * (index + 1) // part_count
-            yield (block_id, low, high), holders
+            divided.append(((block_id, low, high), holders))
+    return divided
