@@ -19,6 +19,7 @@ from fewround.kernels.selection import select_rows
 from fewround.kernels.sums import compute_sums
 from fewround.model.design.design import get_coefficient_transform
 from fewround.model.matrices import Decomposition
+from fewround.passes.binding.levels import RowTotals
 from fewround.passes.encoded_rows import compute_column_sums
 from fewround.passes.pilot.local_fits import PilotRequest
 from fewround.passes.pilot.settings import Settings
@@ -160,9 +161,10 @@ def main():
     threadpool_limits(1)
     simulation = Simulation(arguments.workers, arguments.files)
     settings = Settings(sampling_interval=arguments.interval)
-    sampling = choose_sampling(settings, arguments.workers * simulation.row_count)
+    totals = RowTotals(arguments.workers * simulation.row_count)
+    sampling = choose_sampling(settings, totals.row_count)
     objective, summary, _ = drive_program(
-        bind_objective(simulation.design, sampling), simulation.compute_summary
+        bind_objective(simulation.design, totals, sampling), simulation.compute_summary
     )
     initial_estimate = compute_initial_estimate(objective, summary)
     share = RoundForecast(objective, summary, TOLERANCE).choose_score_share(initial_estimate)

@@ -8,10 +8,11 @@ import numpy as np
 
 from fewround.columns.operations import get_values
 from fewround.kernels.selection import select_rows
+from fewround.passes.binding.levels import RowTotals
 from fewround.passes.execution import run_request
 from fewround.passes.newton.sums import SumsRequest
 from fewround.passes.pilot.local_fits import PilotRequest
-from fewround.passes.pilot.sampling import RowTotals, Sample, Sampler, Subsample
+from fewround.passes.pilot.sampling import Sample, Sampler, Subsample
 from fewround.passes.row_cache import RowCache, get_encoding_key
 from fewround.protocol.aggregate import merge_aggregates, pack_result, unpack_result
 from fewround.protocol.codec import encode_value
@@ -32,6 +33,11 @@ class RowBlock(RowCache):
             select_rows(rows, indices[start : start + BATCH_ROW_COUNT])
             for start in range(0, len(indices), BATCH_ROW_COUNT)
         ]
+
+    @property
+    def totals(self):
+        """The study uses neither an `alpha` nor the log-likelihood."""
+        return RowTotals(self.row_count, self.row_count)
 
     def check_interrupt(self):
         pass
@@ -84,8 +90,7 @@ class CellBlock(RowBlock):
             batch = replace(select_rows(rows, indices), weights=Column("float", weights))
             segments = np.zeros(len(indices), np.uint8)
             subsamples.append(Subsample(batch, weights, segments) if len(indices) else None)
-        totals = RowTotals(self.row_count, self.row_count, self.row_count)
-        return Sample(subsamples, totals)
+        return Sample(subsamples, self.row_count)
 
     def compute(self, request):
         if not getattr(request, "sampling", None):

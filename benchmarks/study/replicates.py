@@ -68,7 +68,8 @@ class Replicate:
     def bind_objective(self, settings, cost):
         self.driver.discard_samples()
         sampling = choose_sampling(settings, self.driver.pooled.row_count)
-        return self.driver.run_program(bind_objective(self.dataset.design, sampling), cost)
+        program = bind_objective(self.dataset.design, self.driver.pooled.totals, sampling)
+        return self.driver.run_program(program, cost)
 
     def run_pilot(self, summary, settings, cost):
         pilot = self.driver.run_program(find_pilot(self.objective, summary, settings), cost)

@@ -31,7 +31,7 @@ OPTIONS = FitOptions()
 def measure_fit(setting, replicate):
     with threadpool_limits(1):
         dataset, cost = create_dataset(setting, replicate), Cost()
-        bound = BoundDesign(dataset.design, len(dataset.table), 0, len(dataset.table), [])
+        bound = BoundDesign(dataset.design, len(dataset.table), 0, dataset.driver.pooled.totals, [])
         start_time = time.process_time()
         result = dataset.driver.run_program(fit_design(bound, OPTIONS), cost)
         seconds = time.process_time() - start_time

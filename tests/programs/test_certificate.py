@@ -25,9 +25,9 @@ FORMULAS = [FORMULA, "y ~ C(a) * C(b) + C(b):x", "y ~ 0 + x + z", "y ~ 0 + C(a)"
 
 
 def create_objective(frame, formula, family, **fields):
-    design = bind_tables(formula, frame, family=family, **FAMILY_FIELDS[family], **fields).design
+    bound = bind_tables(formula, frame, family=family, **FAMILY_FIELDS[family], **fields)
     sources = [create_source(frame)]
-    program = bind_objective(design, choose_sampling(Settings(), len(frame)))
+    program = bind_objective(bound.design, bound.totals, choose_sampling(Settings(), len(frame)))
     return run_program(program, sources)[0], sources
 
 

@@ -44,7 +44,7 @@ def load_sample(frame, shared, formula, fields, row_count=ROW_COUNT):
     design = bind_tables(formula, frame, **fields).design
     source = create_source(frame[:row_count], "block", batch_row_count=20_000)
     sample = RowCache(shared).load_sample(source, design, SAMPLING)
-    content = [sample.totals]
+    content = [sample.row_count]
     for subsample in sample.subsamples:
         batch = subsample.batch
         columns = (*batch.factors, *batch.variables, batch.response, batch.exposure, batch.weights)

@@ -58,10 +58,10 @@ def fit_claims(frame, exchanges):
 
 def create_sampled_objective(family):
     frame = create_frame(family, 20_000)
-    design = bind_tables(FORMULA, frame, family=family, **FAMILY_FIELDS[family]).design
+    bound = bind_tables(FORMULA, frame, family=family, **FAMILY_FIELDS[family])
     sources = [create_source(block) for block in split_rows(frame, [1, 2])]
     objective, summary, _ = run_program(
-        bind_objective(design, choose_sampling(SPARSE, len(frame))), sources
+        bind_objective(bound.design, bound.totals, choose_sampling(SPARSE, len(frame))), sources
     )
     return (
         objective,

@@ -63,9 +63,10 @@ def test_compressed_form_has_the_sums_and_the_sample_of_its_rows():
 
     sampling = choose_sampling(Settings(sampling_interval=8), len(indices))
     expected, actual = (
-        Driver(block, [block]).run_program(bind_objective(design, sampling))[1] for block in blocks
+        Driver(block, [block]).run_program(bind_objective(design, block.totals, sampling))[1]
+        for block in blocks
     )
-    assert actual.informative_row_count == expected.informative_row_count
+    assert actual.covered_share == expected.covered_share == 1
     assert actual.class_grams[0] == pytest.approx(expected.class_grams[0], abs=1e-6)
     assert actual.weight_total == pytest.approx(expected.weight_total, rel=0.03)
     sampled_row_count = sum(

@@ -104,9 +104,9 @@ def fit_design(
     """Run all that follows the binding. A refit shares it, and so has every model option."""
     specification = bound.design.specification
     settings = adapt_settings(settings or Settings(), bound.design, options.order)
-    sampling = choose_sampling(settings, bound.observation_count)
+    sampling = choose_sampling(settings, bound.totals.row_count)
     design = yield from check_cluster_column(bound.design)
-    objective, summary, doubts = yield from bind_objective(design, sampling)
+    objective, summary, doubts = yield from bind_objective(design, bound.totals, sampling)
     objective = yield from add_saturated_likelihoods(objective)
     tolerance, validation, shape_estimate = options.tolerance, None, None
     if specification.has_path:

@@ -23,11 +23,13 @@ from fewround.columns.operations import (
 )
 from fewround.errors import abbreviate_names
 from fewround.expressions.nodes import list_columns, resolve_alternatives
+from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.limits import MAXIMUM_LABEL_LENGTH, MAXIMUM_LEVEL_COUNT
 from fewround.model.design.design import EncodedBatch, Input, Roles
 from fewround.model.design.selection import ColumnPlan, Selection
-from fewround.model.families.families import get_family
+from fewround.model.families.families import Family, get_family
 from fewround.passes.contract import ColumnRequest, DesignRequest
+from fewround.passes.encoded_rows import count_informative_rows, sum_informative_weights
 from fewround.protocol.aggregate import DataError, FloatArray, Label, Range
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.specification import ModelSpecification
@@ -67,11 +69,27 @@ class InputSummary:
 
 
 @dataclass(slots=True)
+class RowTotals:
+    """Exact sums over the selected rows that have a positive exposure and weight."""
+
+    row_count: int = 0
+    weight_total: float = 0.0  # of the prior weights
+    saturated_log_likelihood: float = 0.0  # 0 for a family with a dispersion parameter
+
+    def add_batch(self, batch: EncodedBatch, family: Family) -> None:
+        self.row_count += count_informative_rows(batch)
+        self.weight_total += sum_informative_weights(batch)
+        if not family.has_dispersion_parameter:
+            self.saturated_log_likelihood += compute_saturated_log_likelihood(family, 1.0, [batch])
+
+
+@dataclass(slots=True)
 class LevelsResult:
     summaries: tuple[InputSummary, ...]  # of each query
     selected_row_count: int = 0
     excluded_row_count: int = 0
     observation_count: int = 0  # the selected rows without a zero multiplier
+    totals: RowTotals = field(default_factory=RowTotals)  # zero without a response
     # Of the columns that the selected rows need: those that some batch has, or lacks.
     present_columns: set[Label] = field(default_factory=set)
     absent_columns: set[Label] = field(default_factory=set)
@@ -141,7 +159,10 @@ class _Profiler:
         self._result.observation_count += selection.row_count
         if selection.row_count:
             if self._family:
-                selection.evaluate_roles(plan.roles, self._family)
+                response, *roles = selection.evaluate_roles(plan.roles, self._family)
+                if response and not selection.errors:
+                    rows = EncodedBatch(selection.row_count, (), (), response, *roles)
+                    self._result.totals.add_batch(rows, self._family)
             for index, item in enumerate(inputs):
                 self._add_input(selection, index, item)
         names = self._column_names if selection.selected_row_count else plan.condition_names

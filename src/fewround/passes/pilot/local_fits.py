@@ -161,7 +161,7 @@ class PilotRequest(SampleRequest[PilotResult], frozen=True):
             [subsample.batch.row_count if subsample else 0 for subsample in sample.subsamples]
         )
         # A sparse sample's noise is far larger than the error that a further pass would remove.
-        sparsity = max(sample.totals.row_count / max(int(row_counts.sum()), 1), 1.0)
+        sparsity = max(sample.row_count / max(int(row_counts.sum()), 1), 1.0)
         fitter = LocalFitter(
             self.design,
             get_family(self.design.specification),

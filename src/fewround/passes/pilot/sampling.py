@@ -6,20 +6,18 @@ The sample only selects the starting point of the rounds, so it never affects th
 import math
 from collections.abc import Callable, Hashable, Iterable, Mapping
 from dataclasses import dataclass, replace
-from typing import Any, AnyStr, NamedTuple
+from typing import Any, AnyStr
 
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from fewround.columns.memory import allocate_array
 from fewround.columns.operations import RowIndices, get_values
 from fewround.columns.row_loops import find_true_indices, gather_entries
-from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.model.design.design import Design, EncodedBatch
-from fewround.model.design.selection import restrict_column_types
 from fewround.model.families.families import get_family
 from fewround.passes.contract import DesignRequest
-from fewround.passes.encoded_rows import count_informative_rows, sum_informative_weights
 from fewround.passes.pilot.drawn_rows import (
     SEGMENT_COUNT,
     DrawnRows,
@@ -31,7 +29,7 @@ from fewround.passes.pilot.drawn_rows import (
 )
 from fewround.passes.pilot.sampled_inputs import SampledInputs
 from fewround.passes.pilot.tails import find_tail_rows, list_tails
-from fewround.passes.shared_cache import BatchValues, SharedCache, compute_key
+from fewround.passes.shared_cache import BatchValues, SharedCache
 from fewround.protocol.aggregate import FloatArray, Result
 from fewround.protocol.rows import Column
 
@@ -58,15 +56,6 @@ class Sampling(Struct, frozen=True, kw_only=True):
     subsample_count: int  # rows are assigned at random to this many sub-blocks
 
 
-class RowTotals(NamedTuple):
-    """Exact sums over all selected rows. See `programs.newton.summary.Summary`."""
-
-    row_count: int = 0
-    informative_row_count: int = 0
-    weight_total: float = 0.0
-    saturated_log_likelihood: float = 0.0
-
-
 @dataclass(frozen=True, slots=True)
 class Subsample:
     """The sampled rows of the smallest sub-block."""
@@ -79,7 +68,7 @@ class Subsample:
 @dataclass(frozen=True, slots=True)
 class Sample:
     subsamples: list[Subsample | None]  # None for a subsample without rows
-    totals: RowTotals
+    row_count: int  # the selected rows from which it is drawn
 
 
 # Rows, and the factor of their sums.
@@ -124,19 +113,6 @@ def compute_whole_event_share(sampling: Sampling) -> float:
     return max(pooled_share, _EVENT_QUOTA / sampling.interval)
 
 
-def compute_totals_key(design: Design) -> bytes:
-    """Return a value that is equal for designs whose `RowTotals` are."""
-    family = get_family(design.specification)
-    has_alpha = design.specification.alpha is not None
-    return compute_key(
-        restrict_column_types(design.roles),
-        family.name,
-        family.parameter,
-        family.has_dispersion_parameter,
-        has_alpha,
-    )
-
-
 class Sampler:
     """Draws the sample of a task that has `row_count` rows before `where` selects any.
 
@@ -160,9 +136,8 @@ class Sampler:
         self._cache = cache or SharedCache(0)
         self._inputs = SampledInputs(design)
         self._tails = list_tails(design, self.interval) if self.interval > 1 else []
-        self._totals_key = compute_totals_key(design)
         self._subsample_count = sampling.subsample_count
-        self._totals: list[RowTotals] = []
+        self._row_count = 0
         self._subsample_starts: list[tuple[int, ...]] = []  # of each part
         # For each input, then for the intervals and for the segments, the array of each part.
         self._parts: list[list[NDArray[Any]]] = [[] for _ in range(len(self._inputs.gathers) + 2)]
@@ -170,15 +145,15 @@ class Sampler:
     def add_batch(self, batch: EncodedBatch | None, seed: int) -> None:
         """`seed` identifies the batch's rows. Without `batch`, `CacheMissError` can be raised."""
         values = BatchValues(self._cache, seed, batch)
-        totals = values.load_value(self._totals_key, compute_row_totals, self._design)
+        row_count = values.load_value(self._inputs.selection_key, lambda rows: rows.row_count)
         event_key = self._inputs.response_key, self._family.name
         event_count = self.interval > 1 and values.load_value(event_key, count_events, self._family)
-        event_interval = self._choose_event_interval(event_count, totals.row_count)
+        event_interval = self._choose_event_interval(event_count, row_count)
         options = self.interval, event_interval, self._subsample_count
         key = event_key, options
         drawn = values.load_value(key, draw_rows, self._family, *options, seed)
-        row_sets = self._find_rare_rows(values, totals.row_count)
-        row_sets |= self._find_tail_rows(values, totals.row_count)
+        row_sets = self._find_rare_rows(values, row_count)
+        row_sets |= self._find_tail_rows(values, row_count)
         if row_sets:
             added_key = key, tuple(row_sets)
             added = values.load_value(added_key, add_whole_rows, drawn, [*row_sets.values()], seed)
@@ -186,25 +161,25 @@ class Sampler:
             drawn.intervals[added.positions] = 1
             self._add_part(values, added_key, added.rows)
         self._add_part(values, key, drawn)
-        self._totals.append(totals)
+        self._row_count += row_count
         self.seeds.append(seed)
 
     def add_thinned_batch(
         self,
         batch: EncodedBatch | None,
         seed: int,
-        totals: RowTotals,
+        row_count: int,
         whole_count: int,
         thinned_interval: int,
     ) -> None:
         """Each row of `batch` after the first `whole_count` stands for `thinned_interval` rows."""
-        self._totals.append(totals)
+        self._row_count += row_count
         if batch is None:
             return
         step = max(
             round(self.interval / thinned_interval), -(-self.minimum_interval // thinned_interval)
         )
-        whole_step = self._choose_event_interval(whole_count, totals.row_count)
+        whole_step = self._choose_event_interval(whole_count, row_count)
         generator = np.random.default_rng([seed, 1])
         whole = draw_indices(whole_count, whole_step, generator)
         others = draw_indices(batch.row_count - whole_count, step, generator)
@@ -224,9 +199,8 @@ class Sampler:
             pairs = list(zip(parts, self._subsample_starts, strict=True))
             parts.clear()  # so that only one input is in memory twice
             for index, arrays in enumerate(subsamples):
-                arrays.append(np.concatenate([x[at[index] : at[index + 1]] for x, at in pairs]))
-        totals = RowTotals(*map(sum, zip(*self._totals, strict=True)))
-        return Sample(list(map(self._create_subsample, subsamples)), totals)
+                arrays.append(_join_arrays([x[at[index] : at[index + 1]] for x, at in pairs]))
+        return Sample(list(map(self._create_subsample, subsamples)), self._row_count)
 
     def _choose_event_interval(self, event_count: int, row_count: int) -> int:
         interval = 1
@@ -276,14 +250,10 @@ class Sampler:
         return Subsample(replace(batch, weights=Column("float", weights)), intervals, arrays[-1])
 
 
-def compute_row_totals(batch: EncodedBatch, design: Design) -> RowTotals:
-    family, has_alpha = get_family(design.specification), design.specification.alpha is not None
-    count, saturated = count_informative_rows(batch), 0.0
-    if not family.has_dispersion_parameter:
-        saturated = compute_saturated_log_likelihood(family, 1.0, [batch])
-    has_weights = has_alpha and batch.weights is not None
-    weight_total = sum_informative_weights(batch) if has_weights else count
-    return RowTotals(batch.row_count, count, weight_total, saturated)
+def _join_arrays(arrays: list[NDArray[Any]]) -> NDArray[Any]:
+    """The pool's memory causes no page faults, which would take longer than the copy."""
+    dtype = np.result_type(*{array.dtype for array in arrays})
+    return np.concatenate(arrays, out=allocate_array(sum(map(len, arrays)), dtype))
 
 
 def _find_rare_factor_rows(batch: EncodedBatch, factor_index: int, *arguments: int) -> RowIndices:

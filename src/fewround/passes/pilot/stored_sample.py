@@ -21,16 +21,13 @@ from fewround.errors import RefusalError
 from fewround.kernels.selection import select_rows as select_encoded_rows
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder
-from fewround.model.design.selection import ColumnPlan, Selection
+from fewround.model.design.selection import ColumnPlan, Selection, restrict_column_types
 from fewround.model.families.families import get_family
 from fewround.passes.pilot.drawn_rows import SEGMENT_COUNT, compute_seed, draw_indices, mark_events
 from fewround.passes.pilot.sampling import (
-    RowTotals,
     Sampler,
     WeightedBatch,
     choose_rare_factors,
-    compute_row_totals,
-    compute_totals_key,
     find_rare_rows,
 )
 from fewround.passes.pilot.thinning import draw_runs, has_similar_neighbors
@@ -54,7 +51,7 @@ class _Head(Struct):
     """A batch's events and rare rows, and then one in `HEAD_INTERVAL` of its other rows."""
 
     seed: int
-    totals: RowTotals
+    row_count: int  # of the selected rows
     whole_count: int
     columns: dict[str, Column]
 
@@ -110,7 +107,8 @@ class ThinnedPart:
 
     def __init__(self, part: StoredPart, design: Design, names: Iterable[str]) -> None:
         self._part, self.design = part, design
-        self._key = (part.key + compute_totals_key(design)).hex()
+        family = get_family(design.specification)
+        self._key = (part.key + compute_key(restrict_column_types(design.roles), family.name)).hex()
         part.start_read()
         self.heads = part.disk_cache.load_value(part.block_id, self._key, list[_Head])
         # New entries keep the stored columns, so that alternating formulas do not replace them.
@@ -160,7 +158,8 @@ def add_stored_rows(
     for part in parts:
         for head in ThinnedPart(part, design, encoder.column_names).load_heads(pooled_row_count):
             rows = _encode_columns(encoder, head.columns)
-            sampler.add_thinned_batch(rows, head.seed, head.totals, head.whole_count, HEAD_INTERVAL)
+            counts = head.row_count, head.whole_count
+            sampler.add_thinned_batch(rows, head.seed, *counts, HEAD_INTERVAL)
 
 
 def iterate_stored_rows(
@@ -201,7 +200,7 @@ def _thin_batch(batch: Batch, design: Design, weight: float) -> tuple[_Head, _Ta
     indices = np.concatenate([whole, drawn[~gather_entries(is_whole, drawn)]])
     indices = indices if selected is None else selected[indices]
     columns = {name: _gather_rows(column, indices) for name, column in batch.columns.items()}
-    head = _Head(seed, compute_row_totals(rows, design), len(whole), columns)
+    head = _Head(seed, rows.row_count, len(whole), columns)
     return head, _draw_tail(batch, design, weight, indices[: len(whole)], seed + 1)
 
 

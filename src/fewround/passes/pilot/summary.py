@@ -1,4 +1,4 @@
-"""Exact row counts, and the cross products of the sample."""
+"""The cross products of the sample."""
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -38,9 +38,7 @@ class SummaryResult:
     interval_sums: FloatArray
     class_grams: FloatArray
     class_counts: FloatArray
-    informative_row_count: int = 0
-    exact_weight_total: float = 0.0
-    saturated_log_likelihood: float = 0.0
+    row_count: int = 0  # of `Sample`
     weight_total: float = 0.0
     response_total: float = 0.0
     offset_total: float = 0.0
@@ -68,9 +66,7 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
         self, result: SummaryResult, sample: Sample, check_interrupt: Callable[[], None]
     ) -> None:
         family = get_family(self.design.specification)
-        result.informative_row_count = sample.totals.informative_row_count
-        result.exact_weight_total = sample.totals.weight_total
-        result.saturated_log_likelihood = sample.totals.saturated_log_likelihood
+        result.row_count = sample.row_count
         for subsample in filter(None, sample.subsamples):
             check_interrupt()
             self._add_responses(result, family, subsample)

@@ -21,7 +21,7 @@ from fewround.model.formula.parser import (
     parse_model,
     parse_where,
 )
-from fewround.passes.binding.levels import InputQuery, LevelsRequest
+from fewround.passes.binding.levels import InputQuery, LevelsRequest, RowTotals
 from fewround.programs.binding.bases import Basis, fit_bases, list_spline_arguments
 from fewround.programs.binding.column_statistics import (
     ColumnStatistics,
@@ -54,7 +54,7 @@ class BoundDesign:
     design: Design
     selected_row_count: int
     excluded_row_count: int
-    observation_count: int
+    totals: RowTotals
     merged_levels: list[MergedLevel]
 
 
@@ -243,7 +243,7 @@ def _create_bound_design(
     design: Design, statistics: ColumnStatistics, merged_levels: list[MergedLevel]
 ) -> BoundDesign:
     row_counts = (statistics.selected_row_count, statistics.excluded_row_count)
-    return BoundDesign(design, *row_counts, statistics.observation_count, merged_levels)
+    return BoundDesign(design, *row_counts, statistics.totals, merged_levels)
 
 
 def _create_extra_factor(component: Component, statistics: ColumnStatistics) -> Factor:

@@ -15,6 +15,7 @@ from fewround.passes.binding.levels import (
     InputSummary,
     LevelsRequest,
     LevelsResult,
+    RowTotals,
     resolve_roles,
 )
 from fewround.programs.binding.column_types import bind_column_types
@@ -60,7 +61,7 @@ class ColumnStatistics:
     roles: Roles
     selected_row_count: int
     excluded_row_count: int
-    observation_count: int
+    totals: RowTotals
     numbers: dict[Expression, NumberSummary]
     factors: dict[str, LabelSummary]  # by `InputQuery.input.name`
 
@@ -116,9 +117,8 @@ def summarize_inputs(
         raise RefusalError("invalid_value", message)
     column_names = set(map(str, result.present_columns))
     orders = {create_column(key): (x.categories, x.is_unordered) for key, x in schema.items()}
-    statistics = ColumnStatistics(
-        resolve_roles(roles, column_names), selected_row_count, excluded_row_count, count, {}, {}
-    )
+    counts = selected_row_count, excluded_row_count, result.totals
+    statistics = ColumnStatistics(resolve_roles(roles, column_names), *counts, {}, {})
     for query, summary in zip(queries, result.summaries, strict=True):
         expression = resolve_alternatives(query.input.expression, column_names)
         if summary.extremes:

@@ -95,7 +95,7 @@ class RoundForecast:
         scale = min(self._compute_largest_scale(step) for step in steps)
         variance = _TRIAL_VARIANCE * (scale / _PARTIAL_ERROR_MARGIN) ** 2
         # One in k rows gives the step the variance (k - 1) * row_variance, in squared errors.
-        event_share = min(summary.class_counts) / summary.informative_row_count
+        event_share = min(summary.class_counts) / summary.sampling.pooled_row_count
         has_whole_events = event_share < _SAFETY_FACTOR * compute_whole_event_share(
             self.summary.sampling
         )
@@ -132,12 +132,14 @@ class _SamplingErrors:
         interval = summary.sampling.interval
         self._bounds, self._summary = bounds, summary
         self._generator = np.random.default_rng(0)
-        event_share = min(summary.class_counts) / summary.informative_row_count
+        event_share = min(summary.class_counts) / summary.sampling.pooled_row_count
         self._score_variance = (interval - 1) * min(information_spread * event_share, 1.0)
         # The relative variance of the sample's total information.
-        self._total_variance = (interval - 1) * information_spread / summary.informative_row_count
+        self._total_variance = (
+            (interval - 1) * information_spread / summary.sampling.pooled_row_count
+        )
         weights = bounds.sum_cells(summary.gram @ bounds.constant) / summary.weight_total
-        self._cell_shares = np.maximum(weights, 1 / summary.informative_row_count)
+        self._cell_shares = np.maximum(weights, 1 / summary.sampling.pooled_row_count)
         # The deviation of a cell's sampling error, relative to that at `interval`: 0 if kept whole.
         intervals = bounds.sum_cells(summary.interval_sums) / summary.weight_total
         ratios = np.clip(intervals / self._cell_shares / (interval - 1), 0.0, 1.0)

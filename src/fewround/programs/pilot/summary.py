@@ -11,9 +11,8 @@ from fewround.model.design.design import Design
 from fewround.model.design.penalty import create_penalty, is_penalized, select_free_terms
 from fewround.model.families.families import Family, get_family
 from fewround.model.matrices import Decomposition, unpack_triangle
-from fewround.passes.pilot.sampling import (
-    Sampling,
-)
+from fewround.passes.binding.levels import RowTotals
+from fewround.passes.pilot.sampling import Sampling
 from fewround.passes.pilot.summary import OFFSET_LIMIT, SummaryRequest
 from fewround.programs.newton.curvature import bind_offset_range
 from fewround.programs.newton.diagnosis import diagnose_design
@@ -28,16 +27,14 @@ _INITIAL_CREDIBILITY = 30.0
 
 @dataclass(frozen=True)
 class Summary:
-    """Pooled statistics. The first three totals are exact; the others come from the sample.
+    """Pooled statistics. They estimate the sums over all rows, even if only a quorum has replied.
 
     With a log link, a row's base is exposure * exp(offset - offset_center), its response is
     divided by the base and its weight is multiplied by it. With another link the base is 1.
     """
 
     sampling: Sampling
-    informative_row_count: int
-    exact_weight_total: float  # of those rows' prior weights; their count in a model without alpha
-    saturated_log_likelihood: float  # at unit dispersion
+    covered_share: float  # of the rows
     offset_center: float
     gram: FloatArray  # X'WX
     response_sums: FloatArray  # X'Wy
@@ -68,14 +65,14 @@ class Summary:
             return mean
         return float(np.clip(mean, 1e-300, family.maximum * (1 - 1e-15)))
 
-    def describe_responses(self, family: Family) -> ResponseTotals:
+    def describe_responses(self, family: Family, totals: RowTotals) -> ResponseTotals:
         mean = self.response_total / self.prior_weight_total
         if not min(self.class_counts) > 0:  # possible without an intercept, or with a penalty
-            mean = abs(mean - 1 / (1 + self.informative_row_count))
+            mean = abs(mean - 1 / (1 + totals.row_count))
         offset = self.offset_total / self.weight_total + self.offset_center
         return ResponseTotals(
-            observation_count=self.informative_row_count,
-            saturated_log_likelihood=self.saturated_log_likelihood,
+            observation_count=totals.row_count,
+            saturated_log_likelihood=totals.saturated_log_likelihood,
             weight_total=self.prior_weight_total,
             mean_response=mean,
             null_intercept=float(family.apply_link(self.compute_mean(family)) - offset),
@@ -83,9 +80,14 @@ class Summary:
         )
 
 
-def bind_objective(design: Design, sampling: Sampling) -> Steps[tuple[Objective, Summary, Doubts]]:
+def bind_objective(
+    design: Design, totals: RowTotals, sampling: Sampling
+) -> Steps[tuple[Objective, Summary, Doubts]]:
     """Run the summary, and refuse a model that it shows to have no estimate."""
-    summary = yield from summarize_rows(design, sampling)
+    # An estimated credibility depends on the summary, and must not depend on which workers reply.
+    summary = yield from summarize_rows(design, sampling, not is_penalized(design))
+    if summary.covered_share < 1 and not summary.event_decomposition.is_well_conditioned:
+        summary = yield from summarize_rows(design, sampling)  # a late worker may have a level
     if min(summary.class_counts) == 0 and sampling.interval > 1:
         summary = yield from summarize_rows(design, structs.replace(sampling, interval=1))
     family = yield from bind_offset_range(design, get_family(design.specification))
@@ -103,17 +105,17 @@ def bind_objective(design: Design, sampling: Sampling) -> Steps[tuple[Objective,
             "So few rows have a positive weight that the largest sample has none of them. Select"
             " those rows with a row filter.",
         )
-    objective = create_objective(design, family, summary.describe_responses(family))
+    objective = create_objective(design, family, summary.describe_responses(family, totals))
     if is_penalized(design):
         strength = _INITIAL_CREDIBILITY * objective.event_information
-        penalty = create_penalty(design, objective.transform, summary.exact_weight_total, strength)
+        penalty = create_penalty(design, objective.transform, totals.weight_total, strength)
         objective = replace(objective, penalty=penalty)
-    if objective.has_estimated_dispersion and summary.informative_row_count <= len(free_indices):
+    if objective.has_estimated_dispersion and totals.row_count <= len(free_indices):
         raise RefusalError(
             "invalid_model",
             f"The dispersion needs more rows than parameters, but the model's parameter count is"
             f" {len(design.parameter_names)} and the number of rows with positive exposure and"
-            f" weight is {summary.informative_row_count}. Remove terms or add rows.",
+            f" weight is {totals.row_count}. Remove terms or add rows.",
         )
     # With one boundary, the rows whose response is not at it can prove that the estimate exists.
     can_be_separated = family.lower_boundary is not None and (
@@ -122,26 +124,27 @@ def bind_objective(design: Design, sampling: Sampling) -> Steps[tuple[Objective,
     return objective, summary, Doubts(can_be_separated, is_deferred)
 
 
-def summarize_rows(design: Design, sampling: Sampling) -> Steps[Summary]:
-    offset_center = 0.0
-    sums = yield from run_exchange("summary", SummaryRequest(design, sampling))
+def summarize_rows(
+    design: Design, sampling: Sampling, accepts_quorum: bool = False
+) -> Steps[Summary]:
+    request = SummaryRequest(design, sampling)
+    sums = yield from run_exchange("summary", request, accepts_quorum=accepts_quorum)
     if sums.offsets and abs(sums.offsets.maximum) > OFFSET_LIMIT / 2:
-        offset_center = sums.offsets.maximum
-        sums = yield from run_exchange("summary", SummaryRequest(design, sampling, offset_center))
+        request = structs.replace(request, offset_center=sums.offsets.maximum)
+        sums = yield from run_exchange("summary", request, accepts_quorum=accepts_quorum)
+    scale = sampling.pooled_row_count / sums.row_count if sums.row_count else 1.0
     return Summary(
         sampling=sampling,
-        informative_row_count=sums.informative_row_count,
-        exact_weight_total=sums.exact_weight_total,
-        saturated_log_likelihood=sums.saturated_log_likelihood,
-        offset_center=offset_center,
-        gram=unpack_triangle(sums.gram),
-        response_sums=sums.response_sums,
-        offset_sums=sums.offset_sums,
-        interval_sums=sums.interval_sums,
-        weight_total=sums.weight_total,
-        response_total=sums.response_total,
-        offset_total=sums.offset_total,
-        prior_weight_total=sums.prior_weight_total,
-        class_grams=tuple(map(unpack_triangle, sums.class_grams)),
-        class_counts=tuple(sums.class_counts.tolist()),
+        covered_share=sums.row_count / sampling.pooled_row_count,
+        offset_center=request.offset_center,
+        gram=scale * unpack_triangle(sums.gram),
+        response_sums=scale * sums.response_sums,
+        offset_sums=scale * sums.offset_sums,
+        interval_sums=scale * sums.interval_sums,
+        weight_total=scale * sums.weight_total,
+        response_total=scale * sums.response_total,
+        offset_total=scale * sums.offset_total,
+        prior_weight_total=scale * sums.prior_weight_total,
+        class_grams=tuple(map(unpack_triangle, scale * sums.class_grams)),
+        class_counts=tuple((scale * sums.class_counts).tolist()),
     )

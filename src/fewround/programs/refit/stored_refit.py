@@ -96,7 +96,7 @@ class StoredRefit:
         design, fit = keep_scalings(bound.design, self._design), None
         counted: list[StoredRound] = []
         if supports_stored_sums(design) and (
-            outcome := (yield from self._run_rounds(design, bound.observation_count))
+            outcome := (yield from self._run_rounds(design, bound.totals.row_count))
         ):
             convergence, planner, mapped = outcome
             counted = self._rounds[-len(convergence.rounds) :]

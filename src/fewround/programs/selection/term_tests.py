@@ -50,8 +50,8 @@ def compute_term_changes(fit: SavedFit, additions: Sequence[str]) -> Program:
         fitted, fitted.specification.fitted_condition, scores_rows=False
     )
     design = replace(bound.design, specification=fitted.specification)
-    sampling = choose_sampling(Settings(), bound.observation_count)
-    objective, _, _ = yield from bind_objective(design, sampling)
+    sampling = choose_sampling(Settings(), bound.totals.row_count)
+    objective, _, _ = yield from bind_objective(design, bound.totals, sampling)
     describe_change = partial(_describe_change, not find_conflict(features | Feature.DEVIANCE_TEST))
     untested: list[str] = []
     if candidates:
