@@ -5,7 +5,6 @@ without a cluster. Both kinds of fit are a `Fit`, which predicts, compares and w
 """
 
 import importlib
-from typing import TYPE_CHECKING
 
 __all__ = [
     "Client",
@@ -20,6 +19,9 @@ __all__ = [
     "terms",
 ]
 __version__ = "0.4.0"
+
+# Modules that a command imports before its first request use this, since `typing` takes 5 ms.
+TYPE_CHECKING = False
 
 if TYPE_CHECKING:
     from fewround.client.client import Client

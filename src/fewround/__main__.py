@@ -1,17 +1,20 @@
 """The entry point of the `fewround` command and of `python -m fewround`."""
 
 import gc
+import importlib
 import os
 import sys
-from typing import NoReturn
+from types import ModuleType
 
 # These commands only send requests, so imports and interpreter shutdown are most of their run time.
 # They must register no exit handler. journal/command-start-up.md has the gain of each setting.
 _REQUEST_COMMANDS = ("fit", "refit", "dataset")
 _ALLOCATIONS_PER_COLLECTION = 100_000  # more than all their imports allocate
+# `socket`, `ssl` and msgspec import them for functions that these commands do not call.
+_UNUSED_MODULES = ("array", "base64", "msgspec.inspect", "selectors", "textwrap")
 
 
-def run_process() -> NoReturn:
+def run_process() -> None:
     is_request_command = len(sys.argv) > 1 and sys.argv[1] in _REQUEST_COMMANDS
     if is_request_command:
         _reduce_import_time()
@@ -24,10 +27,28 @@ def run_process() -> NoReturn:
 
 
 def _reduce_import_time() -> None:
-    """A None in `sys.modules` makes a library continue without that optional dependency."""
     gc.set_threshold(_ALLOCATIONS_PER_COLLECTION)
+    for name in _UNUSED_MODULES:
+        _defer_import(name)
+    _defer_import("platform", system=lambda: os.uname().sysname)  # all that `uuid` calls
+    # argparse would search for translations of its messages, which Python does not ship.
+    _defer_import("gettext", gettext=str, ngettext=lambda one, other, n: one if n == 1 else other)
     # msgspec would import it, and with it `inspect`, for names that `typing` also has.
     sys.modules.setdefault("typing_extensions", None)  # type: ignore[arg-type]
+
+
+def _defer_import(name: str, **attributes: object) -> None:
+    """Import the module `name` at the first use of an attribute that is not in `attributes`."""
+
+    def load_attribute(attribute: str) -> object:
+        if sys.modules.get(name) is proxy:
+            del sys.modules[name]
+        return getattr(importlib.import_module(name), attribute)
+
+    proxy = ModuleType(name)
+    # Without `__path__`, `from name import x` would look for it and so import the module.
+    vars(proxy).update(attributes, __getattr__=load_attribute, __path__=[])
+    sys.modules.setdefault(name, proxy)
 
 
 if __name__ == "__main__":

@@ -1,8 +1,14 @@
 """Atomic replacement of a file."""
 
+from __future__ import annotations
+
 import os
 from collections.abc import Callable
-from typing import BinaryIO
+
+from fewround import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from typing import BinaryIO
 
 TEMPORARY_NAME = ".fewround-{}.tmp"
 _BUFFER_BYTES = 2**16  # a header and a small payload take one system call

@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import ssl
-from typing import TYPE_CHECKING
+
+from fewround import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from fewround.configuration import CoordinatorConfiguration

@@ -27,11 +27,15 @@ SLOW_STANDARD_MODULES = {
     "asyncio",
     "dataclasses",
     "email",
+    "gettext",
     "inspect",
     "logging",
     "pathlib",
+    "platform",
+    "selectors",
     "shutil",
     "ssl",
+    "textwrap",
     "threading",
     "urllib",
 }
@@ -90,3 +94,27 @@ def test_command_imports_no_slow_module(cluster, tmp_path, words):
     assert packages - sys.stdlib_module_names <= {"fewround", "httptools", "msgspec"}
     assert packages.isdisjoint(SLOW_STANDARD_MODULES)
     assert {x.split(".")[1] for x in modules if x.startswith("fewround.")} <= CLIENT_PACKAGES
+
+
+def test_fit_connects_before_it_imports_what_the_response_needs(cluster, tmp_path):
+    hook = 'sys.addaudithook(lambda event, _: event == "socket.connect" and record_modules(0))'
+    script = SCRIPT.replace("run_process()", f"{hook}\nrun_process()")
+    words = ("fit", "claims", "--formula", FORMULA, "--config", cluster.configuration_path)
+    modules, _ = list_modules(script, words, tmp_path)
+    preloaded = subprocess.check_output([sys.executable, "-c", "import sys; print(*sys.modules)"])
+    modules -= set(preloaded.decode().split())
+    assert "fewround.client.endpoint" in modules
+    assert modules.isdisjoint({"contextlib", "httptools", "msgspec", "typing"})
+
+
+def test_deferred_modules_load_on_first_use():
+    script = """
+from fewround.__main__ import _reduce_import_time
+_reduce_import_time()
+import gettext, msgspec, platform
+from textwrap import dedent
+print(dedent("  a"), gettext.NullTranslations.__name__, platform.python_implementation())
+print(msgspec.json.schema(int))
+"""
+    output = subprocess.check_output([sys.executable, "-c", script], text=True)
+    assert output == "a NullTranslations CPython\n{'type': 'integer'}\n"

@@ -1,13 +1,17 @@
 """Argument parsing that the commands share."""
 
+from __future__ import annotations
+
 import argparse
 import re
-from typing import TYPE_CHECKING, NoReturn
 
+from fewround import TYPE_CHECKING
 from fewround.cli.output import print_notice
 from fewround.client.client import Client
 
 if TYPE_CHECKING:
+    from typing import NoReturn
+
     from fewround.protocol.results import ManifestForm
 
 
@@ -61,7 +65,7 @@ def add_manifest_argument(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def choose_manifest_form(arguments: argparse.Namespace) -> "ManifestForm":
+def choose_manifest_form(arguments: argparse.Namespace) -> ManifestForm:
     """A summary needs no list of blocks."""
     is_document_used = arguments.json or arguments.output is not None
     return "full" if is_document_used and arguments.manifest == "full" else "compact"

@@ -1,9 +1,11 @@
 """`fewround dataset create`, `commit`, `show`, `list` and `retire`."""
 
+from __future__ import annotations
+
 from argparse import ArgumentParser, ArgumentTypeError, Namespace, _ActionsContainer
 from collections import Counter
-from typing import Any
 
+from fewround import TYPE_CHECKING
 from fewround.cli.arguments import (
     UsageError,
     add_client_arguments,
@@ -14,6 +16,9 @@ from fewround.cli.arguments import (
 from fewround.cli.output import EXIT_REFUSED, print_document, print_notice
 from fewround.client.errors import CommitRefusedError
 from fewround.client.text import escape_text, format_count, format_time
+
+if TYPE_CHECKING:
+    from typing import Any
 
 LISTED_LINE_COUNT = 20
 LOCATION_TITLES = {

@@ -1,9 +1,11 @@
 """`fewround fit`."""
 
+from __future__ import annotations
+
 from argparse import ArgumentParser, ArgumentTypeError, Namespace
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any
 
+from fewround import TYPE_CHECKING
 from fewround.cli.arguments import (
     UsageError,
     add_client_arguments,
@@ -13,19 +15,19 @@ from fewround.cli.arguments import (
     create_client,
     parse_finite_number,
 )
-from fewround.cli.input_files import read_model_file
 from fewround.cli.output import EXIT_REFUSED, check_output_path, print_document, print_notice
-from fewround.cli.progress import wait_with_progress
 from fewround.client.submissions import create_fit_submission, is_file_name
 
 if TYPE_CHECKING:
+    from typing import Any
+
     from fewround.client.client import Client
     from fewround.client.fit import Fit
 
 Options = dict[str, tuple[Callable[[str], object], str, str]]
 
 
-def parse_job_reference(text: str) -> "Fit | str":
+def parse_job_reference(text: str) -> Fit | str:
     """An argument type for a job id, or for a result file, whose job may have been deleted."""
     if not is_file_name(text):
         return text
@@ -153,13 +155,21 @@ def run_fit(arguments: Namespace) -> int:
     return print_limited_result(client, job["job_id"], arguments)
 
 
-def print_limited_result(client: "Client", job_id: str, arguments: Namespace) -> int:
+def print_limited_result(client: Client, job_id: str, arguments: Namespace) -> int:
     """Wait for a fit or a refit, print it, and return the exit code."""
-    from fewround.cli.results import print_result  # imports msgspec while the job runs
-    from fewround.client.refit_text import decode_changes, describe_broken_limits
+    import msgspec  # these imports, and the analysis of `FitResult`, overlap with the job
 
+    from fewround.cli.progress import wait_with_progress
+    from fewround.cli.results import print_result
+    from fewround.client.documents import decode_result
+    from fewround.client.refit_text import decode_changes, describe_broken_limits
+    from fewround.client.summary import format_fit
+    from fewround.protocol.results import FitResult
+
+    if not arguments.json:
+        msgspec.json.Decoder(FitResult)  # caches the types of its fields
     content = wait_with_progress(client, job_id, choose_manifest_form(arguments))
-    exit_code = print_result(content, arguments)
+    exit_code = print_result(content, arguments, lambda x: format_fit(decode_result(x, FitResult)))
     if message := describe_broken_limits(job_id, decode_changes(content)):
         print_notice(message)
         return EXIT_REFUSED
@@ -169,6 +179,8 @@ def print_limited_result(client: "Client", job_id: str, arguments: Namespace) ->
 def collect_model(arguments: Namespace) -> dict[str, Any]:
     model = {key: value for key in MODEL_OPTIONS if (value := getattr(arguments, key)) is not None}
     if arguments.model is not None:
+        from fewround.cli.input_files import read_model_file
+
         model = read_model_file(arguments.model, MODEL_PARSERS) | model
     if "formula" not in model:
         raise UsageError("the model has no formula: pass --formula, or a --model file that has one")

@@ -3,6 +3,7 @@
 import json
 import sys
 from argparse import Namespace
+from collections.abc import Callable
 
 from fewround.cli.dataset_commands import format_commit
 from fewround.cli.output import (
@@ -14,11 +15,15 @@ from fewround.cli.output import (
     write_output,
 )
 from fewround.client.documents import Header, decode_header
-from fewround.client.result_text import format_result
 
 
-def print_result(content: bytes, arguments: Namespace) -> int:
-    """Write the stored bytes to `arguments.output`, print the result, and return the exit code."""
+def print_result(
+    content: bytes, arguments: Namespace, format_content: Callable[[bytes], str] | None = None
+) -> int:
+    """Write the stored bytes to `arguments.output`, print the result, and return the exit code.
+
+    A command that knows the result's type passes `format_content`, and imports no other type.
+    """
     header = decode_header(content)
     if arguments.output is not None:
         try:
@@ -35,7 +40,11 @@ def print_result(content: bytes, arguments: Namespace) -> int:
     if header.status != "complete":
         print_notice(describe_unsuccessful_job(header))
         return EXIT_REFUSED if header.status == "refused" else EXIT_FAILURE
-    if not arguments.json:
+    if not arguments.json and format_content:
+        print_text(format_content(content))
+    elif not arguments.json:
+        from fewround.client.result_text import format_result
+
         print_text(format_result(header.kind, content))
     return 0
 

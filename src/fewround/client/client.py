@@ -6,8 +6,8 @@ import json
 import os
 import re
 from collections.abc import Callable, Iterable, Mapping
-from typing import TYPE_CHECKING, Any
 
+from fewround import TYPE_CHECKING
 from fewround.client.errors import ClientError, CommitRefusedError
 from fewround.client.frames import Description, Evaluation, TermTests
 from fewround.client.settings import create_transport
@@ -27,10 +27,12 @@ from fewround.client.submissions import (
 
 # Results are decoded with msgspec, whose import takes 25 ms. It is deferred until a job is running.
 if TYPE_CHECKING:
+    from typing import Any
+
     from fewround.client.fit import Fit
     from fewround.protocol.results import FitResult, ManifestForm
 
-Document = dict[str, Any]
+Document = dict[str, "Any"]
 
 POLL_SECONDS = 0.25  # the interval between progress reports; a result is returned at once
 

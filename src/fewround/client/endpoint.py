@@ -3,13 +3,10 @@
 Responses are parsed by httptools, since `http.client` imports `email`, which slows every command.
 """
 
-import contextlib
 import socket
 import sys
 import time
 from collections.abc import Callable
-
-import httptools
 
 from fewround.addresses import format_authority, parse_url
 
@@ -24,6 +21,9 @@ class Response:
     """Collects one response through the parser's callbacks."""
 
     def __init__(self) -> None:
+        import httptools  # with `typing`, while the coordinator handles the first request
+
+        self._parser_errors = (httptools.HttpParserError, httptools.HttpParserUpgrade)
         self.status_code: int | None = None  # None until the body is complete
         self._chunks: list[bytes] = []
         self._parser = httptools.HttpResponseParser(self)
@@ -42,11 +42,12 @@ class Response:
 
     def feed_data(self, data: bytes) -> None:
         """Raise `ConnectionError` if `data` is empty, which ends the stream, or is not HTTP."""
-        with contextlib.suppress(httptools.HttpParserError, httptools.HttpParserUpgrade):
-            if data:
-                self._parser.feed_data(data)
-                return
-        raise ConnectionError("the connection closed without a complete HTTP response")
+        try:
+            self._parser.feed_data(data)
+        except self._parser_errors:
+            data = b""
+        if not data:
+            raise ConnectionError("the connection closed without a complete HTTP response")
 
 
 class Endpoint:
@@ -74,10 +75,10 @@ class Endpoint:
             f"Content-Length: {len(body)}\r\n\r\n"
         )
         unsent = memoryview(head.encode("ascii") + body)
-        response = Response()
+        response = None
         with self._open_connection() as stream:
             deadline = time.monotonic() + PENDING_INTERVAL_SECONDS
-            while response.status_code is None:
+            while response is None or response.status_code is None:
                 if (timeout := deadline - time.monotonic()) <= 0:
                     on_pending()
                     deadline = time.monotonic() + PENDING_INTERVAL_SECONDS
@@ -87,6 +88,7 @@ class Endpoint:
                     if unsent:
                         unsent = unsent[stream.send(unsent) :]
                     else:
+                        response = response or Response()
                         response.feed_data(stream.recv(RECEIVE_BYTES))
                 except TimeoutError as error:
                     if error.errno is not None:  # ETIMEDOUT: the keepalive probes failed

@@ -1,6 +1,11 @@
 """Errors of the client, other than the refusal of a job."""
 
-from typing import Any
+from __future__ import annotations
+
+from fewround import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from typing import Any
 
 
 class ClientError(Exception):

@@ -2,13 +2,15 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING, Any
+from fewround import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from typing import Any
+
     import pandas as pd
 
 
-class Evaluation(dict[str, Any]):
+class Evaluation(dict[str, "Any"]):
     """The JSON object of an evaluation, as a dictionary."""
 
     @property
@@ -22,7 +24,7 @@ class Evaluation(dict[str, Any]):
         return {table["name"]: create_frame(table["groups"], "label") for table in self["tables"]}
 
 
-class Comparison(dict[str, Any]):
+class Comparison(dict[str, "Any"]):
     """The JSON object of a comparison of two fits, as a dictionary."""
 
     @property
@@ -40,7 +42,7 @@ class Comparison(dict[str, Any]):
         return create_frame(rows, "name").astype(float)
 
 
-class Description(dict[str, Any]):
+class Description(dict[str, "Any"]):
     """The JSON object of a description of a dataset, as a dictionary."""
 
     @property
@@ -61,7 +63,7 @@ class Description(dict[str, Any]):
         return frames
 
 
-class TermTests(dict[str, Any]):
+class TermTests(dict[str, "Any"]):
     """The JSON object of the tests of dropped or added terms, as a dictionary."""
 
     @property

@@ -4,15 +4,17 @@ from __future__ import annotations
 
 import os
 from collections.abc import Iterable, Mapping
-from typing import TYPE_CHECKING, Any
 
+from fewround import TYPE_CHECKING
 from fewround.client.errors import ClientError
 
 if TYPE_CHECKING:
+    from typing import Any
+
     from fewround.client.fit import Fit
     from fewround.protocol.results import FitResult
 
-Document = dict[str, Any]
+Document = dict[str, "Any"]
 
 
 def is_file_name(reference: str) -> bool:

@@ -2,7 +2,8 @@
 
 import time
 from collections.abc import Iterable, Sequence
-from typing import TYPE_CHECKING
+
+from fewround import TYPE_CHECKING
 
 if TYPE_CHECKING:  # it imports msgspec, which would delay every submission
     from fewround.results.summary_tables import Columns
