@@ -27,6 +27,8 @@ def test_versions_and_their_differences_match_dictionaries(monkeypatch):
         assert dict(table) == dict(table.iterate_items()) == expected
         assert {str(number) for number in range(150) if str(number) in table} == expected.keys()
         assert table == PackedMap(list[str]).apply_changes(expected.items())
+        keys = generator.sample(sorted(expected), generator.choice([1, 2]) * len(expected) // 2)
+        assert dict(table.select_items(keys)) == {key: expected[key] for key in keys}
         text = generator.choice(TEXTS)
         assert {key for key in expected if text in expected[key][0]} <= {
             key for key, _ in table.iterate_items(text)

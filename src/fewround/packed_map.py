@@ -1,8 +1,9 @@
 """An immutable map of millions of entries that has no Python object for any of them."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
-from itertools import chain, compress, groupby, islice
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from functools import cache
+from itertools import chain, compress, groupby, islice, starmap
 from operator import is_not, ne
 from typing import Any, TypeVar
 from zlib import crc32
@@ -19,9 +20,10 @@ _Node = tuple[Any, ...]
 _Change = tuple[bytes, bytes, bytes]  # a key, and its old and new values; empty if it has none
 _Lines = dict[bytes, bytes]  # by the prefix of a line, its new content; empty for a removal
 
+PARTITION_COUNT = 64
 _EMPTY_PAGE: _Node = (b"",) * 16
 _EMPTY_BRANCH: _Node = (_EMPTY_PAGE,) * 64
-_EMPTY_ROOT: _Node = (_EMPTY_BRANCH,) * 64
+_EMPTY_ROOT: _Node = (_EMPTY_BRANCH,) * PARTITION_COUNT
 _BATCH_SIZE = 2**16  # changes that are in memory at once
 _CACHED_CHANGE_COUNT = 2**12
 _COMMA = ord(",")
@@ -37,6 +39,7 @@ class PackedMap(Mapping[str, _Value]):
 
     def __init__(self, value_type: Any) -> None:
         self._decode = msgspec.json.Decoder(value_type).decode
+        self._decode_list = _create_list_decoder(value_type)
         self._root = _EMPTY_ROOT
         self._entry_count = 0
         self._last_comparison: list[tuple[_Node, list[_Change]]] = []  # shared with views
@@ -66,22 +69,37 @@ class PackedMap(Mapping[str, _Value]):
     def get(self, key: str, default: Any = None) -> Any:
         prefix = f"\n{key}\t".encode()
         index = crc32(prefix)
-        _, found, rest = self._root[index >> 10 & 63][index >> 4 & 63][index & 15].partition(prefix)
-        return self._decode_value(prefix[1:-1], rest.partition(b"\n")[0]) if found else default
+        bucket = self._root[index >> 10 & 63][index >> 4 & 63][index & 15]
+        if (start := bucket.find(prefix)) < 0:
+            return default
+        start += len(prefix)
+        stop = bucket.find(b"\n", start)
+        return self._decode_value(prefix[1:-1], bucket[start:stop] if stop > 0 else bucket[start:])
 
     def __iter__(self) -> Iterator[str]:
-        for bucket in self._iterate_buckets():
-            yield from bucket.decode().replace("\t", "\n").split("\n")[1::2]
+        return chain.from_iterable(map(_list_keys, self._iterate_buckets()))
 
     def iterate_items(self, text: str = "") -> Iterator[tuple[str, _Value]]:
         """Yield at least the entries that have a string that contains `text`."""
-        content, decode = _encode_value(text)[1:-1], self._decode_value
-        for bucket in self._iterate_buckets():
-            if content in bucket:
-                for line in bucket.split(b"\n")[1:]:
-                    if content in line:
-                        key, _, value = line.partition(b"\t")
-                        yield key.decode(), decode(key, value)
+        buckets, content = self._iterate_buckets(), _encode_value(text)[1:-1]
+        if content:
+            buckets = (
+                b"".join([b"\n" + line for line in bucket.split(b"\n") if content in line])
+                for bucket in buckets
+                if content in bucket
+            )
+        return chain.from_iterable(map(self._decode_bucket, buckets))
+
+    def select_items(self, keys: Collection[str]) -> Iterator[tuple[str, _Value]]:
+        """Yield the entries of `keys`, all of which the map must have, in the order of the buckets.
+
+        Only `_BATCH_SIZE` keys are sorted at a time.
+        """
+        if len(keys) == len(self):
+            return self.iterate_items()
+        remaining = iter(keys)
+        batches = iter(lambda: sorted(islice(remaining, _BATCH_SIZE), key=_locate_key), [])
+        return ((key, self[key]) for batch in batches for key in batch)
 
     def apply_changes(self, changes: Iterable[tuple[str, _Value | None]]) -> "PackedMap[_Value]":
         """Return the map with each key set to its value, or removed if that is None."""
@@ -106,6 +124,9 @@ class PackedMap(Mapping[str, _Value]):
         self, previous: "PackedMap[Any]"
     ) -> Iterator[tuple[str, _Value | None, _Value | None]]:
         """Yield each key whose entries differ, with its value in `previous` and in this map."""
+        if not previous:
+            yield from ((key, None, value) for key, value in self.iterate_items())
+            return
         decode = self._decode_value
         for key, old, new in self._compare_lines(previous._root):
             yield key.decode(), decode(key, old) if old else None, decode(key, new) if new else None
@@ -139,6 +160,14 @@ class PackedMap(Mapping[str, _Value]):
         )
         return value
 
+    def _decode_bucket(self, bucket: bytes) -> Iterable[tuple[str, _Value]]:
+        keys = _list_keys(bucket)
+        if bucket.count(b"\t,") == len(keys):  # one call decodes arrays that omit their keys
+            content = bucket.replace(b"\t", b'"').replace(b"\n", b',["')
+            return zip(keys, self._decode_list(b"[%b]" % content[1:]), strict=True)
+        lines = (line.split(b"\t") for line in bucket.split(b"\n")[1:])
+        return zip(keys, starmap(self._decode_value, lines), strict=True)
+
     def _iterate_buckets(self) -> Iterator[bytes]:
         return (bucket for _, bucket in _pair_different_buckets(_EMPTY_ROOT, self._root))
 
@@ -147,8 +176,26 @@ class PackedMap(Mapping[str, _Value]):
             return self
         result: PackedMap[_Value] = object.__new__(PackedMap)
         result._decode, result._root, result._entry_count = self._decode, root, entry_count
-        result._last_comparison = []
+        result._decode_list, result._last_comparison = self._decode_list, []
         return result
+
+
+def find_partition(key: str) -> int:
+    """Return a number below `PARTITION_COUNT`. Changes are fastest in the order of these."""
+    return _locate_key(key) >> 10
+
+
+def _locate_key(key: str) -> int:
+    return crc32(f"\n{key}\t".encode()) & 0xFFFF
+
+
+@cache
+def _create_list_decoder(value_type: Any) -> Any:
+    return msgspec.json.Decoder(list[value_type]).decode
+
+
+def _list_keys(bucket: bytes) -> list[str]:
+    return bucket.decode().replace("\t", "\n").split("\n")[1::2]
 
 
 def _iterate_changes(previous: _Node, root: _Node) -> Iterator[_Change]:

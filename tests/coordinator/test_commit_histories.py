@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from fewround.datasets import copies as copies_module
 from fewround.datasets import difference as difference_module
 from fewround.datasets.copies import HeldCopies
 from fewround.datasets.outcome import compute_change_times, create_outcome, list_next_members
@@ -87,6 +88,7 @@ def draw_request(generator, disks):
 def test_random_histories_keep_the_invariants(worker_local_paths, monkeypatch):
     generator, accepted_count = random.Random(6), 0
     for index in range(250):
+        monkeypatch.setattr(copies_module, "_BATCH_SIZE", 3 if index % 7 == 0 else 100)
         record = DatasetRecord(
             name="claims",
             worker_count=1,
@@ -108,6 +110,7 @@ def test_random_histories_keep_the_invariants(worker_local_paths, monkeypatch):
                 patch.setattr(difference_module, "find_changed_identities", list_all_identities)
                 full = FullCopies(record, inventories)
                 assert full.whole == copies.whole
+                assert copies.contested == HeldCopies(record, inventories).contested
                 assert plan_commit(*state, full) == plan
             if plan.outcome.status == "refused":
                 continue

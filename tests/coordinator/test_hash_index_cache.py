@@ -44,7 +44,7 @@ class Site:
 
     def _create_source(self, source):
         async def collect_samples(_, request, blocks):
-            self.requested[source] += [block.id for block in blocks]
+            self.requested[source] = sorted(self.requested[source] + [x.id for x in blocks])
             files = {block.id: self.rows[block.id] for block in blocks}
             limit = add_rate_margin(request.maximum_hash)
             return sample_files(files, request.settings.salt, limit, request.search_hashes)

@@ -10,7 +10,7 @@ import msgspec
 import xxhash
 from msgspec.structs import asdict, replace
 
-from fewround.datasets.copies import HeldCopies
+from fewround.datasets.copies import HeldCopies, get_file_identity
 from fewround.datasets.difference import Difference, compute_difference
 from fewround.datasets.obstacles import create_obstacle
 from fewround.datasets.outcome import (
@@ -19,7 +19,7 @@ from fewround.datasets.outcome import (
     list_next_members,
     truncate_locations,
 )
-from fewround.datasets.replicas import ReplicaIndex, get_file_identity
+from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.rules import check_rollback, find_obstacles, list_unconfirmed_removals
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.api import CommitRequest
@@ -57,8 +57,9 @@ class ReplicaCache:
         """The index takes memory only for the blocks that differ from `latest`."""
 
         def update_index() -> ReplicaIndex:
-            copies = HeldCopies(dataset, inventories, self._copies.get(dataset.name))
-            copies.whole = copies.whole.share_buckets(latest.entries)
+            copies = HeldCopies(
+                dataset, inventories, self._copies.get(dataset.name), latest.entries
+            )
             self._copies[dataset.name] = copies
             return ReplicaIndex(dataset, inventories, copies)
 

@@ -4,23 +4,30 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from operator import attrgetter
 
+import msgspec
 import xxhash
+import zstandard
 
-from fewround.packed_map import PackedMap
+from fewround.key_index import KeyIndex
+from fewround.packed_map import PARTITION_COUNT, PackedMap, find_partition
 from fewround.protocol.block_table import get_identity
 from fewround.protocol.datasets import FileEntry, Inventory, Piece
 from fewround.protocol.file_table import FileTable, compare_files, find_file
 from fewround.store.records import DatasetRecord, HeldBlock
 
-_BATCH_SIZE = 2**16  # changed blocks that are objects at once
+_BATCH_SIZE = 2**14  # changed files that are objects at once
 _get_content = attrgetter("path", "block_id", "piece", "modified_at")
+
+_Change = tuple[str, list[FileEntry], list[FileEntry]]  # a worker, its removed and added files
+_decode_changes = msgspec.msgpack.Decoder(list[_Change]).decode
 
 
 class HeldCopies:
     """A function of `inventories` alone: `previous` only saves time, and is not modified.
 
     An entry of `whole` equals that of the latest snapshot unless something has happened to the
-    block, so the difference of the two maps has nearly all that a commit must examine.
+    block, so the difference of the two maps has nearly all that a commit must examine. `whole`
+    takes no memory for the entries that `latest` has too.
     """
 
     def __init__(
@@ -28,6 +35,7 @@ class HeldCopies:
         dataset: DatasetRecord,
         inventories: Mapping[str, Inventory],
         previous: "HeldCopies | None" = None,
+        latest: PackedMap[HeldBlock] | None = None,
     ) -> None:
         self.has_local_paths = dataset.worker_local_paths
         self._replica_count = dataset.replica_count
@@ -42,33 +50,29 @@ class HeldCopies:
         self.under_replicated: set[str] = set()  # by their whole copies
         self.duplicated: set[str] = set()  # at several paths, unless those are worker-local
         self.contested: set[str] = set()  # the others, if their path may have another version
-        # The blocks that have one path, by its hash.
-        self._by_path: PackedMap[list[str]] = PackedMap(list[str])
+        self._by_path = KeyIndex(16)  # the identities of the blocks with one path, by its hash
         known: Mapping[str, Sequence[FileEntry]] = {}
         if previous and previous._settings == self._settings:
             known, self.whole, self._by_path = previous.files, previous.whole, previous._by_path
             self.pieces, self.empty_ids = previous.pieces.copy(), previous.empty_ids.copy()
             self.under_replicated = previous.under_replicated.copy()
             self.duplicated, self.contested = previous.duplicated.copy(), previous.contested.copy()
-        changed: dict[str, HeldBlock | None] = {}
-        for worker in sorted(self.files.keys() | known.keys()):
-            removed, added = compare_files(known.get(worker, ()), self.files.get(worker, ()))
-            if removed:  # a new status change time or schema index alone changes no block
-                kept = set(map(_get_content, removed)).intersection(map(_get_content, added))
-                removed = [file for file in removed if _get_content(file) not in kept]
-                added = [file for file in added if _get_content(file) not in kept]
-            self._remove_files(worker, removed, changed)
-            self._add_files(worker, added, changed)
-            if len(changed) >= _BATCH_SIZE:
-                self._apply_changes(changed)
-        self._apply_changes(changed)
+        removed_records, added_records = bytearray(), bytearray()  # of `_by_path`
+        for batch in _partition_changes(_iterate_changes(known, self.files)):
+            changed: dict[str, HeldBlock | None] = {}
+            for worker, removed, added in batch:
+                self._remove_files(worker, removed, changed)
+                self._add_files(worker, added, changed)
+            self._update_exceptions(changed, removed_records, added_records)
+            self.whole = self.whole.apply_changes(changed.items())
+            self.whole = self.whole.share_buckets(latest) if latest else self.whole
+        self._update_path_index(removed_records, added_records)
         self.empty_ids = +self.empty_ids
 
     def find_identities(self, name: str) -> list[str]:
         """Return at least the blocks with a whole copy at `name`, unless they are `duplicated`."""
         if not self.has_local_paths:
-            identities: list[str] = self._by_path.get(_hash_path(name), [])
-            return identities
+            return list(map(bytes.hex, self._by_path.find_values(_hash_path(name))))
         worker, _, path = name.partition(":")
         files = [find_file(self.files[worker], path)] if worker in self.files else []
         if not any(files):
@@ -134,45 +138,94 @@ class HeldCopies:
                 known.id, path, row_count, all_holders, locations, (), modified_at
             )
 
-    def _apply_changes(self, changed: dict[str, HeldBlock | None]) -> None:
-        """Move the blocks of `changed` to `whole`, and update all that is derived from it."""
-        by_path: dict[str, tuple[str, ...]] = {}
-
-        def index_path(block: HeldBlock, identity: str, is_held: bool) -> None:
-            key = _hash_path(block.path)
-            others = by_path[key] if key in by_path else self._by_path.get(key, ())
-            if not others:
-                by_path[key] = (identity,)
-                return
-            self.contested.difference_update(others)
-            by_path[key] = tuple(sorted({*others, identity} if is_held else {*others} - {identity}))
-            if len(by_path[key]) > 1:
-                self.contested.update(by_path[key])
-
+    def _update_exceptions(
+        self, changed: dict[str, HeldBlock | None], removed: bytearray, added: bytearray
+    ) -> None:
+        """Also append the records that `_by_path` loses to `removed`, and the new to `added`."""
         for identity, block in changed.items():
+            old_path = new_path = None
             if previous := self.whole.get(identity):
                 self.under_replicated.discard(identity)
                 self.duplicated.discard(identity)
                 if not previous.row_count:
                     self.empty_ids[previous.id] -= 1
-                if not previous.locations:
-                    index_path(previous, identity, False)
-            if block is None:
-                continue
-            if len(block.holders) < self._replica_count:
-                self.under_replicated.add(identity)
-            if not block.row_count:
-                self.empty_ids[block.id] += 1
-            if not block.locations:
-                index_path(block, identity, True)
-            elif not self.has_local_paths:
-                self.duplicated.add(identity)
-        self.whole = self.whole.apply_changes(changed.items())
-        changed.clear()
-        self._by_path = self._by_path.apply_changes(
-            (key, list(identities) or None) for key, identities in by_path.items()
-        )
+                old_path = None if previous.locations else previous.path
+            if block:
+                if len(block.holders) < self._replica_count:
+                    self.under_replicated.add(identity)
+                if not block.row_count:
+                    self.empty_ids[block.id] += 1
+                if not block.locations:
+                    new_path = block.path
+                elif not self.has_local_paths:
+                    self.duplicated.add(identity)
+            if old_path not in (None, new_path):
+                removed += _hash_path(old_path) + bytes.fromhex(identity)
+                self.contested.discard(identity)
+            if new_path not in (None, old_path):
+                added += _hash_path(new_path) + bytes.fromhex(identity)
+
+    def _update_path_index(self, removed: bytearray, added: bytearray) -> None:
+        resolved = self._by_path.find_repeated_keys(removed)
+        remaining = self._by_path.remove_records(removed)
+        for key in resolved:
+            self.contested.difference_update(map(bytes.hex, remaining.find_values(key)))
+        self._by_path = remaining.add_records(added)
+        for key in self._by_path.find_repeated_keys(removed + added if removed else added):
+            self.contested.update(map(bytes.hex, self._by_path.find_values(key)))
 
 
-def _hash_path(path: str) -> str:
-    return xxhash.xxh3_64_hexdigest(path.encode())
+def get_file_identity(file: FileEntry) -> str:
+    return file.block_id if file.piece else get_identity(file.block_id, file.path, file.row_count)
+
+
+def _iterate_changes(
+    known: Mapping[str, Sequence[FileEntry]], files: Mapping[str, Sequence[FileEntry]]
+) -> Iterator[_Change]:
+    for worker in sorted(files.keys() | known.keys()):
+        removed, added = map(list, compare_files(known.get(worker, ()), files.get(worker, ())))
+        if removed:  # a new status change time or schema index alone changes no block
+            kept = set(map(_get_content, removed)).intersection(map(_get_content, added))
+            removed = [file for file in removed if _get_content(file) not in kept]
+            added = [file for file in added if _get_content(file) not in kept]
+        yield worker, removed, added
+
+
+def _partition_changes(changes: Iterable[_Change]) -> Iterator[Iterable[_Change]]:
+    """Yield batches, each with all changes of its blocks.
+
+    Many changes are divided by `find_partition`, so that each bucket of a map is written once.
+    """
+    partitions: list[list[bytes]] = [[] for _ in range(PARTITION_COUNT)]
+    compress, batch, file_count = zstandard.ZstdCompressor(1).compress, list[_Change](), 0
+
+    def store_batch() -> None:
+        parts: list[list[_Change]] = [[] for _ in partitions]
+        for worker, *groups in batch:
+            divided: list[tuple[list[FileEntry], ...]] = [([], []) for _ in partitions]
+            for side, files in enumerate(groups):
+                for file in files:
+                    divided[find_partition(get_file_identity(file))][side].append(file)
+            for part, (removed, added) in zip(parts, divided, strict=True):
+                part += [(worker, removed, added)] if removed or added else []
+        for partition, part in zip(partitions, parts, strict=True):
+            # A copy, because the compressor leaves spare capacity in its result.
+            partition.append(bytes(memoryview(compress(msgspec.msgpack.encode(part)))))
+        batch.clear()
+
+    for change in changes:
+        batch.append(change)
+        if (file_count := file_count + len(change[1]) + len(change[2])) >= _BATCH_SIZE:
+            store_batch()
+            file_count = 0
+    if not partitions[0]:
+        yield batch
+        return
+    store_batch()
+    decompress = zstandard.ZstdDecompressor().decompress
+    while partitions:
+        yield (x for content in partitions.pop() for x in _decode_changes(decompress(content)))
+
+
+def _hash_path(path: str) -> bytes:
+    return xxhash.xxh3_64_digest(path.encode())

@@ -58,8 +58,9 @@ def _list_temporary_files(difference: Difference) -> Iterator[tuple[str, str]]:
         yield from ((path, worker) for path in inventory.temporary_paths)
     yield from ((x.path, x.worker) for x in replicas.unreadable if _TEMPORARY_PATH.search(x.path))
     once_committed = {*difference.previous, *difference.tombstones, *difference.reinstated}
-    for key in difference.held:
-        if key not in once_committed and (block := replicas.whole.get(key)):
+    for key, held in replicas.blocks.select_items(difference.held):
+        block = replicas.whole.get(key) if key in replicas.pieces else held
+        if block and key not in once_committed:
             for path in filter(_TEMPORARY_PATH.search, replicas.list_paths(block)):
                 yield from ((path, worker) for worker in block.holders)
 

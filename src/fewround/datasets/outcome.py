@@ -8,8 +8,9 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
+from fewround.datasets.copies import get_file_identity
 from fewround.datasets.difference import Difference
-from fewround.datasets.replicas import get_file_identity, locate_blocks
+from fewround.datasets.replicas import locate_blocks
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.commit import (
     MAXIMUM_LISTED_FILE_COUNT,
@@ -107,9 +108,8 @@ def _list_changes(difference: Difference) -> Iterator[Change]:
         block = difference.previous[key]
         if predecessors.get(difference.find_successor(block.get_locations()) or "") != key:
             yield Change("removed", block.path, block.id, block.row_count)
-    for key in difference.selected:
-        block = difference.blocks[key]
-        if key in difference.added:
+    for key, block in difference.blocks.entries.select_items(difference.selected):
+        if key not in difference.previous:
             change = Change("added", block.path, block.id, block.row_count)
             if key in predecessors:
                 old = difference.previous[predecessors[key]]

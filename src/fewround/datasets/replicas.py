@@ -6,7 +6,6 @@ from collections.abc import Iterable, Iterator, Mapping, Set
 from msgspec.structs import replace
 
 from fewround.datasets.copies import HeldCopies
-from fewround.protocol.block_table import get_identity
 from fewround.protocol.commit import BlockLocation, UnreadableFile
 from fewround.protocol.datasets import FileEntry, Inventory, Piece
 from fewround.protocol.file_table import find_file
@@ -94,10 +93,6 @@ class ReplicaIndex:
         block = self.whole.get(identity) or HeldBlock(identity, path, piece.parent_row_count, ())
         holders = {*block.holders, *(worker for worker, _, _ in pieces)}
         return replace(block, holders=tuple(sorted(holders)))
-
-
-def get_file_identity(file: FileEntry) -> str:
-    return file.block_id if file.piece else get_identity(file.block_id, file.path, file.row_count)
 
 
 def _compute_minimum_depth(pieces: list[tuple[str, str, Piece]]) -> int:

@@ -24,6 +24,7 @@ from fewround.protocol.schema import (
     format_type,
     parse_definition,
 )
+from fewround.store.records import HeldBlock
 
 # By column, each of its definitions in a set of files, with the encoded schemas that have it.
 _FileDefinitions = dict[str, dict[ColumnDefinition, list[bytes]]]
@@ -45,7 +46,8 @@ class SchemaChange:
             for schemas in [set(inventory.schemas) - {b""}]
         }
         self._has_schemas = any(x != b"" for x in self._single_schemas.values())
-        self._delivered = self._list_definitions(difference.added)
+        held = difference.replicas.blocks
+        self._delivered = self._list_definitions(held.select_items(difference.added))
         self._declared = {
             name: parse_definition(text) for name, text in difference.request.column_types.items()
         }
@@ -54,7 +56,7 @@ class SchemaChange:
         earlier_keys: Iterable[str] = ()
         if self._stored is None and self._has_schemas:
             earlier_keys = (key for key in difference.latest if key not in difference.dropped)
-        self._earlier = self._list_definitions(earlier_keys)
+        self._earlier = self._list_definitions((x, held[x]) for x in earlier_keys if x in held)
         self._kept = self._find_kept_definitions()
         self.schema: Schema = dict(self._kept)
         for name, declared in self._declared.items():
@@ -93,7 +95,8 @@ class SchemaChange:
         for name, definitions in sorted(self._delivered.items()):
             if name not in self._declared and (conflicts := self._find_conflicts(name)):
                 schemas = {content for item in conflicts for content in definitions[item]}
-                keys = [x for x in self._difference.added if self._find_file_schema(x) in schemas]
+                items = self._difference.replicas.blocks.select_items(self._difference.added)
+                keys = [key for key, x in items if self._find_file_schema(key, x) in schemas]
                 yield self._create_obstacle(name, keys)
 
     def check_conversions(self, mistyped: Mapping[str, Sequence[str]]) -> list[Obstacle]:
@@ -143,7 +146,9 @@ class SchemaChange:
 
     def _create_obstacle(self, name: str, keys: Sequence[str]) -> Obstacle:
         paths = [self._difference.blocks[key].path for key in keys]
-        found = sorted({_describe_definition(item) for item in self._list_definitions(keys)[name]})
+        held = self._difference.replicas.blocks
+        definitions = self._list_definitions((key, held[key]) for key in keys if key in held)
+        found = sorted(set(map(_describe_definition, definitions[name])))
         definition = self.schema[name]
         if definition.type.kind == "mixed":
             expected = "no type that all of its files have"
@@ -161,18 +166,17 @@ class SchemaChange:
             found=abbreviate_names(found),
         )
 
-    def _list_definitions(self, keys: Iterable[str]) -> _FileDefinitions:
+    def _list_definitions(self, items: Iterable[tuple[str, HeldBlock]]) -> _FileDefinitions:
         columns: _FileDefinitions = defaultdict(lambda: defaultdict(list))
-        for content in sorted({self._find_file_schema(key) for key in keys} - {b""}):
+        for content in sorted({self._find_file_schema(*item) for item in items} - {b""}):
             for name, definition in decode_schema(content).items():
                 columns[name][definition].append(content)
         return columns
 
-    def _find_file_schema(self, key: str) -> bytes:
+    def _find_file_schema(self, key: str, block: HeldBlock) -> bytes:
         """Return the encoded schema of a block with rows."""
         replicas = self._difference.replicas
-        block = replicas.blocks.get(key)
-        if block is None or not block.row_count:
+        if not block.row_count:
             return b""
         if schema := self._single_schemas[block.holders[0]]:
             return schema

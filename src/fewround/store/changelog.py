@@ -1,6 +1,7 @@
 """A dataset's block lists as a log of differences with occasional checkpoints. No I/O."""
 
 from collections.abc import Iterable, Iterator, Mapping, Set
+from itertools import chain
 
 import msgspec
 import xxhash
@@ -49,13 +50,14 @@ def create_entry(
     previous, blocks = pack_blocks(previous), pack_blocks(blocks)
     removed, updated, updated_count = [], bytearray(), 0
     new_identities, empty_ids = bytearray(), set()
+    is_first = not committed_ids
     for key, known, block in blocks.entries.compare_entries(previous.entries):
         if block is None:
             removed.append(key)
             continue
         _encoder.encode_into(block, updated, -1)
         updated_count += 1
-        if known is None and key not in committed_ids:
+        if known is None and (is_first or key not in committed_ids):
             new_identities += bytes.fromhex(key)
         if not block.row_count and block.id not in committed_ids:
             empty_ids.add(block.id)
@@ -92,9 +94,8 @@ def replay_entries(
     entries: Iterable[bytes], blocks: PackedBlocks[HeldBlock] = NO_BLOCKS
 ) -> PackedBlocks[HeldBlock]:
     """Return `blocks` after encoded `BlockChanges`. A checkpoint must be applied to no blocks."""
-    for changes in map(_decode_changes, entries):
-        blocks = blocks.apply_changes(_iterate_changes(changes))
-    return blocks
+    changes = map(_iterate_changes, map(_decode_changes, entries))
+    return blocks.apply_changes(chain.from_iterable(changes))
 
 
 def _iterate_changes(changes: BlockChanges) -> Iterator[tuple[str, HeldBlock | None]]:

@@ -1,11 +1,10 @@
 """A compact set of block identities: five years of nightly commits add 1.5 million."""
 
 import copy
-from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Set
 from typing import Self
 
-import numpy as np
+from fewround.key_index import KEY_BYTES, KeyIndex
 
 
 def pack_identities(identities: Iterable[str]) -> bytes:
@@ -16,9 +15,7 @@ class IdentitySet(Set[str]):
     """Immutable identities of 32 hexadecimal digits, which take 16 bytes each."""
 
     def __init__(self, packed: bytes | bytearray) -> None:
-        halves = np.frombuffer(packed, dtype=">u8").astype(np.uint64).reshape(-1, 2)
-        order = np.argsort(halves[:, 0])
-        self._high, self._low = halves[order, 0].data, halves[order, 1].data
+        self._index = KeyIndex(16 - KEY_BYTES).add_records(packed)
 
     @classmethod
     def _from_iterable(cls, identities: Iterable[str]) -> set[str]:  # type: ignore[override]
@@ -26,21 +23,18 @@ class IdentitySet(Set[str]):
 
     def merge_new(self, packed: bytes | bytearray) -> Self:
         """Return the union with the identities in `packed`, none of which is in this set."""
-        added, merged = IdentitySet(packed), copy.copy(self)
-        indices = np.searchsorted(self._high, added._high)
-        merged._high = np.insert(self._high, indices, added._high).data
-        merged._low = np.insert(self._low, indices, added._low).data
+        merged = copy.copy(self)
+        merged._index = self._index.add_records(packed)
         return merged
 
     def __contains__(self, identity: object) -> bool:
         if not isinstance(identity, str):
             return False
-        high, low = divmod(int(identity, 16), 2**64)
-        return low in self._low[bisect_left(self._high, high) : bisect_right(self._high, high)]
+        record = bytes.fromhex(identity)
+        return record[KEY_BYTES:] in self._index.find_values(record[:KEY_BYTES])
 
     def __iter__(self) -> Iterator[str]:
-        for high, low in zip(self._high, self._low, strict=True):
-            yield f"{high:016x}{low:016x}"
+        return map(bytes.hex, self._index)
 
     def __len__(self) -> int:
-        return len(self._high)
+        return len(self._index)

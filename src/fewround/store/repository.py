@@ -101,6 +101,7 @@ class Repository:
                 for name, (sequence, blocks) in previous._blocks.items()
                 if name in previous._committed_ids
             }
+            self._snapshots = previous._snapshots
 
     @classmethod
     async def open(cls, store: Store, previous: "Repository | None" = None) -> Self:

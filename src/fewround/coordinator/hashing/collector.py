@@ -4,6 +4,7 @@ The store has none of them. Every coordinator obtains them from the workers, whi
 """
 
 import asyncio
+from collections import Counter
 from collections.abc import Collection, Coroutine, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
@@ -29,7 +30,7 @@ from fewround.coordinator.hashing.index_cache import HashIndexCache, SnapshotInd
 from fewround.coordinator.queries import WorkerQueries
 from fewround.datasets.difference import Difference
 from fewround.datasets.hash_index import HashIndex, compute_maximum_hash
-from fewround.datasets.hash_runs import BLOCK_RECORD, Entries, HashRun, merge_entries
+from fewround.datasets.hash_runs import Entries, HashRun, merge_entries
 from fewround.datasets.matches import Comparison
 from fewround.datasets.obstacles import create_file_obstacle
 from fewround.datasets.repeats import check_repeated_rows
@@ -71,17 +72,16 @@ def create_hash_settings(store_id: str, dataset: DatasetRecord, schema: Schema) 
 class _Samples:
     """The samples of some blocks. Only those of one exchange are Python objects at a time."""
 
-    def __init__(self, blocks: Mapping[str, HeldBlock], maximum_hash: int) -> None:
+    def __init__(self, maximum_hash: int) -> None:
         self.index = HashIndex(maximum_hash)
         self.unindexed: list[Entries] = []  # see `list_unindexed_hashes`
         self.lowest_maximum = HASH_LIMIT  # of the samples
         self.mistyped: dict[str, tuple[str, ...]] = {}  # the columns, by block id
-        self._blocks = blocks
 
     async def collect_samples(
-        self, source: SampleSource, request: HashRequest, keys: Iterable[str]
+        self, source: SampleSource, request: HashRequest, blocks: Iterable[HeldBlock]
     ) -> None:
-        groups = iterate_groups(map(self._blocks.__getitem__, keys), request.maximum_hash)
+        groups = iterate_groups(blocks, request.maximum_hash)
         indexing: asyncio.Future[None] | None = None  # it overlaps the next exchange
         try:
             while group := await asyncio.to_thread(next, groups, None):
@@ -131,7 +131,7 @@ class HashSampleCollector:
         # Without new blocks, the samples only prepare the index of a later commit.
         exchanges = HashExchanges(driver, name, DELAY_TIMEOUT_SECONDS if difference.added else 0.0)
         try:
-            restored = _Samples(blocks, state.index.maximum_hash)
+            restored = _Samples(state.index.maximum_hash)
             for source in (SavedSamples(self._queries, name), exchanges):
                 await _restore_samples(restored, source, request, state, difference.dropped)
             if obstacles := change.check_conversions(restored.mistyped):
@@ -185,7 +185,7 @@ class HashSampleCollector:
             sources: list[SampleSource] = [SavedSamples(self._queries, dataset)]
             sources += [HashExchanges(driver, dataset, 0.0, IDLE_PRIORITY)] if driver else []
             for source in sources:
-                restored = _Samples(blocks, state.index.maximum_hash)
+                restored = _Samples(state.index.maximum_hash)
                 try:
                     with suppress(HashingError, ApiError):
                         await _restore_samples(restored, source, request, state, ())
@@ -229,13 +229,13 @@ async def _restore_samples(
 ) -> None:
     """Add the missing blocks of `state` that stay."""
 
-    def list_missing_ids() -> Iterator[str]:
+    def iterate_missing_blocks() -> Iterator[HeldBlock]:
         is_restored = np.isin(state.missing_ids, samples.index.get_column("id"), True)
-        keys = map(bytes.decode, np.sort(state.missing_ids[~is_restored]))
-        yield from (key for key in keys if key not in dropped)
+        keys = map(bytes.decode, state.missing_ids[~is_restored])
+        yield from (state.blocks[key] for key in keys if key not in dropped)
 
     if len(state.missing_ids) > samples.index.block_count:
-        await samples.collect_samples(source, request, list_missing_ids())
+        await samples.collect_samples(source, request, iterate_missing_blocks())
 
 
 async def _collect_new_samples(
@@ -245,36 +245,38 @@ async def _collect_new_samples(
     blocks, maximum_hash = difference.blocks, template.maximum_hash
     row_limit = compute_small_row_limit(maximum_hash)
     list_hashes = partial(list_search_hashes, maximum_hash=maximum_hash, row_limit=row_limit)
-    small_ids: list[str] = []
-    large_ids: list[str] = []
-    holders, row_count = set[str](), 0
+    holders, row_count, counts = set[str](), 0, Counter[bool]()  # by whether a block is small
 
-    def divide_blocks() -> Hashes:
+    def iterate_blocks(*kinds: bool) -> Iterator[HeldBlock]:
+        """Any part of this order is spread over all workers."""
+        for _, block in blocks.entries.select_items(difference.added):
+            if block.row_count and (block.row_count < row_limit) in kinds:
+                yield block
+
+    def count_blocks() -> Hashes:
         nonlocal row_count
-        for key in difference.added:
-            if (block := blocks[key]).row_count:
-                (small_ids if block.row_count < row_limit else large_ids).append(key)
-                holders.update(block.holders)
-                row_count += block.row_count
+        for block in iterate_blocks(True, False):
+            counts[block.row_count < row_limit] += 1
+            holders.update(block.holders)
+            row_count += block.row_count
         return list_hashes(committed)
 
+    async def collect_samples(request: HashRequest, is_small: bool) -> None:
+        if counts[is_small]:
+            await samples.collect_samples(exchanges, request, iterate_blocks(is_small))
+
     def create_request(search_hashes: Hashes) -> HashRequest:
-        worker_count = min(len(small_ids) + len(large_ids), len(holders))
+        worker_count = min(counts.total(), len(holders))
         limit, sent_hashes = plan_hash_search(search_hashes, maximum_hash, row_count, worker_count)
         return replace(template, maximum_hash=limit, search_hashes=sent_hashes)
 
-    search_hashes = await asyncio.to_thread(divide_blocks)
-    samples = _Samples(blocks, committed.maximum_hash)
-    await samples.collect_samples(exchanges, create_request(search_hashes), _sort_ids(small_ids))
+    search_hashes = await asyncio.to_thread(count_blocks)
+    samples = _Samples(committed.maximum_hash)
+    await collect_samples(create_request(search_hashes), is_small=True)
     new_hashes = list_hashes(samples.index)
     request = create_request(np.sort(np.r_[search_hashes, new_hashes]))
-    if needs_second_search(samples.index, samples.lowest_maximum, bool(large_ids)):
-        samples = _Samples(blocks, committed.maximum_hash)
-        await samples.collect_samples(exchanges, request, _sort_ids(small_ids))
-    await samples.collect_samples(exchanges, request, _sort_ids(large_ids))
+    if needs_second_search(samples.index, samples.lowest_maximum, counts[False] > 0):
+        samples = _Samples(committed.maximum_hash)
+        await collect_samples(request, is_small=True)
+    await collect_samples(request, is_small=False)
     return samples
-
-
-def _sort_ids(block_ids: list[str]) -> Iterator[str]:
-    """Any part of this order is spread over all workers. The sort releases the interpreter lock."""
-    yield from map(bytes.decode, np.sort(np.fromiter(iter(block_ids), BLOCK_RECORD["id"])))
