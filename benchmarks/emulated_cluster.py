@@ -85,15 +85,24 @@ class EmulatedCluster(contextlib.ExitStack):
             if ready_count == self.dataset.worker_count:
                 self.leader_name = status["leader"]
                 return
-            time.sleep(0.2)
+            time.sleep(0.05)
 
     def replace_leader(self):
-        """Kill the leader. Without a standby, start it again."""
-        self.leader.kill()
-        self.coordinators.pop(self.leader_name).wait()
-        if not self.coordinators:
-            self.start_coordinator(self.leader_name)
+        """Kill the leader, and return the seconds until a standby serves."""
+        start_time = time.perf_counter()
+        self._kill_coordinator(self.leader_name)
         self.wait_for_workers()
+        return time.perf_counter() - start_time
+
+    def restart_coordinators(self):
+        """Start all coordinators again at once, and return the seconds until one serves."""
+        start_time = time.perf_counter()
+        for name in list(self.coordinators):
+            self._kill_coordinator(name)
+        for name in self._servers:
+            self.start_coordinator(name)
+        self.wait_for_workers()
+        return time.perf_counter() - start_time
 
     def get_peak_bytes(self):
         """Return the highest resident memory that the leader has had."""
@@ -124,6 +133,10 @@ class EmulatedCluster(contextlib.ExitStack):
             finally:
                 finished.set()
                 thread.join()
+
+    def _kill_coordinator(self, name):
+        self.coordinators[name].kill()
+        self.coordinators.pop(name).wait()
 
     def _start_process(self, name, *command):
         with (self.directory / f"{name}.log").open("a") as log:

@@ -103,8 +103,8 @@ def iterate_nights(arguments, directory):
         for _ in range(3):
             yield run_step("loaded fit", fit)
         (directory / "refit.json").replace(result_path)
-        cluster.replace_leader()
-        wait_for_idle_coordinators(cluster)
-        yield run_night("night after a failover")
-        cluster.replace_leader()
-        yield run_night("night right after a failover")
+        for _ in range(len(cluster.coordinators) - 1):
+            print(f"Failover: {cluster.replace_leader():.1f} s")
+            yield run_night("night right after a failover")
+        print(f"Restart of all coordinators: {cluster.restart_coordinators():.1f} s")
+        yield run_night("night right after a restart")
