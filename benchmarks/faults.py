@@ -1,23 +1,31 @@
-"""Times loaded fits with two replicas while a worker or the leader is killed or paused.
+"""Times loaded fits with two replicas under a fault, alternately with fits without one.
 
-Each fault strikes at a random moment within the fault-free median time. Every answer is checked.
+A signal strikes at a random moment within the fault-free median time. Every answer is checked.
 """
 
+import contextlib
 import json
 import os
 import random
 import signal
 import statistics
+import subprocess
+import sys
 import tempfile
 import threading
+import time
+from collections import defaultdict
+from functools import partial
 from pathlib import Path
 
+from long_link import emulate_link
 from support import (
     DATASET,
     Cluster,
     add_layout_argument,
     compare_fit,
     create_parser,
+    describe_exchanges,
     generate_data,
     get_estimates,
     prepare_machine,
@@ -27,86 +35,149 @@ from support import (
 
 from fewround.synthetic.pooled import fit_pooled, read_pooled_rows
 
+FAULT_FREE = "fault-free"
+IDLE_SECONDS = 10.0  # for the workers' idle work after their first fits
+
+
+class Series:
+    def __init__(self, data_root, state, truth, arguments, is_long):
+        self.generator = random.Random(0)
+        self.cluster = Cluster(Path(state, "cluster.json"), 0.0)
+        self.start_nodes = partial(
+            run_command,
+            *("cluster", "up", data_root, "--state-dir", state, "--replicas=2"),
+            f"--coordinators={3 if any('leader' in case for case in arguments.cases) else 1}",
+        )
+        self.formula, self.is_long = truth["formula"], is_long
+        self.seconds, self.documents = defaultdict(list), []
+
+    def run_fit(self, case=None):
+        formula = shuffle_terms(self.formula, self.generator)
+        document, seconds = self.cluster.fit(formula, exposure="exposure")
+        self.documents.append(document)
+        if case:
+            self.seconds[case].append(seconds)
+            manifest = document["manifest"]
+            entries = manifest["exchanges"] + manifest["rounds"]
+            worker_seconds = sum(entry.get("worker_seconds", 0) for entry in entries)
+            print(f"{case}: {seconds:.3f} s ({describe_exchanges(document)})", end=", ")
+            print(f"workers {worker_seconds:.2f} s", flush=True)
+
+    def choose_victim(self, role):
+        nodes = json.loads(self.cluster.config.read_text())["nodes"]
+        if role == "worker":
+            return self.generator.choice([node["pid"] for node in nodes if node["role"] == role])
+        leader = self.cluster.run_command("status")[0]["leader"]
+        return next(node["pid"] for node in nodes if node["name"] == leader)
+
+
+@contextlib.contextmanager
+def send_signal(role, number, series, is_immediate=False):
+    pid = series.choose_victim(role)
+    delay = series.generator.uniform(0, statistics.median(series.seconds[FAULT_FREE]))
+    timer = threading.Timer(0 if is_immediate else delay, os.kill, (pid, number))
+    timer.start()
+    yield
+    timer.join()
+    if number == signal.SIGSTOP:
+        os.kill(pid, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def slow_worker(series):
+    """A busy loop takes half of the worker's core, if the worker has one of its own."""
+    with subprocess.Popen([sys.executable, "-c", "while True: pass"]) as process:
+        try:
+            os.sched_setaffinity(process.pid, os.sched_getaffinity(series.choose_victim("worker")))
+            yield
+        finally:
+            process.kill()
+
+
+@contextlib.contextmanager
+def lengthen_links(series):
+    series.is_long.value = True
+    series.run_fit()  # TCP and the coordinator measure the new delay
+    time.sleep(1)  # a congestion window may restart after idle time
+    yield
+    series.is_long.value = False
+
+
 CASES = {
-    "worker killed": ("worker", signal.SIGKILL),
-    "worker paused": ("worker", signal.SIGSTOP),
-    "leader killed": ("leader", signal.SIGKILL),
-    "leader paused": ("leader", signal.SIGSTOP),
+    "worker-killed": partial(send_signal, "worker", signal.SIGKILL),
+    "worker-paused": partial(send_signal, "worker", signal.SIGSTOP),
+    "leader-killed": partial(send_signal, "leader", signal.SIGKILL),
+    "leader-paused": partial(send_signal, "leader", signal.SIGSTOP),
+    "worker-paused-before": partial(send_signal, "worker", signal.SIGSTOP, is_immediate=True),
+    "worker-slow": slow_worker,
+    "long-link": lengthen_links,
 }
 
 
-def describe_distribution(values):
-    percentile = statistics.quantiles(values, n=20, method="inclusive")[-1]
-    return (
-        f"median {statistics.median(values):.3f} s, 95th percentile {percentile:.3f} s, "
-        f"worst {max(values):.3f} s, {len(values)} runs"
-    )
+def measure_faults(series, arguments):
+    series.start_nodes()
+    series.run_fit()
+    series.run_fit()
+    time.sleep(IDLE_SECONDS)
+    for _ in range(arguments.repeats):
+        series.run_fit(FAULT_FREE)
+        for case in arguments.cases:
+            with CASES[case](series):
+                series.run_fit(case)
+            series.start_nodes()
+            series.run_fit()  # fills the cache of a restarted worker
 
 
-def choose_victim(cluster, role, generator):
-    nodes = json.loads(cluster.config.read_text())["nodes"]
-    if role == "worker":
-        return generator.choice([node["pid"] for node in nodes if node["role"] == "worker"])
-    leader = cluster.run_command("status")[0]["leader"]
-    return next(node["pid"] for node in nodes if node["name"] == leader)
-
-
-def measure_faults(data_root, state, truth, repeats):
-    generator = random.Random(0)
-    cluster = Cluster(Path(state, "cluster.json"), 0.0)
-    seconds_by_case = {case: [] for case in ("fault-free", *CASES)}
-    documents = []
-
-    def time_fit():
-        document, seconds = cluster.fit(
-            shuffle_terms(truth["formula"], generator), exposure="exposure"
+def print_summary(seconds_by_case):
+    usual = statistics.median(seconds_by_case[FAULT_FREE])
+    for case, values in seconds_by_case.items():
+        median, worst = statistics.median(values), max(values)
+        print(
+            f"{case:<21} median {median:.3f} s, worst {worst:.3f} s, {len(values)} runs; "
+            f"added {median - usual:.3f} s, worst {worst - usual:.3f} s",
+            flush=True,
         )
-        documents.append(document)
-        return seconds
 
-    def recover_cluster():
-        run_command(
-            "cluster", "up", data_root, "--state-dir", state, "--replicas=2", "--coordinators=3"
-        )
-        time_fit()  # fills the cache of a restarted worker
 
-    recover_cluster()
-    for _ in range(repeats):
-        seconds_by_case["fault-free"].append(time_fit())
-        for case, (role, number) in CASES.items():
-            pid = choose_victim(cluster, role, generator)
-            delay = generator.uniform(0, statistics.median(seconds_by_case["fault-free"]))
-            timer = threading.Timer(delay, os.kill, (pid, number))
-            timer.start()
-            seconds_by_case[case].append(time_fit())
-            timer.join()
-            if number == signal.SIGSTOP:
-                os.kill(pid, signal.SIGCONT)
-            recover_cluster()
-    return seconds_by_case, documents
+def parse_arguments():
+    parser = create_parser(__doc__, 20_000_000)
+    add_layout_argument(parser)
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES)[:4])
+    parser.add_argument("--files", type=int, default=8, help="of each worker, without replicas")
+    parser.add_argument("--synth-options", default="{}", help='as JSON, such as {"size_skew": 1}')
+    parser.add_argument("--round-trip", type=float, default=0.08, help="seconds, of long-link")
+    parser.add_argument("--loss", type=float, default=0.005, help="the share of packets, each way")
+    parser.add_argument("--mtu", type=int, default=1500)
+    parser.set_defaults(repeats=20)
+    return parser.parse_args()
 
 
 def main():
-    parser = create_parser(__doc__, 20_000_000)
-    add_layout_argument(parser)
-    parser.set_defaults(repeats=20)
-    arguments = parser.parse_args()
-    with prepare_machine(arguments) as directory, tempfile.TemporaryDirectory() as state:
+    arguments = parse_arguments()
+    with (
+        prepare_machine(arguments) as directory,
+        tempfile.TemporaryDirectory() as state,
+        emulate_link(arguments.round_trip, arguments.loss, arguments.mtu)
+        if "long-link" in arguments.cases
+        else contextlib.nullcontext() as is_long,
+    ):
         data_root, truth = generate_data(
             directory,
             rows=arguments.rows,
             layout=arguments.layout,
             workers=arguments.workers,
             replicas=2,
-            file_rows=arguments.rows // arguments.workers // 8,
+            file_rows=-(-arguments.rows // (arguments.workers * arguments.files)),
             seed=arguments.seed,
+            **json.loads(arguments.synth_options),
         )
+        series = Series(data_root, state, truth, arguments, is_long)
         try:
-            seconds_by_case, documents = measure_faults(data_root, state, truth, arguments.repeats)
+            measure_faults(series, arguments)
         finally:
             run_command("cluster", "down", "--state-dir", state)
-        for case, values in seconds_by_case.items():
-            print(f"{case:<14} {describe_distribution(values)}", flush=True)
+        print_summary(series.seconds)
+        documents = series.documents
         pooled = fit_pooled(read_pooled_rows(data_root, DATASET), get_estimates(documents[0]))
         drift = max(compare_fit(fit, pooled, len(truth["coefficients"])) for fit in documents)
     print(f"All {len(documents)} fits checked; largest drift {drift:.1e} SE")

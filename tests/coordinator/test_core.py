@@ -5,7 +5,6 @@ import pytest
 from msgspec.structs import replace
 
 from fewround.coordinator.core import events, exchange, file_check, work_budget
-from fewround.coordinator.core.block_locations import hash_block_id
 from fewround.coordinator.core.machine import MAXIMUM_RUNNING_JOB_COUNT, Core
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from fewround.protocol.datasets import Block, FileEntry, FileProblem, Inventory, Piece, Snapshot
@@ -13,6 +12,7 @@ from fewround.protocol.messages import (
     Cancellation,
     Contribution,
     Heartbeat,
+    HeartbeatRequest,
     Scan,
     ScanReply,
     Task,
@@ -57,6 +57,10 @@ class Scenario:
                     self.tasks[worker].append(task)
                 case events.Send(worker, Cancellation()):
                     self.cancellations.append(worker)
+                case events.Send(worker, HeartbeatRequest(sent_at)):
+                    if worker not in self.paused:
+                        reply = Heartbeat(probed_at=sent_at)
+                        self.handle_event(events.MessageReceived(worker, reply))
                 case _:
                     self.outputs.append(instruction)
 
@@ -110,7 +114,7 @@ def test_duplicate_is_counted_once():
 def test_paused_worker_is_hedged_on_all_other_holders():
     scenario = Scenario(first="ab", second="cda", third="cdb")
     scenario.open_job()
-    scenario.core._planner.owners.add_cached_blocks("first", ("a", "b"))
+    scenario.core.planner.owners.add_cached_blocks("first", ("a", "b"))
     scenario.core.registry.speeds["first"] = 2.0
     scenario.start_exchange()
     assert count_rows(scenario.tasks["first"][0].ranges) == 2 * ROW_COUNT
@@ -395,9 +399,10 @@ def test_state_of_replaced_blocks_is_freed():
         reply = ScanReply(night, "claims", None, 0.0, "v", create_inventory(block_ids))
         core.handle_event(events.WorkerConnected("only", block_ids))
         core.handle_event(events.MessageReceived("only", reply))
-    assert core._locations["claims"]._whole.keys() == set(map(hash_block_id, block_ids))
-    owners = core._planner.owners
-    assert [owners.get_owner(block_id, 0) for block_id in block_ids] == ["only"] * len(owners)
+    all_ids = [f"{night}-{index}" for night in range(100) for index in range(10)]
+    assert tuple(filter(core.get_locations("claims").list_holders, all_ids)) == block_ids
+    owners = [core.planner.owners.get_owner(block_id, 0) for block_id in all_ids]
+    assert owners == [None] * 990 + ["only"] * 10
 
 
 def test_tick_in_which_a_delay_begins_does_not_count_towards_its_timeout():

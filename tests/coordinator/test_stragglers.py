@@ -1,14 +1,17 @@
-"""Which responsive workers lose rows to their replicas, and which do not."""
+"""Which workers lose rows to their replicas, and which an exchange waits for."""
 
 import pytest
 
 from fewround.coordinator.core import events
 from fewround.coordinator.core.machine import Core
+from fewround.coordinator.core.worker_registry import Liveness
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.datasets import Block, FileEntry, Inventory, Snapshot
 from fewround.protocol.messages import (
+    Cancellation,
     Contribution,
     Heartbeat,
+    HeartbeatRequest,
     Release,
     ReleaseRequest,
     Scan,
@@ -21,22 +24,27 @@ from fewround.protocol.messages import (
 ROW_COUNT = 10**6
 BLOCKS = tuple(Block(f"{index:02d}", f"{index:02d}.pq", ROW_COUNT) for index in range(60))
 INVENTORY = Inventory(tuple(FileEntry(block.path, block.id, ROW_COUNT) for block in BLOCKS))
+TICK_SECONDS = 0.025
 WORKERS = ("fast", "other", "slow")
 
 
 class Cluster:
-    """Three workers that each hold every block."""
+    """Workers that each hold every block."""
 
-    def __init__(self):
+    def __init__(self, workers=WORKERS):
         self.core, self.sent, self.outputs = Core(epoch=1), [], []
-        for worker in WORKERS:
+        self.probes = []  # unanswered, as (worker, sent_at)
+        self.paused = set()  # they answer no scan or probe
+        for worker in workers:
             self.handle_event(events.WorkerConnected(worker))
 
     def handle_event(self, event):
         for instruction in self.core.handle_event(event):
             match instruction:
-                case events.Send(worker, Scan() as scan):
+                case events.Send(worker, Scan() as scan) if worker not in self.paused:
                     self.send(worker, ScanReply(scan.scan_id, "claims", None, 0.0, "v", INVENTORY))
+                case events.Send(worker, HeartbeatRequest(sent_at)):
+                    self.probes.append((worker, sent_at))
                 case events.Send(worker, message):
                     self.sent.append((worker, message))
                 case events.ResumeProgram():
@@ -45,15 +53,15 @@ class Cluster:
     def send(self, worker, message):
         self.handle_event(events.MessageReceived(worker, message))
 
-    def start_exchange(self, job_id="job", accepts_quorum=False):
+    def start_exchange(self, job_id="job", quorum_share=None, committed_ids=None):
         if job_id not in self.core.jobs:
             snapshot = Snapshot("claims", "1", BLOCKS)
-            fields = {"committed_ids": None, "priority": 0, "submitted_at": 0, "delay_timeout": 60}
+            fields = {"priority": 0, "submitted_at": 0, "delay_timeout": 60}
+            fields["committed_ids"] = committed_ids
             self.handle_event(events.JobOpened(job_id=job_id, snapshot=snapshot, **fields))
         fields = {"request": b"", "digest": "", "reply_shape": (0, 0)}
-        self.handle_event(
-            events.ExchangeRequested(job_id=job_id, accepts_quorum=accepts_quorum, **fields)
-        )
+        fields |= {"accepts_quorum": bool(quorum_share), "quorum_share": quorum_share or 1.0}
+        self.handle_event(events.ExchangeRequested(job_id=job_id, **fields))
         return dict(self.take_messages(Task))
 
     def take_messages(self, message_type):
@@ -68,6 +76,21 @@ class Cluster:
                 task.token, task.index, row_count, row_count * 1e-8, Aggregate(), released
             ),
         )
+
+    def advance_time(self, seconds, round_trip=0.0):
+        for _ in range(round(seconds / TICK_SECONDS)):
+            self.handle_event(events.TimeElapsed(TICK_SECONDS))
+            for worker, sent_at in list(self.probes):
+                if worker not in self.paused and sent_at + round_trip <= self.core.registry.now:
+                    self.probes.remove((worker, sent_at))
+                    self.send(worker, Heartbeat(probed_at=sent_at))
+
+    def list_counted_workers(self):
+        """Check that the exchange has closed with each row once."""
+        contributions = self.outputs.pop().contributions
+        counted = sorted(rows for entry in contributions for rows in entry.ranges)
+        assert counted == [(block.id, 0, ROW_COUNT) for block in BLOCKS]
+        return {entry.worker for entry in contributions}
 
     def report_progress(self, task, seconds, row_count):
         progress = TaskProgress("job", task.token.exchange_index, task.index, seconds, row_count)
@@ -147,3 +170,113 @@ def test_replicas_cover_for_a_worker_that_warms_up_unless_many_do(cluster, monke
     assert cluster.start_exchange("first").keys() == {"fast", "other"}
     cluster.send("other", Heartbeat(is_warming_up=True))
     assert cluster.start_exchange("second").keys() == set(WORKERS)
+
+
+def hedge_suspect(cluster):
+    """Return the suspect's task, and its hedges by worker."""
+    task = leave_slow_task(cluster)
+    cluster.paused.add("slow")
+    cluster.advance_time(0.15)
+    assert cluster.core.registry.get_liveness("slow") is Liveness.READY
+    return task, dict(cluster.take_messages(Task))
+
+
+def test_hedges_replace_a_suspect_before_it_is_late(cluster):
+    task, hedges = hedge_suspect(cluster)
+    for worker, hedge in hedges.items():
+        assert hedge.rank > task.rank
+        cluster.complete_task(worker, hedge)
+    assert cluster.list_counted_workers() == {"fast", "other"}
+
+
+def test_some_of_the_hedges_do_not_invalidate_the_task(cluster):
+    task, hedges = hedge_suspect(cluster)
+    cluster.complete_task("fast", hedges["fast"])
+    cluster.complete_task("slow", task)
+    assert cluster.list_counted_workers() == set(WORKERS)
+    assert cluster.start_exchange()["slow"].ranges is task.ranges
+
+
+def test_false_alarm_withdraws_the_hedges(cluster):
+    task, hedges = hedge_suspect(cluster)
+    cluster.paused.clear()
+    cluster.advance_time(0.05)
+    assert dict(cluster.take_messages(Cancellation)).keys() == hedges.keys()
+    cluster.complete_task("fast", hedges["fast"])  # before its cancellation arrived
+    cluster.complete_task("slow", task)
+    assert cluster.list_counted_workers() == set(WORKERS)
+
+
+@pytest.mark.parametrize("is_disconnected", [False, True])
+def test_hedges_count_once_their_task_is_given_up(cluster, is_disconnected):
+    _, hedges = hedge_suspect(cluster)
+    cluster.complete_task("fast", hedges["fast"])
+    if is_disconnected:
+        cluster.handle_event(events.WorkerDisconnected("slow"))
+    cluster.advance_time(0.4)
+    assert not cluster.take_messages(Task)
+    cluster.complete_task("other", hedges["other"])
+    assert cluster.list_counted_workers() == {"fast", "other"}
+
+
+def test_suspect_delays_no_quorum_and_is_hedged_at_once_in_the_round(cluster):
+    cluster.start_exchange("earlier")
+    cluster.handle_event(events.JobClosed("earlier"))
+    cluster.paused.add("slow")
+    tasks = cluster.start_exchange(quorum_share=0.6, committed_ids={x.id for x in BLOCKS})
+    for worker in WORKERS[:2]:
+        cluster.complete_task(worker, tasks[worker])
+    cluster.advance_time(0.15)
+    assert cluster.outputs.pop().row_count == 40 * ROW_COUNT
+    first_hedges = {worker: set(x.ranges) for worker, x in cluster.take_messages(Task)}
+    hedges = cluster.start_exchange()
+    assert {worker: set(hedges[worker].ranges) for worker in WORKERS[:2]} == first_hedges
+    for entry in list(cluster.core.jobs["job"].exchange.outstanding.values()):
+        if entry.worker != "slow":
+            cluster.complete_task(entry.worker, entry.task)
+    assert not cluster.outputs  # the suspect may have uncommitted files
+    cluster.advance_time(0.4)
+    assert cluster.outputs[0].scanned_workers == ["fast", "other"]
+    assert cluster.list_counted_workers() == {"fast", "other"}
+
+
+@pytest.mark.parametrize(("quorum_share", "is_closed"), [(0.75, True), (0.98, False)])
+def test_quorum_omits_the_last_task_within_half_of_its_margin(quorum_share, is_closed):
+    cluster = Cluster([f"w{index}" for index in range(60)])
+    _, *tasks = cluster.start_exchange(quorum_share=quorum_share).items()
+    for worker, task in tasks:
+        cluster.complete_task(worker, task)
+    assert not cluster.outputs
+    cluster.advance_time(0.1)
+    assert bool(cluster.outputs) == is_closed
+
+
+def test_timeout_follows_the_delay_of_the_link(cluster):
+    registry = cluster.core.registry
+    cluster.start_exchange()
+    cluster.advance_time(2, round_trip=0.1)
+    cluster.paused.add("slow")  # as if a lost segment had to be sent again
+    cluster.advance_time(0.2, round_trip=0.1)
+    assert not registry.is_suspect("slow")
+    cluster.advance_time(0.3, round_trip=0.1)
+    assert registry.is_suspect("slow")
+    assert registry.get_liveness("slow") is Liveness.READY
+    cluster.advance_time(1, round_trip=0.1)
+    assert registry.get_liveness("slow") is Liveness.LATE
+
+
+def test_long_pause_does_not_lengthen_the_timeout_for_long(cluster):
+    cluster.start_exchange()
+    for paused, seconds in (((), 0.2), (["slow"], 3), ((), 0.3), (["slow"], 0.2)):
+        cluster.paused = set(paused)
+        cluster.advance_time(seconds)
+    assert cluster.core.registry.is_suspect("slow")
+
+
+def test_probes_are_limited_and_reach_every_worker():
+    cluster = Cluster([f"w{index}" for index in range(60)])
+    cluster.start_exchange()
+    for _ in range(4):
+        cluster.handle_event(events.TimeElapsed(TICK_SECONDS))
+    assert len(cluster.probes) <= 3 * 24
+    assert len(dict(cluster.probes)) == 60

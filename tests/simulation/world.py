@@ -15,11 +15,11 @@ from fewround.coordinator.core import events
 from fewround.coordinator.core.machine import Core
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.messages import (
-    BUSY_HEARTBEAT_SECONDS,
     IDLE_HEARTBEAT_SECONDS,
     Cancellation,
     Contribution,
     Heartbeat,
+    HeartbeatRequest,
     ReleaseRequest,
     Scan,
     Task,
@@ -30,6 +30,7 @@ from tests.simulation.workers import RunningTask, SimulatedWorker
 
 TICK_SECONDS = 0.1
 CONNECTION_SECONDS = 0.05
+STEP_SECONDS = 0.15  # of a task's progress
 UNCOMMITTED_PATH = "uncommitted"
 RECOVERY_SECONDS = 120.0
 EXCHANGE_COUNT = 5
@@ -269,6 +270,13 @@ class World:
             self.schedule(delay, self._deliver_to_worker, leader, worker, incarnation, message)
         elif isinstance(message, Scan):
             self._send_to_leader(leader, worker, worker.answer_scan(message, self.now))
+        elif isinstance(message, HeartbeatRequest):
+            progress = tuple(
+                running.describe_progress()
+                for (token, _), running in worker.running_tasks.items()
+                if token.epoch == leader.core.epoch
+            )
+            self._send_to_leader(leader, worker, Heartbeat(progress, probed_at=message.sent_at))
         elif isinstance(message, Cancellation):
             worker.running_tasks.pop((message.token, message.index), None)
         elif isinstance(message, ReleaseRequest):
@@ -298,9 +306,7 @@ class World:
             delay = worker.paused_until - self.now + 1e-6
             self.schedule(delay, self._continue_task, leader, worker, running, 0.0)
         elif running.remaining_seconds > 1e-9:
-            step = min(running.remaining_seconds, BUSY_HEARTBEAT_SECONDS)
-            if step < running.remaining_seconds:
-                self._send_to_leader(leader, worker, Heartbeat((running.describe_progress(),)))
+            step = min(running.remaining_seconds, STEP_SECONDS)
             self.schedule(step, self._continue_task, leader, worker, running, step)
         else:
             del worker.running_tasks[key]

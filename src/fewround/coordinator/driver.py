@@ -31,6 +31,7 @@ from fewround.protocol.datasets import Inventory
 from fewround.protocol.messages import (
     CoordinatorMessage,
     Heartbeat,
+    HeartbeatRequest,
     Scan,
     ScanReply,
 )
@@ -130,7 +131,7 @@ class Driver:
             raise ApiError("not_leader", "the leadership has ended")
 
     def _count_bytes(self, message: Any, byte_count: int) -> None:
-        if not isinstance(message, Heartbeat):
+        if not isinstance(message, Heartbeat | HeartbeatRequest):
             job_id = (message if isinstance(message, Scan | ScanReply) else message.token).job_id
             if job_id in self._replies:
                 self.byte_counts[job_id] += byte_count

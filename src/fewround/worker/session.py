@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import Coroutine
-from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -18,7 +17,6 @@ from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileProblem, Inventory
 from fewround.protocol.inventory_deltas import InventoryDeltas
 from fewround.protocol.messages import (
-    BUSY_HEARTBEAT_SECONDS,
     IDLE_HEARTBEAT_SECONDS,
     Cancellation,
     Contribution,
@@ -65,7 +63,6 @@ class Session:
         self._socket = socket
         self._group = asyncio.TaskGroup()
         self._requests: dict[object, asyncio.Task[None]] = {}  # the scans and tasks in progress
-        self._has_work = asyncio.Event()
         self._sent_at = 0.0
         self._deltas = InventoryDeltas()
         self._unpacker = RangeUnpacker(Inventory())
@@ -101,8 +98,8 @@ class Session:
                 self._record_leader_state(message)
             case PreparationRequest():
                 worker.preparation.record_request(message)
-            case HeartbeatRequest():
-                await self._send_message(Heartbeat())
+            case HeartbeatRequest(sent_at):
+                await self._send_heartbeat(sent_at)
             case RegistrationRequest():
                 block_ids = await worker.engine.list_cached_blocks()
                 await self._send_message(
@@ -143,7 +140,6 @@ class Session:
             return
         self._requests[key] = self._group.create_task(coroutine)
         self._requests[key].add_done_callback(lambda _: self._requests.pop(key))
-        self._has_work.set()
 
     async def _run_task(self, task: Task) -> None:
         worker = self._worker
@@ -161,20 +157,14 @@ class Session:
 
     async def _send_heartbeats(self) -> None:
         while True:
-            if not self._requests:
-                self._has_work.clear()
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(IDLE_HEARTBEAT_SECONDS - BUSY_HEARTBEAT_SECONDS):
-                        await self._has_work.wait()
-            await asyncio.sleep(BUSY_HEARTBEAT_SECONDS)
-            silent_seconds = time.monotonic() - self._sent_at
-            if self._requests or silent_seconds > IDLE_HEARTBEAT_SECONDS / 2:
+            await asyncio.sleep(self._sent_at + IDLE_HEARTBEAT_SECONDS - time.monotonic())
+            if time.monotonic() - self._sent_at > IDLE_HEARTBEAT_SECONDS / 2:
                 await self._send_heartbeat()
 
-    async def _send_heartbeat(self) -> None:
+    async def _send_heartbeat(self, probed_at: float | None = None) -> None:
         tasks = self._worker.tasks
         progress = tasks.describe_progress() if self._requests else ()
-        await self._send_message(Heartbeat(progress, tasks.warm_up.is_resuming))
+        await self._send_message(Heartbeat(progress, tasks.warm_up.is_resuming, probed_at))
 
     async def _send_message(self, message: WorkerMessage) -> None:
         self._sent_at = time.monotonic()

@@ -1,16 +1,15 @@
 """One exchange in progress: its tasks, their hedges and its coverage."""
 
 import math
-import statistics
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Sequence, Set
-from itertools import islice
+from collections import Counter
+from collections.abc import Iterable, Sequence, Set
 from typing import cast
 
 from msgspec import Raw
 from msgspec.structs import replace
 
 from fewround.coordinator.core import work_budget
+from fewround.coordinator.core.assignments import Assignment
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
     AcceptedContribution,
@@ -23,15 +22,7 @@ from fewround.coordinator.core.owners import Owners
 from fewround.coordinator.core.parts import Part, borrow_ranges, create_part
 from fewround.coordinator.core.row_coverage import Discard, RowCoverage
 from fewround.coordinator.core.scheduler import Candidate, Schedule
-from fewround.coordinator.core.stragglers import (
-    MINIMUM_REMAINING_SECONDS,
-    Assignment,
-    TaskState,
-    choose_offers,
-    is_hedge_faster,
-    is_overdue,
-    list_releasable_ranges,
-)
+from fewround.coordinator.core.stragglers import StragglerPolicy
 from fewround.coordinator.core.work_budget import WorkBudget
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.aggregate import NO_SUMS, Aggregate, FloatArray
@@ -48,14 +39,10 @@ from fewround.protocol.messages import (
     count_rows,
 )
 
-# Responsive workers lose at most this share of the snapshot's rows in an exchange, plus one task.
-_TRANSFER_BUDGET = 0.25
-_MAXIMUM_RELEASE_COUNT = 24  # in one tick; each costs the coordinator several messages
 _RETRY_SECONDS = 1.0
 _MAXIMUM_FAILURE_COUNT = 3  # of one worker in one exchange, without unreadable blocks
 # Beyond this size, sums are added as they arrive, so their last bits depend on that order.
 _MAXIMUM_HELD_BYTES = 2**28
-_SAMPLED_RANGE_COUNT = 64  # of a slow task, to count the workers that would share its hedge
 _MINIMUM_TIMED_SECONDS = 0.05  # shorter tasks measure overhead, not speed
 
 
@@ -72,7 +59,7 @@ class ExchangeRun:
         budget: WorkBudget,
     ) -> None:
         self.coverage = coverage
-        self.covered_row_count = 0
+        self.accepts_quorum = request.accepts_quorum
         self.accepted: dict[int, AcceptedContribution] = {}
         self.outstanding: dict[int, Assignment] = {}
         self.unreachable: list[RowRange] = []
@@ -80,18 +67,18 @@ class ExchangeRun:
         self.failure_messages: dict[str, str] = {}  # by worker
         self.rows_per_second: dict[str, float] = {}
         self.has_releases = False
-        self._transfer_budget = _TRANSFER_BUDGET * job.snapshot.row_count
+        self._policy = StragglerPolicy(request, job.snapshot.row_count, registry, locations)
         self._job = job
         self._request = request
         self._registry = registry
         self._locations = locations
         self._budget = budget
         self._assignments: list[Assignment] = []
-        self._seconds_per_row: list[float] = []
+        self._hedged: list[Assignment] = []  # those with `hedges`
         # By worker and block id (None for every block), when it may be tried again.
         self._exclusions: dict[tuple[str, str | None], float] = {}
         self._failure_counts: Counter[str] = Counter()
-        self._has_hedges = False
+        self._has_overlaps = False  # a reply may invalidate another task
         self._has_deferred_rows = False  # `_schedule_rows` has left some to its next call
         # Only tasks with a lower index measure speed; the others also decode.
         self._repeated_task_count = 0
@@ -99,6 +86,10 @@ class ExchangeRun:
         self._held_sums: list[FloatArray] = []
         # The registry version that the tasks reflect; None once they must be scheduled again.
         self._scheduled_version: int | None = None
+
+    @property
+    def covered_row_count(self) -> int:
+        return self._policy.covered_row_count
 
     def start_tasks(
         self, parts: Iterable[tuple[str, Part]], new_ranges: Iterable[Sequence[RowRange]]
@@ -110,23 +101,24 @@ class ExchangeRun:
         instructions = [
             self._create_task(worker, part, ranges)
             for (worker, part), ranges in zip(parts, new_ranges, strict=True)
-            if self._registry.get_liveness(worker) is Liveness.READY
+            if self._is_ready(worker)
         ]
         is_timed = self.coverage.token.exchange_index and self._request.measures_speed
         self._repeated_task_count = len(instructions) if is_timed else 0
         row_count = sum(entry.part.row_count for entry in self.outstanding.values())
         if row_count < self._job.snapshot.row_count:
-            return instructions + self._schedule_rows()
-        self._scheduled_version = self._registry.version
-        return instructions
+            instructions += self._schedule_rows()
+        else:
+            self._scheduled_version = self._registry.version
+        return instructions + self._start_hedges()
 
     def record_contribution(self, worker: str, message: Contribution) -> Discard | None:
         """Count a contribution, or return why it is discarded."""
         if not self.coverage.is_current(message.token) or not self._is_assigned(worker, message):
             return Discard.STALE
-        if message.index in self.accepted:
-            return Discard.DUPLICATE
         assignment = self._assignments[message.index]
+        if message.index in self.accepted or assignment.reply:
+            return Discard.DUPLICATE
         if message.released_ranges:  # its `Release` may have been lost
             self._apply_release(assignment, message.released_ranges, {})
         if not message.aggregate.errors and (
@@ -137,22 +129,15 @@ class ExchangeRun:
             self.record_failure(worker, TaskFailure(message.token, message.index, None, problem))
             return None
         self.outstanding.pop(message.index, None)
-        if not self.coverage.accept_ranges(assignment.part):
-            self._scheduled_version = None
-            return Discard.OVERLAP
-        self.accepted[message.index] = AcceptedContribution(
-            worker, message.token, assignment.part, message.aggregate, message.seconds
-        )
-        self._limit_held_sums(message.aggregate)
-        self.covered_row_count += assignment.part.row_count
         if assignment.part.borrowed_block_ids:
             self._registry.record_borrowed_blocks(worker, assignment.part.borrowed_block_ids)
-        if len(assignment.part.borrowed_block_ids) < len(assignment.part):
-            self._seconds_per_row.append(message.seconds / assignment.part.row_count)
-        if message.index < self._repeated_task_count and message.seconds > _MINIMUM_TIMED_SECONDS:
-            self.rows_per_second.setdefault(worker, assignment.part.row_count / message.seconds)
-        if self.unreachable or self._has_hedges:
-            self._scheduled_version = None
+        if not (original := assignment.original):
+            return self._accept_reply(assignment, message)
+        if assignment not in original.hedges:  # it was withdrawn
+            return Discard.OVERLAP
+        assignment.reply = message
+        if all(hedge.reply for hedge in original.hedges):
+            self._promote_hedges(original)
         return None
 
     def record_progress(self, worker: str, progress: TaskProgress) -> None:
@@ -167,11 +152,10 @@ class ExchangeRun:
         if not (entry and entry.worker == worker and self.coverage.is_current(message.token)):
             return []
         offers, entry.offers = entry.offers, {}
-        is_ready = {
-            name: self._registry.get_liveness(name) is Liveness.READY for name in offers.values()
-        }
         offers = {
-            rows: name for rows, name in offers.items() if is_ready[name] and not entry.is_hedged
+            rows: name
+            for rows, name in offers.items()
+            if self._is_ready(name) and not entry.is_duplicated
         }
         parts = self._apply_release(entry, message.ranges, offers)
         return [self._create_task(name, part) for name, part in parts.items()]
@@ -208,27 +192,22 @@ class ExchangeRun:
             if now - entry.sent_at > RETRANSMISSION_SECONDS:
                 entry.sent_at = now
                 instructions.append(self._send_task(entry))
-        if self._seconds_per_row and self.outstanding:
-            seconds_per_row = statistics.median(self._seconds_per_row)
-            instructions += self._request_releases(seconds_per_row, busy_workers)
-            if len(self.accepted) >= len(self.outstanding):
-                self._mark_slow_tasks(seconds_per_row)
-        elif len(self.outstanding) == 1:  # no other task shows the usual time
-            self._mark_slow_tasks(seconds_per_row=0.0)
+        if self._exclusions:
+            busy_workers = {*busy_workers, *(name for name, _ in self._exclusions)}
+        for entry in self._policy.choose_releases(self.outstanding.values(), busy_workers):
+            request = ReleaseRequest(self.coverage.token, entry.task.index, tuple(entry.offers))
+            instructions.append(Send(entry.worker, request))
+        self._policy.mark_slow_tasks(self.outstanding.values())
+        instructions += self._review_hedges()
         if any(retry_at <= now for retry_at in self._exclusions.values()):
             self._exclusions = {key: at for key, at in self._exclusions.items() if at > now}
             self._scheduled_version = None
         if self._scheduled_version != self._registry.version:
             instructions += self._cancel_overlapping_tasks() + self._schedule_rows()
-        return instructions
+        return instructions + self._start_hedges()
 
     def has_quorum(self) -> bool:
-        """Return whether the exchange may close without the rows of late and absent workers."""
-        return (
-            self._has_quorum_rows()
-            and self._scheduled_version == self._registry.version
-            and all(entry.state is not TaskState.RUNNING for entry in self.outstanding.values())
-        )
+        return self._policy.has_quorum(self.outstanding.values())
 
     def cancel_tasks(self, indices: Iterable[int]) -> list[Send]:
         return [
@@ -236,67 +215,80 @@ class ExchangeRun:
             for index in list(indices)
         ]
 
-    def _mark_slow_tasks(self, seconds_per_row: float) -> None:
-        now = self._registry.now
-        mean_row_count = self.covered_row_count / max(len(self.accepted), 1)
-        for entry in self.outstanding.values():
-            # A worker that is known to be slow has fewer rows, and needs as long as the others.
-            usual_seconds = seconds_per_row * max(entry.part.row_count, mean_row_count)
-            if entry.is_slow or not is_overdue(entry, usual_seconds, now):
-                continue
-            if not self._has_quorum_rows():
-                ranges = islice(entry.part.iterate_ranges(0), _SAMPLED_RANGE_COUNT)
-                holders = {x for _, names in self._locations.find_holders(ranges) for x in names}
-                is_faster = is_hedge_faster(entry, seconds_per_row, len(holders) - 1, now)
-                if not (is_faster and self._transfer_budget > 0):
-                    continue
-                self._transfer_budget -= entry.part.row_count
-                self._scheduled_version = None
-            entry.mark_slow()
-
-    def _request_releases(self, seconds_per_row: float, busy_workers: Set[str]) -> list[Send]:
-        """Offer the last ranges of the longest tasks to holders that have no task of any job."""
-        now = self._registry.now
-        stragglers = sorted(
-            (
-                (seconds, index)
-                for index, entry in self.outstanding.items()
-                if entry.progress and entry.progress.row_count and not entry.is_hedged
-                if (seconds := entry.estimate_remaining_seconds(now)) > MINIMUM_REMAINING_SECONDS
-            ),
-            reverse=True,
+    def _accept_reply(self, entry: Assignment, message: Contribution) -> Discard | None:
+        if not self.coverage.accept_ranges(entry.part):
+            self._scheduled_version = None
+            return Discard.OVERLAP
+        self.accepted[message.index] = AcceptedContribution(
+            entry.worker, message.token, entry.part, message.aggregate, message.seconds
         )
-        if not stragglers:
-            return []
-        idle_workers = set(self._registry.list_workers(Liveness.READY)) - busy_workers
-        idle_workers -= {name for name, _ in self._exclusions}
-        for entry in self.outstanding.values():
-            idle_workers.difference_update(entry.offers.values())
-        finish_times, instructions = dict.fromkeys(idle_workers, 0.0), []
-        for seconds, index in stragglers[: _MAXIMUM_RELEASE_COUNT if idle_workers else 0]:
-            entry = self.outstanding[index]
-            if seconds < stragglers[0][0] / 2 or self._transfer_budget <= 0:
-                break  # this task does not end the exchange
-            if entry.offers:
-                continue
-            files = self._locations.inventories[entry.worker].files
-            ranges = list_releasable_ranges(entry.part, files)
-            whole = set(ranges)
-            candidates = (
-                item for item in self._locations.find_holders(reversed(ranges)) if item[0] in whole
-            )
-            entry.offers = choose_offers(
-                entry,
-                candidates,
-                seconds_per_row,
-                finish_times,
-                self._registry.has_borrowed_block,
-                now,
-            )
-            if entry.offers:
-                request = ReleaseRequest(self.coverage.token, index, tuple(entry.offers))
-                instructions.append(Send(entry.worker, request))
+        self._limit_held_sums(message.aggregate)
+        self._policy.record_reply(entry.part, message.seconds)
+        if message.index < self._repeated_task_count and message.seconds > _MINIMUM_TIMED_SECONDS:
+            self.rows_per_second.setdefault(entry.worker, entry.part.row_count / message.seconds)
+        if self.unreachable or self._has_overlaps:
+            self._scheduled_version = None
+        return None
+
+    def _start_hedges(self) -> list[Send]:
+        """Repeat on their other holders the tasks for which the policy requests that."""
+        instructions: list[Send] = []
+        for entry in list(filter(self._policy.needs_hedge, self.outstanding.values())):
+            if self._policy.transfer_budget <= 0 or self._budget.block_count <= 0:
+                break
+            if not entry.is_duplicated and (candidates := self._list_hedge_candidates(entry)):
+                self._policy.transfer_budget -= entry.part.row_count
+                tasks = self._divide_rows(candidates)
+                entry.hedges = self._assignments[-len(tasks) :]
+                for hedge in entry.hedges:
+                    hedge.original = entry
+                self._hedged.append(entry)
+                instructions += tasks
         return instructions
+
+    def _list_hedge_candidates(self, entry: Assignment) -> list[Candidate]:
+        """Return none unless every range has a responsive holder, or the task would be needed."""
+        candidates: list[Candidate] = []
+        for rows, holders in self._locations.find_holders(entry.part.iterate_ranges(0)):
+            self._budget.reserve_blocks(1)
+            names = [x for x in holders if x != entry.worker and not self._is_excluded(x, rows)]
+            if not (names := [name for name in names if not self._registry.is_suspect(name)]):
+                return []
+            candidates.append((rows, names))
+        return candidates
+
+    def _review_hedges(self) -> list[Send]:
+        """Promote the hedges of a task that is given up, and withdraw needless or broken ones."""
+        withdrawn: list[Assignment] = []
+        for entry in list(self._hedged):
+            is_running = entry.task.index in self.outstanding and self._is_ready(entry.worker)
+            if not is_running and entry.task.index not in self.accepted:
+                self._promote_hedges(entry)
+            elif not (
+                is_running
+                and self._policy.needs_hedge(entry)
+                and all(
+                    hedge.reply
+                    or (hedge.task.index in self.outstanding and self._is_ready(hedge.worker))
+                    for hedge in entry.hedges
+                )
+            ):
+                withdrawn += self._remove_hedges(entry)
+        return self.cancel_tasks(self.outstanding.keys() & {x.task.index for x in withdrawn})
+
+    def _promote_hedges(self, entry: Assignment) -> None:
+        """Make the hedges of `entry` ordinary tasks, and count the replies that they have."""
+        self.coverage.dissolve_part(entry.part)
+        entry.is_superseded, self._has_overlaps, self._scheduled_version = True, True, None
+        for hedge in self._remove_hedges(entry):
+            hedge.original = None
+            if hedge.reply:
+                self._accept_reply(hedge, hedge.reply)
+
+    def _remove_hedges(self, entry: Assignment) -> list[Assignment]:
+        self._hedged.remove(entry)
+        hedges, entry.hedges = entry.hedges, []
+        return hedges
 
     def _apply_release(
         self, entry: Assignment, ranges: Iterable[RowRange], offers: dict[RowRange, str]
@@ -314,14 +306,10 @@ class ExchangeRun:
         part = create_part(kept, sorted(borrowed_ids))
         self.coverage.divide_part(entry.part, [part, *parts.values()])
         entry.part, self.has_releases = part, True
-        self._transfer_budget -= count_rows(released)
+        self._policy.transfer_budget -= count_rows(released)
         if parts.pop("", None):
             self._scheduled_version = None
         return parts
-
-    def _has_quorum_rows(self) -> bool:
-        minimum = self._request.quorum_share * self._job.snapshot.row_count
-        return self._request.accepts_quorum and self.covered_row_count >= minimum
 
     def _limit_held_sums(self, aggregate: Aggregate) -> None:
         if aggregate.errors:
@@ -340,55 +328,59 @@ class ExchangeRun:
         return self.cancel_tasks(
             index
             for index, entry in self.outstanding.items()
-            if not self.coverage.is_disjoint(entry.part)
+            if not (entry.original or self.coverage.is_disjoint(entry.part))
         )
 
     def _schedule_rows(self) -> list[Send]:
         """Once many ranges are unreachable, the other rows wait with them for a change."""
         self._scheduled_version, self._has_deferred_rows = self._registry.version, False
         ready = set(self._registry.list_workers(Liveness.READY))
-        unhedged_parts: dict[int, Part] = {}  # by id
-        running: defaultdict[str, list[Part]] = defaultdict(list)  # the hedged tasks, by worker
+        running_parts: dict[int, Part] = {}  # by id
         for entry in self.outstanding.values():
-            needs_hedge = entry.worker not in ready or (
-                entry.is_slow
-                and not self._has_quorum_rows()
-                and self._has_other_holders(entry, ready)
+            if entry.original:
+                continue
+            entry.is_superseded = entry.worker not in ready and (
+                entry.is_superseded or self._reserve_part(entry.part)
             )
-            if needs_hedge and not entry.is_hedged and not self._reserve_part(entry.part):
-                needs_hedge = False
-            entry.update_hedge(needs_hedge)
-            if entry.is_hedged:
-                running[entry.worker].append(entry.part)
-            else:
-                unhedged_parts[id(entry.part)] = entry.part
+            self._has_overlaps |= entry.is_superseded
+            if not entry.is_superseded:
+                running_parts[id(entry.part)] = entry.part
         started_ids = {id(entry.part) for entry in self.outstanding.values()}
         deferred_ids = {
             id(part)
             for part in self.coverage.list_parts()
             if id(part) not in started_ids and not self._reserve_part(part)
         }
-        pending = self.coverage.get_uncovered_rows(unhedged_parts.keys() | deferred_ids).copy()
-        for part in unhedged_parts.values():
+        pending = self.coverage.get_uncovered_rows(running_parts.keys() | deferred_ids).copy()
+        for part in running_parts.values():
             if not self.coverage.has_part(part):
                 pending.remove(part)
 
-        self._has_hedges |= bool(running)
         self.unreachable, self.error = [], None
-        is_unrestricted = not running and not self._exclusions
         candidates: list[Candidate] = []
         for candidate in self._locations.find_holders(pending):
             if max(len(candidates), len(self.unreachable)) > _get_range_limit():
                 self._has_deferred_rows = True
                 break
-            if not (is_unrestricted and candidate[1] and ready.issuperset(candidate[1])):
-                candidate = self._filter_holders(*candidate, ready, running)
+            if self._exclusions or not (candidate[1] and ready.issuperset(candidate[1])):
+                candidate = self._filter_holders(*candidate, ready)
             if candidate[1]:
                 candidates.append(candidate)
         if self._has_deferred_rows and len(self.unreachable) <= _get_range_limit():
             self._scheduled_version = None
+        return self._divide_rows(candidates)
+
+    def _divide_rows(self, candidates: list[Candidate]) -> list[Send]:
+        """Speeds are ignored, so that each exchange gives the rows to those that decoded them."""
+        if not candidates:
+            return []
+        warm = set(self._registry.list_plannable_workers())
+        preferred = [
+            (rows, names if warm.issuperset(names) else [x for x in names if x in warm] or names)
+            for rows, names in candidates
+        ]
         schedule = Schedule()
-        schedule.add_rows(candidates, self._registry.speeds, Owners())
+        schedule.add_rows(preferred, {}, Owners())
         return [
             self._create_task(name, borrow_ranges(part)) for name, part in schedule.list_parts()
         ]
@@ -401,11 +393,7 @@ class ExchangeRun:
         return True
 
     def _filter_holders(
-        self,
-        row_range: RowRange,
-        holders: Sequence[str],
-        ready: set[str],
-        running: Mapping[str, list[Part]],
+        self, row_range: RowRange, holders: Sequence[str], ready: set[str]
     ) -> Candidate:
         """Keep the holders that can start on `row_range` now. Record it if none is reachable."""
         eligible = [name for name in holders if not self._is_excluded(name, row_range)]
@@ -415,18 +403,10 @@ class ExchangeRun:
                 if (count := self._failure_counts[name]) >= _MAXIMUM_FAILURE_COUNT:
                     cause = self.failure_messages[name]
                     self.error = f"A task failed {count} times on {name}: {cause}"
-        return row_range, [
-            name
-            for name in eligible
-            if name in ready and not any(x.has_block(row_range[0]) for x in running.get(name, ()))
-        ]
+        return row_range, [name for name in eligible if name in ready]
 
-    def _has_other_holders(self, entry: Assignment, ready: set[str]) -> bool:
-        """A partial hedge would invalidate the slow task without replacing all of it."""
-        return all(
-            any(name != entry.worker and name in ready for name in holders)
-            for _, holders in self._locations.find_holders(entry.part)
-        )
+    def _is_ready(self, worker: str) -> bool:
+        return self._registry.get_liveness(worker) is Liveness.READY
 
     def _is_reachable(self, worker: str) -> bool:
         return self._registry.get_liveness(worker) in (Liveness.READY, Liveness.LATE)
@@ -437,13 +417,16 @@ class ExchangeRun:
     def _create_task(
         self, worker: str, part: Part, new_ranges: Sequence[RowRange] | None = None
     ) -> Send:
+        """Only a task of the plan has `new_ranges`. A worker runs it before any takeover."""
+        rank, is_takeover = self._request.rank, new_ranges is None
         if new_ranges is None:
+            rank = rank[0], math.nextafter(rank[1], math.inf)
             new_ids = self._request.new_block_ids
             new_ranges = [rows for rows in part if rows[0] in new_ids] if new_ids else ()
         task = Task(
             self.coverage.token,
             len(self._assignments),
-            self._request.rank,
+            rank,
             self._job.snapshot.dataset,
             cast(tuple[RowRange, ...], part),  # see `Send`
             Raw(self._request.request),
@@ -451,7 +434,7 @@ class ExchangeRun:
             new_block_ids=tuple(sorted({rows[0] for rows in new_ranges})),
         )
         now = self._registry.now
-        assignment = Assignment(worker, task, part, now, now)
+        assignment = Assignment(worker, task, part, now, now, is_takeover)
         self._assignments.append(assignment)
         self.outstanding[task.index] = assignment
         return self._send_task(assignment)

@@ -166,7 +166,7 @@ class JobRun:
             return [RefuseJob(job_id, reason)]
         if self.delay_reason and self._is_delay_over:
             return [RefuseJob(job_id, self.delay_reason)]
-        if not self._file_check.run_checks(self._budget) or self._is_waiting_for_scans():
+        if not self._file_check.run_checks(self._budget) or self._is_blocked_by_scans():
             return self._start_program() if self._can_start_early and is_admitted else []
         if paths := self._file_check.uncommitted_paths:
             reason = describe_uncommitted_paths(
@@ -175,7 +175,7 @@ class JobRun:
             return [RefuseJob(job_id, reason)]
         if not is_admitted:  # delayed jobs that resume together are admitted again in order
             return []
-        if self._scanned_workers is None:
+        if self._scanned_workers is None and not self._is_waiting_for_scans():
             inventories = self._locations.inventories
             scanned = [name for name in self.scan.answered if not inventories[name].stall_reason]
             self._scanned_workers = sorted(scanned)
@@ -230,6 +230,14 @@ class JobRun:
             is_required = False
         return is_required and self.scan.is_waiting_for(Liveness.READY)
 
+    def _is_blocked_by_scans(self) -> bool:
+        """A quorum's exchange is never a job's last, so a later one can wait for a suspect."""
+        if self.exchange and self.exchange.accepts_quorum:
+            return not all(map(self._registry.is_suspect, self.scan.pending)) and (
+                self._is_waiting_for_scans()
+            )
+        return self._is_waiting_for_scans()
+
     def _update_delay_reason(self) -> None:
         is_first_scan = self._scanned_workers is None and self._is_waiting_for_scans()
         if self.exchange and self.exchange.unreachable and not is_first_scan:
@@ -251,7 +259,7 @@ class JobRun:
         skipped = [
             (entry.worker, entry.part)
             for entry in exchange.outstanding.values()
-            if exchange.coverage.has_part(entry.part) and not entry.is_hedged
+            if exchange.coverage.has_part(entry.part) and not entry.is_superseded
         ]
         cancellations = self.cancel_tasks()
         accepted = sorted(exchange.accepted.values(), key=lambda entry: entry.ranges[0])

@@ -18,6 +18,7 @@ from fewround.coordinator.core.events import (
     MessageReceived,
     RefuseJob,
     ReportInventories,
+    Send,
     SnapshotCommitted,
     TimeElapsed,
     WorkerConnected,
@@ -32,6 +33,7 @@ from fewround.protocol.datasets import Snapshot
 from fewround.protocol.messages import (
     Contribution,
     Heartbeat,
+    HeartbeatRequest,
     Release,
     ScanReply,
     TaskFailure,
@@ -56,7 +58,7 @@ class Core:
             known.start_leadership()
         self._scans: dict[str, InventoryScan] = {}  # by request id, the scans that belong to no job
         self._budget = WorkBudget()
-        self._planner = AssignmentPlanner(self.registry, self._budget)
+        self.planner = AssignmentPlanner(self.registry, self._budget)
         self._preparations: dict[str, Work] = {}  # by dataset; they run while no job is open
         self._scan_ids = itertools.count(1)
 
@@ -64,9 +66,8 @@ class Core:
         instructions: list[Instruction] = []
         match event:
             # A heartbeat advances no job.
-            case MessageReceived(worker, Heartbeat(tasks, is_warming_up)):
-                self.registry.record_message(worker)
-                self.registry.record_warm_up(worker, is_warming_up)
+            case MessageReceived(worker, Heartbeat(tasks) as heartbeat):
+                self.registry.record_heartbeat(worker, heartbeat)
                 for progress in tasks:
                     if (run := self.jobs.get(progress.job_id)) and run.exchange:
                         run.exchange.record_progress(worker, progress)
@@ -82,9 +83,11 @@ class Core:
                 busy_workers = set(self.count_tasks())
                 for run in sorted(self.jobs.values(), key=_rank_job):
                     instructions += run.check_timeouts(seconds, busy_workers)
+                probe = HeartbeatRequest(self.registry.now)
+                instructions += [Send(worker, probe) for worker in self.registry.start_probes()]
             case WorkerConnected(worker, cached_block_ids, cache_row_count):
                 self.registry.add_worker(worker, cache_row_count)
-                self._planner.owners.add_cached_blocks(worker, cached_block_ids)
+                self.planner.owners.add_cached_blocks(worker, cached_block_ids)
                 for scan in self._list_scans():
                     scan.expect_reply(worker)
                 by_dataset = {scan.dataset: scan for scan in self._list_scans()}
@@ -114,7 +117,7 @@ class Core:
             case ExchangeRequested() if event.job_id in self.jobs:
                 run = self.jobs[event.job_id]
                 request = replace(event, rank=(-run.job.priority, run.job.submitted_at))
-                run.request_exchange(request, self.epoch, self._planner)
+                run.request_exchange(request, self.epoch, self.planner)
             case JobClosed(job_id) if job_id in self.jobs:
                 instructions += self.jobs.pop(job_id).cancel_tasks()
             case InventoriesRequested(request_id, dataset, awaited_workers):
@@ -122,14 +125,14 @@ class Core:
                 instructions += self._scans[request_id].request_all_scans()
             case SnapshotCommitted(snapshot):
                 locations = self._locations[snapshot.dataset]
-                work = self._planner.prepare_plan(snapshot, locations)
+                work = self.planner.prepare_plan(snapshot, locations)
                 self._preparations[snapshot.dataset] = work
                 self._prepare_plans()
         return instructions + self._update_jobs() + self._report_complete_scans()
 
     def get_prepared_plan(self, dataset: str) -> tuple[Snapshot, AssignmentPlan] | None:
         """Return the latest plan that a `SnapshotCommitted` has led to."""
-        return self._planner.prepared_plans.get(dataset)
+        return self.planner.prepared_plans.get(dataset)
 
     def get_locations(self, dataset: str) -> BlockLocations:
         return self._locations[dataset]
@@ -160,7 +163,7 @@ class Core:
                 locations = self._locations[message.dataset]
                 self.registry.version += locations.record_scan(worker, message)
                 for block_id in locations.dropped_ids:
-                    self._planner.owners.remove_block(block_id)
+                    self.planner.owners.remove_block(block_id)
                 if worker in locations.inventories:
                     for scan in self._scans.values():
                         scan.record_reply(worker, message)

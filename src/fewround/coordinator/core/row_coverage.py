@@ -95,6 +95,10 @@ class RowCoverage:
         if self._parts.pop(id(part), None) is not None:
             self._parts |= {id(piece): piece for piece in pieces if piece}
 
+    def dissolve_part(self, part: Sequence[RowRange]) -> None:
+        """Let the rows of `part`, if it is one, be accepted in any pieces."""
+        self._rows.add(self._parts.pop(id(part), ()))
+
     def list_parts(self) -> Iterable[Sequence[RowRange]]:
         return self._parts.values()
 

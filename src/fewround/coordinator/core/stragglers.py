@@ -1,137 +1,179 @@
-"""When other holders can finish a responsive worker's rows sooner (journal/stragglers.md).
+"""Which tasks an exchange hedges, shortens or does without (journal/stragglers.md).
 
 Every estimate uses the time for which a task has had a core. Time in a worker's queue says that
 the cluster is busy, and then a replica is no faster.
 """
 
 import math
-from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass, field
-from enum import Enum, auto
+import statistics
+from collections.abc import Collection, Iterable, Iterator, Set
+from itertools import islice
 
+from fewround.coordinator.core.assignments import Assignment
+from fewround.coordinator.core.block_locations import BlockLocations
+from fewround.coordinator.core.events import ExchangeRequested
 from fewround.coordinator.core.parts import Part
+from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.datasets import FileEntry
-from fewround.protocol.messages import RowRange, Task, TaskProgress
+from fewround.protocol.messages import RowRange
 from fewround.protocol.packing import get_file_range
 
+# Ready workers lose at most this share of the snapshot's rows in an exchange, plus one task.
+_TRANSFER_BUDGET = 0.25
+# A quorum omits at most this share of the rows for tasks that are merely the last ones,
+_TAIL_SHARE = 0.05
+# after waiting for them for this share of the others' time, and at least for the minimum.
+_GRACE_SHARE = 0.25
+_MINIMUM_GRACE_SECONDS = 0.04
 _DECODING_SECONDS_PER_ROW = 80e-9  # includes the pass; a replica rarely has the rows cached
-# A whole task is hedged only after this factor times the usual time, plus the slack.
+# A task is slow after this factor times the usual time, plus the slack.
 _SLOW_FACTOR = 2.0
 _SLOW_SLACK_SECONDS = 0.5
+_SAMPLED_RANGE_COUNT = 64  # of a slow task, to count the workers that would share its hedge
 _TRANSFER_SECONDS = 0.03  # of the messages that move rows to another worker
-MINIMUM_REMAINING_SECONDS = 0.12  # a shorter remainder does not repay `_TRANSFER_SECONDS`
+_MINIMUM_REMAINING_SECONDS = 0.12  # a shorter remainder does not repay `_TRANSFER_SECONDS`
 _MINIMUM_RANGE_ROWS = 100_000  # smaller files are cached in groups, which a transfer would break
+_MAXIMUM_RELEASE_COUNT = 24  # in one tick; each costs the coordinator several messages
 
 
-class TaskState(Enum):
-    """A task that has become slow stays slow. A hedge lasts only while its cause holds."""
+class StragglerPolicy:
+    """The decisions of one exchange. None of them affects which replies are valid."""
 
-    RUNNING = auto()
-    SLOW = auto()  # overdue, but not hedged: a quorum is in, or a range has no other ready holder
-    HEDGED_LATE = auto()  # its worker is not ready, so other holders also get its rows
-    HEDGED_SLOW = auto()  # overdue, and other holders also get its rows
+    def __init__(
+        self,
+        request: ExchangeRequested,
+        row_count: int,
+        registry: WorkerRegistry,
+        locations: BlockLocations,
+    ) -> None:
+        self.covered_row_count = 0
+        self.transfer_budget = _TRANSFER_BUDGET * row_count  # the rows that remain of it
+        self._registry = registry
+        self._locations = locations
+        self._quorum_row_count = self._tail_row_count = math.inf
+        if request.accepts_quorum:
+            self._quorum_row_count = request.quorum_share * row_count
+            tail_share = min(_TAIL_SHARE, (1 - request.quorum_share) / 2)
+            self._tail_row_count = (1 - tail_share) * row_count
+        self._started_at = registry.now
+        self._deadline = math.inf  # of the tail
+        self._reply_count = 0
+        self._seconds_per_row: list[float] = []
 
+    def record_reply(self, part: Part, seconds: float) -> None:
+        self.covered_row_count += part.row_count
+        self._reply_count += 1
+        if len(part.borrowed_block_ids) < len(part):
+            self._seconds_per_row.append(seconds / part.row_count)
+        if self.covered_row_count >= self._tail_row_count and self._deadline == math.inf:
+            now = self._registry.now
+            grace_seconds = max(_GRACE_SHARE * (now - self._started_at), _MINIMUM_GRACE_SECONDS)
+            self._deadline = now + grace_seconds
 
-@dataclass(slots=True)
-class Assignment:
-    """A task in progress."""
+    def has_quorum(self, outstanding: Iterable[Assignment]) -> bool:
+        """Return whether the exchange may close without the rows that it lacks."""
+        if self.covered_row_count < self._quorum_row_count:
+            return False
+        return self._registry.now >= self._deadline or all(
+            entry.is_takeover or entry.is_slow or self._registry.is_suspect(entry.worker)
+            for entry in outstanding
+        )
 
-    worker: str
-    task: Task
-    part: Part  # the task's rows, without those that the worker has released
-    assigned_at: float
-    sent_at: float
-    state: TaskState = TaskState.RUNNING
-    progress: TaskProgress | None = None
-    reported_at: float = 0.0
-    stalled_since: float = 0.0  # the value of `progress.seconds` when its row count last grew
-    # The recipient of each range in an unanswered `ReleaseRequest`.
-    offers: dict[RowRange, str] = field(default_factory=dict)
+    def needs_hedge(self, entry: Assignment) -> bool:
+        """In a quorum's exchange, a suspect's hedge decodes the rows that the round will need."""
+        if self._registry.is_suspect(entry.worker):
+            return True
+        return entry.is_slow and self.covered_row_count < self._quorum_row_count
 
-    @property
-    def is_slow(self) -> bool:
-        return self.state in (TaskState.SLOW, TaskState.HEDGED_SLOW)
-
-    @property
-    def is_hedged(self) -> bool:
-        return self.state in (TaskState.HEDGED_LATE, TaskState.HEDGED_SLOW)
-
-    def mark_slow(self) -> None:
-        self.state = TaskState.HEDGED_SLOW if self.is_hedged else TaskState.SLOW
-
-    def update_hedge(self, is_needed: bool) -> None:
-        if self.is_slow:
-            self.state = TaskState.HEDGED_SLOW if is_needed else TaskState.SLOW
+    def mark_slow_tasks(self, outstanding: Collection[Assignment]) -> None:
+        if self._seconds_per_row and self._reply_count >= len(outstanding) > 0:
+            seconds_per_row = statistics.median(self._seconds_per_row)
+        elif len(outstanding) == 1:  # no other task shows the usual time
+            seconds_per_row = 0.0
         else:
-            self.state = TaskState.HEDGED_LATE if is_needed else TaskState.RUNNING
+            return
+        now = self._registry.now
+        mean_row_count = self.covered_row_count / max(self._reply_count, 1)
+        for entry in outstanding:
+            # A worker that is known to be slow has fewer rows, and needs as long as the others.
+            usual_seconds = seconds_per_row * max(entry.part.row_count, mean_row_count)
+            timeout = _SLOW_FACTOR * usual_seconds + _SLOW_SLACK_SECONDS
+            if not entry.is_slow and entry.get_running_seconds(now) > timeout:
+                has_quorum_rows = self.covered_row_count >= self._quorum_row_count
+                entry.is_slow = has_quorum_rows or self._is_hedge_faster(entry, seconds_per_row)
 
-    def record_progress(self, progress: TaskProgress, now: float) -> None:
-        if progress.row_count > (self.progress.row_count if self.progress else 0):
-            self.stalled_since = progress.seconds
-        self.progress, self.reported_at = progress, now
+    def choose_releases(
+        self, outstanding: Collection[Assignment], busy_workers: Set[str]
+    ) -> Iterator[Assignment]:
+        """Set `offers` of the longest tasks, for holders that have no task of any job."""
+        now = self._registry.now
+        stragglers = [
+            (seconds, entry)
+            for entry in (outstanding if self._seconds_per_row else ())
+            if entry.progress and entry.progress.row_count and not entry.is_duplicated
+            if (seconds := entry.estimate_remaining_seconds(now)) > _MINIMUM_REMAINING_SECONDS
+        ]
+        if not stragglers:
+            return
+        stragglers.sort(key=lambda item: item[0], reverse=True)
+        idle_workers = set(self._registry.list_workers(Liveness.READY)) - busy_workers
+        for entry in outstanding:
+            idle_workers.difference_update(entry.offers.values())
+        finish_times = {name: 0.0 for name in idle_workers if not self._registry.is_suspect(name)}
+        seconds_per_row = statistics.median(self._seconds_per_row)
+        for seconds, entry in stragglers[: _MAXIMUM_RELEASE_COUNT if finish_times else 0]:
+            if seconds < stragglers[0][0] / 2 or self.transfer_budget <= 0:
+                break  # this task does not end the exchange
+            if not entry.offers:
+                entry.offers = self._choose_offers(entry, seconds_per_row, finish_times)
+                if entry.offers:
+                    yield entry
 
-    def get_running_seconds(self, now: float) -> float:
-        return self.progress.seconds if self.progress else now - self.assigned_at
+    def _is_hedge_faster(self, entry: Assignment, seconds_per_row: float) -> bool:
+        """Return whether the other holders would finish all of the task's rows first."""
+        ranges = islice(entry.part.iterate_ranges(0), _SAMPLED_RANGE_COUNT)
+        holders = {name for _, names in self._locations.find_holders(ranges) for name in names}
+        seconds = entry.part.row_count * max(seconds_per_row, _DECODING_SECONDS_PER_ROW)
+        return entry.estimate_remaining_seconds(self._registry.now) * (len(holders) - 1) > seconds
 
-    def estimate_remaining_seconds(self, now: float) -> float:
-        """A task that shows no progress is expected to need as long again."""
-        seconds = self.get_running_seconds(now)
-        if not (self.progress and self.progress.row_count):
-            return seconds
-        projected = seconds * (self.part.row_count / self.progress.row_count - 1)
-        return max(projected - (now - self.reported_at), seconds - self.stalled_since)
+    def _choose_offers(
+        self, entry: Assignment, seconds_per_row: float, finish_times: dict[str, float]
+    ) -> dict[RowRange, str]:
+        """Return the last ranges that an idle holder would finish before the task, with the holder.
+
+        `finish_times` has the seconds of work already given to each idle worker, and is updated.
+        """
+        assert entry.progress
+        ranges = _list_releasable_ranges(
+            entry.part, self._locations.inventories[entry.worker].files
+        )
+        whole_ranges, offers = set(ranges), {}
+        own_seconds_per_row = entry.progress.seconds / entry.progress.row_count
+        remaining = retained = entry.estimate_remaining_seconds(self._registry.now)
+        for row_range, holders in self._locations.find_holders(reversed(ranges)):
+            if row_range not in whole_ranges:
+                continue
+            block_id, start, stop = row_range
+            own_seconds = (stop - start) * own_seconds_per_row
+            remaining -= own_seconds
+            if remaining < _TRANSFER_SECONDS:  # the worker will have started this range
+                break
+            best_time, best_holder = math.inf, ""
+            for name in holders if stop - start >= _MINIMUM_RANGE_ROWS else ():
+                if name in finish_times:
+                    is_cached = self._registry.has_borrowed_block(name, block_id)
+                    floor = 0.0 if is_cached else _DECODING_SECONDS_PER_ROW
+                    time = finish_times[name] + (stop - start) * max(seconds_per_row, floor)
+                    best_time, best_holder = min((best_time, best_holder), (time, name))
+            if best_time + _TRANSFER_SECONDS < retained - own_seconds / 2:
+                offers[row_range], finish_times[best_holder] = best_holder, best_time
+                retained -= own_seconds
+        return offers
 
 
-def is_overdue(entry: Assignment, usual_seconds: float, now: float) -> bool:
-    return entry.get_running_seconds(now) > _SLOW_FACTOR * usual_seconds + _SLOW_SLACK_SECONDS
-
-
-def is_hedge_faster(
-    entry: Assignment, seconds_per_row: float, holder_count: int, now: float
-) -> bool:
-    """Return whether `holder_count` replicas would finish all of the task's rows first."""
-    seconds = entry.part.row_count * max(seconds_per_row, _DECODING_SECONDS_PER_ROW)
-    return entry.estimate_remaining_seconds(now) * holder_count > seconds
-
-
-def list_releasable_ranges(part: Part, files: Iterable[FileEntry]) -> list[RowRange]:
+def _list_releasable_ranges(part: Part, files: Iterable[FileEntry]) -> list[RowRange]:
     """Return the ranges in the order in which the worker computes them, unless all are small."""
     if part.largest_row_count < _MINIMUM_RANGE_ROWS:
         return []
     others = dict.fromkeys(part, True)
     return [*[rows for rows in map(get_file_range, files) if others.pop(rows, False)], *others]
-
-
-def choose_offers(
-    entry: Assignment,
-    candidates: Iterable[tuple[RowRange, Sequence[str]]],
-    seconds_per_row: float,
-    finish_times: dict[str, float],
-    is_cached: Callable[[str, str], bool],
-    now: float,
-) -> dict[RowRange, str]:
-    """Return the ranges that an idle holder would finish before the task, with that holder.
-
-    `candidates` are the task's ranges from the last one, each with its holders. `finish_times` has
-    the seconds of work already given to each idle worker, and is updated.
-    """
-    assert entry.progress
-    own_seconds_per_row = entry.progress.seconds / entry.progress.row_count
-    remaining = retained = entry.estimate_remaining_seconds(now)
-    offers = {}
-    for row_range, holders in candidates:
-        block_id, start, stop = row_range
-        own_seconds = (stop - start) * own_seconds_per_row
-        remaining -= own_seconds
-        if remaining < _TRANSFER_SECONDS:  # the worker will have started this range
-            break
-        best_time, best_holder = math.inf, ""
-        for name in holders if stop - start >= _MINIMUM_RANGE_ROWS else ():
-            if name in finish_times:
-                floor = 0.0 if is_cached(name, block_id) else _DECODING_SECONDS_PER_ROW
-                time = finish_times[name] + (stop - start) * max(seconds_per_row, floor)
-                best_time, best_holder = min((best_time, best_holder), (time, name))
-        if best_time + _TRANSFER_SECONDS < retained - own_seconds / 2:
-            offers[row_range], finish_times[best_holder] = best_holder, best_time
-            retained -= own_seconds
-    return offers

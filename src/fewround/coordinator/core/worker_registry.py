@@ -1,5 +1,6 @@
 """Which workers are connected, whether they respond, and how fast they compute."""
 
+import heapq
 import math
 import statistics
 from collections.abc import Iterable, Mapping
@@ -7,9 +8,16 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from fewround.lru import LruCache
-from fewround.protocol.messages import BUSY_HEARTBEAT_SECONDS, IDLE_HEARTBEAT_SECONDS
+from fewround.protocol.messages import IDLE_HEARTBEAT_SECONDS, Heartbeat
 
-LATE_SECONDS = 3 * BUSY_HEARTBEAT_SECONDS
+# A worker that owes a reply is probed after this much silence. On a link with loss, the probe and
+# its reply also reveal a lost segment to TCP, which would otherwise wait for its own timeout.
+_PROBE_SECONDS = 0.04
+_MAXIMUM_PROBE_COUNT = 24  # in one tick, so that their cost does not grow with the cluster
+# The range of a link's timeout, after which an unanswered probe makes its worker a suspect.
+_MINIMUM_TIMEOUT_SECONDS = 0.04
+_MAXIMUM_TIMEOUT_SECONDS = 1.0
+LATE_SECONDS = 0.45  # of silence on a fast link; twice a link's further timeout is added
 SILENT_SECONDS = 4 * IDLE_HEARTBEAT_SECONDS
 BRIEF_SILENCE_SECONDS = 15.0  # a commit waits this long for the scan of a worker that it needs
 _SPEED_SMOOTHING = 0.25
@@ -20,13 +28,41 @@ _BORROWED_BLOCK_COUNT = 12  # about what fits in a cache beside the worker's own
 
 class Liveness(Enum):
     READY = auto()
-    LATE = auto()  # a reply is pending and heartbeats are missing: other holders get its rows
+    LATE = auto()  # it has not answered a probe for long: other holders get its rows
     SILENT = auto()  # treated as absent, although its connection is open
+
+
+@dataclass(slots=True)
+class _Link:
+    """The delay of a worker's replies to probes, smoothed as in RFC 6298."""
+
+    timeout: float = _MINIMUM_TIMEOUT_SECONDS
+    mean: float = 0.0
+    deviation: float = 0.0
+    sampled_at: float = -1.0
+
+    def record_delay(self, probed_at: float, now: float) -> None:
+        """One probe per round trip counts, and with a limit, so that a pause is soon forgotten."""
+        if not self.sampled_at <= probed_at <= now:
+            return
+        if self.sampled_at < 0:
+            self.mean = min(now - probed_at, _MAXIMUM_TIMEOUT_SECONDS)
+        error = min(now - probed_at, 2 * self.timeout + self.mean) - self.mean
+        self.deviation += (abs(error) - self.deviation) / 4
+        self.mean += error / 8
+        self.sampled_at = now
+        # The second round trip is for the retransmission of one lost segment.
+        timeout = _MINIMUM_TIMEOUT_SECONDS + 2 * self.mean + 4 * self.deviation
+        self.timeout = min(timeout, _MAXIMUM_TIMEOUT_SECONDS)
 
 
 @dataclass(slots=True)
 class _Worker:
     last_message_time: float
+    link: _Link = field(default_factory=_Link)
+    probed_at: float = 0.0
+    unanswered_since: float = math.inf  # the first probe after its last message
+    is_suspect: bool = False
     liveness: Liveness = Liveness.READY
     is_warming_up: bool = False
     borrowed_block_ids: LruCache[str, None] = field(
@@ -44,6 +80,7 @@ class WorkerRegistry:
         self.row_limits: dict[str, float] = {}  # by worker, the row count that fits in its cache
         self._workers: dict[str, _Worker] = {}
         self._last_message_times: dict[str, float] = {}  # of the workers that have disconnected
+        self._due_probes: dict[str, float] = {}  # by worker, since when it is quiet
 
     def add_worker(self, name: str, cache_row_count: int | None = None) -> None:
         self.row_limits[name] = _OWN_CACHE_SHARE * (cache_row_count or math.inf)
@@ -58,6 +95,14 @@ class WorkerRegistry:
         """Return None for a worker that is not connected."""
         worker = self._workers.get(name)
         return worker.liveness if worker else None
+
+    def is_suspect(self, name: str) -> bool:
+        """Return whether the worker is not ready, or has let its link's timeout pass.
+
+        That is often a false alarm, so any reaction to it must be cheap to undo.
+        """
+        worker = self._workers.get(name)
+        return worker is None or worker.is_suspect
 
     def is_recently_heard(self, name: str) -> bool:
         """For a worker that has never connected, count from the start of this leadership."""
@@ -78,26 +123,47 @@ class WorkerRegistry:
         warm = [name for name in ready if not self._workers[name].is_warming_up]
         return warm if len(ready) - len(warm) <= _MAXIMUM_WARMING_SHARE * len(ready) else ready
 
-    def record_warm_up(self, name: str, is_warming_up: bool) -> None:
-        self._workers[name].is_warming_up = is_warming_up
+    def record_heartbeat(self, name: str, heartbeat: Heartbeat) -> None:
+        self.record_message(name)
+        self._workers[name].is_warming_up = heartbeat.is_warming_up
+        if heartbeat.probed_at is not None:
+            self._workers[name].link.record_delay(heartbeat.probed_at, self.now)
 
     def record_message(self, name: str) -> None:
         worker = self._workers[name]
-        worker.last_message_time = self.now
+        worker.last_message_time, worker.unanswered_since = self.now, math.inf
         self._set_liveness(worker, Liveness.READY)
 
     def advance_clock(self, seconds: float) -> None:
         self.now += seconds
-        for worker in self._workers.values():
+        for name, worker in self._workers.items():
             if self.now - worker.last_message_time > SILENT_SECONDS:
                 self._set_liveness(worker, Liveness.SILENT)
+            elif (silence := self.now - worker.unanswered_since) > 0:
+                timeout = worker.link.timeout
+                if silence + _PROBE_SECONDS > LATE_SECONDS + 2 * (
+                    timeout - _MINIMUM_TIMEOUT_SECONDS
+                ):
+                    self._set_liveness(worker, Liveness.LATE)
+                # The reply may have arrived in this tick, behind other work of the coordinator.
+                worker.is_suspect |= silence - seconds > timeout
+                self.check_reply(name, 0.0)
 
     def check_reply(self, name: str, requested_at: float) -> None:
-        """Mark a worker as late if it has sent nothing for `LATE_SECONDS` after `requested_at`."""
+        """Have the worker probed in this tick, if it has been quiet since `requested_at`."""
         worker = self._workers[name]
-        is_overdue = self.now - max(worker.last_message_time, requested_at) > LATE_SECONDS
-        if is_overdue and worker.liveness is Liveness.READY:
-            self._set_liveness(worker, Liveness.LATE)
+        quiet_since = max(worker.last_message_time, worker.probed_at, requested_at)
+        if self.now - quiet_since > _PROBE_SECONDS and worker.liveness is Liveness.READY:
+            self._due_probes[name] = quiet_since
+
+    def start_probes(self) -> list[str]:
+        """Return the workers to probe at the end of a tick: those that are quiet the longest."""
+        due, self._due_probes = self._due_probes, {}
+        names = heapq.nsmallest(_MAXIMUM_PROBE_COUNT, due, key=due.__getitem__)
+        for worker in map(self._workers.__getitem__, names):
+            worker.probed_at = self.now
+            worker.unanswered_since = min(worker.unanswered_since, self.now)
+        return names
 
     def record_borrowed_blocks(self, name: str, block_ids: Iterable[str]) -> None:
         for block_id in block_ids:
@@ -116,6 +182,7 @@ class WorkerRegistry:
             self.speeds[name] = previous * (rate / median / previous) ** _SPEED_SMOOTHING
 
     def _set_liveness(self, worker: _Worker, liveness: Liveness) -> None:
+        worker.is_suspect = liveness is not Liveness.READY
         if worker.liveness is not liveness:
             worker.liveness = liveness
             self.version += 1

@@ -25,15 +25,15 @@ from fewround.coordinator.relays.uploads import UploadMeter, Uploads
 from fewround.coordinator.worker_socket import Rejection, WorkerSocket, serve_socket, start_runner
 from fewround.node import run_node
 from fewround.protocol.codec import create_decoder, encode_value
-from fewround.protocol.messages import BUSY_HEARTBEAT_SECONDS, CONNECT_PATH, Heartbeat, Task
+from fewround.protocol.messages import CONNECT_PATH, Heartbeat, Task
 from fewround.tls import load_server_context
 
 _BATCH_DELAY_SECONDS = 0.002
-_HEARTBEAT_DELAY_SECONDS = 0.02
+_HEARTBEAT_DELAY_SECONDS = 0.02  # of an idle worker's heartbeat, which answers no probe
+_UPLOAD_REPORT_SECONDS = 0.05  # a probe's reply waits behind an upload
 _BUFFER_BYTES = 2**22
 _SMALL_MESSAGE_BYTES = 2**12
 _HEARTBEAT = memoryview(encode_value(Heartbeat()))
-_HEARTBEAT_PREFIX = bytes(_HEARTBEAT).partition(b"Heartbeat")[0] + b"Heartbeat"  # up to its tag
 
 _decode_task = create_decoder(Task).decode
 
@@ -86,8 +86,7 @@ class Relay:
             async with self._large_message_lock:
                 await self.channel.writable.wait()
             self._waiting_ids.remove(connection_id)
-        is_heartbeat = content.startswith(_HEARTBEAT_PREFIX)
-        delay = _HEARTBEAT_DELAY_SECONDS if is_heartbeat else _BATCH_DELAY_SECONDS
+        delay = _HEARTBEAT_DELAY_SECONDS if content == _HEARTBEAT else _BATCH_DELAY_SECONDS
         self.channel.send_record(Delivery(connection_id, memoryview(content)), len(content), delay)
         return True
 
@@ -123,7 +122,7 @@ async def serve_workers(parent: socket.socket, files: list[str]) -> None:
             task.add_done_callback(handshakes.discard)
 
     loop.add_reader(source, receive_socket)
-    await relay.channel.send_heartbeats(BUSY_HEARTBEAT_SECONDS, relay.report_uploads)
+    await relay.channel.send_heartbeats(_UPLOAD_REPORT_SECONDS, relay.report_uploads)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,50 @@
+"""A task in progress, as the coordinator knows it."""
+
+from dataclasses import dataclass, field
+
+from fewround.coordinator.core.parts import Part
+from fewround.protocol.messages import Contribution, RowRange, Task, TaskProgress
+
+
+@dataclass(slots=True, eq=False)
+class Assignment:
+    """Times are those for which the task has had a core, once its worker has reported them."""
+
+    worker: str
+    task: Task
+    part: Part  # the task's rows, without those that the worker has released
+    assigned_at: float
+    sent_at: float
+    is_takeover: bool  # its rows were another worker's when the exchange began
+    is_slow: bool = False
+    is_superseded: bool = False  # its worker is not ready, so its rows have other tasks
+    # Tasks that tile `part`. Their replies count only together, so that none invalidates this task.
+    hedges: list["Assignment"] = field(default_factory=list)
+    original: "Assignment | None" = None  # of a hedge
+    reply: Contribution | None = None  # of a hedge, while it waits for the others
+    progress: TaskProgress | None = None
+    reported_at: float = 0.0
+    stalled_since: float = 0.0  # the value of `progress.seconds` when its row count last grew
+    # The recipient of each range in an unanswered `ReleaseRequest`.
+    offers: dict[RowRange, str] = field(default_factory=dict)
+
+    @property
+    def is_duplicated(self) -> bool:
+        """Whether another task has some of its rows."""
+        return bool(self.is_superseded or self.hedges or self.original)
+
+    def record_progress(self, progress: TaskProgress, now: float) -> None:
+        if progress.row_count > (self.progress.row_count if self.progress else 0):
+            self.stalled_since = progress.seconds
+        self.progress, self.reported_at = progress, now
+
+    def get_running_seconds(self, now: float) -> float:
+        return self.progress.seconds if self.progress else now - self.assigned_at
+
+    def estimate_remaining_seconds(self, now: float) -> float:
+        """A task that shows no progress is expected to need as long again."""
+        seconds = self.get_running_seconds(now)
+        if not (self.progress and self.progress.row_count):
+            return seconds
+        projected = seconds * (self.part.row_count / self.progress.row_count - 1)
+        return max(projected - (now - self.reported_at), seconds - self.stalled_since)
