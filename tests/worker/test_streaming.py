@@ -13,12 +13,14 @@ from msgspec.structs import replace
 from fewround.errors import RefusalError
 from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.passes.pilot.settings import Settings
+from fewround.passes.row_hashes import HashRequest
 from fewround.programs.binding.binding import bind_design
 from fewround.programs.execution import resume_program
 from fewround.programs.fit import fit_model
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.exchange import Exchange
+from fewround.protocol.hash_samples import HashSettings
 from fewround.protocol.messages import Task, TaskFailure, Token
 from fewround.protocol.results import convert_to_document
 from fewround.protocol.specification import FitOptions, ModelSpecification
@@ -76,6 +78,13 @@ class Site:
         disk_cache = DiskCache(self.cache_directory, self._quota_bytes)
         self.runner = TaskRunner(BlockReader(self.data.scanner, 0, disk_cache=disk_cache))
 
+    async def hash_rows(self, snapshot_row_count):
+        settings = HashSettings(0, (), {})
+        request = Raw(encode_value(HashRequest(settings, 2**50, (), True, snapshot_row_count)))
+        token = Token(1, "commit", 0, "")
+        task = Task(token, 0, (0, 0), DATASET, self.ranges, request, is_streaming=True)
+        assert not (await self.runner.run_task(task)).aggregate.errors
+
     async def run_program(self, program):
         """Return the result, and each exchange's name with the rows that it decoded by column."""
         job_id, aggregates, decodes = next(self._job_ids), None, {}
@@ -127,6 +136,60 @@ async def test_only_the_first_fit_decodes_outside_its_one_round(tmp_path, monkey
     assert second["coefficients"] == first["coefficients"]
 
 
+@pytest.mark.parametrize(
+    ("formula", "fields", "decoded_names"),
+    [
+        (FORMULA, {}, ""),
+        ("y ~ C(a) + log(x + 1) + C(flag)", {"exposure": "z"}, ""),
+        ("y ~ C(a) + I(x * z)", {}, "xyz"),
+        ("x ~ C(a) + z", {"family": "gamma"}, ""),
+        (FORMULA, {"weights": "z"}, "yz"),
+        (FORMULA, {"where": "z > 0.2"}, "axyzyz"),
+        (FORMULA, {"exposure": "1 - flag * (y == 0)"}, None),
+        ("I(y > 0) ~ C(a) + x", {"family": "binomial"}, "axy"),
+        ("flag ~ C(a) + x", {"family": "binomial"}, ""),
+    ],
+)
+@run_in_event_loop
+async def test_a_commit_spares_the_first_fit_a_decode(
+    tmp_path, monkeypatch, formula, fields, decoded_names
+):
+    frame = create_claims()
+    frame["flag"] = (np.random.default_rng(1).random(ROW_COUNT) < 0.03).astype(int)
+    site = Site(tmp_path / "stored", monkeypatch, frame)
+    await site.hash_rows(ROW_COUNT)
+    result, decodes = await site.fit_model(formula, **fields)
+    assert decodes.keys() <= {"levels", "round", "likelihood"}
+    if decoded_names is not None:
+        expected_counts = {name: ROW_COUNT * decoded_names.count(name) for name in decoded_names}
+        assert decodes.get("levels", {}) == expected_counts
+    plain_site = Site(tmp_path / "plain", monkeypatch, frame, quota_bytes=0)
+    expected, _ = await plain_site.fit_model(formula, **fields)
+    assert result["design"]["factors"] == expected["design"]["factors"]
+    for name in ("row_count", "observation_count", "log_likelihood", "deviance"):
+        assert result[name] == pytest.approx(expected[name], abs=0.01)
+    for item, other in zip(result["coefficients"], expected["coefficients"], strict=True):
+        assert abs(item["estimate"] - other["estimate"]) < 0.02 * other["standard_error"]
+
+
+@run_in_event_loop
+async def test_the_commit_of_a_night_stores_nothing(tmp_path, monkeypatch):
+    site = Site(tmp_path, monkeypatch, create_claims(100_000), file_count=2)
+    await site.hash_rows(0)
+    assert not site.cache_directory.exists()
+
+
+@pytest.mark.parametrize(("name", "value"), [("x", None), ("x", np.inf), ("y", -1), ("a", None)])
+@run_in_event_loop
+async def test_the_statistics_of_a_commit_hide_no_error(tmp_path, monkeypatch, name, value):
+    frame = create_claims(100_000)
+    frame.loc[60_007, name] = value
+    site = Site(tmp_path, monkeypatch, frame, file_count=2)
+    await site.hash_rows(len(frame))
+    with pytest.raises(RefusalError, match=rf"'{name}'.* 01 \(1 row\)"):
+        await site.fit_model()
+
+
 @run_in_event_loop
 async def test_a_new_formula_or_file_reads_only_what_is_not_stored(tmp_path, monkeypatch):
     frame = create_claims()
@@ -159,7 +222,9 @@ async def test_damaged_entries_and_a_full_disk_cost_only_time(tmp_path, monkeypa
     file_count, quota_bytes = [(2, 2**28), (30, 2**28), (2, 2**16)][seed // 2]
     site = Site(tmp_path, monkeypatch, frame, file_count, quota_bytes)
     expected = fit_dense(rows, FORMULA, fields.get("family", "poisson"))
-    for _ in range(3):
+    for index in range(4):
+        if index == 2:
+            await site.hash_rows(len(frame))
         result, _ = await site.fit_model(**fields)
         check_against_oracle(result, expected)
         paths = sorted(site.cache_directory.iterdir())

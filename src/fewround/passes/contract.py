@@ -55,6 +55,9 @@ class ColumnRequest(BatchRequest[Result, Batch], frozen=True):
         """Return the result of rows that exceed the column cache, or None to read all batches."""
         return None
 
+    def store_batch(self, batch: Batch, disk_cache: DiskCache) -> None:
+        """Save what later passes need of a batch of rows that exceed the column cache."""
+
 
 class DesignRequest(BatchRequest[Result, EncodedBatch], frozen=True):
     """A pass over the selected rows of a bound design, in batches that are not empty."""

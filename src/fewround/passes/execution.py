@@ -65,6 +65,8 @@ def _read_columns(
     with request.accumulate(result, source.row_count) as add_batch:
         for batch in cache.iterate_batches(source, names, merges_blocks):
             add_batch(batch)
+            if disk_cache:
+                request.store_batch(batch, disk_cache)
     aggregate = pack_result(result)
     if any(error.block_id.startswith(MERGED_ID_PREFIX) for error in aggregate.errors):
         return _read_columns(request, source, cache, False)  # so that each error names its file

@@ -13,8 +13,8 @@ from fewround.model.design.encoding import Encoder
 from fewround.model.design.selection import restrict_column_types
 from fewround.passes.pilot.drawn_rows import compute_seed
 from fewround.passes.pilot.sampling import Sample, Sampler, Sampling, WeightedBatch
+from fewround.passes.pilot.stored_rows import HEAD_INTERVAL
 from fewround.passes.pilot.stored_sample import (
-    HEAD_INTERVAL,
     StoredPart,
     add_stored_rows,
     check_data_errors,

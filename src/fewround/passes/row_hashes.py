@@ -1,5 +1,6 @@
 """The pass of a commit: a sample of the row hashes of each batch, or of each merged file."""
 
+import dataclasses
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -12,9 +13,9 @@ from fewround.columns.definitions import PANDAS_INDEX_PREFIX
 from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError, suggest_match
 from fewround.model.design.column_types import ConversionError, convert_to_type
+from fewround.passes.binding.stored_levels import save_committed_batch
 from fewround.passes.contract import ColumnRequest
 from fewround.protocol.aggregate import DataError, RangeHashSamples
-from fewround.protocol.datasets import RowRange
 from fewround.protocol.hash_samples import (
     HASH_LIMIT,
     LOWEST_HASH_COUNT,
@@ -26,6 +27,7 @@ from fewround.protocol.hash_samples import (
     pack_counts,
 )
 from fewround.protocol.rows import Batch, Column
+from fewround.storage.disk_cache import DiskCache
 
 _EXAMINED_ROW_COUNT = 4096  # of each batch, for the residue mask and for an identifier
 _MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
@@ -45,6 +47,9 @@ class HashRequest(ColumnRequest[HashResult], frozen=True):
     maximum_hash: Hash
     search_hashes: tuple[Hash, ...] = ()  # to look for in all rows, sampled or not
     reads_files: bool = True  # False asks only for the samples that the worker has saved
+    # Both are zero for a night's delivery. Otherwise the commit does work for the next fit.
+    snapshot_row_count: int = 0
+    worker_row_count: int = 0  # of the delivery, for each holder
 
     @property
     def is_divisible(self) -> bool:
@@ -69,7 +74,19 @@ class HashRequest(ColumnRequest[HashResult], frozen=True):
                 DataError(error.reason.code, "", error.reason.message, batch.block_id)
             )
         else:
-            result.samples += zip(_list_ranges(batch), samples, strict=True)
+            result.samples += zip(batch.list_ranges(), samples, strict=True)
+
+    def store_batch(self, batch: Batch, disk_cache: DiskCache) -> None:
+        if self.snapshot_row_count and not self.settings.key_columns:
+            rows = slice(0, batch.row_count)
+            columns = {
+                name: column
+                for name, column in batch.columns.items()
+                if column.kind != "unsupported"
+                and not (column.is_digest or _is_identifier(column, rows))
+            }
+            batch = dataclasses.replace(batch, columns=columns)
+            save_committed_batch(batch, disk_cache, self.snapshot_row_count)
 
 
 def sample_row_hashes(
@@ -80,25 +97,20 @@ def sample_row_hashes(
     if mistyped_names and batch.merged_ranges:  # the error has the pass repeated for single files
         raise RefusalError("invalid_value", f"{mistyped_names[0]!r} does not have its type.")
     hashes, samples, stop = hash_rows(columns, batch.row_count, settings.salt), [], 0
-    candidates = [column for column in columns.values() if column.kind in ("integer", "string")]
     is_found = _find_hashes(hashes, np.array(search_hashes, np.uint64)) if search_hashes else None
     search_digest = sum(search_hashes) % HASH_LIMIT
-    for _, first_row, stop_row in _list_ranges(batch):
+    for _, first_row, stop_row in batch.list_ranges():
         rows = slice(stop, stop := stop + stop_row - first_row)
         found = () if is_found is None else np.unique(hashes[rows][is_found[rows]]).tolist()
         sample = replace(
             _sample_hashes(hashes[rows], maximum_hash),
-            has_identifier=any(_is_identifier(column, rows) for column in candidates),
+            has_identifier=any(_is_identifier(column, rows) for column in columns.values()),
             found_hashes=tuple(found),
             search_digest=search_digest,
             mistyped_columns=mistyped_names,
         )
         samples.append(sample)
     return samples
-
-
-def _list_ranges(batch: Batch) -> Sequence[RowRange]:
-    return batch.merged_ranges or [(batch.block_id, batch.start, batch.start + batch.row_count)]
 
 
 def _convert_columns(
@@ -130,6 +142,8 @@ def _examine_rows(values: NDArray[Any]) -> NDArray[Any]:
 
 
 def _is_identifier(column: Column, rows: slice) -> bool:
+    if column.kind not in ("integer", "string"):
+        return False
     if rows.stop - rows.start < _MINIMUM_IDENTIFIER_ROW_COUNT:
         return False
     values = _examine_rows(column.values[rows])

@@ -65,6 +65,9 @@ class Batch:
     categories: Mapping[str, Categories] = field(default_factory=dict)  # of a data frame's columns
     merged_ranges: Sequence[tuple[str, int, int]] = ()  # of a merged batch, in order
 
+    def list_ranges(self) -> Sequence[tuple[str, int, int]]:
+        return self.merged_ranges or [(self.block_id, self.start, self.start + self.row_count)]
+
 
 class RowSource(Protocol):
     """The rows of one task. They may exceed memory, so a pass holds one batch at a time."""

@@ -26,12 +26,11 @@ from fewround.storage.decoder import FileDecoder, decode_small_files
 from fewround.storage.disk_cache import DiskCache
 from fewround.storage.file_index import FileIndex
 from fewround.storage.partitions import check_stored_partition, create_partition_column
-from fewround.storage.records import MINIMUM_SEGMENT_ROWS, BlockFile
+from fewround.storage.records import MAXIMUM_KEPT_ROW_BYTES, MINIMUM_SEGMENT_ROWS, BlockFile
 from fewround.storage.scanner import describe_content_error
 from fewround.storage.stored_columns import RowsKey, StoredColumns, get_cache_key
 
 _MAXIMUM_PREFETCH_BYTES = 2**26
-_MAXIMUM_KEPT_ROW_BYTES = 64  # of all columns that a commit keeps before any model has used some
 
 BatchReader = Callable[["BlockReader", Sequence[str]], Iterable[Batch]]  # given the column names
 
@@ -116,7 +115,8 @@ class BlockReader:
     def create_uncached_reader(self, hashed_types: ColumnTypes | None = None) -> "BlockReader":
         """Return a reader that decodes every row. A commit's offers its columns to this cache."""
         reader = BlockReader(self._scanner, 0, hashed_types)
-        reader._parent = None if hashed_types is None else self
+        if hashed_types is not None:
+            reader._parent, reader.disk_cache = self, self.disk_cache  # it loads no column from it
         return reader
 
     def create_read_only_reader(self) -> "BlockReader":
@@ -167,7 +167,7 @@ class BlockReader:
             and (not used_names or name in used_names)
         }
         row_bytes = sum(count_column_bytes(item) / len(item.values) for item in kept.values())
-        if used_names or row_bytes <= _MAXIMUM_KEPT_ROW_BYTES:
+        if used_names or row_bytes <= MAXIMUM_KEPT_ROW_BYTES:
             for name, column in kept.items():
                 self.cache.offer_column(get_cache_key(rows, name), column)
 

@@ -32,6 +32,7 @@ from fewround.storage.pieces import read_piece_label
 MAXIMUM_SEGMENT_ROWS = 2**20
 MAXIMUM_SEGMENT_BYTES = 2**28  # of all the columns of a file, decoded
 MINIMUM_SEGMENT_ROWS = 2**15  # smaller row groups share a segment
+MAXIMUM_KEPT_ROW_BYTES = 64  # of all columns that a commit keeps before any model has used some
 
 _PARQUET_MAGIC = b"PAR1"
 _ARROW_BUFFER_BYTES = 2**20

@@ -50,7 +50,11 @@ class HashSampleService:
         missing = tuple(rows for rows in task.ranges if rows not in samples)
         reply = Contribution(task.token, task.index, 0, 0.0, Aggregate())
         if missing and request.reads_files:
-            computed = await self._tasks.run_task(replace(task, ranges=missing))
+            # A large delivery is hashed in several exchanges, and a fit reads all of it.
+            is_streaming = request.worker_row_count > self._tasks.warm_up.cache_row_count
+            computed = await self._tasks.run_task(
+                replace(task, ranges=missing, is_streaming=is_streaming)
+            )
             if isinstance(computed, TaskFailure):
                 return computed
             reply = computed

@@ -58,6 +58,7 @@ from fewround.store.records import DatasetRecord, HeldBlock
 # The index is merged and saved after the job that follows a commit.
 _IDLE_POLL_SECONDS = 0.5
 _IDLE_POLL_COUNT = 6
+_LARGE_DELIVERY_SHARE = 1 / 4  # of the snapshot's rows; see `HashRequest.snapshot_row_count`
 
 _T = TypeVar("_T")
 
@@ -268,7 +269,12 @@ async def _collect_new_samples(
     def create_request(search_hashes: Hashes) -> HashRequest:
         worker_count = min(counts.total(), len(holders))
         limit, sent_hashes = plan_hash_search(search_hashes, maximum_hash, row_count, worker_count)
-        return replace(template, maximum_hash=limit, search_hashes=sent_hashes)
+        request = replace(template, maximum_hash=limit, search_hashes=sent_hashes)
+        if not row_count or row_count < _LARGE_DELIVERY_SHARE * blocks.row_count:
+            return request
+        return replace(
+            request, snapshot_row_count=blocks.row_count, worker_row_count=row_count // worker_count
+        )
 
     search_hashes = await asyncio.to_thread(count_blocks)
     samples = _Samples(committed.maximum_hash)

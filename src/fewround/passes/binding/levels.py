@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Literal
@@ -121,6 +121,13 @@ class LevelsRequest(ColumnRequest[LevelsResult], frozen=True):
     def list_columns(self) -> list[str]:
         return ColumnPlan(self.roles, [query.input.expression for query in self.queries]).names
 
+    def summarize_batches(self, batches: Iterable[Batch]) -> LevelsResult:
+        result = self.create_result()
+        with self.accumulate(result, 0) as add_batch:
+            for batch in batches:
+                add_batch(batch)
+        return result
+
     @contextmanager
     def accumulate(self, result: LevelsResult, row_count: int) -> Iterator[Callable[[Batch], None]]:
         yield _Profiler(self, result).add_batch
@@ -226,12 +233,15 @@ class _Profiler:
         summary = self._result.summaries[index]
         summary.extremes.extend(*get_range(column))
         row_count = len(column.values)
-        stride = (row_count // _SAMPLE_ROW_COUNT) | 1
-        sample = column.values[::stride]
+        sample = column.values[:: compute_moment_stride(row_count)]
         sample = (sample if column.dictionary is None else column.dictionary[sample]).astype(float)
         weight = row_count / len(sample)
         summary.total += sample.sum() * weight
         summary.square_total += sample.dot(sample) * weight
+
+
+def compute_moment_stride(row_count: int) -> int:
+    return row_count // _SAMPLE_ROW_COUNT | 1
 
 
 def _report_unknown_labels(selection: Selection, query: InputQuery, column: Column) -> None:

@@ -1,7 +1,8 @@
 """The result of a `LevelsRequest` as one entry for each input, which other formulas can reuse."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
+from functools import partial
 
 from msgspec import structs
 
@@ -11,19 +12,28 @@ from fewround.model.design.column_types import list_column_types
 from fewround.model.design.design import Design
 from fewround.model.design.selection import ColumnPlan, restrict_column_types
 from fewround.model.families.families import get_family
-from fewround.passes.binding.levels import InputSummary, LevelsRequest, LevelsResult, resolve_roles
+from fewround.passes.binding.batch_statistics import BatchStatistics, compute_batch_statistics
+from fewround.passes.binding.levels import (
+    InputQuery,
+    InputSummary,
+    LevelsRequest,
+    LevelsResult,
+    resolve_roles,
+)
+from fewround.passes.pilot.stored_rows import HEADS, TAILS, get_entry_keys, thin_committed_batch
 from fewround.passes.pilot.stored_sample import (
     StoredPart,
     ThinnedPart,
-    choose_tail_weight,
     iterate_parts,
 )
 from fewround.passes.shared_cache import compute_key
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result, unpack_result
-from fewround.protocol.rows import RowSource
+from fewround.protocol.rows import Batch, RowSource
 from fewround.storage.disk_cache import DiskCache
+from fewround.storage.records import MAXIMUM_KEPT_ROW_BYTES, MINIMUM_SEGMENT_ROWS
 
 _MAXIMUM_ENTRY_COUNT = 256  # of one part
+_STATISTICS = "statistics"
 
 
 def list_entry_keys(request: LevelsRequest, *scope: object) -> list[bytes]:
@@ -74,37 +84,67 @@ class StoredLevelsRequest(LevelsRequest, frozen=True):
         return None if any(len(x.levels) > MAXIMUM_LEVEL_COUNT for x in summaries) else total
 
 
+def save_committed_batch(batch: Batch, disk_cache: DiskCache, snapshot_row_count: int) -> None:
+    """Store the statistics and the thinned rows that spare the first fit a decode."""
+    row_bytes = sum(column.values.itemsize for column in batch.columns.values())
+    # Small files are merged differently for a fit. The rows of a wide table are slow to load.
+    is_large = batch.row_count >= MINIMUM_SEGMENT_ROWS and not batch.merged_ranges
+    if is_large and 0 < row_bytes <= MAXIMUM_KEPT_ROW_BYTES:
+        head, tail = thin_committed_batch(batch, snapshot_row_count)
+        values = {_STATISTICS: compute_batch_statistics(batch), HEADS: [head], TAILS: [tail]}
+        for name, value in values.items():
+            disk_cache.save_value(*get_entry_keys(batch.list_ranges(), name), value)
+
+
 def _summarize_part(
     request: StoredLevelsRequest, keys: Sequence[bytes], part: StoredPart
 ) -> LevelsResult | None:
     """Columns that are read anyway are also thinned, so that the sample needs no other pass."""
-    file_key = f"{(part.key + keys[0]).hex()} levels"
-    part.start_read()
-    stored = part.disk_cache.load_value(part.block_id, file_key, dict[bytes, LevelsResult]) or {}
-    missing = {
-        key: x for key, x in zip(keys[1:], request.queries, strict=True) if key not in stored
-    }
-    if missing or not stored:
-        reduced = structs.replace(request, queries=tuple(missing.values()))
-        names, thinned = reduced.list_columns(), _find_missing_rows(request, part)
-        batches = list(part.rows.iterate_batches(thinned.names if thinned else names, True))
-        result = reduced.create_result()
-        with reduced.accumulate(result, part.rows.row_count) as add_batch:
-            for batch in batches:
-                add_batch(batch)
-        if result.errors:
+    name = f"levels {keys[0].hex()}"
+    stored = part.load_value(name, dict[bytes, LevelsResult]) or {}
+    missing = {k: x for k, x in zip(keys[1:], request.queries, strict=True) if k not in stored}
+    if stored and not missing:
+        return join_entries([stored[key] for key in keys])
+
+    def add_entries(
+        queries: dict[bytes, InputQuery], summarize: Callable[[LevelsRequest], LevelsResult | None]
+    ) -> bool:
+        reduced = structs.replace(request, queries=tuple(queries.values()))
+        if (result := summarize(reduced)) is None or result.errors:
+            return False
+        roles_entry, *entries = split_result(reduced, result)
+        stored.setdefault(keys[0], roles_entry)
+        stored.update(zip(queries, entries, strict=True))
+        return True
+
+    def read_rows(reduced: LevelsRequest) -> LevelsResult:
+        return reduced.summarize_batches(part.rows.iterate_batches(reduced.list_columns(), True))
+
+    thinned = _find_thinned_rows(request, part)
+    heads = (thinned and thinned.heads) or []
+    if len(heads) == 1 and (statistics := part.load_value(_STATISTICS, BatchStatistics)):
+        summarize_roles = partial(statistics.summarize_roles, event_columns=heads[0].columns)
+        if not (stored or add_entries({}, summarize_roles) or add_entries({}, read_rows)):
             return None
-        stored.update(zip([keys[0], *missing], split_result(reduced, result), strict=True))
-        kept = dict(list(stored.items())[-_MAXIMUM_ENTRY_COUNT:]) | {keys[0]: stored[keys[0]]}
-        part.disk_cache.save_value(part.block_id, file_key, kept)
-        if thinned:
-            weight = choose_tail_weight(thinned.design, request.snapshot_row_count)
-            thinned.save_rows(batches, weight)
+        if stored[keys[0]].observation_count == statistics.row_count:
+            known = {key: query for key, query in missing.items() if statistics.has_query(query)}
+            add_entries(known, statistics.summarize_queries)
+    missing = {key: query for key, query in missing.items() if key not in stored}
+    if thinned and thinned.heads is None:
+        batches = list(part.rows.iterate_batches(thinned.names, True))
+        if not add_entries(missing, lambda reduced: reduced.summarize_batches(batches)):
+            return None
+        thinned.save_rows(batches, request.snapshot_row_count)
+    elif (missing or not stored) and not add_entries(missing, read_rows):
+        return None
+    part.save_value(
+        name, dict(list(stored.items())[-_MAXIMUM_ENTRY_COUNT:]) | {keys[0]: stored[keys[0]]}
+    )
     return join_entries([stored[key] for key in keys])
 
 
-def _find_missing_rows(request: LevelsRequest, part: StoredPart) -> ThinnedPart | None:
-    """Return the thinned rows of a model's validation, unless they have all of its columns."""
+def _find_thinned_rows(request: LevelsRequest, part: StoredPart) -> ThinnedPart | None:
+    """Return None unless `request` validates a model."""
     assert request.specification is not None
     if request.roles.response is None:
         return None
@@ -117,8 +157,7 @@ def _find_missing_rows(request: LevelsRequest, part: StoredPart) -> ThinnedPart 
         parameter_names=(),
         roles=resolve_roles(request.roles, available),
     )
-    thinned = ThinnedPart(part, design, available.intersection(request.list_columns()))
-    return thinned if thinned.heads is None else None
+    return ThinnedPart(part, design, available.intersection(request.list_columns()))
 
 
 def _create_entry(

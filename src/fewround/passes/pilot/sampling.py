@@ -166,26 +166,25 @@ class Sampler:
 
     def add_thinned_batch(
         self,
-        batch: EncodedBatch | None,
+        batch: EncodedBatch,
         seed: int,
         row_count: int,
-        whole_count: int,
+        whole: RowIndices,
+        others: RowIndices,
         thinned_interval: int,
     ) -> None:
-        """Each row of `batch` after the first `whole_count` stands for `thinned_interval` rows."""
+        """`batch` stands for `row_count` rows, and each of its `others` for `thinned_interval`."""
         self._row_count += row_count
-        if batch is None:
-            return
         step = max(
             round(self.interval / thinned_interval), -(-self.minimum_interval // thinned_interval)
         )
-        whole_step = self._choose_event_interval(whole_count, row_count)
+        whole_step = self._choose_event_interval(len(whole), max(row_count, len(whole)))
         generator = np.random.default_rng([seed, 1])
-        whole = draw_indices(whole_count, whole_step, generator)
-        others = draw_indices(batch.row_count - whole_count, step, generator)
+        whole = whole[draw_indices(len(whole), whole_step, generator)]
+        others = others[draw_indices(len(others), step, generator)]
         intervals = np.array([whole_step, step * thinned_interval], np.uint32)
         drawn = assign_subsamples(
-            np.concatenate([whole, others + np.uint32(whole_count)]),
+            np.concatenate([whole, others]),
             intervals.repeat([len(whole), len(others)]),
             self._subsample_count,
             batch.row_count,
