@@ -5,7 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from fewround.coordinator.core import events, exchange, file_check, work_budget
-from fewround.coordinator.core.machine import MAXIMUM_RUNNING_JOB_COUNT, Core
+from fewround.coordinator.core.admission import MAXIMUM_RUNNING_JOB_COUNT
+from fewround.coordinator.core.machine import Core
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from fewround.protocol.datasets import Block, FileEntry, FileProblem, Inventory, Piece, Snapshot
 from fewround.protocol.messages import (
@@ -377,9 +378,10 @@ def test_delayed_jobs_do_not_all_run_at_once_when_their_worker_returns():
     scenario.advance_time(0.1)
     for task in scenario.tasks["only"]:
         scenario.complete_task("only", task)
-    assert [output.job_id for output in scenario.outputs] == ["0", "1", "2"]
+    expected = list(map(str, range(MAXIMUM_RUNNING_JOB_COUNT)))
+    assert [output.job_id for output in scenario.outputs] == expected
     scenario.handle_event(events.JobClosed("0"))
-    assert scenario.outputs[-1].job_id == "3"
+    assert scenario.outputs[-1].job_id == str(MAXIMUM_RUNNING_JOB_COUNT)
 
 
 def test_delayed_jobs_share_their_rescans():

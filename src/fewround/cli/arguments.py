@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import argparse
+import os
 import re
+import socket
 
 from fewround import TYPE_CHECKING
 from fewround.cli.output import print_notice
@@ -72,7 +74,9 @@ def choose_manifest_form(arguments: argparse.Namespace) -> ManifestForm:
 
 
 def create_client(arguments: argparse.Namespace) -> Client:
-    return Client(arguments.config, on_notice=print_notice)
+    """The commands of one shell or script count as one client."""
+    name = f"{socket.gethostname()}/{os.getppid()}"
+    return Client(arguments.config, on_notice=print_notice, name=name)
 
 
 def parse_count(text: str) -> int:

@@ -42,6 +42,7 @@ class Client:
 
     A request raises `ClientError` after `timeout` seconds without a serving coordinator.
     `on_notice` receives the reason of each wait; by default it is logged as a warning.
+    Jobs with one `name` share one client's part of a busy cluster; the default name is random.
     """
 
     def __init__(
@@ -50,7 +51,9 @@ class Client:
         *,
         timeout: float = 60.0,
         on_notice: Callable[[str], None] | None = None,
+        name: str | None = None,
     ) -> None:
+        self._name = os.urandom(8).hex() if name is None else name
         self._on_notice = on_notice or log_notice
         self._transport = create_transport(config, timeout, self._on_notice)
 
@@ -195,7 +198,7 @@ class Client:
 
     def submit(self, submission: Mapping[str, Any]) -> Document:
         """Return the status of the job. Retransmissions create no second job."""
-        body = {"kind": "fit", **submission}
+        body = {"kind": "fit", "client": self._name, **submission}
         if body.get("idempotency_key") is None:
             body["idempotency_key"] = os.urandom(16).hex()
         return self._send_request("POST", "/v1/jobs", body)

@@ -43,7 +43,8 @@ def create_client_routes() -> list[web.RouteDef]:
 
 
 async def _submit_job(request: web.Request, leader: Leader) -> web.Response:
-    submission: AnySubmission = await _read_body(request, AnySubmission, {"kind": "fit"})
+    defaults = {"kind": "fit", "client": request.remote or ""}
+    submission: AnySubmission = await _read_body(request, AnySubmission, defaults)
     return create_json_response(await leader.jobs.submit_job(submission))
 
 

@@ -24,6 +24,8 @@ from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Program
 from fewround.protocol.saved_fits import SavedFit
 
+_DENSE_PASS_SHARE = 16.0  # of a fit's work
+
 
 def create_program(
     submission: AnySubmission, fits: Mapping[str, SavedFit], new_blocks: Sequence[Block] | None
@@ -48,6 +50,20 @@ def create_program(
             return compute_term_changes(fits["fit"], submission.add)
         case _:
             assert_never(submission)
+
+
+def estimate_work_share(
+    submission: AnySubmission,
+    fits: Mapping[str, SavedFit],
+    new_blocks: Sequence[Block] | None,
+    row_count: int,
+) -> float:
+    """Return the job's expected work, relative to a fit of the snapshot's `row_count` rows."""
+    if isinstance(submission, RecomputationSubmission):
+        return _DENSE_PASS_SHARE
+    if isinstance(submission, RefitSubmission) and fits["fit"].basis and new_blocks is not None:
+        return sum(block.row_count for block in new_blocks) / max(row_count, 1)
+    return 1.0
 
 
 def _get_bounds(submission: LimitedSubmission) -> Bounds:

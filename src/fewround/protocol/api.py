@@ -44,6 +44,7 @@ class Submission(Struct, frozen=True, kw_only=True, tag_field="kind", forbid_unk
     dataset: DatasetName
     snapshot: Identifier | None = None  # or "latest"; None also requires that all is committed
     priority: Annotated[int, Meta(ge=-1000, le=1000)] = 0  # a higher value runs first
+    client: Annotated[str, Meta(max_length=200)] = ""  # clients get equal shares of the cluster
     idempotency_key: IdempotencyKey | None = None
     delay_timeout: Annotated[float, Meta(ge=0)] = 1800.0
 

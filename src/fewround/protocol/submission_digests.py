@@ -19,7 +19,7 @@ _FORMAT_1_FIELDS = frozenset(
 
 def compute_submission_digest(submission: AnySubmission) -> str:
     # Scheduling settings may differ between retries of one request.
-    request = structs.replace(submission, priority=0, delay_timeout=0.0)
+    request = structs.replace(submission, priority=0, client="", delay_timeout=0.0)
     kind = get_job_kind(request)
     if kind.fit_id_field and isinstance(fit := list_fit_references(request)["fit"], SavedFit):
         request = structs.replace(request, fit=None, **{kind.fit_id_field: fit.job_id})

@@ -2,10 +2,11 @@
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Set
+from collections.abc import Mapping, Sequence, Set
 
 from msgspec.structs import replace
 
+from fewround.coordinator.core.admission import Admission
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
     Event,
@@ -40,10 +41,6 @@ from fewround.protocol.messages import (
     TaskRequest,
 )
 
-# A job waits while this many jobs of at least its priority run. Several jobs keep the workers busy
-# during each other's fan-in; the limit bounds the memory of the workers' samples.
-MAXIMUM_RUNNING_JOB_COUNT = 3
-
 
 class Core:
     """The state of one leadership. None of it is durable: a new leader repeats the jobs."""
@@ -57,6 +54,7 @@ class Core:
         for known in self._locations.values():
             known.start_leadership()
         self._scans: dict[str, InventoryScan] = {}  # by request id, the scans that belong to no job
+        self._admission = Admission()
         self._budget = WorkBudget()
         self.planner = AssignmentPlanner(self.registry, self._budget)
         self._preparations: dict[str, Work] = {}  # by dataset; they run while no job is open
@@ -81,7 +79,7 @@ class Core:
                 for scan in self._scans.values():
                     instructions += scan.check_timeouts()
                 busy_workers = set(self.count_tasks())
-                for run in sorted(self.jobs.values(), key=_rank_job):
+                for run, _ in self._admission.iterate_jobs():
                     instructions += run.check_timeouts(seconds, busy_workers)
                 probe = HeartbeatRequest(self.registry.now)
                 instructions += [Send(worker, probe) for worker in self.registry.start_probes()]
@@ -105,6 +103,7 @@ class Core:
                 self.jobs[event.job_id] = JobRun(
                     event, scan, self.registry, locations, self._budget
                 )
+                self._admission.add_job(self.jobs[event.job_id])
                 if event.is_scanned:
                     connected = self.registry.list_workers(Liveness.READY, Liveness.LATE)
                     scan.answered.update(locations.inventories.keys() & connected)
@@ -115,11 +114,10 @@ class Core:
                         if worker not in scan.answered
                     ]
             case ExchangeRequested() if event.job_id in self.jobs:
-                run = self.jobs[event.job_id]
-                request = replace(event, rank=(-run.job.priority, run.job.submitted_at))
-                run.request_exchange(request, self.epoch, self.planner)
+                request = replace(event, rank=self._admission.rank_exchange(event))
+                self.jobs[event.job_id].request_exchange(request, self.epoch, self.planner)
             case JobClosed(job_id) if job_id in self.jobs:
-                instructions += self.jobs.pop(job_id).cancel_tasks()
+                instructions += self._close_job(job_id)
             case InventoriesRequested(request_id, dataset, awaited_workers):
                 self._scans[request_id] = self._create_scan(dataset, None, awaited_workers)
                 instructions += self._scans[request_id].request_all_scans()
@@ -178,15 +176,17 @@ class Core:
 
     def _update_jobs(self) -> list[Instruction]:
         instructions: list[Instruction] = []
-        running_count = 0
-        for run in sorted(self.jobs.values(), key=_rank_job):
+        for run, is_admitted in self._admission.iterate_jobs():
             instructions += run.start_exchange()
-            for instruction in run.update_state(running_count < MAXIMUM_RUNNING_JOB_COUNT):
+            for instruction in run.update_state(is_admitted):
                 instructions.append(instruction)
                 if isinstance(instruction, RefuseJob | FailJob):
-                    instructions += self.jobs.pop(instruction.job_id).cancel_tasks()
-            running_count += run.is_started and not run.delay_reason
+                    instructions += self._close_job(instruction.job_id)
         return instructions
+
+    def _close_job(self, job_id: str) -> Sequence[Instruction]:
+        self._admission.remove_job(job_id)
+        return self.jobs.pop(job_id).cancel_tasks()
 
     def _report_complete_scans(self) -> list[Instruction]:
         instructions: list[Instruction] = []
@@ -208,7 +208,3 @@ class Core:
 
     def _list_scans(self) -> list[InventoryScan]:
         return [*self._scans.values(), *(run.scan for run in self.jobs.values())]
-
-
-def _rank_job(run: JobRun) -> tuple[int, bool, float]:
-    return -run.job.priority, not run.is_started, run.job.submitted_at

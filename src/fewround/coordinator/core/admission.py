@@ -1,0 +1,97 @@
+"""Which open jobs run, and the order of their tasks on workers. See journal/priority.md.
+
+Within a priority, jobs are ordered by a deadline in virtual time, as in weighted fair queueing.
+Virtual time is the work that each client would have received from an equal share of the cluster.
+It increases with all work, so a waiting job eventually precedes every new one. No clock is
+involved, and a new leader derives the order again from the stored jobs.
+"""
+
+from bisect import bisect, insort
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from fewround.coordinator.core.events import ExchangeRequested
+from fewround.coordinator.core.job import JobRun
+
+# Workers run this many jobs ahead of one that is slow or has taken over rows. The limit bounds the
+# memory of their samples and filters.
+MAXIMUM_RUNNING_JOB_COUNT = 8
+# A running job with more than this multiple of a job's work does not count toward its limit.
+_WORK_RATIO = 4
+# A job's own work counts this often in its deadline. With 1, the deadline of the job that is about
+# to finish would always be the present, and no short job could precede it.
+_DEADLINE_FACTOR = 2
+_EXCHANGE_SHARE = 0.25  # of a fit's work; a job is charged that for each exchange that reads rows
+_MINIMUM_SHARE = 0.05  # of a fit's work, for a job that reads no row
+
+
+@dataclass(slots=True, eq=False)
+class _Entry:
+    run: JobRun
+    expected_work: float  # like all work and virtual time, in rows of a fit
+    deadline: float
+    charged_work: float = 0.0
+
+    @property
+    def work(self) -> float:
+        return max(self.expected_work, self.charged_work)
+
+
+class Admission:
+    def __init__(self) -> None:
+        self._entries: dict[str, _Entry] = {}  # by job id
+        self._virtual_time = 0.0
+
+    def add_job(self, run: JobRun) -> None:
+        """The job follows those of its client that are not longer."""
+        job = run.job
+        self._virtual_time += 1  # so that no two jobs have one rank
+        work = job.snapshot.row_count * max(job.expected_share, _MINIMUM_SHARE)
+        backlog = sum(
+            other.work
+            for other in self._entries.values()
+            if (other.run.job.client, other.run.job.priority) == (job.client, job.priority)
+            and other.work <= _WORK_RATIO * work
+        )
+        deadline = self._virtual_time + backlog + _DEADLINE_FACTOR * work
+        self._entries[job.job_id] = _Entry(run, work, deadline)
+
+    def remove_job(self, job_id: str) -> None:
+        entry = self._entries[job_id]
+        if entry.run.is_started:
+            self._advance_time(entry.expected_work)
+        del self._entries[job_id]
+        if not self._entries:
+            self._virtual_time = 0.0  # so that a float always resolves one row
+
+    def rank_exchange(self, request: ExchangeRequested) -> tuple[int, float]:
+        """Charge the job for `request`, and return the rank of its tasks."""
+        entry = self._entries[request.job_id]
+        job = entry.run.job
+        share = _EXCHANGE_SHARE * job.snapshot.row_count
+        if request.measures_speed and request.block_ids is None:  # it reads every row
+            entry.charged_work += share
+            if entry.charged_work > entry.expected_work:
+                entry.deadline += share
+                self._advance_time(share)
+        if request.accepts_quorum:  # a short step, after which idle workers can start the round
+            self._virtual_time += 1
+            return -job.priority, min(entry.deadline, self._virtual_time + share)
+        return -job.priority, entry.deadline
+
+    def iterate_jobs(self) -> Iterator[tuple[JobRun, bool]]:
+        """Yield each job in order, and whether it may start or continue, which the caller does."""
+        running_works: list[float] = []  # sorted
+        for entry in sorted(self._entries.values(), key=_get_order):
+            run = entry.run
+            yield run, bisect(running_works, _WORK_RATIO * entry.work) < MAXIMUM_RUNNING_JOB_COUNT
+            if run.is_started and not run.delay_reason:
+                insort(running_works, entry.work)
+
+    def _advance_time(self, work: float) -> None:
+        self._virtual_time += work / len({x.run.job.client for x in self._entries.values()})
+
+
+def _get_order(entry: _Entry) -> tuple[int, bool, float, float]:
+    job = entry.run.job
+    return -job.priority, not entry.run.is_started, entry.deadline, job.submitted_at
