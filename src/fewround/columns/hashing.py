@@ -26,23 +26,25 @@ _MINIMUM_INEXACT_DECIMAL = 1e13  # below it, float64 keeps every digit down to h
 
 def hash_rows(columns: Mapping[str, Column], row_count: int, salt: int) -> Hashes:
     """Return a 63-bit hash of each row. A null, a NaN and an absent column are the same."""
-    hashes = np.zeros(row_count, np.uint64)
+    seeds = {name: xxhash.xxh3_64_intdigest(name.encode(), salt) for name in columns}
+    entries: dict[str, Hashes] = {}
     for name, column in columns.items():
-        seed = xxhash.xxh3_64_intdigest(name.encode(), salt)
-        entries = None
         if column.dictionary is not None:
-            entries = np.zeros(len(column.dictionary), np.uint64)
-            _add_hashes(column.dictionary, seed, entries)
-        for start in range(0, row_count, _TILE_ROW_COUNT):
-            tile = slice(start, start + _TILE_ROW_COUNT)
+            entries[name] = np.zeros(len(column.dictionary), np.uint64)
+            _add_hashes(column.dictionary, seeds[name], entries[name])
+    hashes = np.zeros(row_count, np.uint64)
+    for start in range(0, row_count, _TILE_ROW_COUNT):
+        tile = slice(start, start + _TILE_ROW_COUNT)
+        for name, column in columns.items():
             totals = hashes[tile] if column.nulls is None else np.zeros_like(hashes[tile])
-            if entries is None:
-                _add_hashes(column.values[tile], seed, totals)
+            if name in entries:
+                add_entries(entries[name], column.values[tile], totals)
             else:
-                add_entries(entries, column.values[tile], totals)
+                _add_hashes(column.values[tile], seeds[name], totals)
             if column.nulls is not None:
                 hashes[tile] += totals * ~column.nulls[tile]
-    return mix_words(hashes, salt) >> np.uint64(1)
+        np.right_shift(mix_words(hashes[tile], salt), np.uint64(1), out=hashes[tile])
+    return hashes
 
 
 def create_digest_column(texts: pa.Array) -> Column:
