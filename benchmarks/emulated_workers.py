@@ -9,6 +9,7 @@ import asyncio
 import gc
 import multiprocessing
 import time
+from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -39,6 +40,8 @@ from fewround.tls import create_worker_context
 from fewround.worker.runner import TaskRunner
 
 _START_TIME = 1.7e9
+_REPORT_DELAY_SECONDS = 2.0  # from a worker's last task to the report of its own ranges
+_NO_FILES = np.zeros(0, np.int64)
 
 
 @dataclass(frozen=True)
@@ -82,6 +85,8 @@ class SharedState:
         self.ranges = tuple((file.block_id, 0, file.row_count) for file in self.inventory.files)
         self.runner = TaskRunner(BlockReader(scanner, 2**28), state_directory / "sums")
         self.generator = np.random.default_rng()
+        # By worker index: the numbers of the files in its last task, and its open connections.
+        self.own_numbers, self.workers = {}, defaultdict(set)
         self._replies = {}
         self._lock = asyncio.Lock()
 
@@ -119,26 +124,55 @@ class EmulatedWorker:
         self.state, self.index, self.socket = state, index, socket
         # Of the last inventory: each owner's file count, the digest, and the files in key order.
         self.sent_count, self.digest = 0, 0
-        self.file_keys, self.file_rows = NO_KEYS, np.zeros(0, np.int64)
+        self.file_keys, self.file_rows, self.file_numbers = NO_KEYS, _NO_FILES, _NO_FILES
+        self.reported_numbers, self.report_timer = _NO_FILES, None
         self.tasks = asyncio.TaskGroup()
         self.requests = set()  # the scans and tasks in progress
         self.started_tasks = {}  # by token and index, the start time and the row count
 
     async def run(self):
+        await self.report_own_ranges()
+        self.state.workers[self.index].add(self)
         async with self.tasks:
-            async for frame in self.socket:
-                if frame.type is not aiohttp.WSMsgType.BINARY:
-                    break
-                await self.handle_message(messages.decode_coordinator_message(frame.data))
+            try:
+                async for frame in self.socket:
+                    if frame.type is not aiohttp.WSMsgType.BINARY:
+                        break
+                    await self.handle_message(messages.decode_coordinator_message(frame.data))
+            finally:
+                self.state.workers[self.index].remove(self)
             raise ConnectionError
+
+    def record_own_files(self, bits, numbers):
+        self.state.own_numbers[self.index] = numbers[bits.view(np.bool_)]
+        for other in self.state.workers[self.index] - {self}:
+            other.tasks.create_task(other.report_own_ranges())
+
+    async def report_own_ranges(self):
+        dataset, known = self.state.dataset, self.reported_numbers
+        own = self.reported_numbers = self.state.own_numbers.get(self.index, _NO_FILES)
+        if len(own) > len(known) + 10:
+            await self.state.yield_to_heartbeats()
+        added, removed = (
+            tuple(
+                get_file_range(
+                    dataset.create_file(x % dataset.worker_count, x // dataset.worker_count)
+                )
+                for x in np.setdiff1d(*arrays, assume_unique=True).tolist()
+            )
+            for arrays in ((own, known), (known, own))
+        )
+        if added or removed:
+            await self.send_message(messages.OwnRanges("claims", added, removed))
 
     async def handle_message(self, message):
         match message:
             case messages.RegistrationRequest():
                 await self.send_message(messages.Registration(None, ()))
                 self.tasks.create_task(self.send_idle_heartbeats())
-            case messages.HeartbeatRequest():
-                await self.send_message(messages.Heartbeat())
+            case messages.HeartbeatRequest(sent_at):
+                progress = tuple(self.describe_progress())
+                await self.send_message(messages.Heartbeat(progress, probed_at=sent_at))
             case messages.Scan():
                 self.start_request(message.scan_id, self.answer_scan(message))
             case messages.Task(token, index):
@@ -152,9 +186,6 @@ class EmulatedWorker:
             return
         self.requests.add(key)
         self.tasks.create_task(coroutine).add_done_callback(lambda _: self.requests.discard(key))
-        asyncio.get_running_loop().call_later(
-            messages.BUSY_HEARTBEAT_SECONDS, self.send_busy_heartbeat, key
-        )
 
     async def answer_scan(self, scan):
         dataset = self.state.dataset
@@ -166,7 +197,7 @@ class EmulatedWorker:
         )
         if reply.version != scan.known_version or count != self.sent_count:
             files = dataset.list_files(self.index, self.sent_count, count)
-            self.record_files(files)
+            self.record_files(files, count)
             reply = replace(reply, inventory=replace(self.state.inventory, files=files))
             if self.sent_count:
                 delta = messages.InventoryDelta(str(self.sent_count), (), self.digest)
@@ -174,12 +205,18 @@ class EmulatedWorker:
             self.sent_count = count
         await self.send_message(reply)
 
-    def record_files(self, files):
+    def record_files(self, files, count):
+        dataset = self.state.dataset
+        numbers = np.add.outer(
+            np.arange(self.sent_count, count) * dataset.worker_count,
+            dataset.list_owners(self.index),
+        )
         self.digest = (self.digest + compute_files_digest(files)) % 2**64
         keys = np.concatenate((self.file_keys, hash_ranges(map(get_file_range, files))))
         rows = np.concatenate((self.file_rows, np.array([x.row_count for x in files], np.int64)))
         order = keys.argsort(kind="stable")
         self.file_keys, self.file_rows = keys[order], rows[order]
+        self.file_numbers = np.append(self.file_numbers, numbers)[order]
 
     async def answer_hash_request(self, task):
         request, ranges = inspect_request(task.request), task.ranges
@@ -204,6 +241,11 @@ class EmulatedWorker:
                 np.frombuffer(packed.file_bits, np.uint8), count=len(self.file_rows)
             )
             row_count = int(self.file_rows @ bits) + messages.count_rows(packed.other_ranges)
+            if self.report_timer:
+                self.report_timer.cancel()
+            self.report_timer = asyncio.get_running_loop().call_later(
+                _REPORT_DELAY_SECONDS, self.record_own_files, bits, self.file_numbers
+            )
         future = self.state.compute_reply(task)
         if seconds:
             self.started_tasks[task.token, task.index] = time.monotonic(), row_count
@@ -216,19 +258,12 @@ class EmulatedWorker:
             replace(reply, index=task.index, row_count=row_count, seconds=seconds)
         )
 
-    def send_busy_heartbeat(self, key):
-        if key not in self.requests:
-            return
-        progress = []
+    def describe_progress(self):
         for (token, index), (start_time, row_count) in self.started_tasks.items():
             seconds = min(time.monotonic() - start_time, self.state.task_seconds)
             done_count = int(row_count * seconds / self.state.task_seconds)
             identity = token.job_id, token.exchange_index, index
-            progress.append(messages.TaskProgress(*identity, seconds, done_count))
-        self.tasks.create_task(self.send_message(messages.Heartbeat(tuple(progress))))
-        asyncio.get_running_loop().call_later(
-            messages.BUSY_HEARTBEAT_SECONDS, self.send_busy_heartbeat, key
-        )
+            yield messages.TaskProgress(*identity, seconds, done_count)
 
     async def send_idle_heartbeats(self):
         await asyncio.sleep(self.index / self.state.dataset.worker_count)

@@ -48,7 +48,7 @@ async def test_requested_entries_keep_own_blocks_apart_from_replicas(tmp_path, m
     assert store.is_prepared
     assert store.list_missing_ranges(ranges[::2]) == []
     restarted = preparation.Preparation(data.scanner, queue, root)
-    assert restarted.list_own_blocks() == [block_id for block_id, _, _ in ranges[::2]]
+    assert restarted.own_ranges == {DATASET: list(ranges[::2])}
 
 
 @run_in_event_loop

@@ -16,6 +16,7 @@ from fewround.protocol.inventory_deltas import InventoryDeltas
 from fewround.protocol.messages import (
     CoordinatorMessage,
     Heartbeat,
+    OwnRanges,
     ScanReply,
     WorkerMessage,
     decode_worker_message,
@@ -61,13 +62,14 @@ class WorkerConnection(ABC):
     def _dispatch_frame(self, content: bytes | memoryview, handle_message: HandleMessage) -> bool:
         """Return False if `content` is malformed.
 
-        A large inventory waits for those of other connections. Only heartbeats overtake it.
+        A large list of files waits for those of other connections. Only heartbeats overtake it.
         """
         self.last_message_time = time.monotonic()
         if self._backlog:
             is_deferred = not _has_type(content, Heartbeat)
         else:
-            is_deferred = len(content) > _LARGE_INVENTORY_BYTES and _has_type(content, ScanReply)
+            is_large = len(content) > _LARGE_INVENTORY_BYTES
+            is_deferred = is_large and _has_type(content, ScanReply, OwnRanges)
         if not is_deferred:
             return self._deliver_frame(content, handle_message)
         if not self._backlog:
@@ -135,8 +137,8 @@ def _get_backlog_lock(_: asyncio.AbstractEventLoop) -> asyncio.Lock:
     return asyncio.Lock()
 
 
-def _has_type(content: bytes | memoryview, message_type: type[WorkerMessage]) -> bool:
+def _has_type(content: bytes | memoryview, *message_types: type[WorkerMessage]) -> bool:
     try:
-        return _decode_tag(content).tag == message_type.__struct_config__.tag
+        return _decode_tag(content).tag in [x.__struct_config__.tag for x in message_types]
     except (msgspec.DecodeError, ValueError, RecursionError):
         return False

@@ -195,6 +195,10 @@ class JobService:
         if self._job_ids_by_key.get(status.idempotency_key) == job_id:
             del self._job_ids_by_key[status.idempotency_key]
 
+    def begin_assignment_log(self, dataset: str, head: LogHead) -> None:
+        """`head` is a result of `prepare_log`. It is ignored if a job has begun a log."""
+        self._assignment_logs.setdefault(dataset, ("", head))
+
     async def prepare_assignment_log(self, dataset: str) -> None:
         """Compute the checkpoint that this leader's first result needs, once there is a plan."""
         while dataset not in self._assignment_logs:
@@ -202,7 +206,7 @@ class JobService:
                 snapshot, plan = prepared
                 if plan.parts and not plan.unassigned_rows:
                     head = await asyncio.to_thread(prepare_log, plan.parts, snapshot)
-                    self._assignment_logs.setdefault(dataset, ("", head))
+                    self.begin_assignment_log(dataset, head)
                 return
             await asyncio.sleep(_PLAN_POLL_SECONDS)
 

@@ -32,6 +32,7 @@ from fewround.protocol.messages import (
     MAXIMUM_RECONNECT_SECONDS,
     CoordinatorMessage,
     LeaderState,
+    OwnRanges,
     Registration,
     RegistrationRequest,
     Scan,
@@ -72,13 +73,15 @@ class Leader:
         caches: DatasetCaches,
     ) -> None:
         self.repository = repository
-        self.driver = Driver(
-            repository.epoch, self._send_message, caches.take_locations(repository)
-        )
+        plans = caches.take_plans(repository)
+        self.driver = Driver(repository.epoch, self._send_message, plans.locations)
+        self.driver.core.planner.inherit_plans(plans.planner)
         self._tasks = asyncio.TaskGroup()
         self.jobs = JobService(
             repository, self.driver, self._tasks.create_task, partial(run_commit, self)
         )
+        for dataset, (_, head) in plans.logs.items():
+            self.jobs.begin_assignment_log(dataset, head)
         self.hash_samples = caches.hash_samples
         self.replicas = caches.replicas
         self.commit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -149,6 +152,8 @@ class Leader:
         if isinstance(message, Registration):
             if not is_admitted:
                 self._admit_worker(connection, message)
+        elif isinstance(message, OwnRanges):  # it precedes the registration
+            self._record_own_ranges(connection.name, message)
         elif is_admitted:
             self.driver.handle_message(MessageReceived(connection.name, message), byte_count)
 
@@ -227,6 +232,14 @@ class Leader:
                     connection.name, registration.cached_block_ids, registration.cache_row_count
                 )
             )
+
+    def _record_own_ranges(self, worker: str, report: OwnRanges) -> None:
+        """Once this leader has assigned rows, a worker that connects knows no better."""
+        core, owners = self.driver.core, dict.fromkeys(report.added, worker)
+        if self._is_confirmed:
+            core.planner.owners.add_ranges(worker, report.added)
+        else:
+            core.planner.change_owners(report.dataset, owners, core.get_locations(report.dataset))
 
     def _check_revision(self, store_revision: StoreRevision | None, node: str) -> None:
         if store_revision and self.repository.is_behind(store_revision):

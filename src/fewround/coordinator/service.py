@@ -17,7 +17,12 @@ from fewround.coordinator.leader import RECONNECT_GRACE_SECONDS, Access, Leader
 from fewround.coordinator.retention import expire_jobs
 from fewround.coordinator.standby import DatasetCaches
 from fewround.node import sleep_before_retry
-from fewround.protocol.messages import HeartbeatRequest, RegistrationRequest, WorkerMessage
+from fewround.protocol.messages import (
+    HeartbeatRequest,
+    OwnRanges,
+    RegistrationRequest,
+    WorkerMessage,
+)
 from fewround.store.interface import (
     LeadershipLostError,
     Store,
@@ -93,8 +98,12 @@ class Coordinator:
         def handle_message(message: WorkerMessage, byte_count: int) -> None:
             if self._connections.get(connection.name) is not connection:
                 return
-            if not self._caches.queries.handle_message(connection.name, message) and self.leader:
+            if self._caches.queries.handle_message(connection.name, message):
+                return
+            if self.leader:
                 self.leader.handle_message(connection, message, byte_count)
+            elif isinstance(message, OwnRanges):
+                self._caches.plans.record_own_ranges(connection.name, message)
 
         try:
             await connection.receive_messages(handle_message)

@@ -6,7 +6,8 @@ All of it is a cache. A standby only reads the store and the workers, and decide
 import asyncio
 import itertools
 import math
-from collections.abc import Mapping
+from collections import defaultdict
+from collections.abc import Mapping, Set
 from pathlib import Path
 
 import structlog
@@ -14,15 +15,21 @@ from msgspec.structs import replace
 
 from fewround.coordinator.connection import WorkerConnection
 from fewround.coordinator.core.block_locations import BlockLocations
+from fewround.coordinator.core.owners import OwnerReports
+from fewround.coordinator.core.planner import AssignmentPlanner
+from fewround.coordinator.core.work_budget import WorkBudget
+from fewround.coordinator.core.worker_registry import WorkerRegistry
 from fewround.coordinator.datasets import ReplicaCache
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.hashing.collector import HashSampleCollector, create_hash_settings
 from fewround.coordinator.hashing.index_cache import HashIndexCache
+from fewround.coordinator.manifests.assignments import LogHead, prepare_log
 from fewround.coordinator.queries import WorkerQueries
 from fewround.datasets.difference import compute_difference
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.api import CommitRequest
-from fewround.protocol.datasets import Inventory
+from fewround.protocol.datasets import Inventory, Snapshot
+from fewround.protocol.messages import OwnRanges, ScanReply
 from fewround.protocol.schema import Schema
 from fewround.store.fenced_store import read_head
 from fewround.store.interface import Store, StoreError
@@ -38,8 +45,43 @@ _MAXIMUM_RETRY_POLLS = 1024  # between requests for samples that no worker had
 logger = structlog.get_logger()
 
 
+class StandbyPlans:
+    """The leader's block locations and assignments, from the workers' scans and reports."""
+
+    def __init__(self) -> None:
+        self.locations: defaultdict[str, BlockLocations] = defaultdict(BlockLocations)
+        self.planner = AssignmentPlanner(WorkerRegistry(), WorkBudget())
+        self.logs: dict[str, tuple[str, LogHead]] = {}  # by dataset, with the id of the snapshot
+        self._reports = OwnerReports()
+
+    def record_own_ranges(self, worker: str, report: OwnRanges) -> None:
+        owners = self._reports.apply_report(worker, report)
+        self.planner.change_owners(report.dataset, owners, self.locations[report.dataset])
+
+    def record_scan(self, worker: str, reply: ScanReply, snapshot: Snapshot) -> None:
+        locations = self.locations[snapshot.dataset]
+        locations.record_scan(worker, replace(reply, scan_id=0))
+        for block_id in locations.dropped_ids:
+            self.planner.owners.remove_block(block_id)
+        if worker in locations.inventories:
+            locations.list_other_files(worker, snapshot)  # cached for the first job
+
+    async def update_plan(self, snapshot: Snapshot, workers: Set[str]) -> None:
+        """Assign what has changed, and prepare the checkpoint that a first result needs."""
+        name = snapshot.dataset
+        for _ in self.planner.follow_plan(snapshot, self.locations[name], workers):
+            await asyncio.sleep(0)
+        _, plan = self.planner.prepared_plans[name]
+        logged = self.logs[name][1].parts.values() if name in self.logs else ()
+        is_logged = set(map(id, logged)) == {id(part) for _, part in plan.parts}
+        if plan.parts and not (plan.unassigned_rows or is_logged):
+            head = await asyncio.to_thread(prepare_log, plan.parts, snapshot)
+            self.logs[name] = snapshot.id, head
+            logger.info("plan_followed", snapshot=snapshot.id)
+
+
 class DatasetCaches:
-    """They outlive leaderships."""
+    """They outlive leaderships, except that a leadership takes `plans`."""
 
     def __init__(self, state_directory: Path, connections: Mapping[str, WorkerConnection]) -> None:
         self.queries = WorkerQueries(connections)
@@ -47,15 +89,19 @@ class DatasetCaches:
         indexes = HashIndexCache(state_directory / _INDEX_DIRECTORY_NAME)
         self.hash_samples = HashSampleCollector(indexes, self.queries)
         self.repository: Repository | None = None  # the last one, for its block tables
-        self._locations: dict[str, BlockLocations] = {}
+        self.plans = StandbyPlans()
 
-    def take_locations(self, repository: Repository) -> dict[str, BlockLocations]:
-        """Return what the standby has scanned, for the leadership of `repository`."""
-        locations, self._locations = self._locations, {}
-        for name, known in locations.items():
-            members = repository.datasets[name].members if name in repository.datasets else ()
+    def take_plans(self, repository: Repository) -> StandbyPlans:
+        """Return `plans` for the leadership of `repository`, whose history may be another."""
+        plans, self.plans = self.plans, StandbyPlans()
+        for name, known in plans.locations.items():
+            dataset = repository.datasets.get(name)
+            members = dataset.members if dataset else ()
             known.retired_workers = known.inventories.keys() - {*members, *self.queries.connections}
-        return locations
+            # A snapshot's id is a digest of its blocks.
+            if name in plans.logs and not (dataset and plans.logs[name][0] in dataset.snapshots):
+                del plans.logs[name]
+        return plans
 
     async def prepare_commit(
         self,
@@ -98,25 +144,29 @@ class DatasetCaches:
                     self.repository = await Repository.read(store, self.repository)
                     read_head_record = head
                 for name, dataset in self.repository.datasets.items():
+                    if not dataset.latest_snapshot:
+                        continue
+                    snapshot = await self.repository.load_snapshot(name, dataset.latest_snapshot)
                     state = head.store_id, dataset.sequence, dataset.key_columns, workers
                     known, retry_poll, delay = followed.get(name, (None, 0, 0))
-                    if dataset.latest_snapshot and (state != known or poll >= retry_poll):
-                        is_complete = await self._follow_dataset(self.repository, dataset)
+                    if state != known or poll >= retry_poll:
+                        is_complete = await self._follow_dataset(self.repository, snapshot)
                         delay = min(2 * delay, _MAXIMUM_RETRY_POLLS) if state == known else 4
                         followed[name] = state, math.inf if is_complete else poll + delay, delay
+                    await self.plans.update_plan(snapshot, {worker.name for worker in workers})
             except StoreError as error:
                 logger.info("store_not_followed", error=str(error))
 
-    async def _follow_dataset(self, repository: Repository, dataset: DatasetRecord) -> bool:
+    async def _follow_dataset(self, repository: Repository, snapshot: Snapshot) -> bool:
         """Return whether the hash index is complete."""
-        locations = self._locations.setdefault(dataset.name, BlockLocations())
-        snapshot = await repository.load_snapshot(dataset.name, dataset.latest_snapshot or "")
+        dataset, locations = (
+            repository.datasets[snapshot.dataset],
+            self.plans.locations[snapshot.dataset],
+        )
         replies = await self.queries.scan_dataset(dataset.name, locations.versions)
         workers = list(replies)
         for worker in workers:
-            locations.record_scan(worker, replace(replies.pop(worker), scan_id=0))
-            if worker in locations.inventories:
-                locations.list_other_files(worker, snapshot)  # cached for the first job
+            self.plans.record_scan(worker, replies.pop(worker), snapshot)
             await asyncio.sleep(0)
         inventories = {x: locations.inventories[x] for x in workers if x in locations.inventories}
         indexing = await self.prepare_commit(repository, dataset, inventories)

@@ -17,7 +17,6 @@ CONNECT_PATH = "/v1/workers/connect"
 # A ping is sent after this many idle seconds; a connection without a reply is closed.
 PING_SECONDS = 10.0
 MAXIMUM_RECONNECT_SECONDS = 0.75
-BUSY_HEARTBEAT_SECONDS = 0.15
 IDLE_HEARTBEAT_SECONDS = 1.0
 
 
@@ -102,8 +101,19 @@ class Cancellation(_Message, frozen=True):
 
 class Registration(_Message, frozen=True):
     store_revision: StoreRevision | None
-    cached_block_ids: tuple[str, ...]
+    cached_block_ids: tuple[str, ...]  # without those of `OwnRanges`
     cache_row_count: int | None = None  # the rows of a typical model that fit in its cache
+
+
+class OwnRanges(_Message, frozen=True):
+    """How the worker's rows in a dataset's last job differ from its connection's earlier reports.
+
+    It opens a connection. Only standbys get later ones, so that they have the leader's assignment.
+    """
+
+    dataset: DatasetName
+    added: tuple[RowRange, ...]
+    removed: tuple[RowRange, ...]
 
 
 class TaskProgress(Struct, frozen=True, array_like=True, gc=False):
@@ -186,7 +196,14 @@ CoordinatorMessage = (
     | PreparationRequest
 )
 WorkerMessage = (
-    Registration | Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest | Release
+    Registration
+    | OwnRanges
+    | Heartbeat
+    | ScanReply
+    | Contribution
+    | TaskFailure
+    | TaskRequest
+    | Release
 )
 
 decode_coordinator_message = create_decoder(CoordinatorMessage).decode

@@ -15,7 +15,7 @@ from msgspec import Raw
 
 from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.passes.registry import decode_request, inspect_request
-from fewround.passes.stored_results import SMALL_ROW_COUNT, BlockRequest, split_ranges
+from fewround.passes.stored_results import BlockRequest, split_ranges
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import PreparationRequest, RowRange, Task, Token
 from fewround.storage.block_results import BlockResults, prefetch_store
@@ -27,7 +27,7 @@ _DELAY_SECONDS = 2.0  # so that a script's next command has the cores and the di
 _TASK_ROW_COUNT = 2**24  # between tasks, `_prepare_entries` stops if the disk is full
 _MAXIMUM_PENDING_FIT_COUNT = 8
 _TOKEN = Token(0, PREPARATION_JOB_ID, 0, "")
-_OWN_BLOCKS_KEY = "own blocks 1"
+_OWN_RANGES_KEY = "own ranges 1"
 
 
 @dataclass(slots=True)
@@ -48,15 +48,13 @@ class Preparation:
         self._active_ids: Set[str] = frozenset()
         self._fit_keys: deque[list[Hashable]] = deque()  # of the work of each of the latest fits
         self._own_path = results_directory.with_name("own-blocks.msgpack")
-        self._own_block_ids = (  # by dataset
-            load_cached_value(self._own_path, _OWN_BLOCKS_KEY, dict[str, list[str]]) or {}
+        # By dataset, this worker's rows in the last job. They have its cached columns and segments.
+        self.own_ranges = (
+            load_cached_value(self._own_path, _OWN_RANGES_KEY, dict[str, list[RowRange]]) or {}
         )
+        self.own_ranges_replaced = asyncio.Event()  # it is replaced with them
         prefetch = partial(asyncio.to_thread, prefetch_store, results_directory)
         queue.submit_work("prefetch", prefetch, is_concurrent=True)
-
-    def list_own_blocks(self) -> list[str]:
-        """Return the small blocks that share this worker's segments, and should stay with it."""
-        return [block_id for block_ids in self._own_block_ids.values() for block_id in block_ids]
 
     def record_task(self, task: Task) -> None:
         job = self._jobs.setdefault(task.token.job_id, _Job(task.dataset))
@@ -85,9 +83,10 @@ class Preparation:
     async def _submit_work(self, job_id: str) -> None:
         """Newer work replaces unfinished work with the same purpose."""
         job = self._jobs.pop(job_id)
+        dataset, ranges = job.dataset, await self._record_own_ranges(job)
         if not (job.stored_requests or job.next_requests):
             return
-        dataset, own_ranges = job.dataset, await asyncio.to_thread(self._save_own_ranges, job)
+        own_ranges = await asyncio.to_thread(list, split_ranges(ranges))
         used = {self._get_purpose(request): request for request in job.stored_requests}
         purposes = map(self._get_purpose, job.next_requests)
         prepared = dict(zip(enumerate(purposes), job.next_requests, strict=True))
@@ -117,15 +116,17 @@ class Preparation:
             for key in set(self._fit_keys.popleft()).difference(*self._fit_keys):
                 self._queue.cancel_work(key)
 
-    def _save_own_ranges(self, job: _Job) -> list[RowRange]:
+    async def _record_own_ranges(self, job: _Job) -> list[RowRange]:
         if (task := job.largest_task) is None:
             return []
         borrowed_ids = set(task.borrowed_block_ids)
-        ranges = list(split_ranges(rows for rows in task.ranges if rows[0] not in borrowed_ids))
-        block_ids = [block_id for block_id, start, stop in ranges if stop - start < SMALL_ROW_COUNT]
-        if block_ids != self._own_block_ids.get(job.dataset, []):
-            self._own_block_ids = self._own_block_ids | {job.dataset: block_ids}
-            save_cached_value(self._own_path, _OWN_BLOCKS_KEY, self._own_block_ids)
+        ranges = [rows for rows in task.ranges if rows[0] not in borrowed_ids]
+        if ranges != self.own_ranges.get(job.dataset, []):
+            self.own_ranges = self.own_ranges | {job.dataset: ranges}
+            self.own_ranges_replaced.set()
+            self.own_ranges_replaced = asyncio.Event()
+            save = partial(save_cached_value, self._own_path, _OWN_RANGES_KEY, self.own_ranges)
+            await asyncio.to_thread(save)
         return ranges
 
     async def _prepare_own_rows(self, dataset: str, request: Raw, own: list[RowRange]) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -24,10 +24,12 @@ from fewround.protocol.messages import (
     Heartbeat,
     HeartbeatRequest,
     LeaderState,
+    OwnRanges,
     PreparationRequest,
     Registration,
     RegistrationRequest,
     ReleaseRequest,
+    RowRange,
     Scan,
     ScanReply,
     Task,
@@ -66,10 +68,13 @@ class Session:
         self._sent_at = 0.0
         self._deltas = InventoryDeltas()
         self._unpacker = RangeUnpacker(Inventory())
+        self._reported_ranges: Mapping[str, list[RowRange]] = {}  # by dataset
 
     async def run(self) -> None:
         """Serve until the connection fails, which raises an `ExceptionGroup`."""
         async with self._group:
+            await self._report_own_ranges()
+            self._group.create_task(self._follow_own_ranges())
             async for frame in self._socket:
                 if frame.type is not aiohttp.WSMsgType.BINARY:
                     break
@@ -102,10 +107,11 @@ class Session:
                 await self._send_heartbeat(sent_at)
             case RegistrationRequest():
                 block_ids = await worker.engine.list_cached_blocks()
+                reported = (rows[0] for x in self._reported_ranges.values() for rows in x)
                 await self._send_message(
                     Registration(
                         worker.revision_file.latest,
-                        tuple(block_ids.union(worker.preparation.list_own_blocks())),
+                        tuple(block_ids.difference(reported)),
                         worker.tasks.warm_up.cache_row_count,
                     )
                 )
@@ -143,17 +149,30 @@ class Session:
 
     async def _run_task(self, task: Task) -> None:
         worker = self._worker
-        worker.preparation.record_task(task)
-        service = (
-            worker.samples
-            if isinstance(inspect_request(task.request), HashRequest)
-            else worker.tasks
-        )
-        await self._send_message(await service.run_task(task))
+        if isinstance(inspect_request(task.request), HashRequest):
+            await self._send_message(await worker.samples.run_task(task))
+        else:
+            worker.preparation.record_task(task)
+            await self._send_message(await worker.tasks.run_task(task))
 
     async def _run_scan(self, scan: Scan) -> None:
         reply = await self._worker.inventories.answer_scan(scan)
         await self._send_message(self._deltas.pack_reply(reply))
+
+    async def _follow_own_ranges(self) -> None:
+        preparation = self._worker.preparation
+        while self._worker.leader_session is not self:
+            if preparation.own_ranges is self._reported_ranges:
+                await preparation.own_ranges_replaced.wait()
+            else:
+                await self._report_own_ranges()
+
+    async def _report_own_ranges(self) -> None:
+        reported, self._reported_ranges = self._reported_ranges, self._worker.preparation.own_ranges
+        for dataset, ranges in self._reported_ranges.items():
+            if ranges is not (known := reported.get(dataset, [])):
+                new, old = set(ranges), set(known)
+                await self._send_message(OwnRanges(dataset, tuple(new - old), tuple(old - new)))
 
     async def _send_heartbeats(self) -> None:
         while True:

@@ -3,14 +3,22 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import cached_property
-from itertools import chain
+from itertools import chain, compress
 from typing import Any
 from zlib import crc32
 
 import msgspec
 
 from fewround.protocol.messages import RowRange, count_rows
-from fewround.protocol.packing import NO_KEYS, PackedRanges, RangeKeys, pack_ranges, update_keys
+from fewround.protocol.packing import (
+    NO_KEYS,
+    PackedRanges,
+    RangeKeys,
+    find_keys,
+    hash_ranges,
+    pack_ranges,
+    update_keys,
+)
 
 _BUCKET_COUNT = 64
 _MAXIMUM_RECORDED_COUNT = 16  # of the changes from a part's base; more would take much memory
@@ -75,6 +83,10 @@ class Part(Sequence[RowRange]):
         _, *rests = bucket.split(b",[%b," % _encode(block_id))
         bounds = (rest.partition(b"]")[0].split(b",") for rest in rests)
         return [(block_id, int(start), int(stop)) for start, stop in bounds]
+
+    def list_missing_ranges(self, ranges: Sequence[RowRange]) -> list[RowRange]:
+        _, is_found = find_keys(hash_ranges(ranges), self._keys)
+        return list(compress(ranges, ~is_found))
 
     def iterate_ranges(self, offset: int) -> Iterator[RowRange]:
         """Decode the ranges lazily, from a bucket that `offset` selects."""

@@ -1,7 +1,7 @@
 """The assignment of a job's first exchange, updated for what has changed since the last job."""
 
-from collections import deque
-from collections.abc import Generator, Iterable, Iterator, Sequence, Set
+from collections import defaultdict, deque
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass
 from itertools import chain, islice
 
@@ -166,21 +166,38 @@ class AssignmentPlanner:
         self._budget = budget
         self._schedules: dict[str, _DatasetSchedule] = {}  # by dataset
 
+    def inherit_plans(self, standby: "AssignmentPlanner") -> None:
+        """Continue from the state of `standby`, whose `BlockLocations` must be used from now on."""
+        self.owners, self._schedules = standby.owners, standby._schedules
+
+    def change_owners(
+        self, dataset: str, workers: Mapping[RowRange, str], locations: BlockLocations
+    ) -> None:
+        """Give each range to its worker in the dataset's next plan."""
+        changed: defaultdict[str, list[RowRange]] = defaultdict(list)  # by the new owner
+        known = self.owners.list_owners(list(workers))
+        for (rows, name), owner in zip(workers.items(), known, strict=True):
+            if name != owner:
+                changed[name].append(rows)
+        for name, ranges in changed.items():
+            self.owners.set_owners(dict.fromkeys(ranges, name))
+            if saved := self._schedules.get(dataset):
+                moved = (saved.schedule.get_part(name) or Part()).list_missing_ranges(ranges)
+                locations.record_changed_blocks(name, (rows[0] for rows in moved))
+
+    def follow_plan(self, snapshot: Snapshot, locations: BlockLocations, workers: Set[str]) -> Work:
+        """Update `prepared_plans` for a standby, which moves no rows from their owners."""
+        saved, _ = yield from self._update_schedule(snapshot, locations, lambda: workers)
+        self._schedules[snapshot.dataset] = saved
+        plan = AssignmentPlan(saved.schedule.list_parts(), saved.unassigned_rows.copy())
+        self.prepared_plans[snapshot.dataset] = snapshot, plan
+
     def create_plan(
         self, snapshot: Snapshot, locations: BlockLocations
     ) -> Generator[int, None, AssignmentPlan]:
         """Assign the rows that have a ready holder, in steps between which anything may change."""
-        speeds = self._registry.speeds
-        while True:
-            workers = locations.inventories.keys() & self._registry.list_plannable_workers()
-            if not (saved := self._schedules.pop(snapshot.dataset, None)):
-                saved = _DatasetSchedule(snapshot, workers, locations)
-            saved.record_changes(snapshot, workers)
-            block_count = saved.apply_changes(speeds, self.owners)
-            if saved.is_complete:
-                break
-            self._schedules[snapshot.dataset] = saved
-            yield block_count
+        speeds, list_workers = self._registry.speeds, self._registry.list_plannable_workers
+        saved, block_count = yield from self._update_schedule(snapshot, locations, list_workers)
         saved.schedule.row_limits = self._registry.row_limits
         saved.schedule.rebalance_rows(saved.list_holders, speeds, self.owners, self._budget)
         self._budget.reserve_blocks(block_count)
@@ -225,6 +242,24 @@ class AssignmentPlanner:
         yield work_budget.NEXT_TICK  # a job that follows its own commit needs no more
         for name in list(locations.inventories):
             yield locations.list_other_files(name, snapshot)[1] // work_budget.FILES_PER_BLOCK
+
+    def _update_schedule(
+        self,
+        snapshot: Snapshot,
+        locations: BlockLocations,
+        list_workers: Callable[[], Iterable[str]],
+    ) -> Generator[int, None, tuple[_DatasetSchedule, int]]:
+        """Take the complete schedule out of `_schedules`. Return it, with its last step's size."""
+        while True:
+            workers = locations.inventories.keys() & list_workers()
+            if not (saved := self._schedules.pop(snapshot.dataset, None)):
+                saved = _DatasetSchedule(snapshot, workers, locations)
+            saved.record_changes(snapshot, workers)
+            block_count = saved.apply_changes(self._registry.speeds, self.owners)
+            if saved.is_complete:
+                return saved, block_count
+            self._schedules[snapshot.dataset] = saved
+            yield block_count
 
 
 def _iterate_block_ids(part: Part | None) -> Iterator[str]:
