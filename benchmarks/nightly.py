@@ -6,9 +6,10 @@ A case sets the defaults of the options. CPU times are the means of a step's run
 import statistics
 import sys
 import tempfile
+from argparse import Namespace
 from collections import defaultdict
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -54,6 +55,23 @@ def emulate_nights(arguments, directory):
     from nights import emulated  # it also imports internal modules
 
     return emulated.iterate_nights(arguments, directory)
+
+
+def iterate_runs(arguments, root):
+    """Yield each step's index and `Night`. The clusters of several `--files` take turns."""
+    with ExitStack() as stack:
+        runs = []
+        for file_count in arguments.files:
+            directory = Path(tempfile.mkdtemp(prefix=f"{arguments.case}-", dir=root))
+            options = Namespace(**vars(arguments) | {"files": file_count})
+            nights = CASES[arguments.case].iterate_nights(options, directory)
+            runs.append(stack.enter_context(closing(nights)))
+        for index, nights in enumerate(zip(*runs, strict=True)):
+            for file_count, night in zip(arguments.files, nights, strict=True):
+                if len(runs) > 1:
+                    timings = night.timings.items()
+                    night.timings = {f"{label}, {file_count:,} files": x for label, x in timings}
+                yield index, night
 
 
 CASES = {
@@ -124,7 +142,7 @@ def main():
     parser.add_argument("case", choices=CASES)
     parser.add_argument("--nights", type=int, default=365)
     parser.add_argument(
-        "--files", type=parse_count, default=40_000, help="of small_files and emulated"
+        "--files", type=parse_count, nargs="+", default=[40_000], help="of small_files and emulated"
     )
     add_layout_argument(parser)
     parser.add_argument("--etcd", action="store_true", help="of emulated, with three coordinators")
@@ -140,9 +158,8 @@ def main():
     with prepare_machine(arguments) as root:
         root.mkdir(parents=True, exist_ok=True)
         for _ in range(arguments.repeats):
-            directory = Path(tempfile.mkdtemp(prefix=f"{arguments.case}-", dir=root))
-            with closing(CASES[arguments.case].iterate_nights(arguments, directory)) as nights:
-                for index, night in enumerate(nights):
+            with closing(iterate_runs(arguments, root)) as nights:
+                for index, night in nights:
                     print_night(night)
                     for label, timing in night.timings.items():
                         timings[label].append(timing)
