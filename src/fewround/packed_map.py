@@ -221,7 +221,7 @@ def _share_nodes(node: _Node, other: _Node) -> _Node:
     shared, is_page = list(other), isinstance(node[0], bytes)
     for index in compress(range(len(node)), map(ne if is_page else is_not, node, other)):
         shared[index] = node[index] if is_page else _share_nodes(node[index], other[index])
-    return tuple(shared) if any(map(is_not, shared, other)) else other
+    return next((x for x in (other, node) if not any(map(is_not, shared, x))), tuple(shared))
 
 
 def _group_changes(changes: Iterable[tuple[str, object]]) -> dict[int, _Lines]:

@@ -12,9 +12,10 @@ from fewround.datasets.copies import HeldCopies
 from fewround.datasets.outcome import compute_change_times, create_outcome, list_next_members
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.rules import find_obstacles
+from fewround.datasets.settled import SettledBlocks
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.file_table import FileTable, compare_files
-from fewround.store.changelog import create_entry
+from fewround.store.changelog import create_entry, pack_blocks
 from fewround.store.identities import IdentitySet
 from fewround.store.records import DatasetRecord
 from tests.support.commits import create_inventories
@@ -48,10 +49,10 @@ def draw_inventories(generator, disks, tables, has_times):
     return inventories
 
 
-def plan_commit(record, blocks, committed_ids, request, inventories, copies=None):
+def plan_commit(record, blocks, committed_ids, request, inventories, copies=None, settled=None):
     replicas = ReplicaIndex(record, inventories, copies)
     difference = difference_module.compute_difference(
-        replicas.dataset, blocks, committed_ids, request, replicas
+        replicas.dataset, blocks, committed_ids, request, replicas, settled
     )
     return SimpleNamespace(
         outcome=create_outcome(difference, find_obstacles(difference)),
@@ -61,7 +62,7 @@ def plan_commit(record, blocks, committed_ids, request, inventories, copies=None
     )
 
 
-def list_all_identities(previous, request, replicas):
+def list_all_identities(previous, request, replicas, settled):
     return {*previous, *replicas.blocks}
 
 
@@ -73,22 +74,24 @@ def assert_rows_are_held_or_replaced(previous, blocks):
         assert key in blocks or not block.row_count or names & new_locations
 
 
-def draw_request(generator, disks):
+def draw_request(generator, disks, globs=("p",)):
     paths = sorted({file.path for files in disks.values() for file in files})
     return CommitRequest(
         files=generator.choice(
             [None, None, dict.fromkeys(paths[generator.randrange(2) :]) or None]
         ),
-        remove=generator.choice([(), (), ("*",), ("p",)]),
+        remove=generator.choice([(), (), ("*",), globs]),
         reinstate=generator.choice([(), (), ("*",)]),
     )
 
 
 @pytest.mark.parametrize("worker_local_paths", [False, True])
-def test_random_histories_keep_the_invariants(worker_local_paths, monkeypatch):
+@pytest.mark.parametrize("globs", [("p",), ("a:q*", "*r")])
+def test_random_histories_keep_the_invariants(worker_local_paths, globs, monkeypatch):
     generator, accepted_count = random.Random(6), 0
     for index in range(250):
         monkeypatch.setattr(copies_module, "_BATCH_SIZE", 3 if index % 7 == 0 else 100)
+        monkeypatch.setattr(difference_module, "_TEXT_SEARCH_SPEEDUP", -1 if index % 11 < 3 else 1)
         record = DatasetRecord(
             name="claims",
             worker_count=1,
@@ -97,15 +100,20 @@ def test_random_histories_keep_the_invariants(worker_local_paths, monkeypatch):
         )
         blocks, committed_ids, disks = {}, set(), {"a": [], "b": []}
         tables, copies = dict.fromkeys(disks, FileTable()), None
+        settled = None
         for _ in range(15):
             inventories = draw_inventories(generator, disks, tables, has_times=index % 3 == 0)
-            request = draw_request(generator, disks)
+            request = draw_request(generator, disks, globs)
             if index % 2 and request.files is not None:
                 paths = [path for path in request.files if generator.random() < 0.6]
                 request = replace(request, files=dict.fromkeys(paths), incremental=True)
             copies = HeldCopies(record, inventories, copies)
             state = record, blocks, committed_ids, request, inventories
-            plan = plan_commit(*state, copies)
+            tables_to_settle = copies.whole, pack_blocks(blocks).entries, committed_ids
+            settled = SettledBlocks(*tables_to_settle, settled)
+            rebuilt = SettledBlocks(*tables_to_settle)
+            assert (settled.entries, settled.tombstones) == (rebuilt.entries, rebuilt.tombstones)
+            plan = plan_commit(*state, copies, settled)
             with monkeypatch.context() as patch:  # skipping unchanged blocks changes no decision
                 patch.setattr(difference_module, "find_changed_identities", list_all_identities)
                 full = FullCopies(record, inventories)

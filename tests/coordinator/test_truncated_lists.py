@@ -5,14 +5,15 @@ import asyncio
 import msgspec
 
 from fewround.cli.dataset_commands import format_commit, format_description
-from fewround.datasets import outcome as outcome_module
+from fewround.coordinator import datasets
+from fewround.datasets import truncation
 from fewround.store.sqlite import SqliteStore
 from tests.support.commits import Dataset, Z, list_changes
 from tests.support.stores import create_file
 
 
 def test_truncated_lists_keep_their_totals_and_every_removal(tmp_path, monkeypatch):
-    monkeypatch.setattr(outcome_module, "MAXIMUM_LISTED_FILE_COUNT", 2)
+    monkeypatch.setattr(truncation, "MAXIMUM_LISTED_FILE_COUNT", 2)
     files = [create_file(path) for path in "abcde"]
     with asyncio.Runner() as runner:
         dataset = Dataset(runner, SqliteStore(tmp_path))
@@ -27,3 +28,28 @@ def test_truncated_lists_keep_their_totals_and_every_removal(tmp_path, monkeypat
     assert list_changes(outcome) == [("added", "a"), ("removed", "z")]
     assert outcome.omitted_counts == {"added": 4}
     assert format_commit(msgspec.to_builtins(outcome)).startswith("5 added, 1 removed")
+
+
+def test_night_counts_tombstones_and_examines_neither_them_nor_renamed_files(tmp_path, monkeypatch):
+    monkeypatch.setattr(truncation, "MAXIMUM_LISTED_FILE_COUNT", 2)
+    removed = [create_file(f"old/{name}") for name in "abcde"]
+    moved = [create_file(name) for name in "mno"]
+    with asyncio.Runner() as runner:
+        dataset = Dataset(runner, SqliteStore(tmp_path))
+        dataset.create_and_commit({"a": removed + moved})
+        moved = [msgspec.structs.replace(file, path=f"new/{file.path}") for file in moved]
+        row_count = sum(file.row_count for file in moved)
+        dataset.commit({"a": removed + moved}, remove=("old/*",), expect_rows=row_count)
+        examined, create_outcome = [], datasets.create_outcome
+
+        def record_difference(difference, *arguments):
+            examined.extend(difference.held)
+            return create_outcome(difference, *arguments)
+
+        monkeypatch.setattr(datasets, "create_outcome", record_difference)
+        outcome = dataset.commit({"a": [*removed, *moved, Z]})
+        dataset.expect_blocks(*moved, Z)
+        runner.run(dataset.store.close())
+    assert examined == [Z.block_id]
+    assert [location.path for location in outcome.tombstoned] == ["old/a", "old/b"]
+    assert outcome.omitted_counts == {"tombstoned": 3}

@@ -1,7 +1,7 @@
 """Commits and descriptions of datasets, from the repository and the workers' inventories."""
 
 import asyncio
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping, Set
 from contextlib import suppress
 from dataclasses import dataclass
@@ -17,15 +17,16 @@ from fewround.datasets.outcome import (
     compute_change_times,
     create_outcome,
     list_next_members,
-    truncate_locations,
 )
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.rules import check_rollback, find_obstacles, list_unconfirmed_removals
 from fewround.datasets.schema_rule import SchemaChange
+from fewround.datasets.settled import SettledBlocks
+from fewround.datasets.truncation import truncate_locations
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import BlockLocation, CommitOutcome, DatasetDescription, Obstacle
-from fewround.protocol.datasets import Inventory
+from fewround.protocol.datasets import Inventory, StoreRevision
 from fewround.protocol.schema import format_definition
 from fewround.store.interface import ConflictError, StoreFullError
 from fewround.store.records import DatasetRecord, HeldBlock, SnapshotRecord
@@ -46,6 +47,7 @@ class ReplicaCache:
 
     def __init__(self) -> None:
         self._copies: dict[str, HeldCopies] = {}
+        self._settled: dict[str, tuple[StoreRevision, SettledBlocks]] = {}
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     async def index_replicas(
@@ -66,6 +68,19 @@ class ReplicaCache:
         async with self._locks[dataset.name]:
             return await asyncio.to_thread(update_index)
 
+    async def settle_blocks(self, repository: Repository, replicas: ReplicaIndex) -> SettledBlocks:
+        name = replicas.dataset.name
+        latest = await repository.load_blocks(replicas.dataset)
+        committed_ids = await repository.load_committed_ids(name)
+        revision, previous = self._settled.get(name, (None, None))
+        if revision and not repository.has_revision(revision):  # it may lack committed ids
+            previous = None
+        settled = await asyncio.to_thread(
+            SettledBlocks, replicas.whole, latest.entries, committed_ids, previous
+        )
+        self._settled[name] = repository.store_revision, settled
+        return settled
+
 
 async def commit_dataset(
     repository: Repository,
@@ -85,10 +100,12 @@ async def commit_dataset(
         return _create_repeated_outcome(name, earlier)
     latest = await repository.load_blocks(dataset)
     committed_ids = await repository.load_committed_ids(name)
-    replicas = await (cache or ReplicaCache()).index_replicas(dataset, latest, inventories)
+    cache = cache or ReplicaCache()
+    replicas = await cache.index_replicas(dataset, latest, inventories)
+    settled = await cache.settle_blocks(repository, replicas)
 
     def apply_rules() -> tuple[Difference, SchemaChange, list[Obstacle]]:
-        difference = compute_difference(dataset, latest, committed_ids, request, replicas)
+        difference = compute_difference(dataset, latest, committed_ids, request, replicas, settled)
         _ = difference.blocks  # cached, so that the event loop does not compute it
         return difference, SchemaChange(difference), find_obstacles(difference)
 
@@ -217,27 +234,29 @@ def _create_description(
     dataset = replicas.dataset
     schema = dataset.get_schema(dataset.latest_snapshot) or {}
     suspects = {*replicas.copies.under_replicated, *replicas.pieces}
-    keys: defaultdict[str, list[str]] = defaultdict(list)
-    for key, block, held in replicas.blocks.compare_entries(blocks.entries):
-        if not block:
-            keys["tombstoned" if key in committed_ids else "uncommitted"].append(key)
-        elif not held:
-            keys["missing"].append(key)
-    for key in suspects:
-        if key in blocks and (count := replicas.count_replicas(key)) < dataset.replica_count:
-            keys["under_replicated" if count else "missing"].append(key)
-
-    def locate_block(key: str) -> BlockLocation:
-        held, committed = replicas.blocks.get(key), blocks.get(key)
-        block, workers = committed or held, held.holders if held else ()
-        last_workers = committed.holders if committed else ()
-        return BlockLocation(block.path, block.id, block.row_count, workers, last_workers)
-
-    omitted_counts = Counter[str]()
     lists = {
-        name: truncate_locations(map(locate_block, keys[name]), name, omitted_counts)
+        name: truncate_locations()
         for name in ("missing", "under_replicated", "uncommitted", "tombstoned")
     }
+
+    def add_block(name: str, committed: HeldBlock | None, held: HeldBlock | None) -> None:
+        block = committed or held
+        assert block
+        workers, last_workers = held.holders if held else (), committed.holders if committed else ()
+        lists[name].add_item(
+            BlockLocation(block.path, block.id, block.row_count, workers, last_workers)
+        )
+
+    has_commits = bool(committed_ids)
+    for key, block, held in replicas.blocks.compare_entries(blocks.entries):
+        if not block:
+            is_committed = has_commits and key in committed_ids
+            add_block("tombstoned" if is_committed else "uncommitted", None, held)
+        elif not held:
+            add_block("missing", block, None)
+    for key in suspects:
+        if key in blocks and (count := replicas.count_replicas(key)) < dataset.replica_count:
+            add_block("under_replicated" if count else "missing", blocks[key], replicas.blocks[key])
     return DatasetDescription(
         name=dataset.name,
         worker_count=dataset.worker_count,
@@ -251,10 +270,10 @@ def _create_description(
         block_count=len(blocks),
         row_count=blocks.row_count,
         snapshots=[record.summary for record in reversed(dataset.snapshots.values())],
-        missing=lists["missing"],
-        under_replicated=lists["under_replicated"],
-        uncommitted=lists["uncommitted"],
-        tombstoned=lists["tombstoned"],
-        omitted_counts=dict(omitted_counts),
+        missing=lists["missing"].list_items(),
+        under_replicated=lists["under_replicated"].list_items(),
+        uncommitted=lists["uncommitted"].list_items(),
+        tombstoned=lists["tombstoned"].list_items(),
+        omitted_counts={name: x.omitted_count for name, x in lists.items() if x.omitted_count},
         unreadable=replicas.unreadable + replicas.stalled,
     )

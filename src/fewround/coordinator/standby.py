@@ -114,6 +114,7 @@ class DatasetCaches:
         blocks = await repository.load_blocks(dataset)
         committed_ids = await repository.load_committed_ids(dataset.name)
         replicas = await self.replicas.index_replicas(dataset, blocks, inventories)
+        await self.replicas.settle_blocks(repository, replicas)
 
         def infer_schema() -> Schema:
             request = CommitRequest()

@@ -2,7 +2,9 @@
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import chain
 from operator import attrgetter
+from typing import cast
 
 import msgspec
 import xxhash
@@ -19,7 +21,15 @@ _BATCH_SIZE = 2**14  # changed files that are objects at once
 _get_content = attrgetter("path", "block_id", "piece", "modified_at")
 
 _Change = tuple[str, list[FileEntry], list[FileEntry]]  # a worker, its removed and added files
-_decode_changes = msgspec.msgpack.Decoder(list[_Change]).decode
+
+
+class _ValidFile(FileEntry, frozen=True, array_like=True, gc=False):
+    block_id: str  # its pattern takes most of the time to decode a `FileEntry`
+
+
+_decode_changes = msgspec.msgpack.Decoder(
+    list[tuple[str, list[_ValidFile], list[_ValidFile]]]
+).decode
 
 
 class HeldCopies:
@@ -72,12 +82,31 @@ class HeldCopies:
     def find_identities(self, name: str) -> list[str]:
         """Return at least the blocks with a whole copy at `name`, unless they are `duplicated`."""
         if not self.has_local_paths:
-            return list(map(bytes.hex, self._by_path.find_values(_hash_path(name))))
-        worker, _, path = name.partition(":")
-        files = [find_file(self.files[worker], path)] if worker in self.files else []
-        if not any(files):
-            files = [find_file(table, name) for table in self.files.values()]
-        return [get_identity(x.block_id, x.path, x.row_count) for x in files if x and not x.piece]
+            return list(map(bytes.hex, self._by_path.find_values(hash_path(name))))
+        return (":" in name and self.find_located(name)) or _find_whole_files(
+            self.files.values(), name
+        )
+
+    def find_located(self, location: str) -> list[str]:
+        """Like `find_identities`, but read `worker:path` only as a worker-local location."""
+        worker, separator, path = location.partition(":")
+        if not (self.has_local_paths and separator):
+            return self.find_identities(location)
+        return _find_whole_files([self.files.get(worker, ())], path)
+
+    def find_prefixed(self, prefix: str, maximum_count: int) -> set[str] | None:
+        """Return the blocks with a copy whose path or location starts with `prefix`.
+
+        Return None if there are more than about `maximum_count` such copies.
+        """
+        searches = [(table, prefix) for table in self.files.values()]
+        for worker, table in self.files.items() if self.has_local_paths else ():
+            if prefix.startswith(f"{worker}:") or f"{worker}:".startswith(prefix):
+                searches.append((table, prefix[len(worker) + 1 :]))
+        if sum(table.estimate_prefix_count(text) for table, text in searches) > maximum_count:
+            return None
+        files = (file for table, text in searches for file in table.list_prefixed_files(text))
+        return {get_file_identity(file) for file in files}
 
     def iterate_whole_files(self, block: HeldBlock) -> Iterator[tuple[str, FileEntry]]:
         """Yield each worker and file that has `block` at one of its locations."""
@@ -160,10 +189,10 @@ class HeldCopies:
                 elif not self.has_local_paths:
                     self.duplicated.add(identity)
             if old_path not in (None, new_path):
-                removed += _hash_path(old_path) + bytes.fromhex(identity)
+                removed += hash_path(old_path) + bytes.fromhex(identity)
                 self.contested.discard(identity)
             if new_path not in (None, old_path):
-                added += _hash_path(new_path) + bytes.fromhex(identity)
+                added += hash_path(new_path) + bytes.fromhex(identity)
 
     def _update_path_index(self, removed: bytearray, added: bytearray) -> None:
         resolved = self._by_path.find_repeated_keys(removed)
@@ -177,6 +206,11 @@ class HeldCopies:
 
 def get_file_identity(file: FileEntry) -> str:
     return file.block_id if file.piece else get_identity(file.block_id, file.path, file.row_count)
+
+
+def _find_whole_files(tables: Iterable[Sequence[FileEntry]], path: str) -> list[str]:
+    files = (find_file(table, path) for table in tables)
+    return [get_file_identity(file) for file in files if file and not file.piece]
 
 
 def _iterate_changes(
@@ -224,8 +258,9 @@ def _partition_changes(changes: Iterable[_Change]) -> Iterator[Iterable[_Change]
     store_batch()
     decompress = zstandard.ZstdDecompressor().decompress
     while partitions:
-        yield (x for content in partitions.pop() for x in _decode_changes(decompress(content)))
+        contents = map(decompress, partitions.pop())
+        yield cast(Iterable[_Change], chain.from_iterable(map(_decode_changes, contents)))
 
 
-def _hash_path(path: str) -> bytes:
+def hash_path(path: str) -> bytes:
     return xxhash.xxh3_64_digest(path.encode())

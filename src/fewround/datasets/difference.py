@@ -1,5 +1,6 @@
 """The difference between a dataset's latest snapshot and the one that a commit would make."""
 
+import math
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
@@ -10,11 +11,15 @@ from itertools import chain
 
 import msgspec
 
+from fewround.datasets.copies import get_file_identity
 from fewround.datasets.replicas import ReplicaIndex
+from fewround.datasets.settled import SettledBlocks
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
 from fewround.store.changelog import BlockTable, pack_blocks
 from fewround.store.records import DatasetRecord, HeldBlock
+
+_TEXT_SEARCH_SPEEDUP = 8  # against decoding a file
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -22,12 +27,13 @@ class Difference:
     """Sets and keys are block identities.
 
     Nearly all blocks are unchanged: exactly as at the last commit, and unrelated to any change.
-    They appear only in `latest` and `blocks`, so the rules take time only for the others.
+    They are only in `latest`, `blocks` and `settled`, so the rules take time only for the others.
     """
 
     dataset: DatasetRecord
     request: CommitRequest
     replicas: ReplicaIndex
+    settled: SettledBlocks
     latest: PackedBlocks[HeldBlock]  # all blocks of the latest snapshot
     previous: BlockTable  # those that are not unchanged
     held: Set[str]  # the blocks, other than unchanged ones, of which a worker has any rows
@@ -58,7 +64,7 @@ class Difference:
     def blocks(self) -> PackedBlocks[HeldBlock]:
         """All blocks of the next snapshot."""
         return self.latest.replace_entries(
-            self.replicas.whole.apply_changes(self._list_overrides())
+            self.settled.entries.apply_changes(self._list_overrides())
         )
 
     @property
@@ -155,15 +161,13 @@ class Difference:
         return match_globs(self.request.remove, list_committed_names(self.previous[key]))
 
     def _list_overrides(self) -> Iterator[tuple[str, HeldBlock | None]]:
-        """Yield the entries in which the next snapshot differs from the workers' whole copies."""
-        replicas = self.replicas
+        """Yield the entries in which the next snapshot differs from `settled.entries`."""
+        replicas, entries = self.replicas, self.settled.entries
         yield from ((key, None) for key in self.left_out)
         # Any other block is new, whole and at one path, so its entry is that of its copies.
         keys = chain(self.kept, replicas.pieces, replicas.copies.duplicated)
         for key in self.selected if replicas.has_local_paths else keys:
-            if key in self.selected and (block := self._create_block(key)) != replicas.whole.get(
-                key
-            ):
+            if key in self.selected and (block := self._create_block(key)) != entries.get(key):
                 yield key, block
 
     def _create_block(self, key: str) -> HeldBlock:
@@ -198,10 +202,16 @@ def compute_difference(
     committed_ids: Set[str],
     request: CommitRequest,
     replicas: ReplicaIndex,
+    settled: SettledBlocks | None = None,
 ) -> Difference:
-    """Compare the `latest` snapshot's blocks with those that the workers hold."""
+    """Compare the `latest` snapshot's blocks with those that the workers hold.
+
+    `settled` only saves time, and must be that of the other arguments.
+    """
     latest = pack_blocks(latest)
-    changed = find_changed_identities(latest, request, replicas)
+    if not settled or request.reinstate or (request.files is not None and not request.incremental):
+        settled = SettledBlocks(replicas.whole, latest.entries)
+    changed = find_changed_identities(latest, request, replicas, settled)
     previous = {key: block for key in changed if (block := latest.get(key))} if latest else {}
     held = _subtract_keys(changed, {key for key in previous if key not in replicas.blocks})
     once_committed = (
@@ -218,6 +228,7 @@ def compute_difference(
         dataset=dataset,
         request=request,
         replicas=replicas,
+        settled=settled,
         latest=latest,
         previous=previous,
         held=held,
@@ -258,7 +269,9 @@ def _apply_incremental_list(difference: Difference, files: Mapping[str, str | No
         )
         if not (is_replaced or is_removed):
             kept.add(key)
-            implied[min(held_names.intersection(locations) or locations or [block.path])] = block.id
+            names = held_names.intersection(locations) or locations or [block.path]
+            # The name with the committed path comes first, so that the block is not renamed.
+            implied[min((replicas.get_path(x) != block.path, x) for x in names)[1]] = block.id
     listed = _select_listed_blocks(difference, {**implied, **files})
     return replace(listed, selected=listed.selected | (kept & selected))
 
@@ -305,7 +318,10 @@ def _subtract_keys(keys: Set[str], others: Set[str]) -> Set[str]:
 
 
 def find_changed_identities(
-    latest: PackedBlocks[HeldBlock], request: CommitRequest, replicas: ReplicaIndex
+    latest: PackedBlocks[HeldBlock],
+    request: CommitRequest,
+    replicas: ReplicaIndex,
+    settled: SettledBlocks,
 ) -> Set[str]:
     """Return the committed and held identities that a rule can concern.
 
@@ -324,7 +340,7 @@ def find_changed_identities(
         for key in keys:
             changed[key] = None
 
-    add_keys(key for key, _, _ in copies.whole.compare_entries(latest.entries))
+    add_keys(key for key, _, _ in settled.entries.compare_entries(latest.entries))
     add_keys(chain(copies.duplicated, copies.pieces))
     if files and request.incremental:
         add_keys(key for name in files for key in copies.find_identities(name))
@@ -334,18 +350,48 @@ def find_changed_identities(
             for key, block in copies.whole.iterate_items()
             if files.get(block.path, "") not in (None, block.id)
         )
-    if not replicas.has_local_paths:  # a location has one file, so no two blocks share it
-        for key in list(changed):
-            names = replicas.list_names(key)
-            names.update(list_committed_names(block) if (block := latest.get(key)) else ())
-            add_keys(other for name in names for other in copies.find_identities(name))
     for glob in request.remove:
-        add_keys(
-            key
-            for key, block in latest.entries.iterate_items(_get_longest_literal(glob))
-            if match_globs([glob], list_committed_names(block))
-        )
+        add_keys(_match_committed_blocks(glob, latest, replicas))
+    if settled.tombstones:
+        add_keys(key for key in _iterate_recent_copies(replicas) if key in settled.tombstones)
+    for key in list(changed):
+        locations = set(block.get_locations() if (block := latest.get(key)) else ())
+        if not replicas.has_local_paths:
+            locations.update(replicas.list_names(key), [block.path] if block else [])
+        elif block := copies.whole.get(key):
+            locations.update(block.locations)
+        for location in locations:
+            add_keys(chain(copies.find_located(location), settled.find_renamed(location)))
     return changed.keys()
+
+
+def _match_committed_blocks(
+    glob: str, latest: PackedBlocks[HeldBlock], replicas: ReplicaIndex
+) -> Iterator[str]:
+    """Yield at least the blocks that `glob` matches and that are held as they were committed."""
+    prefix = re.split(r"[*?[]", glob)[0]
+    keys = replicas.copies.find_prefixed(prefix, len(latest) // _TEXT_SEARCH_SPEEDUP)
+    for key, block in (
+        latest.entries.iterate_items(_get_longest_literal(glob))
+        if keys is None
+        else ((key, latest.get(key)) for key in keys)
+    ):
+        if block and match_globs([glob], list_committed_names(block)):
+            yield key
+
+
+def _iterate_recent_copies(replicas: ReplicaIndex) -> Iterator[str]:
+    """Yield the identity of each file that has changed since its worker's last commit."""
+    for worker, table in replicas.copies.files.items():
+        yield from map(
+            get_file_identity, table.list_changed_files(get_commit_time(replicas.dataset, worker))
+        )
+
+
+def get_commit_time(dataset: DatasetRecord, worker: str) -> float:
+    """Return the status change time up to which a commit has seen the worker's files."""
+    # Format version 1 recorded no times.
+    return dataset.change_times.get(worker, -math.inf if dataset.change_times else math.inf)
 
 
 def _get_longest_literal(glob: str) -> str:

@@ -1,10 +1,14 @@
 """The commit rule that no rows are lost unless the request states the result."""
 
-import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from fewround.datasets.difference import Difference, list_committed_names, match_globs
+from fewround.datasets.difference import (
+    Difference,
+    get_commit_time,
+    list_committed_names,
+    match_globs,
+)
 from fewround.datasets.obstacles import (
     create_block_obstacle,
     create_deletion_obstacle,
@@ -90,8 +94,7 @@ def _check_replacements(difference: Difference) -> Iterator[Obstacle]:
 
 def _check_omitted_files(difference: Difference) -> Iterator[Obstacle]:
     """Report the files that have arrived since the last commit, and that add no rows."""
-    replicas, change_times = difference.replicas, difference.dataset.change_times
-    default_time = -math.inf if change_times else math.inf  # format version 1 recorded no times
+    replicas = difference.replicas
     # The rule for dropped blocks reports a tombstone that has displaced the current version.
     displaced = {
         location
@@ -102,7 +105,7 @@ def _check_omitted_files(difference: Difference) -> Iterator[Obstacle]:
     omitted = {
         key
         for key, worker, changed_at in replicas.iterate_copies(difference.tombstones)
-        if changed_at > change_times.get(worker, default_time)
+        if changed_at > get_commit_time(difference.dataset, worker)
         and displaced.isdisjoint(difference.get_locations(key))
     }
     for key in (difference.kept - difference.superseded) & replicas.whole.keys():

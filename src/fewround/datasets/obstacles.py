@@ -4,8 +4,9 @@ from collections.abc import Iterable, Iterator, Sequence
 from heapq import nsmallest
 
 from fewround.datasets.difference import Difference
+from fewround.datasets.truncation import TruncatedList
 from fewround.errors import abbreviate_names
-from fewround.protocol.commit import MAXIMUM_LISTED_FILE_COUNT, Obstacle, ObstacleCode
+from fewround.protocol.commit import Obstacle, ObstacleCode
 from fewround.store.records import HeldBlock
 
 _EXAMPLE_COUNT = 10
@@ -138,7 +139,7 @@ def create_obstacle(
     # `sorted` would block the event loop from a thread, with the millions of a first commit.
     sorted_workers, texts = tuple(sorted(set(workers))), list(examples)
     texts[:_EXAMPLE_COUNT] = nsmallest(_EXAMPLE_COUNT, texts)
-    sorted_paths = tuple(nsmallest(MAXIMUM_LISTED_FILE_COUNT, set(paths)))
+    sorted_paths = tuple(TruncatedList[str](str).add_items(set(paths)).list_items())
     message = _MESSAGES[code].format(
         examples=abbreviate_names(texts, _EXAMPLE_COUNT),
         workers=abbreviate_names(sorted_workers),

@@ -2,8 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
-from heapq import nsmallest
-from itertools import count
+from itertools import chain
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -12,9 +11,9 @@ from fewround.datasets.copies import get_file_identity
 from fewround.datasets.difference import Difference
 from fewround.datasets.replicas import locate_blocks
 from fewround.datasets.schema_rule import SchemaChange
+from fewround.datasets.truncation import TruncatedList, truncate_locations
+from fewround.protocol.block_table import get_identity
 from fewround.protocol.commit import (
-    MAXIMUM_LISTED_FILE_COUNT,
-    BlockLocation,
     Change,
     CommitOutcome,
     Obstacle,
@@ -29,8 +28,25 @@ def create_outcome(
     changes, omitted_counts = _truncate_changes(_list_changes(difference))
     once_committed = {*difference.tombstones, *difference.reinstated, *difference.previous}
     left_out = difference.left_out
-    tombstoned = locate_blocks(held_blocks[key] for key in left_out if key in once_committed)
-    uncommitted = locate_blocks(held_blocks[key] for key in left_out if key not in once_committed)
+    settled = difference.settled
+    unexamined_count = len(settled.tombstones) - sum(x in settled.tombstones for x in left_out)
+    tombstoned = truncate_locations(
+        chain(
+            locate_blocks(held_blocks[key] for key in left_out if key in once_committed),
+            (
+                x
+                for x in settled.listed_tombstones
+                if get_identity(x.id, x.path, x.row_count) not in left_out
+            ),
+        )
+    ).list_items()
+    uncommitted = truncate_locations(
+        locate_blocks(held_blocks[key] for key in left_out if key not in once_committed)
+    )
+    tombstone_count = len(left_out) - uncommitted.item_count + unexamined_count
+    omitted_counts += Counter(
+        tombstoned=tombstone_count - len(tombstoned), uncommitted=uncommitted.omitted_count
+    )
     retained = filter(difference.matches_remove, difference.kept)
     column_types = schema_change.list_changed_types() if schema_change else {}
     is_declared = column_types.keys() & difference.request.column_types.keys()
@@ -45,10 +61,8 @@ def create_outcome(
         previous_row_count=difference.latest.row_count,
         changes=sorted(changes, key=attrgetter("path", "id")),
         obstacles=obstacles,
-        tombstoned=truncate_locations(tombstoned, "tombstoned", omitted_counts),
-        uncommitted=[
-            x.path for x in truncate_locations(uncommitted, "uncommitted", omitted_counts)
-        ],
+        tombstoned=tombstoned,
+        uncommitted=[location.path for location in uncommitted.list_items()],
         retained=sorted(difference.blocks[key].path for key in retained),
         silent_workers=difference.replicas.silent_workers,
         column_types=column_types if has_snapshot else {},
@@ -79,26 +93,14 @@ def compute_change_times(difference: Difference) -> Mapping[str, float]:
     return times
 
 
-def truncate_locations(
-    locations: Iterable[BlockLocation], name: str, omitted_counts: Counter[str]
-) -> list[BlockLocation]:
-    """Return the first `locations` in path order, and count the others under `name`."""
-    counter = count()
-    counted = (location for location, _ in zip(locations, counter, strict=False))
-    listed = nsmallest(MAXIMUM_LISTED_FILE_COUNT, counted, key=attrgetter("path", "id"))
-    omitted_counts += Counter({name: next(counter) - len(listed)})
-    return listed
-
-
 def _truncate_changes(changes: Iterable[Change]) -> tuple[list[Change], Counter[str]]:
     """Return the first `changes`, and the number of the others by kind. Additions come last."""
     counts = Counter[str]()
-
-    def count_change(change: Change) -> tuple[bool, str]:
+    first = TruncatedList[Change](lambda change: f"{change.kind == 'added':d}{change.path}")
+    for change in changes:
         counts[change.kind] += 1
-        return change.kind == "added", change.path
-
-    listed = nsmallest(MAXIMUM_LISTED_FILE_COUNT, changes, key=count_change)
+        first.add_item(change)
+    listed = first.list_items()
     return listed, counts - Counter(change.kind for change in listed)
 
 

@@ -108,6 +108,23 @@ class FileTable(Sequence[FileEntry]):
             table._last_changes = self._version, FileChanges(removed, added)
         return table
 
+    def list_changed_files(self, time: float) -> list[FileEntry]:
+        """Return the files whose `changed_at` is after `time`."""
+        chunks = (chunk for chunk in self._chunks if chunk.latest_change_time > time)
+        return [file for chunk in chunks for file in _decode_chunk(chunk) if file.changed_at > time]
+
+    def estimate_prefix_count(self, prefix: str) -> int:
+        """Return about how many paths start with `prefix`, without decoding any."""
+        return _CHUNK_SIZE * len(self._select_chunks(prefix)[1:])
+
+    def list_prefixed_files(self, prefix: str) -> list[FileEntry]:
+        files = chain.from_iterable(map(_decode_chunk, self._select_chunks(prefix)))
+        return [file for file in files if file.path.startswith(prefix)]
+
+    def _select_chunks(self, prefix: str) -> list[_Chunk]:
+        stop = bisect_right(self._chunks, prefix, key=lambda x: x.first_path[: len(prefix)])
+        return self._chunks[self._find_chunk(prefix) : stop]
+
     def _find_chunk(self, path: str) -> int:
         return max(bisect_right(self._chunks, path, key=_get_first_path) - 1, 0)
 

@@ -154,6 +154,10 @@ class Repository:
         """Return whether `store_revision` is not in this store's history, e.g. a later leader's."""
         return self._store.is_behind(store_revision)
 
+    def has_revision(self, store_revision: StoreRevision) -> bool:
+        """Return whether this store has developed from that state, without a restore."""
+        return self._store.has_revision(store_revision)
+
     async def confirm_leadership(self) -> None:
         """Return only if this object's state was current at some time during the call."""
         await self._store.confirm_leadership()
