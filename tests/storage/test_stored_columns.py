@@ -1,4 +1,5 @@
 import decimal
+import itertools
 import os
 import resource
 import shutil
@@ -12,6 +13,7 @@ from fewround.storage import stored_columns
 from fewround.storage.disk_cache import DiskCache
 from fewround.storage.merging import iterate_merged_batches
 from fewround.storage.reader import BlockReader, BlockUnavailableError
+from fewround.storage.stored_columns import get_disk_keys
 from tests.support.blocks import DATASET, DataDirectory, expand_column
 
 ROW_COUNT = 40_000
@@ -183,6 +185,21 @@ def test_a_slow_device_is_abandoned_and_tried_again_later(worker, slow_device):
         assert worker.count_decoded_columns() < 4
 
 
+def test_columns_are_prefetched_only_from_a_device(worker, monkeypatch):
+    worker.write_files(file_count=3)
+    worker.save_columns()
+    keys = []
+    monkeypatch.setattr(DiskCache, "prefetch_value", lambda _, *key: keys.append(key))
+    usage = SimpleNamespace(ru_inblock=0)
+    monkeypatch.setattr(resource, "getrusage", lambda _: usage)
+    worker.count_decoded_columns()
+    assert not keys
+    counts = (SimpleNamespace(ru_inblock=count) for count in itertools.count())
+    monkeypatch.setattr(resource, "getrusage", lambda _: next(counts))
+    worker.count_decoded_columns()
+    assert sorted(keys) == sorted(get_disk_keys(worker.ranges[2], name) for name in NAMES)
+
+
 def test_columns_beyond_the_page_cache_are_not_saved_on_a_slow_device(
     worker, slow_device, monkeypatch
 ):
@@ -198,6 +215,14 @@ def test_a_commit_keeps_its_decoded_columns_apart_from_digests(worker, options):
     worker.hash_files()
     assert worker.count_decoded_columns() == (2 if "compression" in options else 0)
     assert worker.count_decoded_columns(names=[*NAMES, "other"]) == 2
+
+
+def test_a_first_commit_keeps_no_identifier(worker):
+    worker.data.write_file("00.parquet", {"age": np.arange(ROW_COUNT), "area": ["A"] * ROW_COUNT})
+    worker.ranges = [(worker.data.scan_files()["00.parquet"].block_id, 0, ROW_COUNT)]
+    worker.restart(2**30)
+    worker.hash_files()
+    assert [(*worker.ranges[0], name) in worker.reader.cache for name in NAMES] == [True, False]
 
 
 def test_a_commit_keeps_only_used_columns_and_evicts_none(worker):

@@ -22,6 +22,8 @@ from fewround.protocol.rows import Column
 
 _TILE_ROW_COUNT = 2**15  # keeps the temporary arrays in the CPU cache
 _MINIMUM_INEXACT_DECIMAL = 1e13  # below it, float64 keeps every digit down to hundredths
+_EXAMINED_ROW_COUNT = 4096
+_MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
 
 
 def hash_rows(columns: Mapping[str, Column], row_count: int, salt: int) -> Hashes:
@@ -45,6 +47,26 @@ def hash_rows(columns: Mapping[str, Column], row_count: int, salt: int) -> Hashe
                 hashes[tile] += totals * ~column.nulls[tile]
         np.right_shift(mix_words(hashes[tile], salt), np.uint64(1), out=hashes[tile])
     return hashes
+
+
+def examine_rows(values: NDArray[Any]) -> NDArray[Any]:
+    return values[:: -(-len(values) // _EXAMINED_ROW_COUNT)]
+
+
+def is_identifier(column: Column, rows: slice) -> bool:
+    values = column.values[rows]
+    if column.kind not in ("integer", "string") or len(values) < _MINIMUM_IDENTIFIER_ROW_COUNT:
+        return False
+    values = examine_rows(values)
+    can_differ = column.dictionary is None or len(column.dictionary) >= len(values)
+    return can_differ and bool(np.diff(np.sort(values)).all())
+
+
+def is_model_input(column: Column) -> bool:
+    """Return whether a model is likely to use a column that a commit has decoded."""
+    return not (
+        column.kind == "unsupported" or column.is_digest or is_identifier(column, slice(None))
+    )
 
 
 def create_digest_column(texts: pa.Array) -> Column:

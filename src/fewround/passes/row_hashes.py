@@ -3,14 +3,13 @@
 import dataclasses
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fewround.columns.definitions import PANDAS_INDEX_PREFIX
-from fewround.columns.hashing import hash_rows
+from fewround.columns.hashing import examine_rows, hash_rows, is_identifier, is_model_input
 from fewround.errors import RefusalError, suggest_match
 from fewround.model.design.column_types import ConversionError, convert_to_type
 from fewround.passes.binding.stored_levels import save_committed_batch
@@ -29,8 +28,6 @@ from fewround.protocol.hash_samples import (
 from fewround.protocol.rows import Batch, Column
 from fewround.storage.disk_cache import DiskCache
 
-_EXAMINED_ROW_COUNT = 4096  # of each batch, for the residue mask and for an identifier
-_MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
 _FILTER_MASK = 2**20 - 1
 
 
@@ -78,13 +75,7 @@ class HashRequest(ColumnRequest[HashResult], frozen=True):
 
     def store_batch(self, batch: Batch, disk_cache: DiskCache) -> None:
         if self.snapshot_row_count and not self.settings.key_columns:
-            rows = slice(0, batch.row_count)
-            columns = {
-                name: column
-                for name, column in batch.columns.items()
-                if column.kind != "unsupported"
-                and not (column.is_digest or _is_identifier(column, rows))
-            }
+            columns = {name: x for name, x in batch.columns.items() if is_model_input(x)}
             batch = dataclasses.replace(batch, columns=columns)
             save_committed_batch(batch, disk_cache, self.snapshot_row_count)
 
@@ -104,7 +95,7 @@ def sample_row_hashes(
         found = () if is_found is None else np.unique(hashes[rows][is_found[rows]]).tolist()
         sample = replace(
             _sample_hashes(hashes[rows], maximum_hash),
-            has_identifier=any(_is_identifier(column, rows) for column in columns.values()),
+            has_identifier=any(is_identifier(column, rows) for column in columns.values()),
             found_hashes=tuple(found),
             search_digest=search_digest,
             mistyped_columns=mistyped_names,
@@ -137,23 +128,9 @@ def _convert_columns(
     return {name: columns[name] for name in names}, tuple(mistyped_names)
 
 
-def _examine_rows(values: NDArray[Any]) -> NDArray[Any]:
-    return values[:: -(-len(values) // _EXAMINED_ROW_COUNT)]
-
-
-def _is_identifier(column: Column, rows: slice) -> bool:
-    if column.kind not in ("integer", "string"):
-        return False
-    if rows.stop - rows.start < _MINIMUM_IDENTIFIER_ROW_COUNT:
-        return False
-    values = _examine_rows(column.values[rows])
-    can_differ = column.dictionary is None or len(column.dictionary) >= len(values)
-    return can_differ and bool(np.diff(np.sort(values)).all())
-
-
 def _sample_hashes(hashes: Hashes, maximum_hash: int) -> HashSample:
     sampled, counts = np.unique(hashes[hashes <= maximum_hash], return_counts=True)
-    residues = _examine_rows(hashes) % np.uint64(63)
+    residues = examine_rows(hashes) % np.uint64(63)
     residue_mask = int(np.bitwise_or.reduce(np.uint64(1) << residues))
     digest = int(hashes.sum()) % HASH_LIMIT
     lowest = sampled if len(sampled) >= LOWEST_HASH_COUNT else np.unique(hashes)

@@ -11,6 +11,7 @@ from pathlib import Path
 import pyarrow as pa
 
 from fewround.columns.construction import count_column_bytes, slice_column
+from fewround.columns.hashing import is_model_input
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.schema import ColumnTypes, decode_schema
@@ -74,21 +75,23 @@ class BlockReader:
     def prefetch_rows(
         self, dataset: str, block_id: str, start: int, stop: int, column_names: Sequence[str]
     ) -> None:
-        """Have the kernel read a file in the background, if much of it will be decoded."""
+        """Have the kernel read the stored columns, or the file if much of it will be decoded."""
         for file in self._scanner.find_files(dataset, block_id)[:1]:
             names = set(column_names).intersection(file.column_names)
-            if 2 * len(names) < len(file.column_names) or not file.start <= start < file.stop:
+            if not (names and file.start <= start < file.stop):
                 return
             index = bisect_right(file.segment_boundaries, start)
             segment_start, segment_stop = file.segment_boundaries[index - 1 : index + 1]
-            name, part_stop = min(names, default=""), min(stop, segment_stop)
-            reader = self._get_cached_reader()
-            if file.size > _MAXIMUM_PREFETCH_BYTES or any(
-                (*rows, name) in reader.cache or reader._stored_columns.can_load(rows, name)
-                for rows in ((block_id, segment_start, segment_stop), (block_id, start, part_stop))
-            ):
-                return
-            prefetch_file(self._scanner.data_directory / dataset / file.path)
+            reader, name = self._get_cached_reader(), min(names)
+            segment = block_id, segment_start, segment_stop
+            for rows in (segment, (block_id, start, min(stop, segment_stop))):
+                if (*rows, name) in reader.cache:
+                    return
+                if reader._stored_columns.can_load(rows, name):
+                    reader._stored_columns.prefetch_columns(rows, names)
+                    return
+            if 2 * len(names) >= len(file.column_names) and file.size <= _MAXIMUM_PREFETCH_BYTES:
+                prefetch_file(self._scanner.data_directory / dataset / file.path)
 
     def iterate_batches(
         self, dataset: str, block_id: str, start: int, stop: int, column_names: Sequence[str]
@@ -164,7 +167,7 @@ class BlockReader:
             for name, column in columns.items()
             if len(column.values) >= MINIMUM_SEGMENT_ROWS  # smaller files are cached merged
             and not column.is_digest
-            and (not used_names or name in used_names)
+            and (name in used_names if used_names else is_model_input(column))
         }
         row_bytes = sum(count_column_bytes(item) / len(item.values) for item in kept.values())
         if used_names or row_bytes <= MAXIMUM_KEPT_ROW_BYTES:

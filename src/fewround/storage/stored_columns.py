@@ -6,7 +6,7 @@ whose hash covers the file's bytes and so the column's stored type. See journal/
 
 import resource
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import psutil
@@ -41,6 +41,20 @@ class _UsedRows:
     unsaved_names: set[str] = field(default_factory=set)
 
 
+class _WaitTimer:
+    """Measures the time for which this thread does not run."""
+
+    def __init__(self) -> None:
+        self._input_count = resource.getrusage(resource.RUSAGE_THREAD).ru_inblock
+        self._start_offset = time.perf_counter() - time.thread_time()
+
+    def get_seconds(self) -> float:
+        return time.perf_counter() - time.thread_time() - self._start_offset
+
+    def has_read_device(self) -> bool:
+        return resource.getrusage(resource.RUSAGE_THREAD).ru_inblock > self._input_count
+
+
 class StoredColumns:
     """Thread-safe, as each update is one operation on a dictionary or only affects an estimate."""
 
@@ -48,11 +62,20 @@ class StoredColumns:
         self._disk_cache = disk_cache
         self._used_rows: dict[RowsKey, _UsedRows] = {}
         self._row_seconds: dict[str, float] = {}  # by column name: the latest decoding time per row
+        self._uses_device = False  # False while the entries are in the page cache
         # The decoding time that loads have saved, minus their waits for the device.
         self._credit_seconds = _MAXIMUM_CREDIT_SECONDS
 
     def can_load(self, rows: RowsKey, name: str) -> bool:
         return self._credit_seconds > 0 and self._disk_cache.has_value(*get_disk_keys(rows, name))
+
+    def prefetch_columns(self, rows: RowsKey, names: Iterable[str]) -> None:
+        if self._uses_device:
+            timer = _WaitTimer()
+            for name in names:
+                self._disk_cache.prefetch_value(*get_disk_keys(rows, name))
+            self._uses_device = timer.has_read_device()
+            self._add_credit(-timer.get_seconds())
 
     def load_column(self, rows: RowsKey, name: str, row_count: int) -> Column | None:
         if row_count < MINIMUM_SEGMENT_ROWS or self._credit_seconds <= 0:
@@ -122,12 +145,10 @@ class StoredColumns:
 
     def _time_load(self, rows: RowsKey, name: str) -> tuple[StoredColumn | None, float]:
         """Also return the wait for the device, without page faults, which decoding has too."""
-        input_count = resource.getrusage(resource.RUSAGE_THREAD).ru_inblock
-        start_offset = time.perf_counter() - time.thread_time()
+        timer = _WaitTimer()
         stored = self._disk_cache.load_value(*get_disk_keys(rows, name), StoredColumn)
-        wait_seconds = time.perf_counter() - time.thread_time() - start_offset
-        has_read_device = resource.getrusage(resource.RUSAGE_THREAD).ru_inblock > input_count
-        return stored, wait_seconds if has_read_device else 0.0
+        self._uses_device |= timer.has_read_device()
+        return stored, timer.get_seconds() if self._uses_device else 0.0
 
     def _add_credit(self, seconds: float) -> None:
         credit_seconds = max(self._credit_seconds + seconds, -_MAXIMUM_CREDIT_SECONDS / 2)
