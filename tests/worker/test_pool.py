@@ -106,7 +106,7 @@ async def test_cancelled_task_leaves_the_children_serving(data):
 
 @run_in_event_loop
 async def test_hash_samples_equal_those_of_one_process(data):
-    data.write_file("large", {"x": np.arange(200_000) % 150_000}, row_group_size=40_000)
+    data.write_file("large", {"x": np.arange(2e5) % 150_000}, row_group_size=40_000)
     request = encode_value(HashRequest(HashSettings(7, ()), HASH_LIMIT // 10))
     (engine, process_ids), task = create_pool(data), replace(create_task(data), request=request)
     expected = dict((await TaskRunner(data.reader).run_task(task)).aggregate.samples)
