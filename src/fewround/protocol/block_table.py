@@ -6,14 +6,18 @@ from copy import copy
 from functools import cached_property
 from heapq import merge
 from itertools import islice
+from types import GenericAlias
 from typing import Any, Generic, Self, TypeVar
 
+import msgspec
 import xxhash
 from msgspec import Struct
 
 from fewround.packed_map import PackedMap
 
-_SORTED_RUN_LENGTH = 2**16  # one `sorted` call holds the interpreter lock throughout
+_SORTED_RUN_LENGTH = 2**15  # one `sorted` call holds the interpreter lock throughout
+_ENCODED_BLOCK_COUNT = 2**8
+_encode = msgspec.msgpack.Encoder().encode
 
 
 class Block(Struct, frozen=True, array_like=True, gc=False):
@@ -127,17 +131,19 @@ class OrderedBlocks(Sequence[Block]):
 
 def sort_blocks(blocks: Iterable[_Block]) -> Iterator[_Block]:
     """Yield `blocks` in the order of path and id. In a thread, it never blocks the event loop."""
-    remaining, runs = iter(blocks), []
+    remaining, runs = iter(blocks), list[Iterable[_Block]]()
     while run := sorted(islice(remaining, _SORTED_RUN_LENGTH), key=_get_sort_key):
-        runs.append(_drain_run(run))
+        runs.append(_encode_run(run) if len(run) == _SORTED_RUN_LENGTH else run)
     return iter(merge(*runs, key=_get_sort_key))
 
 
-def _drain_run(run: list[_Block]) -> Iterator[_Block]:
-    """Release each block as it is yielded, because freeing all at once holds the lock too."""
-    run.reverse()
-    while run:
-        yield run.pop()
+def _encode_run(run: list[_Block]) -> Iterator[_Block]:
+    """Return an iterator over `run` that takes a third of its memory, and frees that as it goes."""
+    starts = reversed(range(0, len(run), _ENCODED_BLOCK_COUNT))
+    # Copies, because the encoder leaves spare capacity in its result.
+    parts = [bytes(memoryview(_encode(run[x : x + _ENCODED_BLOCK_COUNT]))) for x in starts]
+    decode = msgspec.msgpack.Decoder(GenericAlias(list, type(run[0]))).decode
+    return (block for _ in range(len(parts)) for block in decode(parts.pop()))
 
 
 def _get_sort_key(block: Block) -> str:

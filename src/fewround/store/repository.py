@@ -45,6 +45,7 @@ from fewround.store.records import (
 )
 
 _CACHED_SNAPSHOT_COUNT = 8
+_CACHED_BLOCK_COUNT = 2**21  # of snapshots that were replayed, and so may share no memory
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -93,6 +94,7 @@ class Repository:
         self._blocks: dict[str, tuple[int, PackedBlocks[HeldBlock]]] = {}  # with their sequence
         self._committed_ids: dict[str, IdentitySet] = {}
         self._snapshots = LruCache[tuple[str, str], Snapshot](_CACHED_SNAPSHOT_COUNT)
+        self._replayed = LruCache[tuple[str, str], Snapshot](_CACHED_BLOCK_COUNT, _compute_size)
         # What an earlier object had loaded, with its sequence. Only later entries are replayed.
         self._earlier: dict[str, tuple[int, PackedBlocks[HeldBlock], IdentitySet]] = {}
         if previous and store.has_revision(previous.store_revision):
@@ -232,13 +234,17 @@ class Repository:
             return self._cache_snapshot(dataset, snapshot_id, await self.load_blocks(dataset))
         if snapshot := self._snapshots.get_value((name, snapshot_id)):
             return snapshot
+        if snapshot := self._replayed.get_value((name, snapshot_id)):
+            return snapshot
         async with self._cache_locks[SNAPSHOT_PREFIX + name]:
-            if snapshot := self._snapshots.get_value((name, snapshot_id)):
+            if snapshot := self._replayed.get_value((name, snapshot_id)):
                 return snapshot
             blocks = await self._replay_log(name, record.checkpoint_sequence, record.sequence)
             if name in self._blocks:
                 blocks = await asyncio.to_thread(blocks.share_memory, self._blocks[name][1])
-            return self._cache_snapshot(dataset, snapshot_id, blocks)
+            snapshot = _create_snapshot(dataset, snapshot_id, blocks)
+            self._replayed.put_value((name, snapshot_id), snapshot)
+            return snapshot
 
     async def load_committed_ids(self, name: str) -> Set[str]:
         """Return every identity committed so far. Later commits do not change the object."""
@@ -412,8 +418,7 @@ class Repository:
         self, dataset: DatasetRecord, snapshot_id: str, blocks: PackedBlocks[HeldBlock]
     ) -> Snapshot:
         if not (snapshot := self._snapshots.get_value((dataset.name, snapshot_id))):
-            schema = dataset.get_schema(snapshot_id)
-            snapshot = Snapshot(dataset.name, snapshot_id, OrderedBlocks(blocks), schema)
+            snapshot = _create_snapshot(dataset, snapshot_id, blocks)
             self._snapshots.put_value((dataset.name, snapshot_id), snapshot)
         return snapshot
 
@@ -425,6 +430,18 @@ class Repository:
                 content = b"".join(await self._read_log(IDENTITY_PREFIX, name, known + 1, last))
                 self._committed_ids[name] = await asyncio.to_thread(identities.merge_new, content)
             return self._committed_ids[name]
+
+
+def _create_snapshot(
+    dataset: DatasetRecord, snapshot_id: str, blocks: PackedBlocks[HeldBlock]
+) -> Snapshot:
+    schema = dataset.get_schema(snapshot_id)
+    return Snapshot(dataset.name, snapshot_id, OrderedBlocks(blocks), schema)
+
+
+def _compute_size(snapshot: Snapshot) -> int:
+    minimum = _CACHED_BLOCK_COUNT // _CACHED_SNAPSHOT_COUNT
+    return min(max(snapshot.block_count, minimum), _CACHED_BLOCK_COUNT)
 
 
 async def _read_datasets(store: FencedStore) -> dict[str, DatasetRecord]:

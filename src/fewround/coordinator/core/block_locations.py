@@ -11,18 +11,19 @@ from xxhash import xxh3_64_intdigest
 from fewround.coordinator.core import work_budget
 from fewround.coordinator.core.compact_dict import CompactDict
 from fewround.protocol.datasets import FileEntry, Inventory, Snapshot
-from fewround.protocol.file_table import compare_files
+from fewround.protocol.file_table import compare_files, find_file
 from fewround.protocol.messages import RowRange, ScanReply
 from fewround.protocol.packing import (
     NO_KEYS,
     RangeKeys,
     find_keys,
     get_file_range,
-    hash_ranges,
+    hash_range,
     update_keys,
 )
 
 _BATCH_SIZE = 256  # of the look-ups of a caller that may not need all results
+_MAXIMUM_REMOVED_COUNT = 2**17  # after a larger removal, all files are examined again
 
 
 def hash_block_id(block_id: str) -> int:
@@ -37,6 +38,30 @@ class _OtherFiles(NamedTuple):
     snapshot: Snapshot
     all_files: Sequence[FileEntry]
     files: list[FileEntry]  # those of `all_files` whose blocks `snapshot` lacks
+
+
+class _Removal:
+    """The blocks of `previous` that `snapshot` lacks, found in steps."""
+
+    def __init__(self, previous: Snapshot, snapshot: Snapshot) -> None:
+        self.previous, self.snapshot = previous, snapshot
+        self.paths: dict[int, str] = {}  # by `hash_range`
+        self.keys: RangeKeys | None = None  # of `paths`, once it has all of the blocks
+        self._changes = snapshot.table.entries.compare_entries(previous.table.entries)
+        self._is_finished = False
+
+    def compare_blocks(self) -> int:
+        """Return the count of changes that this step has visited."""
+        if self._is_finished:
+            return 0
+        changes = list(islice(self._changes, work_budget.BLOCKS_PER_TICK))
+        removed = [old for _, old, new in changes if old and not new]
+        self.paths.update((hash_range((x.id, 0, x.row_count)), x.path) for x in removed)
+        if 0 in self.paths or len(self.paths) > _MAXIMUM_REMOVED_COUNT:  # 0 is any empty block
+            self._is_finished, self.paths = True, {}
+        elif len(changes) < work_budget.BLOCKS_PER_TICK:
+            self._is_finished, self.keys = True, np.sort(np.fromiter(self.paths, np.uint64))
+        return len(changes)
 
 
 class BlockLocations:
@@ -63,8 +88,7 @@ class BlockLocations:
         self._pieces: dict[str, list[tuple[str, int, int]]] = {}
         self._piece_counts: Counter[str] = Counter()  # by worker
         self._other_files: dict[str, _OtherFiles] = {}  # by worker
-        # Two snapshots, and the result of `_find_removed_keys` for them.
-        self._removed_keys: tuple[Snapshot, Snapshot, RangeKeys | None] | None = None
+        self._removal: _Removal | None = None
 
     def start_leadership(self) -> None:
         """Forget what refers to the scan ids or the clock of an earlier user."""
@@ -117,16 +141,26 @@ class BlockLocations:
     def list_other_files(self, worker: str, snapshot: Snapshot) -> tuple[list[FileEntry], int]:
         """Return the worker's files whose blocks `snapshot` lacks, and the count of those examined.
 
-        It starts from the worker's previous result, unless it has a block that has been removed.
+        It starts from the worker's previous result, if the files of removed blocks can be found.
         """
         files = candidates = self.inventories[worker].files
-        known = self._other_files.get(worker)
-        if known and not self._may_hold_removed_block(worker, known.snapshot, snapshot):
-            removed, added = compare_files(known.all_files, files)
-            candidates = [*set(known.files).difference(removed), *added]
+        compared_count = 0
+        if known := self._other_files.get(worker):
+            copies: list[FileEntry] | None = []
+            if known.snapshot is not snapshot:
+                removal = self._removal
+                if not (
+                    removal and removal.previous is known.snapshot and removal.snapshot is snapshot
+                ):
+                    removal = self._removal = _Removal(known.snapshot, snapshot)
+                compared_count = removal.compare_blocks()
+                copies = self._find_removed_files(worker, removal)
+            if copies is not None:
+                removed, added = compare_files(known.all_files, files)
+                candidates = [*{*known.files}.difference(removed).union(added, copies)]
         others = [file for file in candidates if not snapshot.has_block(file.block_id)]
         self._other_files[worker] = _OtherFiles(snapshot, files, others)
-        return others, len(candidates)
+        return others, len(candidates) + compared_count * work_budget.FILES_PER_BLOCK
 
     def _cut_range(
         self, row_range: RowRange, whole: Sequence[str]
@@ -138,27 +172,15 @@ class BlockLocations:
             partial = [name for name, first, last in pieces if first <= low and high <= last]
             yield (block_id, low, high), tuple(dict.fromkeys((*whole, *partial)))
 
-    def _may_hold_removed_block(self, worker: str, previous: Snapshot, snapshot: Snapshot) -> bool:
-        if previous is snapshot:
-            return False
-        known = self._removed_keys
-        if not (known and known[0] is previous and known[1] is snapshot):
-            known = previous, snapshot, self._find_removed_keys(previous, snapshot)
-            self._removed_keys = known
-        if (keys := known[2]) is None:
-            return True
-        return len(keys) > 0 and (
-            self._piece_counts[worker] > 0 or bool(find_keys(keys, self.file_keys[worker])[1].any())
-        )
-
-    def _find_removed_keys(self, previous: Snapshot, snapshot: Snapshot) -> RangeKeys | None:
-        """Return None if the snapshots differ much, or for an empty block, which has no key."""
-        entries = snapshot.table.entries.compare_entries(previous.table.entries)
-        changes = list(islice(entries, 4 * work_budget.BLOCKS_PER_TICK))
-        removed = [old for _, old, _ in changes if old and not snapshot.has_block(old.id)]
-        if next(entries, None) or any(not x.row_count for x in removed):
+    def _find_removed_files(self, worker: str, removal: _Removal) -> list[FileEntry] | None:
+        """Return None unless each of them is whole, and at its block's path."""
+        if removal.keys is None or (removal.paths and self._piece_counts[worker]):
             return None
-        return np.sort(hash_ranges((block.id, 0, block.row_count) for block in removed))
+        keys, files = self.file_keys[worker], self.inventories[worker].files
+        keys = keys[find_keys(keys, removal.keys)[1]] if removal.paths else NO_KEYS
+        found = {key: find_file(files, removal.paths[key]) for key in keys.tolist()}
+        copies = [x for key, x in found.items() if x and hash_range(get_file_range(x)) == key]
+        return copies if len(copies) == len(keys) else None
 
     def _add_copies(self, worker: str, files: Iterable[FileEntry]) -> None:
         keys = []

@@ -4,6 +4,7 @@ These functions visit all blocks, so they run in a thread. They work in batches,
 of a C function holds the interpreter lock throughout. The same input always gives the same bytes.
 """
 
+import io
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import islice
@@ -11,6 +12,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+import zstandard
 from msgspec import Raw, Struct
 from numpy.typing import NDArray
 
@@ -21,6 +23,10 @@ from fewround.protocol.results import Coverage, ManifestBlock, encode_json
 
 _BATCH_SIZE = 2**14
 _Fields = dict[str, Any]  # a JSON object whose values are `Raw`, or lists of encoded chunks
+
+
+class _CompressedChunk(bytes):
+    """A part of the list of blocks, which would otherwise be in memory twice."""
 
 
 class _Entry(Struct):
@@ -45,7 +51,7 @@ def expand_result(stored: bytes, snapshot: Snapshot, assignments: Sequence[Assig
                 blocks.expand_contributions(entry, next(remaining))
         manifest[key] = _join_chunks([_encode_fields(entry) for entry in entries], b"[", b"]")
     document["manifest"] = _encode_fields(manifest | {"blocks": blocks.chunks})
-    return b"".join(_encode_fields(document))
+    return _concatenate_chunks(_encode_fields(document))
 
 
 def insert_blocks(stored: bytes, snapshot: Snapshot) -> bytes:
@@ -68,7 +74,7 @@ def insert_blocks(stored: bytes, snapshot: Snapshot) -> bytes:
         for start, batch in _iterate_batches(snapshot)
     ]
     document["manifest"] = _encode_fields(manifest | {"blocks": _join_chunks(chunks, b"[", b"]")})
-    return b"".join(_encode_fields(document))
+    return _concatenate_chunks(_encode_fields(document))
 
 
 class _BlockList:
@@ -147,9 +153,15 @@ def _iterate_batches(snapshot: Snapshot) -> Iterator[tuple[int, list[Block]]]:
 def _encode_blocks(blocks: Sequence[Block], workers: Sequence[tuple[str, ...]]) -> bytes:
     """Return the items of a JSON array."""
     pairs = zip(blocks, workers, strict=True)
-    return encode_json([ManifestBlock(x.id, x.path, x.row_count, names) for x, names in pairs])[
-        1:-1
-    ]
+    content = encode_json([ManifestBlock(x.id, x.path, x.row_count, names) for x, names in pairs])
+    return _CompressedChunk(zstandard.compress(content[1:-1], 1))
+
+
+def _concatenate_chunks(chunks: Sequence[bytes]) -> bytes:
+    content = io.BytesIO()
+    for chunk in chunks:
+        content.write(zstandard.decompress(chunk) if isinstance(chunk, _CompressedChunk) else chunk)
+    return content.getvalue()
 
 
 def _decode_fields(content: bytes) -> _Fields:
