@@ -34,7 +34,7 @@ def wait_for_idle_coordinators(cluster):
         time.sleep(1)
 
 
-def time_commands(cluster, *commands):
+def time_commands(cluster, *commands, exit_code=0):
     """The stall includes the work that the commands leave to the leader's idle time."""
     with cluster.measure_stalls() as latencies:
         start_cpu_seconds, start_time = sum(cluster.leader.cpu_times()[:2]), time.perf_counter()
@@ -43,7 +43,7 @@ def time_commands(cluster, *commands):
             process = subprocess.run(
                 [*command, "--config", cluster.config], capture_output=True, text=True, check=False
             )
-            if process.returncode:
+            if process.returncode != exit_code:
                 raise RuntimeError(f"{words}: {process.stdout[-2000:]}{process.stderr}")
         seconds = time.perf_counter() - start_time
         cpu_seconds = sum(cluster.leader.cpu_times()[:2]) - start_cpu_seconds
@@ -52,9 +52,9 @@ def time_commands(cluster, *commands):
     return Timing(seconds, cpu_seconds, stall_seconds=max(latencies), peak_bytes=peak_bytes)
 
 
-def load_result(cluster, path):
+def load_result(path, expected):
     document = json.loads(path.read_bytes())
-    manifest, expected = document["manifest"], cluster.dataset.row_count
+    manifest = document["manifest"]
     row_counts = {manifest["snapshot_row_count"], *(x["row_count"] for x in manifest["rounds"])}
     if row_counts != {expected}:
         raise AssertionError(f"expected {expected} rows in every round: {row_counts}")
@@ -74,29 +74,38 @@ def iterate_nights(arguments, directory):
         fit = "fit", DATASET, "--model", cluster.data_root / f"{DATASET}.toml", *output
         refit = "refit", previous_path, *output
 
+        removed_row_count = 0
+
         def run_step(label, *commands):
             if result_path.exists():
                 result_path.replace(previous_path)
             timing = time_commands(cluster, *commands)
-            document = load_result(cluster, result_path)
+            document = load_result(result_path, dataset.row_count - removed_row_count)
             return Night(dataset.night.value, document, None, None, {label: timing})
 
-        def run_night(label):
+        def run_night(label, *options):
             dataset.night.value += 1
-            return run_step(label, (*refit, "--commit", "--expect-rows", dataset.row_count))
+            row_count = dataset.row_count - removed_row_count
+            return run_step(label, (*refit, "--commit", "--expect-rows", row_count, *options))
 
-        def run_command(label, *words):
-            timings = {label: time_commands(cluster, words)}
+        def run_command(label, *words, exit_code=0):
+            timings = {label: time_commands(cluster, words, exit_code=exit_code)}
             return Night(dataset.night.value, None, None, None, timings)
 
-        time_commands(
-            cluster, ("dataset", "create", DATASET, "--workers", arguments.workers, "--replicas", 2)
-        )
+        options = "--workers", arguments.workers, "--replicas", 2
+        yield run_command("dataset create", "dataset", "create", DATASET, *options)
         yield run_command("first commit", *commit)
         yield run_step("first fit", fit)
         yield run_step("first refit", refit)
         for _ in range(arguments.nights):
             yield run_night("night")
+        list_path, index = directory / "files.txt", initial_count + dataset.night.value
+        files = (dataset.create_file(owner, index) for owner in range(arguments.workers))
+        list_path.write_text("".join(f"{file.path}\n" for file in files))
+        yield run_night("night with --files", "--files", list_path, "--incremental")
+        yield run_command("--files without the others", *commit, "--files", list_path, exit_code=3)
+        job_id = json.loads(result_path.read_bytes())["job_id"]
+        yield run_command("full manifest", "show", job_id, "--output", previous_path)
         yield run_command("dataset show", "dataset", "show", DATASET)
         yield run_command("status", "status")
         shutil.copy(result_path, directory / "refit.json")
@@ -108,3 +117,10 @@ def iterate_nights(arguments, directory):
             yield run_night("night right after a failover")
         print(f"Restart of all coordinators: {cluster.restart_coordinators():.1f} s")
         yield run_night("night right after a restart")
+        # A rolling window, whose files stay on the workers.
+        for label, start, stop in (("night", 0, 1), ("month", 1, min(31, initial_count))):
+            removed_row_count = stop * arguments.workers * file_rows
+            globs = (f"--remove=night-{index:05}/*" for index in range(start, stop))
+            yield run_night(f"night that removes a {label}", *globs)
+        for _ in range(2):
+            yield run_night("night with tombstoned copies")

@@ -6,7 +6,7 @@ import msgspec
 
 from fewround.cli.dataset_commands import format_commit, format_description
 from fewround.coordinator import datasets
-from fewround.datasets import truncation
+from fewround.datasets import rules, truncation
 from fewround.store.sqlite import SqliteStore
 from tests.support.commits import Dataset, Z, list_changes
 from tests.support.stores import create_file
@@ -28,6 +28,19 @@ def test_truncated_lists_keep_their_totals_and_every_removal(tmp_path, monkeypat
     assert list_changes(outcome) == [("added", "a"), ("removed", "z")]
     assert outcome.omitted_counts == {"added": 4}
     assert format_commit(msgspec.to_builtins(outcome)).startswith("5 added, 1 removed")
+
+
+def test_list_that_omits_many_files_is_refused_unless_they_are_removed(tmp_path, monkeypatch):
+    monkeypatch.setattr(rules, "_MAXIMUM_UNLISTED_COUNT", 3)
+    files = [create_file(path) for path in "abcdef"]
+    with asyncio.Runner() as runner:
+        dataset = Dataset(runner, SqliteStore(tmp_path))
+        dataset.create_and_commit({"a": files})
+        obstacle = dataset.expect_refusal("unlisted_files", {"a": [*files, Z]}, files=["z"])
+        dataset.commit({"a": [*files[:4], Z]}, files=["z"], remove=("[a-d]",))
+        dataset.expect_blocks(Z)
+        runner.run(dataset.store.close())
+    assert len(obstacle.paths) == 3 and "--incremental" in obstacle.message
 
 
 def test_night_counts_tombstones_and_examines_neither_them_nor_renamed_files(tmp_path, monkeypatch):

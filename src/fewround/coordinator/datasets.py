@@ -19,7 +19,12 @@ from fewround.datasets.outcome import (
     list_next_members,
 )
 from fewround.datasets.replicas import ReplicaIndex
-from fewround.datasets.rules import check_rollback, find_obstacles, list_unconfirmed_removals
+from fewround.datasets.rules import (
+    check_list_omissions,
+    check_rollback,
+    find_obstacles,
+    list_unconfirmed_removals,
+)
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.datasets.settled import SettledBlocks
 from fewround.datasets.truncation import truncate_locations
@@ -102,6 +107,12 @@ async def commit_dataset(
     committed_ids = await repository.load_committed_ids(name)
     cache = cache or ReplicaCache()
     replicas = await cache.index_replicas(dataset, latest, inventories)
+    if not earlier and (
+        obstacles := await asyncio.to_thread(check_list_omissions, latest, request, replicas)
+    ):
+        await record_members(repository, name, inventories)
+        unchanged = _create_repeated_outcome(name, dataset.snapshots[dataset.latest_snapshot or ""])
+        return replace(unchanged, status="refused", obstacles=obstacles)
     settled = await cache.settle_blocks(repository, replicas)
 
     def apply_rules() -> tuple[Difference, SchemaChange, list[Obstacle]]:

@@ -6,15 +6,28 @@ of files. journal/commit-rules.md has the alternatives.
 """
 
 from collections.abc import Iterator
+from itertools import islice
+
+from msgspec.structs import replace
 
 from fewround.datasets.delivery_rule import check_finished_delivery
-from fewround.datasets.difference import Difference, find_conflicts, list_committed_names
+from fewround.datasets.difference import (
+    Difference,
+    find_conflicts,
+    list_committed_names,
+    match_globs,
+)
 from fewround.datasets.loss_rule import check_stated_loss
-from fewround.datasets.obstacles import create_obstacle, report_blocks
+from fewround.datasets.obstacles import create_block_obstacle, create_obstacle, report_blocks
 from fewround.datasets.remedies import add_options
-from fewround.protocol.commit import Obstacle
+from fewround.datasets.replicas import ReplicaIndex
+from fewround.protocol.api import CommitRequest
+from fewround.protocol.block_table import PackedBlocks
+from fewround.protocol.commit import MAXIMUM_LISTED_FILE_COUNT, Obstacle
 from fewround.protocol.datasets import Snapshot
 from fewround.store.records import HeldBlock
+
+_MAXIMUM_UNLISTED_COUNT = MAXIMUM_LISTED_FILE_COUNT
 
 
 def find_obstacles(difference: Difference) -> list[Obstacle]:
@@ -47,6 +60,32 @@ def check_order(difference: Difference) -> Iterator[Obstacle]:
         ):
             unlisted.append(difference.replicas.blocks[key] if is_held else block)
     yield from report_blocks("unlisted_files", unlisted)
+
+
+def check_list_omissions(
+    latest: PackedBlocks[HeldBlock], request: CommitRequest, replicas: ReplicaIndex
+) -> list[Obstacle]:
+    """Refuse a list that omits very many files, which a `Difference` would all keep in memory."""
+    files = request.files
+    if files is None or request.incremental or len(latest) < len(files) + _MAXIMUM_UNLISTED_COUNT:
+        return []
+    unlisted = (
+        block
+        for key, block in latest.entries.iterate_items()
+        if files.keys().isdisjoint(list_committed_names(block))
+        and not match_globs(request.remove, list_committed_names(block))
+        and block == replicas.whole.get(key)
+        and files.keys().isdisjoint(replicas.list_names(key))
+    )
+    blocks = list(islice(unlisted, _MAXIMUM_UNLISTED_COUNT))
+    if len(blocks) < _MAXIMUM_UNLISTED_COUNT:
+        return []
+    obstacle = create_block_obstacle("unlisted_files", blocks)
+    hint = (
+        f"The search ended at {len(blocks):,} files. If the list has only the new files, pass "
+        "--incremental. To confirm the removal of the others, pass --remove GLOB."
+    )
+    return [replace(obstacle, message=f"{obstacle.message} {hint}")]
 
 
 def check_rollback(difference: Difference, earlier: Snapshot) -> Iterator[Obstacle]:
