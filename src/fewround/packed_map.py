@@ -26,6 +26,7 @@ _EMPTY_BRANCH: _Node = (_EMPTY_PAGE,) * 64
 _EMPTY_ROOT: _Node = (_EMPTY_BRANCH,) * PARTITION_COUNT
 _BATCH_SIZE = 2**16  # changes that are in memory at once
 _CACHED_CHANGE_COUNT = 2**12
+_DECODED_ENTRY_COUNT = 2**8
 _COMMA = ord(",")
 _encode_value = msgspec.json.Encoder().encode
 
@@ -169,7 +170,12 @@ class PackedMap(Mapping[str, _Value]):
         return zip(keys, starmap(self._decode_value, lines), strict=True)
 
     def _iterate_buckets(self) -> Iterator[bytes]:
-        return (bucket for _, bucket in _pair_different_buckets(_EMPTY_ROOT, self._root))
+        """Yield consecutive buckets as one, of about `_DECODED_ENTRY_COUNT` entries."""
+        branches = (branch for branch in self._root if branch is not _EMPTY_BRANCH)
+        pages = [page for page in chain.from_iterable(branches) if page is not _EMPTY_PAGE]
+        step = 1 + len(pages) * _DECODED_ENTRY_COUNT // (self._entry_count + 1)
+        groups = (pages[start : start + step] for start in range(0, len(pages), step))
+        return filter(None, (b"".join(map(b"".join, group)) for group in groups))
 
     def _replace_root(self, root: _Node, entry_count: int) -> "PackedMap[_Value]":
         if root is self._root:

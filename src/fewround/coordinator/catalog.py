@@ -95,16 +95,17 @@ async def render_result(
         encoded = await repository.load_assignments(job)
     except KeyError:
         raise ApiError("not_found", f"Job {job.job_id} was deleted.") from None
-    entries = await asyncio.to_thread(lambda: [decode_entry(entry) for entry in encoded])
-    assignments = {}
+    entries, logs = list(map(decode_entry, encoded)), {}
     for index in set(job.assignment_indices):
         log = entries[: index + 1]
-        first = await repository.load_snapshot(
-            job.dataset, log[find_checkpoint(log)].checkpoint_snapshot or ""
-        )
-        assignments[index] = await asyncio.to_thread(Assignment, log, first)
-    ordered = [assignments[index] for index in job.assignment_indices]
-    return await asyncio.to_thread(expand_result, stored, snapshot, ordered)
+        first_id = log[find_checkpoint(log)].checkpoint_snapshot or ""
+        logs[index] = log, await repository.load_snapshot(job.dataset, first_id)
+
+    def expand_document() -> bytes:
+        assignments = {index: Assignment(*log) for index, log in logs.items()}
+        return expand_result(stored, snapshot, [assignments[x] for x in job.assignment_indices])
+
+    return await asyncio.to_thread(expand_document)
 
 
 async def load_stored_result(repository: Repository, job_id: str) -> bytes:
