@@ -1,12 +1,14 @@
 """The assignment of a night's files to their holders."""
 
 import random
+from collections import Counter
 
 import pytest
 
 from fewround.coordinator.core.balancing import assign_evenly
 from fewround.coordinator.core.owners import Owners
 from fewround.coordinator.core.scheduler import Schedule
+from fewround.synthetic.layout import select_holders
 
 
 def create_ring(generator, prefix, worker_count=200):
@@ -52,3 +54,27 @@ def test_schedule_gives_each_worker_one_file_of_a_night():
 
     parts = [part for _, part in schedule.list_parts()]
     assert {sum(key.startswith("new") for key, _, _ in part) for part in parts} == {1}
+
+
+def create_files(file_counts):
+    return {
+        (f"{owner}-{index}", 0, 1000): sorted(
+            map(str, select_holders(owner, index, len(file_counts), 2))
+        )
+        for owner, file_count in enumerate(file_counts)
+        for index in range(file_count)
+    }
+
+
+def test_holders_divide_the_files_that_they_share():
+    holders = create_files([50] * 40)
+
+    for worker, ranges in assign_evenly(holders).items():
+        takeovers = Counter(name for rows in ranges for name in holders[rows] if name != worker)
+        assert (len(ranges), len(takeovers), max(takeovers.values())) == (50, 16, 4)
+
+
+def test_shared_files_are_divided_unequally_if_the_load_requires_it():
+    assignment = assign_evenly(create_files([160] + [16] * 8))
+
+    assert max(map(len, assignment.values())) <= 1.1 * 32

@@ -1,24 +1,28 @@
 """Assignment of ranges that must be read, so that no holder reads much more than necessary.
 
 A greedy choice gives some workers two of a night's files, even if there is one for each worker.
+It also leaves to one worker all the files that it shares with another, which must then decode them
+all when that worker fails.
 """
 
 from collections import Counter, defaultdict, deque
 from collections.abc import Mapping, Sequence
 from itertools import chain
 
-from fewround.protocol.messages import RowRange
+from fewround.protocol.messages import RowRange, count_rows
 
 _REDUCTION_RATIO = 0.9  # a smaller reduction of the highest row count is not searched for
+# Of the mean row count: the imbalance that is accepted to divide the files that holders share.
+_IMBALANCE_SHARE = 0.05
 
 Holders = Mapping[RowRange, Sequence[str]]  # at least one for each range, the preferred first
 
 
 def assign_evenly(holders: Holders) -> dict[str, list[RowRange]]:
     """Return the ranges of each worker that gets any."""
-    assignment = _Assignment(holders)
+    mean = count_rows(holders) / (len(set(chain.from_iterable(holders.values()))) or 1)
+    assignment = _Assignment(holders, _IMBALANCE_SHARE * mean)
     row_counts = assignment.row_counts
-    mean = row_counts.total() / (len(set(chain.from_iterable(holders.values()))) or 1)
     while row_counts and (limit := _REDUCTION_RATIO * max(row_counts.values())) >= mean > 0:
         overloaded = [name for name, count in row_counts.most_common() if count > limit]
         if not all(assignment.reduce_rows(name, limit) for name in overloaded):
@@ -27,12 +31,33 @@ def assign_evenly(holders: Holders) -> dict[str, list[RowRange]]:
 
 
 class _Assignment:
-    def __init__(self, holders: Holders) -> None:
+    def __init__(self, holders: Holders, tolerance: float) -> None:
         self.ranges: defaultdict[str, list[RowRange]] = defaultdict(list)
         self.row_counts: Counter[str] = Counter()
         self._holders = holders
+        groups: defaultdict[frozenset[str], list[RowRange]] = defaultdict(list)  # by holders
+        for rows, names in holders.items():
+            groups[frozenset(names)].append(rows)
+        # Until it is assigned, a range of a group with several counts for each holder in part.
+        expected: defaultdict[str, float] = defaultdict(float)
+        shares: dict[RowRange, dict[str, int]] = {}  # each holder's rows of the range's group
+        for group, ranges in groups.items():
+            if len(ranges) > 1:
+                shares |= dict.fromkeys(ranges, dict.fromkeys(group, 0))
+                for name in group:
+                    expected[name] += count_rows(ranges) / len(group)
         for rows in sorted(holders, key=_count_rows, reverse=True):
-            self._add_range(min(holders[rows], key=self.row_counts.__getitem__), rows)
+            names, row_count = holders[rows], rows[2] - rows[1]
+            worker = min(names, key=expected.__getitem__)
+            if share := shares.get(rows):
+                limit = expected[worker] + tolerance
+                for name in names:
+                    if share[name] < share[worker] and expected[name] <= limit:
+                        worker = name
+                    expected[name] -= row_count / len(names)
+                share[worker] += row_count
+            expected[worker] += row_count
+            self._add_range(worker, rows)
 
     def reduce_rows(self, worker: str, limit: float) -> bool:
         """Return whether `worker` could get down to `limit` rows, without another exceeding it."""
