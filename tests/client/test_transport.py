@@ -7,6 +7,7 @@ import struct
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from socketserver import StreamRequestHandler
 
 import pytest
@@ -64,6 +65,35 @@ def test_slow_request_on_a_healthy_leader_outlasts_the_timeout(tmp_path, monkeyp
         client = Client(write_configuration(tmp_path, stub.url), timeout=0.01)
         assert client.commit_dataset("claims", parent="none") == {"status": "committed"}
     assert len(stub.requests) == 1
+
+
+def test_requests_share_a_connection_until_it_closes(tmp_path, monkeypatch):
+    monkeypatch.setattr(StubHandler, "protocol_version", "HTTP/1.1")
+
+    def report_port(*_):
+        return 200, {"port": stub.last_connection.getpeername()[1]}
+
+    with run_stub(report_port) as stub:
+        coordinator = endpoint.Endpoint(stub.url, None)
+
+        def send_request():
+            return coordinator.send_request("GET", "/", "", b"", lambda: None)
+
+        first = send_request()
+        assert send_request() == first
+        stub.last_connection.shutdown(socket.SHUT_RDWR)
+        second = send_request()
+        assert send_request() == second != first
+        monkeypatch.setattr(endpoint.os, "getpid", lambda: -1)  # as in a forked process
+        assert send_request() != second
+
+
+def test_threads_of_one_client_get_their_own_responses(tmp_path, monkeypatch):
+    monkeypatch.setattr(StubHandler, "protocol_version", "HTTP/1.1")
+    with run_stub(lambda _, path, __: (200, {"path": path})) as stub, ThreadPoolExecutor(8) as pool:
+        job_ids = list(map(str, range(64)))
+        replies = pool.map(Client(write_configuration(tmp_path, stub.url)).get_job, job_ids)
+        assert [reply["path"] for reply in replies] == [f"/v1/jobs/{x}" for x in job_ids]
 
 
 def drop_incoming_packets(connection):

@@ -1,8 +1,10 @@
-"""HTTP requests to one coordinator: one per connection, without proxies or redirects.
+"""HTTP requests to one coordinator, on persistent connections, without proxies or redirects.
 
 Responses are parsed by httptools, since `http.client` imports `email`, which slows every command.
 """
 
+import os
+import selectors
 import socket
 import sys
 import time
@@ -25,6 +27,7 @@ class Response:
 
         self._parser_errors = (httptools.HttpParserError, httptools.HttpParserUpgrade)
         self.status_code: int | None = None  # None until the body is complete
+        self.keeps_connection = False
         self._chunks: list[bytes] = []
         self._parser = httptools.HttpResponseParser(self)
 
@@ -33,7 +36,7 @@ class Response:
 
     def on_message_complete(self) -> None:
         if (status_code := self._parser.get_status_code()) >= 200:  # 1xx precedes the response
-            self.status_code = status_code
+            self.status_code, self.keeps_connection = status_code, self._parser.should_keep_alive()
 
     def take_body(self) -> bytes:
         """Release the chunks, which the reference cycle with the parser would keep."""
@@ -52,13 +55,21 @@ class Response:
 
 class Endpoint:
     def __init__(self, url: str, ca_file: str | None) -> None:
-        self.url = url
+        self._idle_streams: list[tuple[int, socket.socket]] = []  # with the id of their process
+        self.url, self._ca_file = url, ca_file
         self._host, self._port, uses_tls = parse_url(url)
         self._context = None
         if uses_tls:
             from fewround.tls import create_client_context
 
             self._context = create_client_context(ca_file)
+
+    def __del__(self) -> None:
+        for _, stream in self._idle_streams:
+            stream.close()
+
+    def __reduce__(self) -> tuple[type["Endpoint"], tuple[str, str | None]]:
+        return Endpoint, (self.url, self._ca_file)
 
     def send_request(
         self, method: str, path: str, token: str, body: bytes, on_pending: Callable[[], None]
@@ -74,26 +85,31 @@ class Endpoint:
             f"{authorization}Accept-Encoding: identity\r\nContent-Type: application/json\r\n"
             f"Content-Length: {len(body)}\r\n\r\n"
         )
-        unsent = memoryview(head.encode("ascii") + body)
-        response = None
-        with self._open_connection() as stream:
-            deadline = time.monotonic() + PENDING_INTERVAL_SECONDS
-            while response is None or response.status_code is None:
-                if (timeout := deadline - time.monotonic()) <= 0:
-                    on_pending()
-                    deadline = time.monotonic() + PENDING_INTERVAL_SECONDS
-                    continue
-                stream.settimeout(timeout)
-                try:
-                    if unsent:
-                        unsent = unsent[stream.send(unsent) :]
-                    else:
-                        response = response or Response()
-                        response.feed_data(stream.recv(RECEIVE_BYTES))
-                except TimeoutError as error:
-                    if error.errno is not None:  # ETIMEDOUT: the keepalive probes failed
-                        raise
+        stream = self._take_idle_stream() or self._open_connection()
+        try:
+            response = exchange_messages(stream, head.encode("ascii") + body, on_pending)
+        except BaseException:
+            stream.close()
+            raise
+        if response.keeps_connection:
+            self._idle_streams.append((os.getpid(), stream))
+        else:
+            stream.close()
+        assert response.status_code is not None
         return response.status_code, response.take_body()
+
+    def _take_idle_stream(self) -> socket.socket | None:
+        """An idle stream is readable only if it has closed. Threads may call this at once."""
+        while True:
+            try:
+                process_id, stream = self._idle_streams.pop()
+            except IndexError:
+                return None
+            with selectors.DefaultSelector() as selector:
+                selector.register(stream, selectors.EVENT_READ)
+                if process_id == os.getpid() and not selector.select(0):
+                    return stream
+            stream.close()
 
     def _open_connection(self) -> socket.socket:
         host = self._host.encode("ascii")  # a `str` would import the IDNA codec
@@ -103,6 +119,29 @@ class Endpoint:
         if self._context is None:
             return stream
         return self._context.wrap_socket(stream, server_hostname=host)
+
+
+def exchange_messages(
+    stream: socket.socket, request: bytes, on_pending: Callable[[], None]
+) -> Response:
+    unsent, response = memoryview(request), None
+    deadline = time.monotonic() + PENDING_INTERVAL_SECONDS
+    while response is None or response.status_code is None:
+        if (timeout := deadline - time.monotonic()) <= 0:
+            on_pending()
+            deadline = time.monotonic() + PENDING_INTERVAL_SECONDS
+            continue
+        stream.settimeout(timeout)
+        try:
+            if unsent:
+                unsent = unsent[stream.send(unsent) :]
+            else:
+                response = response or Response()
+                response.feed_data(stream.recv(RECEIVE_BYTES))
+        except TimeoutError as error:
+            if error.errno is not None:  # ETIMEDOUT: the keepalive probes failed
+                raise
+    return response
 
 
 def enable_keepalive(stream: socket.socket) -> None:
