@@ -1,6 +1,6 @@
 """The assignment of a job's first exchange, updated for what has changed since the last job."""
 
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass
 from itertools import chain, islice
@@ -165,6 +165,8 @@ class AssignmentPlanner:
         self._registry = registry
         self._budget = budget
         self._schedules: dict[str, _DatasetSchedule] = {}  # by dataset
+        # By dataset, each worker's rows in the commit's exchanges since the last plan.
+        self._hashed: defaultdict[str, Counter[str]] = defaultdict(Counter)
 
     def inherit_plans(self, standby: "AssignmentPlanner") -> None:
         """Continue from the state of `standby`, whose `BlockLocations` must be used from now on."""
@@ -198,6 +200,7 @@ class AssignmentPlanner:
         """Assign the rows that have a ready holder, in steps between which anything may change."""
         speeds, list_workers = self._registry.speeds, self._registry.list_plannable_workers
         saved, block_count = yield from self._update_schedule(snapshot, locations, list_workers)
+        self._hashed.pop(snapshot.dataset, None)
         saved.schedule.row_limits = self._registry.row_limits
         saved.schedule.rebalance_rows(saved.list_holders, speeds, self.owners, self._budget)
         self._budget.reserve_blocks(block_count)
@@ -211,18 +214,28 @@ class AssignmentPlanner:
     def create_commit_plan(
         self, snapshot: Snapshot, locations: BlockLocations
     ) -> Generator[int, None, AssignmentPlan]:
-        """Assign rows that no worker has cached, and leave the dataset's schedule as it is."""
-        ready = set(self._registry.list_workers(Liveness.READY))
+        """Assign rows that no worker has cached. Each then owns them, since it has decoded them."""
+        saved, speeds = self._schedules.get(snapshot.dataset), self._registry.speeds
+        schedule, hashed = saved.schedule if saved else Schedule(), self._hashed[snapshot.dataset]
+        loads = {
+            name: ((schedule.get_row_count(name) + hashed[name]) / speeds.get(name, 1.0), name)
+            for name in self._registry.list_workers(Liveness.READY)
+        }
         holders, unassigned_rows = {}, RowSet({})
         ranges = [(block.id, 0, block.row_count) for block in snapshot.blocks if block.row_count]
         for rows, all_holders in locations.find_holders(ranges):
-            if not (names := sorted(ready.intersection(all_holders))):
+            if not (
+                names := sorted(filter(loads.__contains__, all_holders), key=loads.__getitem__)
+            ):
                 unassigned_rows.add([rows])
             else:
                 holders[rows] = names
         assignment = assign_evenly(holders)
         yield len(holders) // 2
         parts = [(name, Part(ranges)) for name, ranges in assignment.items()]
+        for name, ranges in assignment.items():
+            hashed[name] += count_rows(ranges)
+            self.owners.add_ranges(name, [rows for rows in ranges if len(holders[rows]) > 1])
         return AssignmentPlan(parts, unassigned_rows)
 
     def prepare_plan(self, snapshot: Snapshot, locations: BlockLocations) -> Work:

@@ -47,6 +47,9 @@ class Schedule:
         self._rebalance_count = 0
         self.row_limits: Mapping[str, float] = {}  # the rows that each worker can keep cached
 
+    def get_row_count(self, worker: str) -> int:
+        return self._row_counts.get(worker, 0)
+
     def get_part(self, worker: str) -> Part | None:
         self._apply_change(worker)
         return self._parts.get(worker)
