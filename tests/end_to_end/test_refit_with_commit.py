@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from fewround import ClientError, CommitRefusedError, Fit
+from fewround import ClientError, CommitRefusedError, Fit, RefusalError
 from tests.end_to_end.test_refit_commands import (
     NEW,
     OLD,
@@ -79,6 +79,38 @@ def test_refused_commit_refits_nothing_and_can_be_retried(cluster):
     assert "Dry run" in cluster.run_command(*words, "--dry-run").stdout
     assert list_snapshot_row_counts(cluster, "incomplete") == [len(OLD)]
     assert cluster.run_json(*words, "--idempotency-key", "tuesday")["row_count"] == row_count
+
+
+def test_night_has_one_round_which_starts_before_the_commit_is_saved(cluster):
+    first = cluster.client.refit(fit_and_write_delivery(cluster, "overlap"), snapshot="latest")
+    refit = cluster.client.refit(first, commit=True)
+    assert_is_pooled_fit(refit)
+    manifest = refit.result.manifest
+    assert (
+        manifest.started_at < cluster.client.get_dataset("overlap")["snapshots"][0]["committed_at"]
+    )
+    assert [(entry.name, entry.bytes) for entry in manifest.exchanges] == [("holders", 0)]
+
+
+def test_round_of_a_refused_commit_leaves_no_trace(cluster):
+    create_dataset(cluster, "repeated")
+    first = cluster.client.fit("repeated", f"claims ~ {TERMS}", exposure="exposure")
+    write_block(cluster, "repeated", "c", OLD[:4000])
+    with pytest.raises(CommitRefusedError) as raised:
+        cluster.client.refit(first, commit=True)
+    assert raised.value.outcome["obstacles"][0]["code"] == "repeated_rows"
+    assert list_snapshot_row_counts(cluster, "repeated") == [len(OLD)]
+    assert not any(worker["task_count"] for worker in cluster.client.get_status()["workers"])
+    write_block(cluster, "repeated", "c", NEW)
+    assert_is_pooled_fit(cluster.client.refit(first, commit=True))
+
+
+def test_refusal_of_the_early_round_follows_the_commit(cluster):
+    first = fit_and_write_delivery(cluster, "negative")
+    write_block(cluster, "negative", "c", NEW.assign(exposure=-NEW.exposure))
+    with pytest.raises(RefusalError, match="Exposure is negative"):
+        cluster.client.refit(first, commit=True)
+    assert list_snapshot_row_counts(cluster, "negative") == [len(POOLED), len(OLD)]
 
 
 def test_invalid_request_commits_nothing(cluster):

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Callable
 from typing import Protocol
 
 from fewround.coordinator.datasets import (
@@ -15,9 +16,13 @@ from fewround.coordinator.hashing.collector import HashSampleCollector
 from fewround.datasets.difference import Difference
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.api import CommitRequest
+from fewround.protocol.block_table import OrderedBlocks
 from fewround.protocol.commit import CommitOutcome
-from fewround.protocol.datasets import Inventory
+from fewround.protocol.datasets import Inventory, Snapshot
+from fewround.store.changelog import compute_snapshot_id
 from fewround.store.repository import Repository
+
+OnCandidate = Callable[[Snapshot], None]
 
 
 class Leader(Protocol):
@@ -36,17 +41,24 @@ class Leader(Protocol):
     def prepare_snapshot(self, dataset: str, snapshot_id: str) -> None: ...
 
 
-async def run_commit(leader: Leader, name: str, request: CommitRequest) -> CommitOutcome:
-    """Wait for briefly silent workers only if the commit would be refused without them."""
+async def run_commit(
+    leader: Leader, name: str, request: CommitRequest, on_candidate: OnCandidate = lambda _: None
+) -> CommitOutcome:
+    """Wait for briefly silent workers only if the commit would be refused without them.
+
+    `on_candidate` gets the snapshot that the commit would make, whenever new files are being read.
+    """
     async with leader.commit_locks[name]:
         # The leadership may have ended during the wait for `commit_locks`.
         await leader.repository.confirm_leadership()
         inventories = await leader.driver.scan_dataset(name)
-        outcome = await _commit_inventories(leader, name, request, inventories)
+        outcome = await _commit_inventories(leader, name, request, inventories, on_candidate)
         if outcome.status == "refused" and (absent := _list_absent(leader, name, inventories)):
             inventories = await leader.driver.scan_dataset(name, absent.union(inventories))
             if not absent.isdisjoint(inventories):
-                outcome = await _commit_inventories(leader, name, request, inventories)
+                outcome = await _commit_inventories(
+                    leader, name, request, inventories, on_candidate
+                )
     leader.broadcast_leader_state()
     if outcome.status == "committed" and outcome.snapshot:
         leader.prepare_snapshot(name, outcome.snapshot)
@@ -61,15 +73,30 @@ def _list_absent(leader: Leader, name: str, inventories: dict[str, Inventory]) -
     return frozenset(filter(core.registry.is_recently_heard, workers))
 
 
+def _create_candidate(difference: Difference, change: SchemaChange) -> Snapshot:
+    dataset, schema = difference.dataset, change.schema if change.is_changed else None
+    snapshot_id = compute_snapshot_id(dataset, difference.blocks, schema)
+    schema = dataset.get_schema(dataset.latest_snapshot) if schema is None else schema
+    return Snapshot(dataset.name, snapshot_id, OrderedBlocks(difference.blocks), schema)
+
+
 async def _commit_inventories(
-    leader: Leader, name: str, request: CommitRequest, inventories: dict[str, Inventory]
+    leader: Leader,
+    name: str,
+    request: CommitRequest,
+    inventories: dict[str, Inventory],
+    on_candidate: OnCandidate,
 ) -> CommitOutcome:
     leader.check_serving()  # a worker that connected during the scan may know a later store
 
     async def compare_rows(difference: Difference, change: SchemaChange) -> RowComparison:
         store_id = leader.repository.store_revision.store_id
         comparison = await leader.hash_samples.compare_rows(
-            leader.driver, store_id, difference, change
+            leader.driver,
+            store_id,
+            difference,
+            change,
+            lambda: on_candidate(_create_candidate(difference, change)),
         )
         leader.check_serving()
         return comparison

@@ -38,7 +38,10 @@ class Execution:
         program: Program,
         members: Set[str],
         levels: LevelsCache,
+        is_committed: asyncio.Event | None = None,
     ) -> None:
+        """Until `is_committed` is set, the job runs only its first exchange."""
+        self._is_committed = is_committed
         self._driver = driver
         self._job = job
         self._program = program
@@ -92,6 +95,8 @@ class Execution:
         while isinstance(step, Exchange):
             aggregates = await self._collect_replies(step, records)
             step = await asyncio.to_thread(resume_program, self._program, aggregates, snapshot)
+            if self._is_committed:
+                await self._is_committed.wait()
             for entry in records[-1].result.contributions if records else ():
                 entry.aggregate.sums = NO_SUMS  # the records outlive the arrays, which can be large
 

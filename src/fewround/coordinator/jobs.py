@@ -7,15 +7,17 @@ from collections.abc import Awaitable, Callable, Container, Coroutine, Set
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import structlog
 from msgspec.structs import replace
 
 from fewround.coordinator import catalog, metrics
+from fewround.coordinator.commits import OnCandidate
 from fewround.coordinator.core.events import JobOpened, LatestCommit
 from fewround.coordinator.documents import abbreviate_status, encode_unsuccessful_job
 from fewround.coordinator.driver import Driver
+from fewround.coordinator.early_run import EarlyRun
 from fewround.coordinator.errors import ApiError, JobFailedError
 from fewround.coordinator.execution import Execution
 from fewround.coordinator.levels_cache import LevelsCache
@@ -32,6 +34,7 @@ from fewround.protocol.api import (
     Progress,
     RefitSubmission,
 )
+from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.job_kinds import embed_fits, get_formula, get_job_kind
@@ -43,6 +46,7 @@ from fewround.store.interface import (
     StoreFullError,
     StoreUnavailableError,
 )
+from fewround.store.records import HeldBlock
 from fewround.store.repository import Repository
 
 _FULL_STORE_RETRY_SECONDS = 1.0
@@ -54,7 +58,7 @@ logger = structlog.get_logger()
 
 _Value = TypeVar("_Value")
 CreateTask = Callable[[Coroutine[Any, Any, None]], asyncio.Task[None]]
-RunCommit = Callable[[str, CommitRequest], Awaitable[CommitOutcome]]
+RunCommit = Callable[[str, CommitRequest, OnCandidate], Awaitable[CommitOutcome]]
 
 
 @dataclass(slots=True)
@@ -238,13 +242,17 @@ class JobService:
         job = self.active[status.job_id]
         try:
             submission = submission or await self._repository.load_submission(status.job_id)
-            if commit := _get_commit(submission):
-                status = await _retry_while_full(
-                    job, partial(self._commit_delivery, status, submission, commit)
-                )
-                submission = replace(submission, commit=None, snapshot=status.snapshot)
-            job.execution = await self._prepare_execution(status, submission)
-            result = replace(await job.execution.run_job(), commit=job.commit)
+            async with EarlyRun(partial(self._execute_job, status, submission)) as early:
+                if commit := _get_commit(submission):
+                    status = await _retry_while_full(
+                        job, partial(self._commit_delivery, status, submission, commit, early)
+                    )
+                result = await early.wait_for_result()
+            if result is None:
+                snapshot = await self._load_snapshot(status)
+                result = await self._execute_job(status, submission, snapshot)
+            assert job.execution
+            result = replace(result, commit=job.commit)
             return await _retry_while_full(
                 job, partial(self._save_result, status, job.execution, result)
             )
@@ -278,7 +286,7 @@ class JobService:
                 self._assignment_logs[status.dataset] = log_id, stored.head
 
     async def _commit_delivery(
-        self, status: JobStatus, submission: AnySubmission, request: CommitRequest
+        self, status: JobStatus, submission: AnySubmission, request: CommitRequest, early: EarlyRun
     ) -> JobStatus:
         """Return `status` with the commit's snapshot.
 
@@ -290,7 +298,7 @@ class JobService:
             request = replace(request, parent=None)
         job.is_committing = True
         try:
-            job.commit = outcome = await self._run_commit(status.dataset, request)
+            job.commit = outcome = await self._run_commit(status.dataset, request, early.start_job)
         finally:
             job.is_committing = False
         if outcome.obstacles:
@@ -298,36 +306,55 @@ class JobService:
             paths = dict.fromkeys(path for obstacle in outcome.obstacles for path in obstacle.paths)
             raise RefusalError("commit_refused", message, paths)
         status = replace(status, snapshot=outcome.snapshot or "")
+        await early.record_commit(status.snapshot)
         with suppress(StoreFullError):  # the final status has the snapshot too
             await self._repository.save_job(status, submission)
         return status
 
-    async def _prepare_execution(self, status: JobStatus, submission: AnySubmission) -> Execution:
-        repository = self._repository
+    async def _load_snapshot(self, status: JobStatus) -> Snapshot:
         if not status.snapshot:
             message = f"Nothing is committed yet. Run `fewround dataset commit {status.dataset}`."
             raise RefusalError("uncommitted_changes", message, [status.dataset])
-        snapshot = await repository.load_snapshot(status.dataset, status.snapshot)
+        return await self._repository.load_snapshot(status.dataset, status.snapshot)
+
+    async def _execute_job(
+        self,
+        status: JobStatus,
+        submission: AnySubmission,
+        snapshot: Snapshot,
+        is_committed: asyncio.Event | None = None,
+    ) -> Result:
+        """With `is_committed`, `snapshot` is the candidate of an `EarlyRun`."""
+        repository, has_commit = self._repository, _get_commit(submission) is not None
         fits, new_blocks = await catalog.load_fits(repository, submission), None
         kind = get_job_kind(submission)
         if kind.previous_field and (previous := fits.get(kind.previous_field)):
             new_blocks = await catalog.list_new_blocks(repository, previous, snapshot)
         await repository.load_blocks(repository.datasets[status.dataset])
+        members = repository.datasets[status.dataset].members
+        candidate = LatestCommit(members, cast(PackedBlocks[HeldBlock], snapshot.table))
+
+        def get_latest_commit() -> LatestCommit:
+            is_early = is_committed and not is_committed.is_set()
+            return candidate if is_early else self._get_latest_commit(status.dataset)
+
+        is_pinned = has_commit or submission.snapshot
         job = JobOpened(
             job_id=status.job_id,
             snapshot=snapshot,
-            committed_ids=None if submission.snapshot else await self._load_known_ids(snapshot),
-            is_scanned=self.active[status.job_id].commit is not None,
+            committed_ids=None if is_pinned else await self._load_known_ids(snapshot),
+            is_scanned=has_commit,
             priority=status.priority,
             submitted_at=status.submitted_at,
             delay_timeout=submission.delay_timeout,
             change_times=repository.datasets[status.dataset].change_times,
-            get_latest_commit=partial(self._get_latest_commit, status.dataset),
+            get_latest_commit=get_latest_commit,
         )
-        members = set(repository.datasets[status.dataset].members)
         program = create_program(submission, fits, new_blocks)
         levels = self._levels if kind.uses_cached_levels else LevelsCache()
-        return Execution(self._driver, job, program, members, levels)
+        execution = Execution(self._driver, job, program, set(members), levels, is_committed)
+        self.active[status.job_id].execution = execution
+        return await execution.run_job()
 
     def _get_latest_commit(self, dataset: str) -> LatestCommit:
         """Return the same object until the dataset changes."""

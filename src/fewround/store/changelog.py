@@ -78,9 +78,7 @@ def create_entry(
     if blocks.digest == previous.digest and dataset.latest_snapshot and not schema:
         return LogEntry(dataset, updated, new_identities, None)
 
-    # The id depends on the whole history, so a restored store cannot reuse it for other blocks.
-    history = (dataset.name, dataset.latest_snapshot, str(blocks.digest), schema)
-    snapshot_id = xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(history, order="deterministic"))
+    snapshot_id = compute_snapshot_id(dataset, blocks, schema)
     summary = SnapshotSummary(snapshot_id, committed_at, len(blocks), blocks.row_count)
     snapshot = SnapshotRecord(
         summary, dataset.checkpoint_sequence, sequence, idempotency_key, request_digest, schema
@@ -88,6 +86,14 @@ def create_entry(
     snapshots = dataset.snapshots | {snapshot_id: snapshot}
     dataset = replace(dataset, latest_snapshot=snapshot_id, snapshots=snapshots)
     return LogEntry(dataset, updated, new_identities, snapshot)
+
+
+def compute_snapshot_id(
+    dataset: DatasetRecord, blocks: PackedBlocks[HeldBlock], schema: Schema | None
+) -> str:
+    """The id depends on the whole history, so a restored store cannot reuse it for other blocks."""
+    history = (dataset.name, dataset.latest_snapshot, str(blocks.digest), schema)
+    return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(history, order="deterministic"))
 
 
 def replay_entries(

@@ -169,7 +169,8 @@ class TaskRunner:
             if task.rank < _QUIET_RANK:
                 delay = self._queue.add_entry(_QUIET_RANK)
                 loop.call_later(_QUIET_SECONDS, self._queue.release_entry, delay)
-            if aggregate is None:
+            # A commit's job has no next task, and the refit's round may be waiting.
+            if aggregate is None or isinstance(inspect_request(task.request), HashRequest):
                 self._queue.release_entry(entry)
             else:
                 self._reserved_entries.setdefault(task.token.job_id, []).append(entry)

@@ -5,7 +5,7 @@ The store has none of them. Every coordinator obtains them from the workers, whi
 
 import asyncio
 from collections import Counter
-from collections.abc import Collection, Coroutine, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Coroutine, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import TypeVar
@@ -120,9 +120,17 @@ class HashSampleCollector:
         self._idle_tasks: dict[str, asyncio.Task[object]] = {}  # by dataset
 
     async def compare_rows(
-        self, driver: Driver, store_id: str, difference: Difference, change: SchemaChange
+        self,
+        driver: Driver,
+        store_id: str,
+        difference: Difference,
+        change: SchemaChange,
+        on_read: Callable[[], None] = lambda: None,
     ) -> RowComparison:
-        """Check the new blocks for repeated rows. Only blocks without a saved sample are read."""
+        """Check the new blocks for repeated rows. Only blocks without a saved sample are read.
+
+        `on_read` is called as each exchange for new blocks starts.
+        """
         name, blocks = difference.dataset.name, difference.blocks
         if (idle_task := self._idle_tasks.get(name)) and idle_task.cancel():
             await asyncio.wait([idle_task])
@@ -139,6 +147,7 @@ class HashSampleCollector:
                 return RowComparison(obstacles)
             if restored.index.runs:
                 state = await self._cache.add_samples(name, state, restored.index)
+            exchanges.on_start = on_read
             new = await _collect_new_samples(exchanges, request, difference, state.index)
         except HashingError as error:
             obstacle = create_file_obstacle("comparison_failed", error.files)

@@ -4,7 +4,7 @@ import asyncio
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import islice
 from typing import Protocol
 
@@ -81,6 +81,7 @@ class HashExchanges:
         self._dataset = dataset
         self._delay_timeout = delay_timeout
         self._priority = priority
+        self.on_start: Callable[[], None] = lambda: None  # called before each exchange
 
     async def collect_samples(
         self, request: HashRequest, blocks: Sequence[HeldBlock]
@@ -109,6 +110,7 @@ class HashExchanges:
         run = driver.core.jobs[job_id]
         try:
             await driver.wait_for_start(job_id)
+            self.on_start()
             result = await driver.run_exchange(
                 ExchangeRequested(
                     job_id=job_id,
