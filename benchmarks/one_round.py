@@ -10,7 +10,6 @@ import multiprocessing
 from dataclasses import replace
 
 import numpy as np
-from msgspec import structs
 from threadpoolctl import threadpool_limits
 
 from benchmarks.study.blocks import RowBlock
@@ -21,15 +20,14 @@ from fewround.model.design.design import get_coefficient_transform
 from fewround.model.matrices import Decomposition
 from fewround.passes.binding.levels import RowTotals
 from fewround.passes.encoded_rows import compute_column_sums
-from fewround.passes.pilot.local_fits import PilotRequest
 from fewround.passes.pilot.settings import Settings
+from fewround.passes.pilot.summary import SummaryRequest
 from fewround.passes.row_cache import RowCache
 from fewround.programs.binding.binding import bind_design
 from fewround.programs.newton.accuracy import MAXIMUM_LOG_ERROR
 from fewround.programs.newton.certificate import certify_step
-from fewround.programs.pilot.initial_estimate import compute_initial_estimate
 from fewround.programs.pilot.local_fits import solve_pairs
-from fewround.programs.pilot.sampling_interval import RoundForecast, choose_sampling
+from fewround.programs.pilot.sampling_interval import PilotNoise, RoundForecast, choose_sampling
 from fewround.programs.pilot.summary import bind_objective
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, unpack_result
 from fewround.protocol.rows import Column
@@ -40,7 +38,6 @@ from fewround.synthetic.portfolio import MAIN_FORMULA
 from tests.support.rows import create_source, iterate_encoded_batches, run_program
 
 FILE_ROW_COUNT = 1_000_000
-SUMMARY_WORKER_COUNT = 8  # their summary is scaled to all workers
 OUTCOME_COUNT = 1000
 TOLERANCE = FitOptions().tolerance
 
@@ -104,16 +101,10 @@ class Simulation:
         )
         return WorkerRows(batches, index), response_sums
 
-    def compute_summary(self, request):
-        workers = (self.create_worker(index)[0] for index in range(SUMMARY_WORKER_COUNT))
-        aggregate = merge_aggregates([worker.compute(request) for worker in workers])
-        scale = self.worker_count / SUMMARY_WORKER_COUNT
-        return structs.replace(aggregate, sums=scale * aggregate.sums)
-
 
 def simulate_worker(index):
     rows, response_sums = shared["simulation"].create_worker(index)
-    return rows.compute(shared["request"]).sums, response_sums
+    return rows.compute(shared["request"]), response_sums
 
 
 def compute_bounds(simulation, objective, request, replies):
@@ -123,12 +114,14 @@ def compute_bounds(simulation, objective, request, replies):
     policies = compute_sums(objective.design, objective.family, simulation.truth, batches)
     count, constant = len(replies), objective.bounds.constant
     hessian, decomposition = count * policies.hessian, Decomposition(count * policies.hessian)
-    pilot_sums, response_sums = map(np.array, zip(*replies, strict=True))
+    aggregates, response_sums = zip(*replies, strict=True)
+    pilot_sums, response_sums = np.array([x.sums for x in aggregates]), np.array(response_sums)
 
     def compute_step(worker_weights):
-        sums = unpack_result(Aggregate(sums=worker_weights @ pilot_sums), request.create_result())
+        aggregate = Aggregate(worker_weights @ pilot_sums, aggregates[0].maxima)
+        (pairs,) = unpack_result(aggregate, request.create_result()).fits.pairs
         gradient = worker_weights @ response_sums + count * policies.gradient
-        pilot = solve_pairs(objective, request.initial_estimate, sums.pairs[1]).estimate
+        pilot = solve_pairs(objective, np.zeros(len(gradient)), pairs).estimate
         step = simulation.truth + decomposition.solve(gradient) - pilot
         # A round moves its sums to the best intercept first.
         return step - constant * (constant @ hessian @ step) / (constant @ hessian @ constant)
@@ -163,18 +156,17 @@ def main():
     settings = Settings(sampling_interval=arguments.interval)
     totals = RowTotals(arguments.workers * simulation.row_count)
     sampling = choose_sampling(settings, totals.row_count)
-    objective, summary, _ = drive_program(
-        bind_objective(simulation.design, totals, sampling), simulation.compute_summary
-    )
-    initial_estimate = compute_initial_estimate(objective, summary)
-    share = RoundForecast(objective, summary, TOLERANCE).choose_score_share(initial_estimate)
-    print(f"interval {sampling.interval}; share of the rows in a partial score {share:.3f}")
-    request = PilotRequest(
-        objective.design, sampling, settings, initial_estimate, objective.event_information
-    )
+    request = SummaryRequest(simulation.design, sampling, settings=settings)
     shared.update(simulation=simulation, request=request)
     with multiprocessing.get_context("fork").Pool(arguments.processes) as pool:
         replies = pool.map(simulate_worker, range(arguments.workers))
+    objective, summary, _ = drive_program(
+        bind_objective(simulation.design, totals, sampling, settings),
+        lambda _: merge_aggregates([reply for reply, _ in replies]),
+    )
+    forecast = RoundForecast(objective, summary, TOLERANCE, PilotNoise(1.0, arguments.workers))
+    plan = forecast.plan_score(summary.compute_anchor(objective))
+    print(f"interval {sampling.interval}; partial score {plan}")
     bounds = compute_bounds(simulation, objective, request, replies)
     median, tail = np.quantile(bounds[1:], [0.5, 0.99], method="nearest")
     print(f"bound after one round {bounds[0]:.4f}; resampled: median {median:.4f}, 99% {tail:.4f}")

@@ -100,10 +100,10 @@ class CellBlock(RowBlock):
             self.read_row_count += 0 if request.reads_all_rows else self.row_count
             self.sample_key, self.sample = key, self.draw_sample(request.design, request.sampling)
         result = unpack_result(super().compute(request), request.create_result())
-        if isinstance(request, PilotRequest):
-            scale = self.sampled_row_count / max(result.sample_row_count, 1)
-            result.sample_row_count *= scale
-            result.evaluated_row_count *= scale
+        if fits := result if isinstance(request, PilotRequest) else getattr(result, "fits", None):
+            scale = self.sampled_row_count / max(fits.sample_row_count, 1)
+            fits.sample_row_count *= scale
+            fits.evaluated_row_count *= scale
         elif isinstance(request, SumsRequest):
             result.sample_row_count = self.sampled_row_count
         return pack_result(result)

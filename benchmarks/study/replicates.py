@@ -14,10 +14,7 @@ from benchmarks.study.reference import fit_reference, has_finite_estimate
 from fewround.errors import RefusalError
 from fewround.passes.pilot.settings import Settings
 from fewround.programs.newton.rounds import run_rounds
-from fewround.programs.pilot.initial_estimate import (
-    compute_initial_estimate,
-)
-from fewround.programs.pilot.pilot import adapt_settings, find_pilot
+from fewround.programs.pilot.pilot import adapt_settings, find_pilot, fits_in_summary
 from fewround.programs.pilot.sampling_interval import choose_sampling
 from fewround.programs.pilot.summary import bind_objective
 
@@ -54,7 +51,7 @@ class Replicate:
         self.summary_cost = Cost()
         defaults = adapt_settings(DEFAULTS, dataset.design, None)
         self.objective, self.summary, self.doubts = self.bind_objective(defaults, self.summary_cost)
-        self.initial_estimate = compute_initial_estimate(self.objective, self.summary)
+        self.initial_estimate = self.summary.compute_anchor(self.objective)
         self.default_pilot = self.run_pilot(self.summary, defaults, self.get_summary_cost())
         program = run_rounds(self.objective, self.default_pilot[1], TIGHTEST_TOLERANCE, self.doubts)
         start = self.driver.run_program(program).rounds[-1].coefficients
@@ -68,7 +65,9 @@ class Replicate:
     def bind_objective(self, settings, cost):
         self.driver.discard_samples()
         sampling = choose_sampling(settings, self.driver.pooled.row_count)
-        program = bind_objective(self.dataset.design, self.driver.pooled.totals, sampling)
+        design, totals = self.dataset.design, self.driver.pooled.totals
+        has_fits = fits_in_summary(design, sampling, settings)
+        program = bind_objective(design, totals, sampling, settings if has_fits else None)
         return self.driver.run_program(program, cost)
 
     def run_pilot(self, summary, settings, cost):

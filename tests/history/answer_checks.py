@@ -7,7 +7,8 @@ from tests.history.history import covers_rows, create_blocks
 from tests.history.oracle import MODELS_BY_FORMULA, compute_null_deviance, fit_pooled
 
 ORACLE_PRECISION = 1e-7  # standard errors
-QUORUMS = {"pilot": 0.75, "refinement": 0.75}  # these exchanges only select the starting point
+# These exchanges only select the starting point.
+QUORUMS = dict.fromkeys(("summary", "pilot", "refinement", "partial_score"), 0.75)
 MANIFEST_FIELDS = (
     "blocks",
     "pilot",

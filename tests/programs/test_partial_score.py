@@ -33,13 +33,13 @@ def compute_result(request, source):
 
 
 def fit_claims(frame):
-    """Return the checked result and the names of the exchanges after the pilot."""
+    """Return the checked result and the names of the exchanges after the levels."""
     exchanges, sources = [], [create_source(block) for block in split_rows(frame, [1, 2])]
     program = fit_model(ModelSpecification(formula=FORMULA), FitOptions(), settings=SPARSE)
     result = run_program(program, sources, exchanges)
     check_against_oracle(result, fit_dense(frame, FORMULA))
     names = [exchange.name for exchange in exchanges]
-    return result, names[names.index("pilot") + 1 :]
+    return result, names[1:]
 
 
 @pytest.mark.parametrize(
@@ -69,8 +69,23 @@ def test_runs_estimate_the_score_and_count_the_claims_exactly(formula, fields):
 
 def test_corrected_pilot_is_certified_in_one_round():
     result, names = fit_claims(create_claims(600_000, [0.6, 0.4]))
-    assert names == ["partial_score", "round"]
+    assert names == ["summary", "partial_score", "round"]
     assert 0 < result["manifest"]["pilot"]["score_share"] < 0.6
+
+
+@pytest.mark.parametrize("layout", ["shuffled", "by_level", "small_tasks"])
+def test_local_fits_need_their_own_exchange_only_if_tasks_have_few_claims(layout):
+    frame, exchanges = create_claims(600_000, [0.5, 0.3, 0.2]), []
+    blocks = split_rows(frame, [1] * (300 if layout == "small_tasks" else 6))
+    if layout == "by_level":  # each task's cross products are singular
+        blocks = [block for _, block in frame.groupby("a")]
+    program = fit_model(ModelSpecification(formula=FORMULA), FitOptions(), settings=SPARSE)
+    result = run_program(program, list(map(create_source, blocks)), exchanges)
+    check_against_oracle(result, fit_dense(frame, FORMULA))
+    names = [exchange.name for exchange in exchanges]
+    assert ("pilot" in names) == (layout == "small_tasks")
+    assert len(names) - names.count("levels") - names.count("pilot") <= 3
+    assert result["manifest"]["pilot"]["local_fit_count"] == 3 * len(blocks)
 
 
 @pytest.mark.parametrize("order", ["sorted", "policy_months"])
@@ -81,5 +96,5 @@ def test_similar_adjacent_rows_give_their_exact_score(order):
     else:
         frame["x"] = frame.x.to_numpy()[::12].repeat(12)
     result, names = fit_claims(frame)
-    assert names == ["partial_score", "round"]
+    assert names == ["summary", "partial_score", "round"]
     assert result["manifest"]["pilot"]["score_share"] > 0.6

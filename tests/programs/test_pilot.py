@@ -119,6 +119,7 @@ def test_sample_of_common_claims_is_bounded_by_memory(monkeypatch):
 @pytest.mark.parametrize("keeps_cache", [True, False])
 def test_rows_are_read_for_the_pilot_only_if_the_sample_is_lost(keeps_cache):
     frame, names = create_frame("poisson", 20_000), []
+    settings = Settings(sampling_interval=8, minimum_sample_row_count=1)  # it has a `pilot`
     source = create_source(frame)
     iterate_batches = source.iterate_batches
 
@@ -132,7 +133,7 @@ def test_rows_are_read_for_the_pilot_only_if_the_sample_is_lost(keeps_cache):
             source.cache = RowCache()
         return [compute_reply(exchange.request, source)]
 
-    result = drive_fit(ModelSpecification(formula=FORMULA), SAMPLED, compute_replies)
+    result = drive_fit(ModelSpecification(formula=FORMULA), settings, compute_replies)
 
     check_against_oracle(result, fit_dense(frame, FORMULA))
     assert ("pilot" in names) != keeps_cache

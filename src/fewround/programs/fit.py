@@ -33,10 +33,8 @@ from fewround.programs.newton.credibility_dispersion import (
 from fewround.programs.newton.rounds import Convergence, run_rounds
 from fewround.programs.newton.shape import estimate_shape
 from fewround.programs.pilot.partial_score import correct_pilot
-from fewround.programs.pilot.pilot import Pilot, adapt_settings, find_pilot
-from fewround.programs.pilot.sampling_interval import (
-    choose_sampling,
-)
+from fewround.programs.pilot.pilot import Pilot, adapt_settings, find_pilot, fits_in_summary
+from fewround.programs.pilot.sampling_interval import choose_quorum_share, choose_sampling
 from fewround.programs.pilot.start import check_start, convert_start
 from fewround.programs.pilot.summary import bind_objective
 from fewround.programs.review.metrics import evaluate_holdout
@@ -44,7 +42,7 @@ from fewround.programs.selection.cross_validation import cross_validate
 from fewround.programs.selection.penalty_path import select_alpha
 from fewround.programs.stored_basis import create_first_basis
 from fewround.protocol.aggregate import Result
-from fewround.protocol.exchange import Program, Request, Steps, run_exchange
+from fewround.protocol.exchange import QUORUM_SHARE, Program, Request, Steps, run_exchange
 from fewround.protocol.results import (
     CrossValidation,
     FitDiagnostics,
@@ -106,7 +104,14 @@ def fit_design(
     settings = adapt_settings(settings or Settings(), bound.design, options.order)
     sampling = choose_sampling(settings, bound.totals.row_count)
     design = yield from check_cluster_column(bound.design)
-    objective, summary, doubts = yield from bind_objective(design, bound.totals, sampling)
+    has_fits = start is None and fits_in_summary(design, sampling, settings)
+    objective, summary, doubts = yield from bind_objective(
+        design,
+        bound.totals,
+        sampling,
+        settings if has_fits else None,
+        choose_quorum_share(sampling) if has_fits else QUORUM_SHARE,
+    )
     objective = yield from add_saturated_likelihoods(objective)
     tolerance, validation, shape_estimate = options.tolerance, None, None
     if specification.has_path:

@@ -15,6 +15,7 @@ from fewround.protocol import results
 from fewround.protocol.aggregate import Aggregate, Label, Result, unpack_result
 
 ROUND_NAME = "round"  # of the exchanges that are listed under `manifest.rounds`
+QUORUM_SHARE = 0.75
 
 
 class Request(Struct, Generic[Result], frozen=True, tag=True):
@@ -63,7 +64,7 @@ class Exchange:
     name: str  # the phase that users see
     request: Request[Any]
     accepts_quorum: bool = False  # True lets the exchange close without the rows of late workers
-    quorum_share: float = 0.75  # of the snapshot's rows: the minimum with `accepts_quorum`
+    quorum_share: float = QUORUM_SHARE  # of the snapshot's rows: the minimum with `accepts_quorum`
     details: ExchangeDetails = field(default_factory=ExchangeDetails)
     block_ids: frozenset[str] | None = None  # the snapshot's blocks to cover; None covers all
     # Blocks that a stored pass sums separately. Each worker is told only of its own.

@@ -1,10 +1,10 @@
 """Ridge fits of a worker's rows and of their nested sub-blocks, combined by extrapolation."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec import structs
 from scipy.linalg.lapack import dposv, dpotrs
 
 from fewround.kernels.sums import compute_sums
@@ -23,6 +23,8 @@ EXTRAPOLATION_WEIGHTS = ((1.0,), (2.0, -1.0), (8 / 3, -2.0, 1 / 3))
 _PREDICTOR_STEP_LIMIT = 2.0
 _MINIMUM_RIDGE = 1e-8  # keeps a level that the rows lack at the initial estimate
 
+ComputeAnchor = Callable[[slice], FloatArray]  # from the indices of subsamples
+
 
 @dataclass(frozen=True, slots=True)
 class LocalFit:
@@ -35,6 +37,40 @@ class LocalFit:
     pass_count: int = 0
 
 
+@dataclass(slots=True)
+class PairSums:
+    """A weighted sum of the linear models g - H (θ - estimate) of fits' scores."""
+
+    hessian: FloatArray  # Σ H, as a packed triangle
+    gradient: FloatArray  # Σ g
+    moment: FloatArray  # Σ H d, where d is a fit's estimate minus the initial estimate
+    spread: float = 0.0  # Σ d'H d
+
+    def add_fit(self, fit: LocalFit, initial_estimate: FloatArray, weight: float = 1.0) -> None:
+        hessian, displacement = weight * fit.hessians.sum(axis=0), fit.estimate - initial_estimate
+        self.hessian += pack_triangle(hessian)
+        self.gradient += weight * fit.gradients.sum(axis=0)
+        self.moment += hessian @ displacement
+        self.spread += float(displacement @ hessian @ displacement)
+
+
+@dataclass(slots=True)
+class PilotResult:
+    pairs: tuple[PairSums, ...]  # any at the shared anchor, and last the extrapolated ones
+    row_count: int = 0  # that the fitted samples stand for
+    task_count: int = 0
+    fit_count: int = 0
+    unconverged_fit_count: int = 0
+    sample_row_count: int = 0
+    evaluated_row_count: int = 0  # sampled rows times the passes over them
+
+
+def create_pilot_result(design: Design, pair_count: int) -> PilotResult:
+    size = len(design.parameter_names)
+    hessians = np.zeros((pair_count, *get_triangle_shape(size)))
+    return PilotResult(tuple(PairSums(h, np.zeros(size), np.zeros(size)) for h in hessians))
+
+
 @dataclass(frozen=True, slots=True)
 class LocalFitter:
     design: Design
@@ -45,8 +81,39 @@ class LocalFitter:
     event_information: float  # the unit of the ridge and of the decrement limit
     check_interrupt: Callable[[], None]
 
+    def add_fits(
+        self, result: PilotResult, sample: Sample, compute_anchor: ComputeAnchor | None = None
+    ) -> None:
+        """Displacements are from `initial_estimate`, which is also the default anchor."""
+        row_counts = np.array([x.batch.row_count if x else 0 for x in sample.subsamples])
+        # A sparse sample's noise is far larger than the error that a further pass would remove.
+        sparsity = max(sample.row_count / max(int(row_counts.sum()), 1), 1.0)
+        limit, origin = sparsity * self.settings.decrement_limit, self.initial_estimate
+        fitter = replace(
+            self,
+            initial_estimate=compute_anchor(slice(None)) if compute_anchor else origin,
+            settings=structs.replace(self.settings, decrement_limit=limit),
+        )
+        start = fitter.evaluate_subsamples(sample.subsamples, fitter.initial_estimate)
+        if start is None:
+            return
+        result.row_count, result.task_count = sample.row_count, 1
+        result.sample_row_count = result.evaluated_row_count = int(row_counts.sum())
+        for pairs in result.pairs[:-1]:
+            pairs.add_fit(start, origin)
+        tree = fitter.fit_tree(sample.subsamples, start, compute_anchor)
+        for weight, fits in zip(EXTRAPOLATION_WEIGHTS[self.settings.order], tree, strict=True):
+            for fit, counts in zip(fits, row_counts.reshape(len(fits), -1), strict=True):
+                result.pairs[-1].add_fit(fit, origin, weight)
+                result.fit_count += 1
+                result.unconverged_fit_count += not fit.is_converged
+                result.evaluated_row_count += int(counts.sum()) * (fit.pass_count - 1)
+
     def fit_tree(
-        self, subsamples: Sequence[Subsample | None], start: LocalFit
+        self,
+        subsamples: Sequence[Subsample | None],
+        start: LocalFit,
+        compute_anchor: ComputeAnchor | None = None,
     ) -> list[list[LocalFit]]:
         """Return the fit of the block, then those of its halves and quarters, up to the order.
 
@@ -61,11 +128,10 @@ class LocalFitter:
                 parent = tree[-1][index // 2]
                 half = slice(index % 2 * size, (index % 2 + 1) * size)
                 start = LocalFit(parent.estimate, parent.gradients[half], parent.hessians[half])
-                fits.append(
-                    self._fit_subsamples(
-                        subsamples[index * size : (index + 1) * size], start, ridge
-                    )
-                )
+                indices = slice(index * size, (index + 1) * size)
+                anchor = compute_anchor(indices) if compute_anchor else self.initial_estimate
+                fitter = replace(self, initial_estimate=anchor)
+                fits.append(fitter._fit_subsamples(subsamples[indices], start, ridge))
             tree.append(fits)
         return tree
 
@@ -117,32 +183,6 @@ class LocalFitter:
         return step * (_PREDICTOR_STEP_LIMIT / max(bound(step), _PREDICTOR_STEP_LIMIT))
 
 
-@dataclass(slots=True)
-class PairSums:
-    """A weighted sum of the linear models g - H (θ - estimate) of fits' scores."""
-
-    hessian: FloatArray  # Σ H, as a packed triangle
-    gradient: FloatArray  # Σ g
-    moment: FloatArray  # Σ H d, where d is a fit's estimate minus the initial estimate
-    spread: float = 0.0  # Σ d'H d
-
-    def add_fit(self, fit: LocalFit, initial_estimate: FloatArray, weight: float = 1.0) -> None:
-        hessian, displacement = weight * fit.hessians.sum(axis=0), fit.estimate - initial_estimate
-        self.hessian += pack_triangle(hessian)
-        self.gradient += weight * fit.gradients.sum(axis=0)
-        self.moment += hessian @ displacement
-        self.spread += float(displacement @ hessian @ displacement)
-
-
-@dataclass(slots=True)
-class PilotResult:
-    pairs: tuple[PairSums, ...]  # at the initial estimate, then extrapolated
-    fit_count: int = 0
-    unconverged_fit_count: int = 0
-    sample_row_count: int = 0
-    evaluated_row_count: int = 0  # sampled rows times the passes over them
-
-
 class PilotRequest(SampleRequest[PilotResult], frozen=True):
     sampling: Sampling
     settings: Settings
@@ -150,36 +190,17 @@ class PilotRequest(SampleRequest[PilotResult], frozen=True):
     event_information: float
 
     def create_result(self) -> PilotResult:
-        size = len(self.initial_estimate)
-        hessians = np.zeros((2, *get_triangle_shape(size)))
-        return PilotResult(tuple(PairSums(h, np.zeros(size), np.zeros(size)) for h in hessians))
+        return create_pilot_result(self.design, pair_count=2)
 
     def add_sample(
         self, result: PilotResult, sample: Sample, check_interrupt: Callable[[], None]
     ) -> None:
-        row_counts = np.array(
-            [subsample.batch.row_count if subsample else 0 for subsample in sample.subsamples]
-        )
-        # A sparse sample's noise is far larger than the error that a further pass would remove.
-        sparsity = max(sample.row_count / max(int(row_counts.sum()), 1), 1.0)
-        fitter = LocalFitter(
+        LocalFitter(
             self.design,
             get_family(self.design.specification),
             create_predictor_bounds(self.design),
             self.initial_estimate,
-            replace(self.settings, decrement_limit=sparsity * self.settings.decrement_limit),
+            self.settings,
             self.event_information,
             check_interrupt,
-        )
-        start = fitter.evaluate_subsamples(sample.subsamples, self.initial_estimate)
-        if start is None:
-            return
-        result.sample_row_count = result.evaluated_row_count = int(row_counts.sum())
-        result.pairs[0].add_fit(start, self.initial_estimate)
-        weights = EXTRAPOLATION_WEIGHTS[self.settings.order]
-        for weight, fits in zip(weights, fitter.fit_tree(sample.subsamples, start), strict=True):
-            for fit, counts in zip(fits, row_counts.reshape(len(fits), -1), strict=True):
-                result.pairs[1].add_fit(fit, self.initial_estimate, weight)
-                result.fit_count += 1
-                result.unconverged_fit_count += not fit.is_converged
-                result.evaluated_row_count += int(counts.sum()) * (fit.pass_count - 1)
+        ).add_fits(result, sample)

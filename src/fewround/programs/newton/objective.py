@@ -10,6 +10,7 @@ from fewround.model.design.design import Design, get_coefficient_transform
 from fewround.model.design.penalty import Penalty
 from fewround.model.design.predictor_bounds import PredictorBounds, create_predictor_bounds
 from fewround.model.families.families import Family
+from fewround.passes.pilot.sample_sums import compute_event_information
 from fewround.protocol.aggregate import FloatArray
 
 
@@ -69,9 +70,8 @@ class Objective:
     @cached_property
     def event_information(self) -> float:
         """The information per row of the rarer class: about 1 for Poisson claims of unit weight."""
-        mean = self.totals.mean_response
-        information = self.family.evaluate_rows(mean, self.family.apply_link(mean))[2]
-        return float(information * self.totals.weight_total / self.totals.event_count)
+        weight = self.totals.weight_total / self.totals.event_count
+        return compute_event_information(self.family, self.totals.mean_response, weight)
 
     def bound_change(self, step: FloatArray) -> float:
         """Bound the change of any row's log information under `step`."""

@@ -15,11 +15,14 @@ from fewround.passes.pilot.settings import Settings
 from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.steps import adjust_step
 from fewround.programs.pilot.sample_steps import BIAS_LIMIT, add_ridge
+from fewround.programs.pilot.summary import Summary
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
 
 # A sample of at most this share of the rows is sparse: a refinement on it is worth an exchange.
 _SPARSE_SAMPLE_SHARE = 0.125
+# The summary's local fits must stand for this share of the rows.
+_MINIMUM_FITTED_SHARE = 0.7
 
 Pairs = Literal["extrapolated", "anchor"]
 
@@ -37,6 +40,17 @@ class LocalFits(PairSolution):
     pairs: Pairs  # those that were solved
     is_sparse: bool
     sums: PilotResult
+
+
+def solve_summary_fits(objective: Objective, summary: Summary) -> LocalFits | None:
+    """Return None if the local fits must be repeated around the pooled anchor."""
+    sums, row_count = summary.fits, objective.totals.observation_count
+    if sums is None or sums.row_count < _MINIMUM_FITTED_SHARE * row_count:
+        return None
+    solution = solve_pairs(objective, np.zeros(len(objective.transform)), sums.pairs[-1])
+    if not math.isfinite(solution.bias):
+        return None
+    return LocalFits(solution.estimate, solution.bias, "extrapolated", True, sums)
 
 
 def run_local_fits(

@@ -12,25 +12,31 @@ from fewround.programs.newton.sampled_steps import take_score_step
 from fewround.programs.pilot.pilot import Pilot
 from fewround.programs.pilot.sampling_interval import RoundForecast
 from fewround.programs.pilot.summary import Summary
-from fewround.protocol.exchange import Steps
+from fewround.protocol.exchange import QUORUM_SHARE, Steps
 
 # A larger share of the rows saves too little of a round to risk another.
 _MAXIMUM_SCORE_SHARE = 0.6
-# A smaller one costs less than the exchange does anyway, and leaves no margin for similar rows.
-_MINIMUM_SCORE_SHARE = 1 / 32
 
 
 def correct_pilot(pilot: Pilot, summary: Summary, tolerance: float) -> Steps[Pilot]:
     """Return `pilot` after a partial score, or with a first round that sums only the score."""
-    forecast, sampling = RoundForecast(pilot.objective, summary, tolerance), summary.sampling
-    if not pilot.is_unbiased or not (share := forecast.choose_score_share(pilot.estimate)):
+    if not pilot.is_unbiased:
         return pilot
-    if share > _MAXIMUM_SCORE_SHARE:
+    forecast = RoundForecast(pilot.objective, summary, tolerance, pilot.noise)
+    sampling, plan = summary.sampling, forecast.plan_score(pilot.estimate)
+    if plan is None:
+        return pilot
+    if plan.share > _MAXIMUM_SCORE_SHARE:
         entry = structs.replace(pilot.entry, score_share=1.0, is_first_hessian_sampled=True)
         return replace(pilot, entry=entry, hessian_sampling=sampling)
-    rows = Thinned(max(share, _MINIMUM_SCORE_SHARE))
     estimate, row_count = yield from take_score_step(
-        "partial_score", pilot.objective, sampling, pilot.estimate, rows
+        "partial_score",
+        pilot.objective,
+        sampling,
+        pilot.estimate,
+        Thinned(plan.share),
+        accepts_quorum=True,
+        quorum_share=max(plan.quorum_share, QUORUM_SHARE),
     )
     entry = structs.replace(
         pilot.entry, score_share=min(row_count / sampling.pooled_row_count, 1.0)

@@ -1,22 +1,22 @@
 """The estimate of a fit's first round, from local fits or from the pooled sample."""
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field
 from typing import Literal
 
 import numpy as np
 from msgspec import structs
 
 from fewround.model.design.design import Design
-from fewround.model.design.penalty import Penalty
+from fewround.model.design.penalty import Penalty, is_penalized
 from fewround.passes.pilot.sampling import Sampling
 from fewround.passes.pilot.settings import Settings
 from fewround.passes.pilot.tails import list_heavy_variables
 from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.penalized_step import create_quadratic_model, solve_penalized_step
-from fewround.programs.pilot.initial_estimate import compute_initial_estimate
-from fewround.programs.pilot.local_fits import run_local_fits
+from fewround.programs.pilot.local_fits import run_local_fits, solve_summary_fits
 from fewround.programs.pilot.sample_steps import BIAS_LIMIT, refine_estimate
+from fewround.programs.pilot.sampling_interval import BREAK_EVEN_INTERVAL, PilotNoise
 from fewround.programs.pilot.summary import Summary
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
@@ -33,6 +33,7 @@ class Pilot:
     estimate: FloatArray
     entry: PilotEntry  # for the manifest
     is_unbiased: bool = False  # whether sampling causes nearly all of its error
+    noise: PilotNoise = field(default_factory=PilotNoise)
     # The arguments of `run_rounds`.
     hessian_sampling: Sampling | None = None
     tail_sampling: Sampling | None = None
@@ -49,16 +50,28 @@ def adapt_settings(settings: Settings, design: Design, order: Literal[0, 1, 2] |
     return settings
 
 
+def fits_in_summary(design: Design, sampling: Sampling, settings: Settings) -> bool:
+    """Return whether the summary's exchange should also have the local fits.
+
+    A dense sample needs a shared anchor instead, whose pairs can save a round.
+    """
+    is_sparse = sampling.interval >= BREAK_EVEN_INTERVAL
+    return is_sparse and settings.has_local_fits and not is_penalized(design)
+
+
 def find_pilot(objective: Objective, summary: Summary, settings: Settings) -> Steps[Pilot]:
     """Run the local fits, then Newton steps on the pooled sample while they can save a round."""
     if objective.penalty is not None:
         return (yield from _find_penalized_pilot(objective, objective.penalty, summary))
     sampling, tail_sampling = summary.sampling, None
-    estimate, bias = compute_initial_estimate(objective, summary), math.inf
+    local, bias, noise = solve_summary_fits(objective, summary), math.inf, PilotNoise()
+    estimate = local.estimate if local else summary.compute_anchor(objective)
     names = ["refinement"] * settings.refinement_limit
     entry = PilotEntry(method="pooled_sample", **structs.asdict(settings))
     if settings.has_local_fits:
-        local = yield from run_local_fits(objective, sampling, settings, estimate)
+        anchor_count = local.sums.task_count if local else 0
+        local = local or (yield from run_local_fits(objective, sampling, settings, estimate))
+        noise = PilotNoise(local.sums.row_count / sampling.pooled_row_count, anchor_count)
         estimate, bias = local.estimate, local.bias
         names = names if local.is_sparse and bias >= BIAS_LIMIT else []
         entry.method, entry.pairs = "local_fits", local.pairs
@@ -76,7 +89,8 @@ def find_pilot(objective: Objective, summary: Summary, settings: Settings) -> St
     entry.refinement_count = names[: steps.exchange_count].count("refinement")
     entry.score_share, entry.is_first_hessian_sampled = 0.0, False
     is_unbiased = min(bias, steps.bias) < BIAS_LIMIT
-    return Pilot(objective, steps.estimate, entry, is_unbiased, tail_sampling=tail_sampling)
+    noise = PilotNoise() if steps.exchange_count else noise
+    return Pilot(objective, steps.estimate, entry, is_unbiased, noise, tail_sampling=tail_sampling)
 
 
 def _find_penalized_pilot(objective: Objective, penalty: Penalty, summary: Summary) -> Steps[Pilot]:
@@ -103,8 +117,8 @@ def _compute_shrunk_estimate(
     """Return the penalized minimum of a quadratic that is centred on a finite initial estimate."""
     # The information at the null model is about `scale` times the cross products.
     scale = objective.event_information * objective.totals.event_count / summary.weight_total
-    ridge = np.diag(penalty.is_restricted * (_INITIAL_RIDGE * objective.event_information / scale))
-    estimate = compute_initial_estimate(objective, replace(summary, gram=summary.gram + ridge))
+    ridge = np.where(penalty.is_restricted, _INITIAL_RIDGE * objective.event_information / scale, 0)
+    estimate = summary.compute_anchor(objective, ridge)
     model = create_quadratic_model(penalty, estimate, np.zeros(len(estimate)), scale * summary.gram)
     step = solve_penalized_step(penalty, model)
     return penalty.project_estimate(estimate) if step is None else estimate + step.step

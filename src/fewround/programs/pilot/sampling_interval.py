@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -13,10 +14,11 @@ from fewround.programs.newton.certificate import certify_step
 from fewround.programs.newton.objective import Objective
 from fewround.programs.pilot.summary import Summary
 from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import QUORUM_SHARE
 
 # Drawing and fitting a sample costs about this many passes over it, so a sample denser than one
 # row in this many costs more than the second round that it can save.
-_BREAK_EVEN_INTERVAL = 16
+BREAK_EVEN_INTERVAL = 16
 _MAXIMUM_INTERVAL = 128
 # A pooled sample of this many rows is enough to certify in the second round.
 _TWO_ROUND_SAMPLE_ROW_COUNT = 200_000
@@ -31,8 +33,16 @@ _SAFETY_FACTOR = 0.8
 _HESSIAN_ERROR_MARGIN = 2.0
 _CELL_ERROR_DEVIATIONS = 1.5
 _PARTIAL_ERROR_MARGIN = 1.2  # on the largest of the drawn steps; see journal/shared-work.md
+# A smaller one costs less than the exchange does anyway, and leaves no margin for similar rows.
+_MINIMUM_SCORE_SHARE = 1 / 32
 _TRIAL_VARIANCE = 0.01  # of the steps from which the largest certified one is extrapolated
 _DRAW_COUNT = 3
+
+
+def choose_quorum_share(sampling: Sampling) -> float:
+    """Return the summary's. If no partial score may follow, few of its rows can be missing."""
+    is_final = sampling.interval <= round(_compute_one_round_interval(sampling.pooled_row_count))
+    return 1 / (1 + _PILOT_VARIANCE) if is_final else QUORUM_SHARE
 
 
 def choose_sampling(settings: Settings, row_count: int) -> Sampling:
@@ -46,15 +56,37 @@ def choose_sampling(settings: Settings, row_count: int) -> Sampling:
 
 
 def _choose_initial_interval(row_count: int) -> int:
-    """Aim at one round if that is likely to be affordable, and otherwise at two.
-
-    The bound after one round is proportional to interval / sqrt(row_count). The constant is that
-    of a typical frequency model, whose pilot then needs no correction by a partial score.
-    """
-    one_round_interval = math.sqrt(row_count) / 4500
-    if one_round_interval >= 2 * _BREAK_EVEN_INTERVAL:
+    """Aim at one round without a partial score, if that is likely to be affordable."""
+    one_round_interval = _compute_one_round_interval(row_count)
+    if one_round_interval >= 2 * BREAK_EVEN_INTERVAL:
         return min(round(one_round_interval), _MAXIMUM_INTERVAL)
     return min(max(row_count // _TWO_ROUND_SAMPLE_ROW_COUNT, 1), _MAXIMUM_INTERVAL)
+
+
+def _compute_one_round_interval(row_count: int) -> float:
+    """The bound after one round is proportional to interval / sqrt(row_count).
+
+    The constant is that of a typical frequency model.
+    """
+    return math.sqrt(row_count) / 4500
+
+
+@dataclass(frozen=True, slots=True)
+class PilotNoise:
+    """The causes of a pilot's error besides sampling."""
+
+    covered_share: float = 1.0  # of the rows
+    anchor_count: int = 0  # of the tasks that had their own anchor
+
+    @property
+    def variance(self) -> float:
+        """From the missing rows, in squared standard errors."""
+        return max(1 / self.covered_share - 1, 0.0)
+
+
+class ScorePlan(NamedTuple):
+    share: float  # of the rows of each task
+    quorum_share: float  # of the rows, whose tasks must reply
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,12 +96,13 @@ class RoundForecast:
     objective: Objective
     summary: Summary
     tolerance: float
+    noise: PilotNoise = PilotNoise()
 
-    def choose_score_share(self, estimate: FloatArray) -> float:
-        """Return the share of the rows whose score should correct the pilot's `estimate`.
+    def plan_score(self, estimate: FloatArray) -> ScorePlan | None:
+        """Return the score that should correct the pilot's `estimate`, with the sample's Hessian.
 
-        That step uses the sample's Hessian, and lets the next round earn a certificate. The share
-        is 0 if the round is expected to earn one without it, or not to earn one even with it.
+        There is none if the next round is expected to earn a certificate without that step, or
+        not to earn one even with it.
         """
         summary, bounds, interval = (
             self.summary,
@@ -78,19 +111,19 @@ class RoundForecast:
         )
         is_curved = self.objective.family.curvature_rate != 0
         is_predictable = is_curved and summary.event_decomposition.is_well_conditioned
-        if interval < _BREAK_EVEN_INTERVAL or not is_predictable or not bounds.has_constant:
-            return 0.0
-        errors = _SamplingErrors(bounds, summary, _INFORMATION_SPREAD)
-        steps = (errors.draw_first_step(_PILOT_VARIANCE) for _ in range(_DRAW_COUNT))
+        if interval < BREAK_EVEN_INTERVAL or not is_predictable or not bounds.has_constant:
+            return None
+        errors = _SamplingErrors(bounds, summary, _INFORMATION_SPREAD, self.noise)
+        steps = (errors.draw_first_step() for _ in range(_DRAW_COUNT))
         if all(self.predict_certificate(step) for step in steps):
-            return 0.0
+            return None
         scores = summary.gram @ estimate / summary.weight_total
         predictor_variance = float(estimate @ scores - (bounds.constant @ scores) ** 2)
         spread = _INFORMATION_SPREAD * math.exp(min(predictor_variance, 20.0))
-        errors = _SamplingErrors(bounds, summary, spread)
+        errors = _SamplingErrors(bounds, summary, spread, self.noise)
         steps = (_HESSIAN_ERROR_MARGIN * errors.draw_second_step() for _ in range(_DRAW_COUNT))
         if not all(self.predict_certificate(step) for step in steps):
-            return 0.0
+            return None
         steps = (errors.draw_sampled_step(_TRIAL_VARIANCE) for _ in range(_DRAW_COUNT))
         scale = min(self._compute_largest_scale(step) for step in steps)
         variance = _TRIAL_VARIANCE * (scale / _PARTIAL_ERROR_MARGIN) ** 2
@@ -100,7 +133,9 @@ class RoundForecast:
             self.summary.sampling
         )
         row_variance = min(spread * event_share, 1.0) if has_whole_events else 1.0
-        return row_variance / (row_variance + variance)
+        share = max(row_variance / (row_variance + variance), _MINIMUM_SCORE_SHARE)
+        spare_variance = _PARTIAL_ERROR_MARGIN**2 * variance - row_variance * (1 / share - 1)
+        return ScorePlan(share, 1 / (1 + spare_variance))
 
     def predict_certificate(self, step: FloatArray) -> bool:
         """Return whether a round that takes `step` is expected to be the last."""
@@ -127,10 +162,15 @@ class _SamplingErrors:
     """Random Newton steps with the distribution that the summary's sample should cause."""
 
     def __init__(
-        self, bounds: PredictorBounds, summary: Summary, information_spread: float
+        self,
+        bounds: PredictorBounds,
+        summary: Summary,
+        information_spread: float,
+        noise: PilotNoise,
     ) -> None:
         interval = summary.sampling.interval
-        self._bounds, self._summary = bounds, summary
+        self._bounds, self._summary, self._noise = bounds, summary, noise
+        self._event_counts = np.maximum(bounds.sum_cells(summary.event_gram @ bounds.constant), 1.0)
         self._generator = np.random.default_rng(0)
         event_share = min(summary.class_counts) / summary.sampling.pooled_row_count
         self._score_variance = (interval - 1) * min(information_spread * event_share, 1.0)
@@ -138,6 +178,11 @@ class _SamplingErrors:
         self._total_variance = (
             (interval - 1) * information_spread / summary.sampling.pooled_row_count
         )
+        # A cell's error from the tasks' own anchors: the noise of one event in each task, and a
+        # bias where tasks have few of its events. See journal/three-exchanges.md.
+        self._anchor_errors = math.sqrt(noise.anchor_count) / self._event_counts
+        if noise.anchor_count:
+            self._anchor_errors += 1 / (12 + (self._event_counts / noise.anchor_count) ** 3 / 9)
         weights = bounds.sum_cells(summary.gram @ bounds.constant) / summary.weight_total
         self._cell_shares = np.maximum(weights, 1 / summary.sampling.pooled_row_count)
         # The deviation of a cell's sampling error, relative to that at `interval`: 0 if kept whole.
@@ -145,9 +190,14 @@ class _SamplingErrors:
         ratios = np.clip(intervals / self._cell_shares / (interval - 1), 0.0, 1.0)
         self._cell_scales = np.sqrt(ratios)
 
-    def draw_first_step(self, pilot_variance: float) -> FloatArray:
-        """Return the error of a pilot, which has `pilot_variance` even without sampling."""
-        return self._draw_step(pilot_variance) + self.draw_sampled_step(self._score_variance)
+    def draw_first_step(self) -> FloatArray:
+        """Return the error of a pilot."""
+        noise = self._noise
+        step = self._draw_step(noise.variance + (0.0 if noise.anchor_count else _PILOT_VARIANCE))
+        step += self.draw_sampled_step(self._score_variance)
+        if noise.anchor_count:
+            step += self._draw_cell_errors(self._anchor_errors)
+        return step
 
     def draw_second_step(self) -> FloatArray:
         """Return the error that remains if the first step is taken with the sample's Hessian.
@@ -155,14 +205,16 @@ class _SamplingErrors:
         A cell's own error is its first step times the relative error of its information. That
         product has a long tail, which few draws would miss, so only its sign is random.
         """
-        bounds, gram = self._bounds, self._summary.event_gram
-        event_counts = np.maximum(bounds.sum_cells(gram @ bounds.constant), 1.0)
-        variance = (_LARGEST_PILOT_VARIANCE + self._score_variance) * self._total_variance
-        deviations = np.sqrt(variance / (event_counts * self._cell_shares))
-        signs = np.sign(self._generator.standard_normal(len(deviations)))
-        cell_errors = _CELL_ERROR_DEVIATIONS * signs * self._cell_scales * deviations
-        step = self.draw_sampled_step(len(gram) * variance)
-        return step + bounds.combine_cells(bounds.center_cells(cell_errors, self._cell_shares))
+        variance = _LARGEST_PILOT_VARIANCE + self._noise.variance + self._score_variance
+        variance *= self._total_variance
+        deviations = np.sqrt(variance / (self._event_counts * self._cell_shares))
+        sizes = _CELL_ERROR_DEVIATIONS * self._cell_scales * deviations
+        step = self._draw_cell_errors(sizes + self._anchor_errors**2 / 2)
+        return step + self.draw_sampled_step(len(step) * variance)
+
+    def _draw_cell_errors(self, sizes: FloatArray) -> FloatArray:
+        errors = np.sign(self._generator.standard_normal(len(sizes))) * sizes
+        return self._bounds.combine_cells(self._bounds.center_cells(errors, self._cell_shares))
 
     def _draw_step(self, variance: float) -> FloatArray:
         root = self._summary.event_decomposition.inverse_root

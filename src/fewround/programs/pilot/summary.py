@@ -1,7 +1,7 @@
 """The first exchange after the levels: it draws the sample and returns its cross products."""
 
 from dataclasses import dataclass, replace
-from functools import cached_property
+from typing import Any
 
 import numpy as np
 from msgspec import structs
@@ -10,84 +10,67 @@ from fewround.errors import RefusalError
 from fewround.model.design.design import Design
 from fewround.model.design.penalty import create_penalty, is_penalized, select_free_terms
 from fewround.model.families.families import Family, get_family
-from fewround.model.matrices import Decomposition, unpack_triangle
+from fewround.model.matrices import Decomposition
 from fewround.passes.binding.levels import RowTotals
+from fewround.passes.pilot.anchor import compute_anchor
+from fewround.passes.pilot.local_fits import PilotResult
+from fewround.passes.pilot.sample_sums import OFFSET_LIMIT, SampleSums
 from fewround.passes.pilot.sampling import Sampling
-from fewround.passes.pilot.summary import OFFSET_LIMIT, SummaryRequest
+from fewround.passes.pilot.settings import Settings
+from fewround.passes.pilot.summary import SummaryRequest
 from fewround.programs.newton.curvature import bind_offset_range
 from fewround.programs.newton.diagnosis import diagnose_design
 from fewround.programs.newton.objective import Objective, ResponseTotals, create_objective
 from fewround.programs.newton.rounds import Doubts
-from fewround.protocol.aggregate import FloatArray
-from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.aggregate import FloatArray, pack_result, unpack_result
+from fewround.protocol.exchange import QUORUM_SHARE, Steps, run_exchange
 
 # In events: the start of the search for an estimated credibility.
 _INITIAL_CREDIBILITY = 30.0
 
 
-@dataclass(frozen=True)
-class Summary:
-    """Pooled statistics. They estimate the sums over all rows, even if only a quorum has replied.
-
-    With a log link, a row's base is exposure * exp(offset - offset_center), its response is
-    divided by the base and its weight is multiplied by it. With another link the base is 1.
-    """
+@dataclass(kw_only=True)
+class Summary(SampleSums):
+    """The pooled sums, scaled to all rows if only a quorum has replied."""
 
     sampling: Sampling
     covered_share: float  # of the rows
     offset_center: float
-    gram: FloatArray  # X'WX
-    response_sums: FloatArray  # X'Wy
-    offset_sums: FloatArray  # X'W(offset + log(exposure)); zero with a log link
-    interval_sums: FloatArray  # X'W(k - 1), where a sampled row stands for k rows
-    weight_total: float
-    response_total: float
-    offset_total: float
-    prior_weight_total: float  # without the base
-    # Unweighted X'X and row count for each of `find_response_classes`; for Poisson, of the claims.
-    class_grams: tuple[FloatArray, ...]
-    class_counts: tuple[float, ...]
+    fits: PilotResult | None  # around each task's own anchor
 
-    @property
-    def event_gram(self) -> FloatArray:
-        """The entry of `class_grams` for the class with fewer rows."""
-        return self.class_grams[self.class_counts.index(min(self.class_counts))]
-
-    @cached_property
-    def event_decomposition(self) -> Decomposition:
-        """Of `event_gram`, which is roughly the information in units of standard errors."""
-        return Decomposition(self.event_gram)
-
-    def compute_mean(self, family: Family) -> float:
-        """Return the weighted mean response per unit of base, strictly inside its domain."""
-        mean = self.response_total / self.weight_total
-        if family.link == "identity":
-            return mean
-        return float(np.clip(mean, 1e-300, family.maximum * (1 - 1e-15)))
+    def compute_anchor(self, objective: Objective, ridge: FloatArray | None = None) -> FloatArray:
+        return compute_anchor(objective.design, objective.bounds, self, self.offset_center, ridge)
 
     def describe_responses(self, family: Family, totals: RowTotals) -> ResponseTotals:
         mean = self.response_total / self.prior_weight_total
         if not min(self.class_counts) > 0:  # possible without an intercept, or with a penalty
             mean = abs(mean - 1 / (1 + totals.row_count))
-        offset = self.offset_total / self.weight_total + self.offset_center
         return ResponseTotals(
             observation_count=totals.row_count,
             saturated_log_likelihood=totals.saturated_log_likelihood,
             weight_total=self.prior_weight_total,
             mean_response=mean,
-            null_intercept=float(family.apply_link(self.compute_mean(family)) - offset),
-            class_counts=self.class_counts,
+            null_intercept=self.compute_null_intercept(family, self.offset_center),
+            class_counts=tuple(self.class_counts.tolist()),
         )
 
 
 def bind_objective(
-    design: Design, totals: RowTotals, sampling: Sampling
+    design: Design,
+    totals: RowTotals,
+    sampling: Sampling,
+    settings: Settings | None = None,
+    quorum_share: float = QUORUM_SHARE,
 ) -> Steps[tuple[Objective, Summary, Doubts]]:
-    """Run the summary, and refuse a model that it shows to have no estimate."""
+    """Run the summary, and refuse a model that it shows to have no estimate.
+
+    With `settings`, the same exchange has the local fits.
+    """
     # An estimated credibility depends on the summary, and must not depend on which workers reply.
-    summary = yield from summarize_rows(design, sampling, not is_penalized(design))
+    options = {"accepts_quorum": not is_penalized(design), "quorum_share": quorum_share}
+    summary = yield from summarize_rows(design, sampling, settings, **options)
     if summary.covered_share < 1 and not summary.event_decomposition.is_well_conditioned:
-        summary = yield from summarize_rows(design, sampling)  # a late worker may have a level
+        summary = yield from summarize_rows(design, sampling, settings)  # for a late level
     if min(summary.class_counts) == 0 and sampling.interval > 1:
         summary = yield from summarize_rows(design, structs.replace(sampling, interval=1))
     family = yield from bind_offset_range(design, get_family(design.specification))
@@ -125,26 +108,20 @@ def bind_objective(
 
 
 def summarize_rows(
-    design: Design, sampling: Sampling, accepts_quorum: bool = False
+    design: Design, sampling: Sampling, settings: Settings | None = None, **options: Any
 ) -> Steps[Summary]:
-    request = SummaryRequest(design, sampling)
-    sums = yield from run_exchange("summary", request, accepts_quorum=accepts_quorum)
-    if sums.offsets and abs(sums.offsets.maximum) > OFFSET_LIMIT / 2:
-        request = structs.replace(request, offset_center=sums.offsets.maximum)
-        sums = yield from run_exchange("summary", request, accepts_quorum=accepts_quorum)
-    scale = sampling.pooled_row_count / sums.row_count if sums.row_count else 1.0
+    """`options` are fields of `Exchange`."""
+    request = SummaryRequest(design, sampling, settings=settings)
+    result = yield from run_exchange("summary", request, **options)
+    if (offsets := result.sums.offsets) and abs(offsets.maximum) > OFFSET_LIMIT / 2:
+        request = structs.replace(request, offset_center=offsets.maximum)
+        result = yield from run_exchange("summary", request, **options)
+    share, packed = result.row_count / sampling.pooled_row_count, pack_result(result.sums)
+    packed.sums /= share or 1.0
     return Summary(
+        **vars(unpack_result(packed, result.sums)),
         sampling=sampling,
-        covered_share=sums.row_count / sampling.pooled_row_count,
+        covered_share=share,
         offset_center=request.offset_center,
-        gram=scale * unpack_triangle(sums.gram),
-        response_sums=scale * sums.response_sums,
-        offset_sums=scale * sums.offset_sums,
-        interval_sums=scale * sums.interval_sums,
-        weight_total=scale * sums.weight_total,
-        response_total=scale * sums.response_total,
-        offset_total=scale * sums.offset_total,
-        prior_weight_total=scale * sums.prior_weight_total,
-        class_grams=tuple(map(unpack_triangle, scale * sums.class_grams)),
-        class_counts=tuple((scale * sums.class_counts).tolist()),
+        fits=result.fits,
     )

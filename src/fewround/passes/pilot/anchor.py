@@ -1,28 +1,33 @@
-"""A closed-form estimate from the summary, which the manual calls the anchor.
-
-The pilot starts there, and local fits are shrunk toward it.
-"""
+"""A closed-form estimate from a sample's sums. Local fits start there, and are shrunk toward it."""
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fewround.model.design.design import Design
 from fewround.model.design.predictor_bounds import PredictorBounds
-from fewround.model.families.families import Family
+from fewround.model.families.families import Family, get_family
 from fewround.model.families.links import LINKS
 from fewround.model.matrices import Decomposition
-from fewround.programs.newton.objective import Objective
-from fewround.programs.pilot.summary import Summary
+from fewround.passes.pilot.sample_sums import SampleSums
 from fewround.protocol.aggregate import FloatArray
 
 # The most that the numeric columns of the estimate may add to a predictor, outliers included.
 _VARIABLE_LIMIT = 20.0
 
 
-def compute_initial_estimate(objective: Objective, summary: Summary) -> FloatArray:
-    """Regress each cell's marginal effect, and the linearised response, on the main effects."""
-    design, family, bounds = objective.design, objective.family, objective.bounds
-    gram, total = summary.gram, summary.weight_total
+def compute_anchor(
+    design: Design,
+    bounds: PredictorBounds,
+    summary: SampleSums,
+    offset_center: float,
+    ridge: FloatArray | None = None,
+) -> FloatArray:
+    """Regress each cell's marginal effect, and the linearised response, on the main effects.
+
+    `ridge` is added to the diagonal of the cross products.
+    """
+    family, total = get_family(design.specification), summary.weight_total
+    gram = summary.gram if ridge is None else summary.gram + np.diag(ridge)
     if family.link == "identity":
         return Decomposition(gram).solve(summary.response_sums - summary.offset_sums)
     if not bounds.has_constant:
@@ -45,11 +50,11 @@ def compute_initial_estimate(objective: Objective, summary: Summary) -> FloatArr
     if family.link == "log":
         # log E[exp(x'θ)] is half the variance of a normal predictor whose mean is zero.
         estimate -= bounds.constant * (estimate @ gram @ estimate / (2 * total))
-    return estimate + bounds.constant * objective.totals.null_intercept
+    return estimate + bounds.constant * summary.compute_null_intercept(family, offset_center)
 
 
 def _compute_cell_effects(
-    family: Family, bounds: PredictorBounds, summary: Summary, cell_weights: FloatArray
+    family: Family, bounds: PredictorBounds, summary: SampleSums, cell_weights: FloatArray
 ) -> FloatArray:
     """Return each cell's marginal effect on the predictor, shrunk by half an event."""
     counts = [bounds.sum_cells(gram @ bounds.constant) for gram in summary.class_grams]
