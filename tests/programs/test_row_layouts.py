@@ -5,9 +5,11 @@ import pyarrow as pa
 import pytest
 
 from fewround.columns import duplicates
+from fewround.kernels.cells import CellBatch
 from fewround.model.families.families import get_family
 from fewround.model.matrices import pack_triangle
-from fewround.passes.layouts import builder, row_layout
+from fewround.passes.layouts import builder, cells
+from fewround.passes.layouts.parts import PartEncoder, list_cell_columns
 from fewround.passes.layouts.row_layout import RowLayout, compute_layout_key, sum_layouts
 from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.protocol.aggregate import unpack_result
@@ -36,7 +38,10 @@ ROLES = {"exposure": "exposure", "offset": "o", "weights": "w", "where": "month 
 
 @pytest.fixture(autouse=True)
 def use_small_batches(monkeypatch):
-    monkeypatch.setattr(row_layout, "_BATCH_ROW_COUNT", 17_000)
+    monkeypatch.setattr(builder, "PART_ROW_COUNT", 17_000)
+    monkeypatch.setattr(builder, "_MINIMUM_CELL_ROW_COUNT", 1)
+    monkeypatch.setattr(cells, "PART_ROW_COUNT", 2_500)
+    monkeypatch.setattr(cells, "_ROWS_PER_PARTITION", 150)
 
 
 def draw_months(generator, family_name, policy_count, month_count=4):
@@ -66,14 +71,21 @@ def draw_months(generator, family_name, policy_count, month_count=4):
     return tables
 
 
-def build_layout(design, tables, maximum_byte_count=2**30):
-    layouts, parts = builder.LayoutBuilder(design, NAMES, maximum_byte_count, lambda: None), []
-    for table in tables:
-        source = create_source(table, batch_row_count=9_000)
+def build_layout(design, tables, maximum_byte_count=2**30, merges_rows=True):
+    options = list_cell_columns(design), merges_rows, maximum_byte_count, lambda: None
+    layouts, parts = builder.LayoutBuilder(design, NAMES, *options), []
+    for index, table in enumerate(tables):
+        source = create_source(table, str(index), batch_row_count=9_000)
         for batch in source.iterate_batches(layouts.column_names, True):
             if layouts.add_batch(batch):
                 parts += layouts.take_parts()
-    return RowLayout(layouts.selected_row_count, (*parts, *layouts.take_parts()))
+    parts += layouts.take_parts()
+    return RowLayout(layouts.selected_row_count, tuple(parts), tuple(layouts.sources))
+
+
+def count_cell_rows(design, layout):
+    batches = map(PartEncoder(design).encode_part, layout.parts)
+    return sum(batch.row_count for batch in batches if isinstance(batch, CellBatch))
 
 
 def assert_exact_sums(design, tables, layout, generator):
@@ -91,22 +103,63 @@ def assert_exact_sums(design, tables, layout, generator):
     pairs += [(sums.deviance, deviance), (sums.pearson, pearson), (sums.null_sums, null_sums)]
     for actual, expected in pairs:
         np.testing.assert_allclose(actual, expected, 1e-9, 1e-11 * np.max(np.abs(expected)))
-    assert layout.source_row_count == sum(batch.row_count for batch in batches)
 
 
+@pytest.mark.parametrize("merges_rows", [True, False])
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("family_name", FAMILY_OPTIONS)
-def test_one_layout_gives_the_dense_sums_of_every_formula(family_name, seed):
+def test_one_layout_gives_the_dense_sums_of_every_formula(family_name, seed, merges_rows):
     generator = np.random.default_rng([seed, len(family_name)])
     tables = draw_months(generator, family_name, 1_500)
     names = [name for name in ROLES if seed == 0 or generator.random() < 0.5]
     names = [name for name in names if (name, family_name) != ("exposure", "gaussian")]
     options = {name: ROLES[name] for name in names} | FAMILY_OPTIONS[family_name]
     designs = [bind_tables(x, *tables, family=family_name, **options).design for x in FORMULAS]
-    layout = build_layout(designs[0], tables, 60_000 if seed == 2 else 2**30)
+    layout = build_layout(designs[0], tables, 60_000 if seed == 2 else 2**30, merges_rows)
+    assert count_cell_rows(designs[0], layout) > layout.count_rows() / 2
+    assert layout.source_row_count == sum(x.row_count for x in encode_tables(designs[0], *tables))
     assert len(set(map(compute_layout_key, designs))) == 1
     for design in designs:
         assert_exact_sums(design, tables, layout, generator)
+
+
+@pytest.mark.parametrize(
+    ("code_limit", "partition_row_count"), [(512, 10**6), (63, 500), (512, 30)]
+)
+@pytest.mark.parametrize(
+    "formula",
+    [
+        "y ~ C(a)",
+        "y ~ 0 + C(a) * C(d) + C(b) + C(sparse, missing='none') + log(x)",
+        "y ~ C(b) + C(c > 2) + C(cut(age, [17, 30, 50, 90])) + C(a) + I(x * c) + age",
+        "y ~ C(b):C(c) + C(a) + poly(x, 3) + c:x + age + I(age**2)",
+    ],
+)
+def test_cells_are_exact_in_any_groups(monkeypatch, formula, code_limit, partition_row_count):
+    monkeypatch.setattr(
+        cells, "_MAXIMUM_CODE_COUNT", code_limit if "age" in formula else code_limit // 4
+    )
+    monkeypatch.setattr(cells, "_ROWS_PER_PARTITION", partition_row_count)
+    monkeypatch.setattr(cells, "_CHUNK_ROW_COUNT", 2_000)
+    generator = np.random.default_rng([len(formula), code_limit])
+    tables = draw_months(generator, "tweedie", 2_000)
+    design = bind_tables(formula, *tables, family="tweedie", power=1.3, **ROLES).design
+    layout = build_layout(design, tables, merges_rows=False)
+    assert count_cell_rows(design, layout) > layout.count_rows() / 2
+    assert_exact_sums(design, tables, layout, generator)
+
+
+@pytest.mark.parametrize("options", [{}, ROLES])
+def test_unmerged_layout_excludes_whole_batches(options):
+    generator = np.random.default_rng(4)
+    tables = draw_months(generator, "poisson", 1_500, 5)
+    designs = [bind_tables(x, *tables, **options).design for x in FORMULAS[:2]]
+    layout, row_count = build_layout(designs[0], tables, merges_rows=False), len(tables[0])
+    selected = layout.exclude_ranges({("0", 0, row_count), ("3", 0, row_count)})
+    for design in designs:
+        assert_exact_sums(design, [tables[index] for index in (1, 2, 4)], selected, generator)
+    assert layout.exclude_ranges({("0", 1, row_count)}) is None
+    assert build_layout(designs[0], tables).exclude_ranges({("0", 0, row_count)}) is None
 
 
 def test_lowered_splines_are_exact_on_merged_rows():

@@ -214,3 +214,89 @@ async def test_core_that_is_never_idle_builds_beside_its_jobs(tmp_path, monkeypa
         assert await site.count_layout_rows(request) == 0
     await site.wait_for_builds()
     assert await site.count_layout_rows(request) == FILE_COUNT * ROW_COUNT
+
+
+def create_independent_site(directory, monkeypatch, bytes_per_row):
+    """Its rows fit in the cache and do not merge. The columns of `FORMULA` have 13 bytes."""
+    site = Site(directory, monkeypatch, 1, bytes_per_row * FILE_COUNT * ROW_COUNT)
+    site.service.warm_up.cache_row_count = FILE_COUNT * ROW_COUNT
+    site.plain_engine = TaskRunner(site.data.reader.create_uncached_reader())
+    return site
+
+
+def count_decoded_columns(site, monkeypatch):
+    names, add_column = [], site.data.reader.add_decoded_column
+
+    def record_column(rows, name, *arguments):
+        names.append(name)
+        add_column(rows, name, *arguments)
+
+    monkeypatch.setattr(site.data.reader, "add_decoded_column", record_column)
+    return names
+
+
+@run_in_event_loop
+async def test_cells_replace_columns_and_serve_tasks_with_other_ranges(tmp_path, monkeypatch):
+    site = create_independent_site(tmp_path, monkeypatch, 17)
+    request, cache = site.create_request(), site.data.reader.cache
+    await site.build_layouts(request, site.ranges[:7])
+    monkeypatch.setattr(layout_plans, "_MINIMUM_ROW_COUNT", 10**9)
+    assert cache.used_bytes <= cache.capacity_bytes
+    assert any((*rows, "x") not in cache for rows in site.ranges[:7])
+    decoded = count_decoded_columns(site, monkeypatch)
+    assert await site.count_layout_rows(request, site.ranges[:7]) == 7 * ROW_COUNT
+    assert await site.count_layout_rows(request, site.ranges[2:7]) == 5 * ROW_COUNT
+    assert not decoded
+    assert await site.count_layout_rows(request, site.ranges[1:]) == 6 * ROW_COUNT
+    assert await site.count_layout_rows(request, site.ranges[:2]) == 0
+
+
+@run_in_event_loop
+async def test_new_interaction_gets_cells_of_its_own(tmp_path, monkeypatch):
+    site = create_independent_site(tmp_path, monkeypatch, 100)
+    request, interaction = site.create_request(), site.create_request("y ~ C(a) * C(d) + x")
+    await site.build_layouts(request)
+    assert await site.count_layout_rows(interaction) == 0  # the cached columns are faster
+    await site.wait_for_builds()
+    for item in (request, interaction):
+        assert await site.count_layout_rows(item) == FILE_COUNT * ROW_COUNT
+
+
+@run_in_event_loop
+async def test_cells_give_way_to_the_columns_of_a_model_without_cells(tmp_path, monkeypatch):
+    site = create_independent_site(tmp_path, monkeypatch, 17)
+    await site.build_layouts(site.create_request())
+    slopes = site.create_request("y ~ C(a):x + C(b)")
+    for _ in range(layout_cache._MAXIMUM_EXPANSION_COUNT):
+        assert await site.count_layout_rows(slopes) == FILE_COUNT * ROW_COUNT
+        await site.wait_for_builds()
+    assert await site.count_layout_rows(slopes) == 0
+    assert all((*rows, "x") in site.data.reader.cache for rows in site.ranges)
+
+
+@run_in_event_loop
+async def test_invalid_value_in_an_excluded_range_does_not_reach_the_sums(tmp_path, monkeypatch):
+    site = create_independent_site(tmp_path, monkeypatch, 100)
+    await site.build_layouts(site.create_request(f"{FORMULA} + month"))
+    monkeypatch.setattr(layout_plans, "_MINIMUM_ROW_COUNT", 10**9)
+    request = site.create_request(f"{FORMULA} + I(x / (7 - month))")
+    await site.count_layout_rows(request, site.ranges[:7])
+    assert await site.count_layout_rows(site.create_request(), site.ranges[:7]) == 7 * ROW_COUNT
+
+
+@run_in_event_loop
+async def test_thinned_rows_beside_a_layout_estimate_the_whole_score(tmp_path, monkeypatch):
+    site = create_independent_site(tmp_path, monkeypatch, 100)
+    request = site.create_request()
+    await site.build_layouts(request, site.ranges[:6])
+    estimate, options = request.queries[0].estimate, {"minimum_row_count": 1, "subsample_count": 1}
+    sampling = Sampling(interval=20, pooled_row_count=10**6, **options)
+    gradients = []
+    for engine, rows in ((site.engine, Thinned(0.5)), (site.plain_engine, (0,))):
+        request = SumsRequest(request.design, sampling, (Query(estimate, rows, has_hessian=False),))
+        reply = await engine.run_task(site.create_task(request))
+        gradients.append(
+            unpack_result(reply.aggregate, request.create_result()).queries[0].gradient
+        )
+    assert site.layout_row_count == 6 * ROW_COUNT
+    np.testing.assert_allclose(*gradients, atol=0.01 * np.abs(gradients[1]).max())

@@ -31,7 +31,7 @@ from fewround.protocol.rows import Column
 _STEP_ROW_COUNT = 32  # also the number of entries in a byte table
 
 # The fields of a descriptor.
-_FORMAT, ITEM_SIZE, VALUES, _DICTIONARY, _ENTRY_COUNT, _BYTE_TABLE = range(6)
+FORMAT, ITEM_SIZE, VALUES, _DICTIONARY, _ENTRY_COUNT, _BYTE_TABLE = range(6)
 _DESCRIPTOR_LENGTH = _BYTE_TABLE + _STEP_ROW_COUNT // 8
 # NumPy's C interface fixes an array's data pointer as the first field after the object header.
 # Reading it there takes a nanosecond; `array.ctypes.data` takes as long as a hundred rows.
@@ -54,6 +54,7 @@ _FORMATS = [
     _Format(True, np.dtype(np.uint8), True, True),
 ]
 _FORMAT_CODES = {form[:3]: code for code, form in enumerate(_FORMATS[:-1])}
+FLOAT32_FORMAT = _FORMAT_CODES[False, np.dtype(np.float32), False]
 _ABSENT = -1
 _BYTE_NUMBERS, _INDEXED_NUMBERS, _INDEXED_LEVELS = (
     _FORMAT_CODES[is_factor, np.dtype(np.uint8), has_dictionary]
@@ -107,20 +108,20 @@ def _resolve_descriptor(descriptor: Pointer) -> None:
         if descriptor[field]:
             descriptor[field] = cast_pointer(descriptor[field] + _DATA_OFFSET, np.intp)[0]
     entry_count, entry = descriptor[_ENTRY_COUNT], 0
-    if descriptor[_FORMAT] == _INDEXED_LEVELS and entry_count <= _STEP_ROW_COUNT:
+    if descriptor[FORMAT] == _INDEXED_LEVELS and entry_count <= _STEP_ROW_COUNT:
         levels = cast_pointer(descriptor[_DICTIONARY], np.uint16)
         table = cast_pointer(advance_pointer(descriptor, _BYTE_TABLE), np.uint8)
         while entry < entry_count and levels[entry] < 256:
             table[entry] = levels[entry]
             entry += 1
         if entry == entry_count:
-            descriptor[_FORMAT] = _PERMUTED_LEVELS
-    elif descriptor[_FORMAT] == _INDEXED_NUMBERS:
+            descriptor[FORMAT] = _PERMUTED_LEVELS
+    elif descriptor[FORMAT] == _INDEXED_NUMBERS:
         numbers = cast_pointer(descriptor[_DICTIONARY], np.float64)
         while entry < entry_count and numbers[entry] == entry:
             entry += 1
         if entry == entry_count:
-            descriptor[_FORMAT] = _BYTE_NUMBERS
+            descriptor[FORMAT] = _BYTE_NUMBERS
 
 
 _READER_SIGNATURE = types.void(
@@ -155,7 +156,7 @@ def _read_column(
     _: Any, _descriptor: Any, _start: Any, _count: Any, _output: Any, _center: Any, _scale: Any
 ) -> Any:
     def generate(_context: Any, builder: Any, _: Any, arguments: Any) -> None:
-        selector = load_scalar(builder, arguments[0], _FORMAT)
+        selector = load_scalar(builder, arguments[0], FORMAT)
         for code in emit_cases(builder, selector, range(len(_FORMATS))):
             _emit_reader(builder, _FORMATS[code], *arguments)
 

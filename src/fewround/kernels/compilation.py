@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from fewround.kernels.cells import CellBatch, CellGroups, CellSums, Slices
 from fewround.kernels.losses import compile_loss
 from fewround.kernels.lowering import compile_lowering
 from fewround.kernels.scores import add_group_scores, compute_scores
@@ -29,6 +30,13 @@ def compile_predictor() -> None:
 
 def compile_sums() -> None:
     compute_sums(_DESIGN, FAMILIES[0], np.zeros(1), [_BATCH])
+
+
+def compile_cells() -> None:
+    codes, groups = np.zeros(0, np.uint16), CellGroups([np.zeros((1, 0), np.intp)] * 2)
+    slices = Slices(np.zeros(0, np.uint8), codes.reshape(0, 1, 1), np.zeros(0, np.int64), codes)
+    batch = CellBatch(0, (), (), _BATCH.response, None, None, None, groups, slices, False)
+    CellSums(_DESIGN, groups, FAMILIES[0], np.zeros(1), 1, None).add_batch(batch)
 
 
 def compile_losses() -> None:

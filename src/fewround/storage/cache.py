@@ -22,6 +22,7 @@ _RECENT_BYTES = 2**27  # one batch of the columns of several models
 _MAXIMUM_REJECTED_KEYS = 200_000
 _WORKING_SET_SECONDS = 600.0  # a borrowed column may evict one that is unused for this long
 _RETENTION_SECONDS = 120.0  # after its last use, for a value that replaces many columns
+_FILL_SHARE = 0.9  # after `replace_columns`, which leaves room for a few more columns
 _WORKING_MEMORY_BYTES = 2**30  # a worker's memory apart from this cache
 
 
@@ -109,21 +110,41 @@ class ColumnCache:
                 self._entries.put_value(key, _Entry(column, byte_count, 0, -math.inf))
                 self._inactive_keys = None
 
-    def put_value(self, key: CacheKey, value: Any, byte_count: int, is_evicting: bool) -> bool:
-        """Return whether `value` was stored. Only with `is_evicting` does it replace any entry."""
+    def put_value(self, key: CacheKey, value: Any, byte_count: int) -> bool:
+        """Store a value that may replace any entry, and return whether it fits."""
         with self._lock:
-            # Otherwise it leaves room for a few more columns.
-            limit = (
-                self.capacity_bytes if is_evicting else 0.9 * self.capacity_bytes - self.used_bytes
-            )
             now = next(self._clock)
-            if byte_count > limit or not self._evict_entries(byte_count, now, False):
+            if byte_count > self.capacity_bytes or not self._evict_entries(byte_count, now, False):
                 return False
-            entry = _Entry(
-                value, byte_count, now, time.monotonic(), is_evicting * _RETENTION_SECONDS
-            )
+            entry = _Entry(value, byte_count, now, time.monotonic(), _RETENTION_SECONDS)
             self._entries.put_value(key, entry)
             return True
+
+    def replace_columns(
+        self, key: CacheKey, value: Any, byte_count: int, block_ids: Set[str], names: Set[str]
+    ) -> list[CacheKey] | None:
+        """Store `value`, for which it may evict the columns `names` of `block_ids`, or unused ones.
+
+        Return the evicted keys, or None if it does not fit. The largest columns go first, since
+        they are the fastest to decode for each byte.
+        """
+        with self._lock:
+            candidates = []
+            for other in self._entries.list_keys():
+                entry = self._entries.get_value(other, counts_as_use=False)
+                if entry and (not entry.used_at or (other[0] in block_ids and other[-1] in names)):
+                    candidates.append((bool(entry.used_at), entry.byte_count, other))
+            kept_bytes = self.used_bytes - sum(size for _, size, _ in candidates)
+            if kept_bytes + byte_count > self.capacity_bytes:
+                return None
+            candidates.sort(key=lambda item: (not item[0], item[1]))
+            evicted_keys = []
+            while candidates and self.used_bytes + byte_count > _FILL_SHARE * self.capacity_bytes:
+                evicted_keys.append(candidates.pop()[2])
+                self._entries.pop_value(evicted_keys[-1])
+            entry = _Entry(value, byte_count, next(self._clock), time.monotonic())
+            self._entries.put_value(key, entry)
+            return evicted_keys
 
     def remove_value(self, key: CacheKey) -> None:
         with self._lock:

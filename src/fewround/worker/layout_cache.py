@@ -1,8 +1,10 @@
 """One core's row layouts, which are entries of its column cache. See journal/row-layouts.md."""
 
+import functools
 import threading
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,9 +15,9 @@ from fewround.passes.layouts.builder import (
     UnsupportedRowsError,
     estimate_distinct_share,
 )
+from fewround.passes.layouts.parts import LayoutPart, NameSets, covers_name_sets, list_cell_columns
 from fewround.passes.layouts.request import LayoutRequest, LayoutResult
 from fewround.passes.layouts.row_layout import (
-    LayoutPart,
     RowLayout,
     accepts_layouts,
     compute_layout_key,
@@ -23,33 +25,51 @@ from fewround.passes.layouts.row_layout import (
     sum_layouts,
 )
 from fewround.passes.newton.sums import SumsRequest
-from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result
+from fewround.protocol.aggregate import Aggregate, pack_result
 from fewround.protocol.exchange import Request
-from fewround.protocol.messages import RowRange
+from fewround.protocol.messages import RowRange, count_rows
 from fewround.protocol.rows import RowSource
+from fewround.resources import read_memory_limit
+from fewround.storage.cache import CacheKey
 from fewround.storage.reader import BlockReader
 
 _MAXIMUM_PART_BYTES = 2**28
-_PART_SHARE = 1 / 4  # of the cache's capacity; a build needs about 3 times this in addition
+_PART_SHARE = 1 / 16  # of a process's memory; a build needs about 3 times this beside the cache
 _PROBE_BYTES_PER_ROW = 16  # so that a probe reads about as many rows as the longest merge
-_MAXIMUM_ROW_SHARE = 0.7  # a layout with more of its source's rows is not worth keeping
-COMPACT_ROW_SHARE = 0.5  # a layout with fewer of its source's rows evicts columns
+_MAXIMUM_DISTINCT_SHARE = 0.7  # of the rows, for merging
+_MAXIMUM_COST_SHARE = 0.7  # of a round over the source's rows; a slower layout is not kept
+COMPACT_ROW_SHARE = 0.5  # a layout with fewer of its source's rows evicts any column
 _EVICTING_SHARE = 7 / 8  # of the cache's capacity, for all layouts
+_MINIMUM_SELECTED_SHARE = 1 / 3  # of a layout's rows, for a task that lacks some of its ranges
+_MAXIMUM_EXPANSION_COUNT = (
+    8  # consecutive tasks without a gain, before a layout gives way to columns
+)
 
 
 class _Entry(NamedTuple):
     key: bytes
     names: frozenset[str]
+    name_sets: NameSets
     ranges: frozenset[RowRange]
 
 
 class LayoutCache:
-    """A task uses the layouts whose ranges it includes, and reads its other rows as usual."""
+    """A task uses the layouts that have its ranges, and reads its other rows as usual.
+
+    A layout that is not compact evicts the columns that it replaces, if the cache is full.
+    """
 
     def __init__(self, reader: BlockReader) -> None:
         self._reader = reader
         self._lock = threading.Lock()
         self._entries: dict[_Entry, float] = {}  # with its share of the source's rows
+        self._expansion_counts: dict[_Entry, int] = {}
+        self._evicted_keys: set[CacheKey] = set()  # of the columns that layouts have replaced
+
+    @functools.cached_property
+    def _part_bytes(self) -> int:
+        process_bytes = read_memory_limit() / self._reader.disk_cache.process_count
+        return min(_MAXIMUM_PART_BYTES, int(_PART_SHARE * process_bytes))
 
     def run_request(
         self,
@@ -64,15 +84,17 @@ class LayoutCache:
             return pack_result(self._build_layout(request, dataset, ranges, source))
         if self._entries and accepts_layouts(request):
             layouts, remaining = self._choose_layouts(request, dataset, ranges)
-            # A sample belongs to all of a task's ranges.
-            if layouts and not (remaining and request.sampling):
+            if layouts:
                 with suppress(RefusalError):  # the plain rows report it, with their file
                     aggregate = sum_layouts(
-                        request, layouts, source.check_interrupt, lambda x: read_rows(x, ranges)
+                        request,
+                        layouts,
+                        source.check_interrupt,
+                        lambda x: read_rows(x, ranges),
+                        (lambda x: read_rows(x, remaining)) if remaining else None,
                     )
-                    if aggregate.is_finite():
-                        others = [read_rows(request, remaining)] if remaining else []
-                        return merge_aggregates([aggregate, *others])
+                    if aggregate is not None and aggregate.is_finite():
+                        return aggregate
         return read_rows(request, ranges)
 
     def _choose_layouts(
@@ -80,51 +102,75 @@ class LayoutCache:
     ) -> tuple[list[RowLayout], tuple[RowRange, ...]]:
         """Return disjoint layouts, and the other ranges."""
         key, names = compute_layout_key(request.design), list_predictor_columns(request.design)
-        remaining, layouts = set(ranges), []
-        for entry in self._list_entries():
-            is_usable = entry.key == key and entry.names >= names and entry.ranges <= remaining
-            is_faster = (
-                not request.thinned_share or self._entries.get(entry, 1.0) < COMPACT_ROW_SHARE
-            )
-            if is_usable and is_faster and (layout := self._get_layout(dataset, entry)):
+        remaining, layouts, name_sets = set(ranges), [], list_cell_columns(request.design)
+        for entry, share in self._list_entries():
+            if entry.key != key or not entry.names >= names or entry.ranges.isdisjoint(remaining):
+                continue
+            excluded = entry.ranges - remaining
+            if count_rows(excluded) > (1 - _MINIMUM_SELECTED_SHARE) * count_rows(entry.ranges):
+                continue
+            if share >= COMPACT_ROW_SHARE and not self._is_faster(entry, name_sets):
+                continue
+            layout = self._get_layout(dataset, entry)
+            if layout := layout and (layout.exclude_ranges(excluded) if excluded else layout):
                 layouts.append(layout)
                 remaining -= entry.ranges
         return layouts, tuple(item for item in ranges if item in remaining)
 
+    def _is_faster(self, entry: _Entry, name_sets: NameSets) -> bool:
+        """Cells that a design cannot use are slower than cached columns, but faster than files."""
+        if covers_name_sets(entry.name_sets, name_sets):
+            self._expansion_counts.pop(entry, None)
+            return True
+        if all(key in self._reader.cache for key in self._evicted_keys):
+            return False
+        count = self._expansion_counts[entry] = self._expansion_counts.get(entry, 0) + 1
+        if count > _MAXIMUM_EXPANSION_COUNT:
+            self._remove_entry(entry)
+        return count <= _MAXIMUM_EXPANSION_COUNT
+
     def _build_layout(
         self, request: LayoutRequest, dataset: str, ranges: Sequence[RowRange], source: RowSource
     ) -> LayoutResult:
-        entry = _Entry(compute_layout_key(request.design), request.names, frozenset(ranges))
+        key = compute_layout_key(request.design)
+        entry = _Entry(key, request.names, request.name_sets, frozenset(ranges))
         if layout := self._get_layout(dataset, entry):
             return LayoutResult(layout.count_rows())
-        for other in self._list_entries():
-            is_replaced = other.key == entry.key and other.names not in request.retained_names
-            if is_replaced and not other.ranges.isdisjoint(ranges):
-                self._remove_entry(other)
+        merges_rows = request.tries_merging and self._has_duplicates(request, source)
+        result = LayoutResult(unmerged_count=int(not merges_rows))
+        has_cells = request.name_sets and not request.is_streaming
         try:
-            with np.errstate(all="ignore"):
-                layout_or_count = self._read_layout(request, source)
-        except UnsupportedRowsError:
-            return LayoutResult(rejected_count=1)
-        if isinstance(layout_or_count, int):
-            return LayoutResult(part_row_count=layout_or_count)
-        is_kept = self._put_layout(dataset, entry, layout_or_count, source.row_count)
-        return LayoutResult(layout_or_count.count_rows(), int(not is_kept))
-
-    def _read_layout(self, request: LayoutRequest, source: RowSource) -> RowLayout | int:
-        """Return the layout, or the number of rows that fill a part of a splittable request."""
-        cache = self._reader.cache
-        part_bytes = min(_MAXIMUM_PART_BYTES, int(_PART_SHARE * cache.capacity_bytes))
-        if request.design.roles.where is None:  # otherwise the selection alone may gain enough
-            batches = source.iterate_batches(sorted(request.names), True)
-            if (
-                estimate_distinct_share(batches, part_bytes // _PROBE_BYTES_PER_ROW)
-                > _MAXIMUM_ROW_SHARE
-            ):
+            if not (merges_rows or has_cells or request.design.roles.where):
                 raise UnsupportedRowsError
-        builder = LayoutBuilder(request.design, request.names, part_bytes, source.check_interrupt)
+            with np.errstate(all="ignore"):
+                layout_or_count = self._read_layout(request, entry, source, merges_rows)
+        except UnsupportedRowsError:
+            return replace(result, rejected_count=1)
+        if isinstance(layout_or_count, int):
+            return replace(result, part_row_count=layout_or_count)
+        result.layout_row_count = layout_or_count.count_rows()
+        result.rejected_count = int(not self._put_layout(request, dataset, entry, layout_or_count))
+        return result
+
+    def _has_duplicates(self, request: LayoutRequest, source: RowSource) -> bool:
+        batches = source.iterate_batches(sorted(request.names), True)
+        share = estimate_distinct_share(batches, self._part_bytes // _PROBE_BYTES_PER_ROW)
+        return share <= _MAXIMUM_DISTINCT_SHARE
+
+    def _read_layout(
+        self, request: LayoutRequest, entry: _Entry, source: RowSource, merges_rows: bool
+    ) -> RowLayout | int:
+        """Return the layout, or the number of rows that fill a part of a splittable request."""
+        builder = LayoutBuilder(
+            request.design,
+            request.names,
+            request.name_sets,
+            merges_rows,
+            self._part_bytes,
+            source.check_interrupt,
+        )
         parts: list[LayoutPart] = []
-        row_count = 0
+        row_count, cache = 0, self._reader.cache
         for batch in source.iterate_batches(builder.column_names, True):
             row_count += batch.row_count
             if builder.add_batch(batch) and row_count < source.row_count:
@@ -132,30 +178,51 @@ class LayoutCache:
                     return row_count
                 parts += builder.take_parts()
                 free_bytes = cache.capacity_bytes - cache.used_bytes
-                if sum(part.count_bytes() for part in parts) > max(free_bytes, 2 * part_bytes):
+                if sum(x.count_bytes() for x in parts) > max(free_bytes, 2 * self._part_bytes):
                     raise UnsupportedRowsError
-        return RowLayout(builder.selected_row_count, (*parts, *builder.take_parts()))
+        for other, _ in self._list_entries():  # first, so that the new layout reuses their memory
+            is_replaced = other.key == entry.key and other.names not in request.retained_names
+            if is_replaced and not other.ranges.isdisjoint(entry.ranges):
+                self._remove_entry(other)
+        parts += builder.take_parts()
+        return RowLayout(builder.selected_row_count, tuple(parts), tuple(builder.sources))
 
-    def _put_layout(self, dataset: str, entry: _Entry, layout: RowLayout, row_count: int) -> bool:
-        cache, share = self._reader.cache, layout.count_rows() / row_count
-        if share > _MAXIMUM_ROW_SHARE:
+    def _put_layout(
+        self, request: LayoutRequest, dataset: str, entry: _Entry, layout: RowLayout
+    ) -> bool:
+        cache, row_count = self._reader.cache, count_rows(entry.ranges)
+        if layout.estimate_cost() > _MAXIMUM_COST_SHARE * row_count:
             return False
+        entries, share = (
+            [other for other, _ in self._list_entries()],
+            layout.count_rows() / row_count,
+        )
+        cache_key, byte_count = _get_cache_key(entry), layout.count_bytes()
         # Reading the other layouts makes them the last candidates for eviction.
-        others = [cache.get_value(_get_cache_key(other)) for other in self._list_entries()]
-        total_bytes = sum(item.count_bytes() for item in (layout, *filter(None, others)))
-        is_evicting = share < COMPACT_ROW_SHARE
-        is_evicting &= total_bytes <= _EVICTING_SHARE * cache.capacity_bytes
-        if not cache.put_value(_get_cache_key(entry), layout, layout.count_bytes(), is_evicting):
+        others = filter(None, map(cache.get_value, map(_get_cache_key, entries)))
+        if (
+            byte_count + sum(x.count_bytes() for x in others)
+            > _EVICTING_SHARE * cache.capacity_bytes
+        ):
             return False
+        if share < COMPACT_ROW_SHARE:
+            cache.put_value(cache_key, layout, byte_count)
+        elif not request.is_streaming:
+            block_ids = {x[0] for y in (entry, *entries) if y.key == entry.key for x in y.ranges}
+            keys = cache.replace_columns(cache_key, layout, byte_count, block_ids, entry.names)
+            missing = {
+                key for key in self._evicted_keys if key[0] in block_ids and key not in cache
+            }
+            self._evicted_keys = missing.union(key for key in keys or () if key[-1] in entry.names)
         with self._lock:
-            self._entries = {x: y for x, y in self._entries.items() if _get_cache_key(x) in cache}
             self._entries[entry] = share
+            self._entries = {x: y for x, y in self._entries.items() if _get_cache_key(x) in cache}
         return self._get_layout(dataset, entry) is not None
 
-    def _list_entries(self) -> list[_Entry]:
-        """Return the entries, the most compact first."""
+    def _list_entries(self) -> list[tuple[_Entry, float]]:
+        """Return the entries with their shares, the most compact first."""
         with self._lock:
-            return sorted(self._entries, key=self._entries.__getitem__)
+            return sorted(self._entries.items(), key=lambda item: item[1])
 
     def _get_layout(self, dataset: str, entry: _Entry) -> RowLayout | None:
         if entry not in self._entries:
@@ -170,6 +237,7 @@ class LayoutCache:
         self._reader.cache.remove_value(_get_cache_key(entry))
         with self._lock:
             self._entries.pop(entry, None)
+            self._expansion_counts.pop(entry, None)
 
 
 def _get_cache_key(entry: _Entry) -> tuple[str, _Entry]:

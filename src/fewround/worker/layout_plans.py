@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from fewround.lru import LruCache
 from fewround.model.design.design import Design
+from fewround.passes.layouts.parts import NameSets, covers_name_sets, list_cell_columns
 from fewround.passes.layouts.request import LayoutRequest, LayoutResult
 from fewround.passes.layouts.row_layout import (
     accepts_layouts,
@@ -45,10 +46,18 @@ class _Plan:
     """The layouts of one set of columns. Each core has one for its part of each group."""
 
     names: frozenset[str]
+    name_sets: NameSets
     groups: list[Ranges] = field(default_factory=list)
     row_share: float = 1.0  # layout rows per source row
     is_rejected: bool = False
     next_check_time: float = -math.inf
+
+    def serves_design(self, design: Design) -> bool:
+        """Merged rows gain even if the design cannot use their cells."""
+        name_sets = list_cell_columns(design)
+        has_gain = self.row_share < COMPACT_ROW_SHARE or covers_name_sets(self.name_sets, name_sets)
+        is_own = name_sets == self.name_sets
+        return self.names >= list_predictor_columns(design) and (has_gain or is_own)
 
 
 class LayoutPlanner:
@@ -56,7 +65,7 @@ class LayoutPlanner:
         self._queue = queue
         self._plans = LruCache[tuple[str, bytes], list[_Plan]](_MAXIMUM_KEY_COUNT)
         # The time of the next attempt, by dataset, key and the columns that have had no layout.
-        self._retry_times = LruCache[tuple[str, bytes, frozenset[str]], float](
+        self._retry_times = LruCache[tuple[str, bytes, frozenset[str], NameSets], float](
             _MAXIMUM_REJECTION_COUNT
         )
         self._pending: tuple[Task, Design] | None = None  # whose layouts are being built
@@ -66,8 +75,9 @@ class LayoutPlanner:
         """Return the sets of ranges that a step must not divide, or it would have no layout."""
         if not accepts_layouts(request):
             return []
-        plan = self._find_plan(task.dataset, request.design)
-        return plan.groups if plan else []
+        names = list_predictor_columns(request.design)
+        plans = self._list_plans(task.dataset, request.design)
+        return next((plan.groups for plan in plans if plan.names >= names), [])
 
     def record_task(self, task: Task, request: object) -> None:
         """Schedule the layouts from which a task like this one, which has ended, would gain."""
@@ -81,10 +91,11 @@ class LayoutPlanner:
         is_recent = plan and time.monotonic() < plan.next_check_time
         if plan and is_recent and (plan.is_rejected or not _regroup_ranges(plan, ranges)[1]):
             return
-        if not plan and self._is_rejected(task.dataset, design, list_predictor_columns(design)):
+        if not plan and self._is_rejected(task.dataset, design, _create_own_plan(design)):
             return
         if self._pending is None:
-            self._pending = Task(_TOKEN, 0, (0, 0.0), task.dataset, ranges, task.request), design
+            build = Task(_TOKEN, 0, (0, 0.0), task.dataset, ranges, task.request)
+            self._pending = replace(build, is_streaming=task.is_streaming), design
             self._round_count = 0
         self._round_count += 1
         if self._round_count in (1, _BUILD_ROUND_COUNT):
@@ -102,23 +113,26 @@ class LayoutPlanner:
         return plans
 
     def _find_plan(self, dataset: str, design: Design) -> _Plan | None:
-        names = list_predictor_columns(design)
-        return next((x for x in self._list_plans(dataset, design) if x.names >= names), None)
+        return next((x for x in self._list_plans(dataset, design) if x.serves_design(design)), None)
 
-    def _is_rejected(self, dataset: str, design: Design, names: frozenset[str]) -> bool:
-        """More columns never merge more rows, so a rejection also holds for its supersets."""
+    def _is_rejected(self, dataset: str, design: Design, plan: _Plan) -> bool:
+        """More columns never give fewer rows or cells, so a rejection also holds for supersets."""
         key, now = (dataset, compute_layout_key(design)), time.monotonic()
         return any(
-            item[:2] == key and item[2] <= names and now < (self._retry_times.get_value(item) or 0)
+            item[:2] == key
+            and item[2] <= plan.names
+            and (not plan.name_sets or covers_name_sets(plan.name_sets, item[3]))
+            and now < (self._retry_times.get_value(item) or 0)
             for item in self._retry_times.list_keys()
         )
 
     def _create_plan(self, dataset: str, design: Design) -> _Plan:
         """It extends the most compact plan, so that a sequence of formulas needs few builds."""
-        plans, plan = self._list_plans(dataset, design), _Plan(list_predictor_columns(design))
-        if plans and not self._is_rejected(dataset, design, plan.names | plans[0].names):
-            plan.names |= plans[0].names
-        kept = [item for item in plans if item.row_share < COMPACT_ROW_SHARE]
+        plans, plan = self._list_plans(dataset, design), _create_own_plan(design)
+        if plans and (plan.name_sets or plans[0].row_share < COMPACT_ROW_SHARE):
+            joined = _Plan(plan.names | plans[0].names, plan.name_sets | plans[0].name_sets)
+            plan = plan if self._is_rejected(dataset, design, joined) else joined
+        kept = [x for x in plans if x.row_share < COMPACT_ROW_SHARE or not plan.name_sets]
         plans[:] = [*sorted(kept, key=lambda x: x.next_check_time)[1 - _MAXIMUM_PLAN_COUNT :], plan]
         return plan
 
@@ -126,8 +140,14 @@ class LayoutPlanner:
         try:
             plan = self._find_plan(task.dataset, design) or self._create_plan(task.dataset, design)
             plans = self._list_plans(task.dataset, design)
-            others = [x.names for x in plans if x is not plan]
-            request = LayoutRequest(design, plan.names, tuple(others), False, is_concurrent)
+            request = LayoutRequest(
+                design,
+                plan.names,
+                plan.name_sets,
+                is_streaming=task.is_streaming,
+                retained_names=tuple(x.names for x in plans if x is not plan),
+                is_concurrent=is_concurrent,
+            )
             former_groups, start_time = plan.groups, time.monotonic()
             plan.is_rejected = not await self._build_groups(task, request, plan)
             if plan.is_rejected or plan.groups != former_groups:
@@ -141,7 +161,7 @@ class LayoutPlanner:
             plan.next_check_time = time.monotonic() + interval
             if not plan.groups:
                 plans.remove(plan)
-                key = task.dataset, compute_layout_key(design), plan.names
+                key = task.dataset, compute_layout_key(design), plan.names, plan.name_sets
                 self._retry_times.put_value(key, plan.next_check_time)
         finally:
             if is_concurrent or self._round_count < _BUILD_ROUND_COUNT:  # or it has been replaced
@@ -155,13 +175,16 @@ class LayoutPlanner:
         while groups:
             group = groups.popleft()
             encoded = Raw(encode_value(replace(request, is_splittable=group is new_ranges)))
-            reply = await self._queue.run_task(replace(task, ranges=group, request=encoded))
+            reply = await self._queue.run_task(
+                replace(task, ranges=group, request=encoded, is_streaming=False)
+            )
             result = LayoutResult(rejected_count=1)
             if isinstance(reply, Contribution):
                 result = unpack_result(reply.aggregate, LayoutResult())
             if result.rejected_count:
                 return False
             if result.part_row_count:
+                request = replace(request, tries_merging=not result.unmerged_count)
                 groups.extend(_split_ranges(group, result.part_row_count))
                 continue
             if group not in plan.groups:
@@ -170,6 +193,10 @@ class LayoutPlanner:
             layout_row_count += result.layout_row_count
             plan.row_share = layout_row_count / source_row_count
         return True
+
+
+def _create_own_plan(design: Design) -> _Plan:
+    return _Plan(list_predictor_columns(design), list_cell_columns(design))
 
 
 def _regroup_ranges(plan: _Plan, ranges: Ranges) -> tuple[list[Ranges], Ranges]:

@@ -19,11 +19,17 @@ from fewround.columns.duplicates import compile_duplicates
 from fewround.columns.row_loops import compile_row_loops
 from fewround.expressions.splines import compile_splines
 from fewround.jit import get_cache_directory, read_cache_entry, write_cache_entry
-from fewround.kernels.compilation import compile_losses, compile_predictor, compile_sums
+from fewround.kernels.compilation import (
+    compile_cells,
+    compile_losses,
+    compile_predictor,
+    compile_sums,
+)
 from fewround.kernels.partition import compile_partition
 from fewround.node import limit_library_threads
 from fewround.passes.binding.quantiles import compile_quantiles
 from fewround.passes.histograms import compile_histograms
+from fewround.passes.layouts.cells import compile_cell_order
 from fewround.resources import count_usable_cores
 from fewround.storage.compilation import compile_metadata_parsers, compile_page_decoders
 
@@ -33,6 +39,7 @@ _STEPS = (
     compile_sums,
     compile_row_loops,
     compile_metadata_parsers,
+    compile_cells,
     compile_histograms,
     compile_predictor,
     compile_losses,
@@ -40,6 +47,7 @@ _STEPS = (
     compile_quantiles,
     compile_partition,
     compile_duplicates,
+    compile_cell_order,
 )
 _MAXIMUM_PROCESS_COUNT = 6
 _CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}  # its idle threads spin after the import

@@ -1,12 +1,14 @@
-"""Builds the parts of a `RowLayout`: merges equal rows by adding their weights."""
+"""Builds the parts of a `RowLayout`: merges equal rows, and groups the rows by cell."""
 
 import math
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
+from functools import partial
+from itertools import pairwise
 
 import numpy as np
 
-from fewround.columns.construction import concatenate_columns
+from fewround.columns.construction import concatenate_columns, slice_column
 from fewround.columns.duplicates import merge_duplicates
 from fewround.columns.hashing import hash_rows
 from fewround.columns.memory import allocate_array
@@ -16,30 +18,43 @@ from fewround.columns.operations import (
     get_float_values,
     get_values,
     index_column,
+    mark_other_rows,
 )
-from fewround.columns.row_loops import gather_entries
+from fewround.columns.row_loops import find_true_indices, gather_entries
 from fewround.model.design.design import Design
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.model.families.families import get_family
-from fewround.passes.layouts.row_layout import (
+from fewround.passes.layouts.cells import PART_ROW_COUNT, CellOrder, order_cells
+from fewround.passes.layouts.parts import (
     EXPOSURE,
     OFFSET,
     RESPONSE,
+    SOURCE,
     WEIGHTS,
     Columns,
     LayoutPart,
-    is_linear_in_exposure,
+    NameSets,
+    create_part,
 )
+from fewround.passes.layouts.row_layout import is_linear_in_exposure
 from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.datasets import RowRange
 from fewround.protocol.rows import Batch, Column
 
 _MAXIMUM_MERGED_OFFSET = 50.0  # in magnitude; its exponential becomes a factor of the weight
 _MAXIMUM_DICTIONARY_SIZE = 1024  # a numeric column with a larger dictionary is stored plain
+_MINIMUM_CELL_ROW_COUNT = 2**17  # the fixed costs of cells exceed their gain on fewer rows
+_SHARED_SOURCE = 255  # the value of `SOURCE` in all later batches
 _SAMPLING_INTERVAL = 64  # of the rows' hashes
 
 
 class UnsupportedRowsError(Exception):
     """The rows have no layout, as when files store one column with different types."""
+
+
+# Returns all rows of a column, by its key in `Columns`. It is called once for each.
+_ColumnSource = Callable[[str | int], Column]
+_Selected = tuple[Column, RowIndices | None]  # a column, and its rows unless those are all
 
 
 @dataclass(slots=True)
@@ -101,26 +116,35 @@ class LayoutBuilder:
         self,
         design: Design,
         names: Iterable[str],
+        name_sets: NameSets,
+        merges_rows: bool,
         maximum_byte_count: int,
         check_interrupt: Callable[[], None],
     ) -> None:
         self._design, self._names = design, sorted(names)
+        self._name_sets, self._merges_rows = name_sets, merges_rows
         self._plan = ColumnPlan(design.roles, ())
         self.column_names = list(dict.fromkeys([*self._plan.names, *self._names]))
         self.selected_row_count = 0
+        self.sources: list[RowRange] = []  # see `RowLayout`
         self._maximum_byte_count = maximum_byte_count
         self._check_interrupt = check_interrupt
         self._mergers = _Merger(check_interrupt), _Merger(check_interrupt)  # zeros, then events
-        self._merged_byte_count = 0
+        self._unmerged: tuple[dict[str | int, list[_Selected]], ...] = ({}, {})  # the same
+        self._merged_byte_count = self._unmerged_byte_count = 0
 
     def add_batch(self, batch: Batch) -> bool:
-        """Return whether the merged rows are full, so that `take_parts` should follow."""
+        """Return whether the rows are full, so that `take_parts` should follow."""
         selection = Selection(batch, self._plan, checks_values=False)
         if selection.errors:
             raise UnsupportedRowsError
         if selection.row_count:
             self._add_selection(batch, selection)
+        if not self._merges_rows and len(self.sources) < _SHARED_SOURCE:
+            self.sources.append((batch.block_id, batch.start, batch.start + batch.row_count))
         self.selected_row_count += selection.row_count
+        if not self._merges_rows:
+            return self._unmerged_byte_count > 1.5 * self._maximum_byte_count
         if self._count_bytes() < max(self._maximum_byte_count, 2 * self._merged_byte_count):
             return False
         for merger in self._mergers:
@@ -134,36 +158,121 @@ class LayoutBuilder:
         for merger in self._mergers:
             merger.merge_batches()
             if merger.batches and len((rows := merger.batches.pop()).weights):
-                rows.columns[WEIGHTS] = Column("float", rows.weights)
-                parts.append(LayoutPart(len(rows.weights), rows.columns))
-        self._merged_byte_count = 0
+                columns, row_count = rows.columns, len(rows.weights)
+                columns[WEIGHTS] = Column("float", rows.weights)
+                del rows
+                parts += self._create_parts(row_count, list(columns), columns.pop)
+        for unmerged in self._unmerged:
+            if row_count := sum(map(_count_selected, next(iter(unmerged.values()), ()))):
+                source = partial(_pop_joined_column, unmerged)
+                parts += self._create_parts(row_count, list(unmerged), source)
+        self._merged_byte_count = self._unmerged_byte_count = 0
         return parts
+
+    def _create_parts(
+        self, row_count: int, keys: list[str | int], pop_column: _ColumnSource
+    ) -> list[LayoutPart]:
+        names = (
+            sorted(set().union(*self._name_sets)) if row_count >= _MINIMUM_CELL_ROW_COUNT else []
+        )
+        columns: dict[str | int, Column] = {}
+        for name in names:
+            self._check_interrupt()
+            columns[name] = pop_column(name)
+
+        def load_column(key: str | int) -> Column:
+            self._check_interrupt()
+            return columns.pop(key, None) or pop_column(key)
+
+        if names and all(column.dictionary is not None for column in columns.values()):
+            digits = {name: columns[name] for name in names}
+            order = order_cells(digits, self._name_sets, row_count, self._check_interrupt)
+            del digits
+            if order:
+                return _arrange_columns(order, names, keys, load_column)
+        columns = {key: load_column(key) for key in keys}
+        bounds = pairwise([*range(0, row_count, PART_ROW_COUNT), row_count])
+        return [
+            create_part(stop - start, {x: slice_column(y, start, stop) for x, y in columns.items()})
+            for start, stop in bounds
+        ]
 
     def _count_bytes(self) -> int:
         return sum(rows.count_bytes() for merger in self._mergers for rows in merger.batches)
 
     def _add_selection(self, batch: Batch, selection: Selection) -> None:
         roles = selection.evaluate_roles(self._design.roles, get_family(self._design.specification))
-        response, exposure, offset, prior_weights = roles
+        response = roles[RESPONSE]
         if response is None or selection.errors or not batch.columns.keys() >= set(self._names):
             raise UnsupportedRowsError
         columns: dict[str | int, Column] = {name: batch.columns[name] for name in self._names}
         if selection.row_indices is not None:
             columns = _select_columns(columns, selection.row_indices)
-        for role, column in ((EXPOSURE, exposure), (OFFSET, offset)):
-            if column is not None:
-                columns[role] = column
-        weights = allocate_array(selection.row_count, np.float64)
+        columns |= {role: column for role, column in enumerate(roles) if column is not None}
+        if self._merges_rows:
+            self._merge_columns(columns, selection.row_count)
+            return
+        source, is_event = min(len(self.sources), _SHARED_SOURCE), mark_other_rows(response, 0)
+        for has_response, unmerged in enumerate(self._unmerged):
+            if len(indices := find_true_indices(is_event if has_response else ~is_event)):
+                selected = indices if len(indices) < selection.row_count else None
+                unmerged.setdefault(SOURCE, []).append(
+                    (_create_constant(source, len(indices)), None)
+                )
+                for key, column in columns.items():
+                    if has_response or key != RESPONSE:
+                        unmerged.setdefault(key, []).append((column, selected))
+        self._unmerged_byte_count += sum(column.values.nbytes for column in columns.values())
+
+    def _merge_columns(self, columns: dict[str | int, Column], row_count: int) -> None:
+        response, prior_weights = columns.pop(RESPONSE), columns.pop(WEIGHTS, None)
+        weights = allocate_array(row_count, np.float64)
         weights[:] = 1.0 if prior_weights is None else get_values(prior_weights)
         events = find_nonzero_rows(response)
         if len(events):
             event_columns = _select_columns(columns | {RESPONSE: response}, events)
             self._mergers[1].add_rows(_Rows(event_columns, weights[events]))
-        if len(events) < selection.row_count:
+        if len(events) < row_count:
             weights[events] = 0.0
             if is_linear_in_exposure(self._design):
                 _multiply_weights(weights, columns.pop(EXPOSURE, None), columns.pop(OFFSET, None))
             self._mergers[0].add_rows(_Rows(columns, weights))
+
+
+def _arrange_columns(
+    order: CellOrder, cell_names: Sequence[str], keys: list[str | int], load_column: _ColumnSource
+) -> list[LayoutPart]:
+    """Only one column at a time is in memory twice."""
+    others: dict[str | int, Column] = {}
+    columns: list[dict[str | int, Column]] = [{} for _ in order.parts]
+    for key in dict.fromkeys([*cell_names, *keys]):
+        column = load_column(key)
+        others[key] = _select_column(column, order.other_rows)
+        for (rows, _), part_columns in zip(order.parts, columns, strict=True):
+            if key not in cell_names:
+                part_columns[key] = _select_column(column, rows)
+        del column
+    parts = [
+        create_part(len(rows), x, cells)
+        for (rows, cells), x in zip(order.parts, columns, strict=True)
+    ]
+    return [*parts, create_part(len(order.other_rows), others)] if len(order.other_rows) else parts
+
+
+def _create_constant(value: int, row_count: int) -> Column:
+    return Column("integer", np.broadcast_to(np.uint8(value), row_count))
+
+
+def _count_selected(item: _Selected) -> int:
+    return len(item[0].values if item[1] is None else item[1])
+
+
+def _pop_joined_column(unmerged: dict[str | int, list[_Selected]], key: str | int) -> Column:
+    items = unmerged.pop(key)
+    if key == SOURCE:
+        values = allocate_array(sum(map(_count_selected, items)), np.uint8)
+        return Column("integer", np.concatenate([x.values for x, _ in items], out=values))
+    return _join_columns([x if rows is None else _select_column(x, rows) for x, rows in items])
 
 
 def _select_column(column: Column, indices: RowIndices) -> Column:

@@ -3,12 +3,14 @@
 from dataclasses import dataclass
 
 from fewround.model.design.design import Design
+from fewround.passes.layouts.parts import NameSets
 from fewround.protocol.exchange import Request
 
 
 @dataclass(slots=True)
 class LayoutResult:
     layout_row_count: int = 0
+    unmerged_count: int = 0  # of the cores whose rows are too distinct to merge
     rejected_count: int = 0  # of the cores whose layout gains nothing, or does not fit
     # If it is positive, the rows do not merge into one part, and about this many of them would.
     part_row_count: int = 0
@@ -19,6 +21,9 @@ class LayoutRequest(Request[LayoutResult], frozen=True):
 
     design: Design
     names: frozenset[str]  # the stored columns
+    name_sets: NameSets = frozenset()  # the columns of its cells
+    tries_merging: bool = True
+    is_streaming: bool = False  # True if only merged rows can fit in memory
     retained_names: tuple[frozenset[str], ...] = ()  # of the layouts that it does not replace
     is_splittable: bool = False  # True stops at `LayoutResult.part_row_count`
     is_concurrent: bool = False  # True shares the core with jobs, instead of waiting for them

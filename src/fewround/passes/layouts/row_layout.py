@@ -1,45 +1,27 @@
 """Rows whose sums equal those of a worker's rows, for every formula over the same columns."""
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Sequence, Set
+from dataclasses import dataclass
 from typing import TypeGuard
 
 import numpy as np
 from msgspec import structs
 
-from fewround.columns.construction import count_column_bytes, slice_column
 from fewround.expressions.nodes import list_columns
-from fewround.model.design.column_types import copy_column_types
-from fewround.model.design.design import Design, EncodedBatch, Roles
-from fewround.model.design.encoding import Encoder
+from fewround.model.design.design import Design
 from fewround.model.design.selection import restrict_column_types
+from fewround.passes.layouts.parts import LayoutPart, PartEncoder
 from fewround.passes.newton.sums import SumsRequest
-from fewround.passes.pilot.stored_sample import check_data_errors
 from fewround.passes.shared_cache import compute_key
-from fewround.protocol.aggregate import Aggregate, pack_result, unpack_result
-from fewround.protocol.rows import Batch, Column
-
-_BATCH_ROW_COUNT = 2**20
-
-Columns = Mapping[str | int, Column]  # by the name of a stored column, or by one of `_ROLES`
-RESPONSE, EXPOSURE, OFFSET, WEIGHTS = _ROLES = range(4)
-
-
-@dataclass(frozen=True, slots=True)
-class LayoutPart:
-    """Selected rows. `where` has been applied, and the roles have been evaluated."""
-
-    row_count: int
-    columns: Columns  # always with `WEIGHTS`; without `RESPONSE` if that is zero
-
-    def count_bytes(self) -> int:
-        return sum(map(count_column_bytes, self.columns.values()))
+from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result, unpack_result
+from fewround.protocol.messages import RowRange, count_rows
 
 
 @dataclass(frozen=True, slots=True)
 class RowLayout:
     source_row_count: int  # of the selected rows that it replaces
     parts: tuple[LayoutPart, ...]
+    sources: tuple[RowRange, ...] = ()  # the batch of each value of `SOURCE`, or of the first ones
 
     def count_rows(self) -> int:
         return sum(part.row_count for part in self.parts)
@@ -47,24 +29,23 @@ class RowLayout:
     def count_bytes(self) -> int:
         return sum(part.count_bytes() for part in self.parts)
 
-    def iterate_batches(self, design: Design) -> Iterator[EncodedBatch]:
-        roles = copy_column_types(Roles(), design.roles)
-        encoder = Encoder(structs.replace(design, roles=roles), checks_values=False)
-        for part in self.parts:
-            for start in range(0, part.row_count, _BATCH_ROW_COUNT):
-                stop = min(start + _BATCH_ROW_COUNT, part.row_count)
-                yield _encode_rows(encoder, part.columns, start, stop)
+    def estimate_cost(self) -> float:
+        return sum(part.estimate_cost() for part in self.parts)
 
-
-def _encode_rows(encoder: Encoder, columns: Columns, start: int, stop: int) -> EncodedBatch:
-    stored = {name: slice_column(columns[name], start, stop) for name in encoder.column_names}
-    batch, errors = encoder.encode_batch(Batch("", start, stop - start, stored, tuple(stored)))
-    check_data_errors(errors)
-    response, exposure, offset, weights = (
-        slice_column(columns[role], start, stop) if role in columns else None for role in _ROLES
-    )
-    response = response or batch.response
-    return replace(batch, response=response, exposure=exposure, offset=offset, weights=weights)
+    def exclude_ranges(self, ranges: Set[RowRange]) -> "RowLayout | None":
+        """Return it with zero weights in the rows of `ranges`, or None if it cannot find them."""
+        is_selected = np.ones(2**8, np.uint8)
+        for index, (block_id, start, stop) in enumerate(self.sources):
+            is_selected[index] = not any(
+                x == block_id and y <= start and stop <= z for x, y, z in ranges
+            )
+        row_count = count_rows(
+            [x for x, y in zip(self.sources, is_selected, strict=False) if not y]
+        )
+        if row_count != count_rows(ranges):
+            return None
+        parts = tuple(part.select_sources(is_selected) for part in self.parts)
+        return RowLayout(max(self.source_row_count - row_count, 0), parts)
 
 
 def accepts_layouts(request: object) -> TypeGuard[SumsRequest]:
@@ -81,22 +62,34 @@ def sum_layouts(
     layouts: Sequence[RowLayout],
     check_interrupt: Callable[[], None],
     read_sample: Callable[[SumsRequest], Aggregate],
-) -> Aggregate:
-    """A query of thinned rows gets the sums of all. `read_sample` answers those of the sample."""
+    read_others: Callable[[SumsRequest], Aggregate] | None = None,
+) -> Aggregate | None:
+    """A query of thinned rows gets the sums of all rows of `layouts`. An overflow gives None.
+
+    `read_others` adds the task's other rows. A sample belongs to all rows, and `read_sample`
+    answers its queries.
+    """
     sampled = tuple(query for query in request.queries if query.rows == "sample")
-    others = tuple(structs.replace(x, rows=(0,)) for x in request.queries if x.rows != "sample")
-    exact, row_count = (
-        SumsRequest(request.design, None, others),
-        sum(x.count_rows() for x in layouts),
-    )
+    others = tuple(query for query in request.queries if query.rows != "sample")
+    exact = SumsRequest(request.design, None, tuple(structs.replace(x, rows=(0,)) for x in others))
+    row_count = sum(layout.count_rows() for layout in layouts)
     result = exact.create_result()
     with np.errstate(all="ignore"), exact.accumulate(result, row_count) as add_batch:
-        for layout in layouts:
-            for batch in layout.iterate_batches(request.design):
-                check_interrupt()
-                add_batch(batch)
+        encoder = PartEncoder(request.design)
+        for part in (part for layout in layouts for part in layout.parts):
+            check_interrupt()
+            add_batch(encoder.encode_part(part))
+    if any(query.overflow_count for query in result.queries):  # excluded rows may be the cause
+        return None
     if request.thinned_share:
         result.thinned_row_count = sum(layout.source_row_count for layout in layouts)
+    if read_others:
+        sampling = request.sampling if request.thinned_share else None
+        aggregate = read_others(structs.replace(request, sampling=sampling, queries=others))
+        if aggregate.errors:
+            return aggregate
+        aggregate = merge_aggregates([pack_result(result), aggregate])
+        result = unpack_result(aggregate, exact.create_result())
     if sampled:
         sample_request = structs.replace(request, queries=sampled)
         if (aggregate := read_sample(sample_request)).errors:

@@ -1,0 +1,333 @@
+"""A pass over rows that are grouped by *cell*, which updates the tables once for each cell.
+
+The factors are divided into *groups*, and a *code* stands for the levels of one group. The rows of
+a cell have the same codes. A *slice* has `SLICE_WIDTH` cells with the same number of rows, its
+*height*: the first row of each cell, then the second, and so on. A *partition* has consecutive
+slices with the same code of the last group, the *outer* one. That group needs no update for each
+cell: its sums are read from the other tables after each partition. See journal/row-layouts.md.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+
+from fewround.jit import define_inline, define_kernel
+from fewround.kernels.cell_loops import (
+    SLICE_WIDTH,
+    add_cell_scores,
+    add_cell_sums,
+    evaluate_cell_predictor,
+)
+from fewround.kernels.columns import (
+    FLOAT32_FORMAT,
+    FORMAT,
+    ITEM_SIZE,
+    VALUES,
+    describe_columns,
+    get_descriptor,
+    resolve_descriptors,
+)
+from fewround.kernels.intrinsics import Pointer, advance_pointer, call_address, get_pointer
+from fewround.kernels.layout import CENTER, MULTIPLIER, get_layout
+from fewround.kernels.pass_state import (
+    PassState,
+    evaluate_loss,
+    evaluate_null_model,
+    expand_effects,
+    fill_roles,
+    load_roles,
+    start_pass,
+)
+from fewround.kernels.prefetching import Queue
+from fewround.kernels.tile import (
+    CONSTANT_LANE,
+    FIRST_VARIABLE_LANE,
+    OBSERVED,
+    TILE_ROW_COUNT,
+    allocate_aligned,
+    get_column,
+    get_lane_column,
+)
+from fewround.kernels.vector_ir import LANE_COUNT
+from fewround.model.design.design import Design, EncodedBatch
+from fewround.model.families.families import Family
+from fewround.protocol.aggregate import FloatArray
+
+MAXIMUM_HEIGHT = 16  # a tile has whole slices
+_LINE_BYTES = 64
+_PREFETCH_ROW_COUNT = 2 * TILE_ROW_COUNT
+_QUEUE_LENGTH = 4 * TILE_ROW_COUNT
+_STEPS_PER_VECTOR = 4  # of `SLICE_WIDTH` rows: the predictor, the loss, and two of the sums
+
+Indices = NDArray[np.intp]
+
+
+class Slices(NamedTuple):
+    heights: NDArray[np.uint8]
+    codes: NDArray[np.uint16]  # by slice, inner group and cell; numbered across the inner groups
+    partition_stops: NDArray[np.int64]  # in slices
+    partition_codes: NDArray[np.uint16]
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class CellGroups:
+    # For each group: by code and term, the index of the parameter, or -1.
+    parameters: Sequence[Indices]
+
+
+@dataclass(frozen=True, slots=True)
+class CellBatch(EncodedBatch):
+    """It has no `factors`, and only `SumsAccumulator` reads it.
+
+    The design has at most `MAXIMUM_VARIABLE_COUNT` variables, and no term of a factor has one.
+    """
+
+    groups: CellGroups
+    slices: Slices
+    has_response: bool  # False if it is zero
+
+
+class _Tables(NamedTuple):
+    """The sums have a first axis of copies. An entry has only the score if the pass has no copy."""
+
+    scalings: FloatArray  # `KernelPlan.inputs` of the variables
+    effects: FloatArray  # by code of the inner groups, then of the outer one
+    outer_parameters: Indices  # by code and term, as a row of `outer_sums`, or -1
+    pairs: Indices  # see `add_cell_sums`
+    products: FloatArray  # see `add_cell_sums`
+    entries: FloatArray  # of the current partition, by inner code
+    totals: FloatArray  # the entries of the other partitions, indexed like `effects`
+    pair_sums: FloatArray
+    outer_sums: FloatArray  # the information by outer parameter and inner code
+    buffer: FloatArray  # one row of `outer_sums`
+    integers: Indices  # scratch memory
+    first_code_count: int  # of the first group
+
+
+class CellSums:
+    def __init__(
+        self,
+        design: Design,
+        groups: CellGroups,
+        family: Family,
+        estimate: FloatArray,
+        copy_count: int,
+        null_intercept: float | None,
+    ) -> None:
+        terms = tuple(term for term in design.terms if not term.factor_indices)
+        self._layout = layout = get_layout(structs.replace(design, terms=terms), None)
+        self.state = start_pass(layout, family, estimate, copy_count, null_intercept)
+        self._groups, outer = groups.parameters, groups.parameters[-1]
+        starts = np.cumsum([0, *map(len, self._groups)]).tolist()
+        self._codes = list(map(slice, starts, starts[1:]))
+        self._outer_parameters = np.unique(outer[outer >= 0])
+        pairs, pair_size, inner_count = [], 0, starts[-2]
+        for later, earlier in self._list_pairs():
+            width = len(self._groups[earlier])
+            pairs += [pair_size - starts[later] * width - starts[earlier], width]
+            pair_size += len(self._groups[later]) * width
+        coefficients, width = np.append(estimate, 0.0), LANE_COUNT if copy_count else 1
+        count = max(copy_count, 1)
+        self._tables = _Tables(
+            layout.plan.inputs,
+            np.concatenate([coefficients[item].sum(axis=1) for item in self._groups]),
+            self._outer_parameters.searchsorted(outer, "right") - 1,
+            np.array(pairs, np.intp),
+            np.zeros((count, 4 * LANE_COUNT)),
+            allocate_aligned(count * inner_count * width).reshape(count, -1, width),
+            np.zeros((count, starts[-1], width)),
+            np.zeros((copy_count, pair_size)),
+            np.zeros((copy_count, len(self._outer_parameters), inner_count)),
+            np.zeros(inner_count),
+            np.zeros((3, _QUEUE_LENGTH), np.intp),
+            starts[1],
+        )
+
+    def add_batch(self, batch: CellBatch) -> None:
+        variables = [batch.variables[index] for index in self._layout.variable_indices]
+        response = batch.response if batch.has_response else None
+        columns = [*variables, response, batch.exposure, batch.offset, batch.weights]
+        descriptors, _arrays = describe_columns([], columns, batch.row_count)
+        _accumulate_cells(self.state, self._tables, descriptors, batch.slices)
+
+    def compute_gradient(self, copy_index: int = 0) -> FloatArray:
+        tables, count = self._tables, len(self._layout.variable_indices)
+        scores, lanes = tables.totals[copy_index, :, -1], np.zeros(LANE_COUNT)
+        lanes[CONSTANT_LANE] = scores[self._codes[0]].sum()
+        lanes[FIRST_VARIABLE_LANE:][:count] = tables.products[copy_index, :count]
+        return expand_effects(self._layout, lanes) + self._expand_codes(scores, self._groups)
+
+    def compute_hessian(self, copy_index: int) -> FloatArray:
+        layout, tables, count = self._layout, self._tables, len(self._layout.variable_indices)
+        size, totals = layout.parameter_count, tables.totals[copy_index]
+        half = np.zeros((size + 1, size + 1))  # the index -1 collects what has no parameter
+        moments = np.zeros((count + 1, count + 1))
+        moments[:, 0] = totals[self._codes[0], : count + 1].sum(axis=0)
+        triangle = np.tril_indices(count)
+        moments[1:, 1:][triangle] = tables.products[copy_index, count:][: len(triangle[0])]
+        moments[np.diag_indices(count + 1)] /= 2
+        lanes = layout.effect_indices - CONSTANT_LANE
+        for lane, parameter in zip(lanes, layout.effect_parameters, strict=True):
+            half[parameter, layout.effect_parameters] += moments[lane, lanes]
+            half[parameter, :size] += self._expand_codes(totals[:, lane], self._groups)
+        for parameters, codes in zip(self._groups, self._codes, strict=True):
+            indices = parameters % (size + 1)
+            positions = indices[:, :, None] * (size + 1) + indices[:, None, :]
+            weights = totals[codes, 0].repeat(parameters.shape[1] ** 2) / 2
+            np.add.at(half.reshape(-1), positions.ravel(), weights)
+        inner, start = list(map(_create_indicators, self._groups[:-1])), 0
+        for later, earlier in self._list_pairs():
+            (rows, left), (columns, right) = inner[later], inner[earlier]
+            table = tables.pair_sums[copy_index, start : (start := start + len(left) * len(right))]
+            half[np.ix_(rows, columns)] += left.T @ table.reshape(len(left), -1) @ right
+        for (columns, right), codes in zip(inner, self._codes, strict=False):
+            products = tables.outer_sums[copy_index, :, codes] @ right
+            half[np.ix_(self._outer_parameters, columns)] += products
+        return np.asarray(half + half.T)[:size, :size]
+
+    def _list_pairs(self) -> list[tuple[int, int]]:
+        return [(i, j) for i in range(len(self._groups) - 1) for j in range(i)]
+
+    def _expand_codes(self, sums: FloatArray, groups: Sequence[Indices]) -> FloatArray:
+        """Given a sum for each code, return that of each parameter."""
+        result = np.zeros(self._layout.parameter_count + 1)
+        for parameters, codes in zip(groups, self._codes, strict=True):
+            np.add.at(result, parameters.ravel(), sums[codes].repeat(parameters.shape[1]))
+        return result[:-1]
+
+
+def _create_indicators(parameters: Indices) -> tuple[Indices, FloatArray]:
+    """Return the parameters of a group, and their column of the design matrix for each code."""
+    indices, positions = np.unique(parameters, return_inverse=True)
+    matrix = np.zeros((len(parameters), len(indices)))
+    np.put_along_axis(matrix, positions.reshape(parameters.shape), 1.0, axis=1)
+    return indices, matrix
+
+
+@define_kernel
+def _accumulate_cells(
+    state: PassState, tables: _Tables, descriptor_array: NDArray[np.int64], slices: Slices
+) -> None:
+    descriptors, tile = get_pointer(descriptor_array), get_pointer(state.tile)
+    resolve_descriptors(descriptors, len(descriptor_array))
+    variable_count, group_count = len(tables.scalings), slices.codes.shape[1]
+    roles = get_descriptor(descriptors, variable_count)
+    bounds, sources = get_pointer(tables.integers[0]), get_pointer(tables.integers[1])
+    slopes = advance_pointer(get_pointer(state.effects), CONSTANT_LANE)
+    fill_roles(tile, TILE_ROW_COUNT)
+    constant, first_slice, start = slopes[0], 0, 0
+    for partition in range(len(slices.partition_stops)):
+        code, stop = slices.partition_codes[partition], slices.partition_stops[partition]
+        slopes[0] = constant + tables.effects[len(tables.buffer) + code]
+        while first_slice < stop:
+            slice_count = _choose_slices(slices.heights[first_slice:stop], bounds)
+            count, codes = bounds[slice_count], get_pointer(slices.codes[first_slice])
+            arguments = tile, variable_count, bounds, slice_count, codes, group_count
+            queue = _fill_queue(descriptor_array, start, count, get_pointer(tables.integers[2]))
+            _load_variables(state, tables.scalings, descriptors, start, count, sources)
+            load_roles(state, roles, start, count, tile)
+            evaluate_null_model(state, roles, tile, count)
+            effects, scalings = get_pointer(tables.effects), get_pointer(tables.scalings)
+            queue = evaluate_cell_predictor(arguments, queue, effects, slopes, scalings, sources)
+            evaluate_loss(state, tile, count, queue)
+            queue = advance_pointer(queue[0], queue[1] * (count // SLICE_WIDTH)), queue[1]
+            if not state.copy_count:
+                add_cell_scores(
+                    arguments, queue, get_pointer(tables.products), get_pointer(tables.entries)
+                )
+            for copy in range(state.copy_count):
+                products, entries = (
+                    get_pointer(tables.products[copy]),
+                    get_pointer(tables.entries[copy]),
+                )
+                information, pairs = get_column(tile, OBSERVED + copy), get_pointer(tables.pairs)
+                pair_sums = get_pointer(tables.pair_sums[copy])
+                add_cell_sums(arguments, queue, products, entries, information, pair_sums, pairs)
+            first_slice, start = first_slice + slice_count, start + count
+        for copy in range(len(tables.entries)):
+            if state.copy_count:
+                _add_outer_sums(tables, copy, code)
+                _move_entries(tables, copy, code, LANE_COUNT)
+            else:
+                _move_entries(tables, copy, code, 1)
+    slopes[0] = constant
+
+
+@define_inline
+def _choose_slices(heights: NDArray[np.uint8], bounds: Pointer) -> int:
+    """Write the row bounds of the slices that fill the next tile, and return their number."""
+    row_count = 0
+    for index in range(len(heights)):
+        row_count += SLICE_WIDTH * heights[index]
+        if row_count > TILE_ROW_COUNT:
+            return index
+        bounds[index + 1] = row_count
+    return len(heights)
+
+
+@define_inline
+def _fill_queue(
+    descriptors: NDArray[np.int64], start: int, count: int, addresses: Pointer
+) -> Queue:
+    """List the cache lines of `count` later rows. The other entries are of earlier tiles."""
+    line_count = 0
+    for index in range(len(descriptors)):
+        size, output = descriptors[index, ITEM_SIZE], advance_pointer(addresses, line_count)
+        first = descriptors[index, VALUES] + (start + _PREFETCH_ROW_COUNT) * size
+        column_line_count = (count * size + _LINE_BYTES - 1) // _LINE_BYTES
+        for line in range(column_line_count):
+            output[line] = first + line * _LINE_BYTES
+        line_count += column_line_count
+    return addresses, 2 if line_count * SLICE_WIDTH <= 2 * _STEPS_PER_VECTOR * count else 4
+
+
+@define_inline
+def _load_variables(
+    state: PassState,
+    scalings: FloatArray,
+    descriptors: Pointer,
+    start: int,
+    count: int,
+    sources: Pointer,
+) -> None:
+    """A float32 column is left to `evaluate_cell_predictor`."""
+    for index in range(len(scalings)):
+        descriptor, sources[index] = get_descriptor(descriptors, index), 0
+        if descriptor[FORMAT] == FLOAT32_FORMAT:
+            sources[index] = descriptor[VALUES] + start * descriptor[ITEM_SIZE]
+        else:
+            output = get_lane_column(get_pointer(state.tile), FIRST_VARIABLE_LANE + index)
+            center, multiplier = scalings[index, CENTER], scalings[index, MULTIPLIER]
+            call_address(
+                state.reader_address, (descriptor, start, count, output, center, multiplier)
+            )
+
+
+@define_inline
+def _add_outer_sums(tables: _Tables, copy: int, code: int) -> None:
+    entries, weights = get_pointer(tables.entries[copy]), get_pointer(tables.buffer)
+    for index in range(len(tables.buffer)):
+        weights[index] = entries[index * LANE_COUNT]
+    for parameter in tables.outer_parameters[code]:
+        if parameter >= 0:
+            sums = get_pointer(tables.outer_sums[copy, parameter])
+            for index in range(len(tables.buffer)):
+                sums[index] += weights[index]
+
+
+@define_inline
+def _move_entries(tables: _Tables, copy: int, code: int, width: int) -> None:
+    entries, totals = get_pointer(tables.entries[copy]), get_pointer(tables.totals[copy])
+    outer = advance_pointer(totals, (len(tables.buffer) + code) * width)
+    for lane in range(width):
+        total = 0.0
+        for index in range(tables.first_code_count):
+            total += entries[index * width + lane]
+        outer[lane] += total
+    for index in range(len(tables.buffer) * width):
+        totals[index] += entries[index]
+        entries[index] = 0.0

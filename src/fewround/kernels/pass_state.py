@@ -1,0 +1,122 @@
+"""The state of a pass, and the steps that the loops over plain rows and over cells share."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fewround.jit import define_inline
+from fewround.kernels.accumulation import count_steps
+from fewround.kernels.columns import VALUES, compile_reader, get_descriptor
+from fewround.kernels.intrinsics import Pointer, advance_pointer, call_address, get_pointer
+from fewround.kernels.layout import Layout
+from fewround.kernels.losses import (
+    ALL_TERMS,
+    CONSTANT_PREDICTOR,
+    SCORE_ONLY,
+    TOTAL_COUNT,
+    compile_loss,
+)
+from fewround.kernels.predictor import compute_effects
+from fewround.kernels.prefetching import Queue, allocate_queue
+from fewround.kernels.tile import (
+    OFFSET,
+    ONES,
+    PREDICTOR,
+    RESPONSE,
+    ROLE_COUNT,
+    allocate_aligned,
+    create_tile,
+    get_column,
+)
+from fewround.kernels.vectors import combine_columns, fill_column
+from fewround.model.families.families import Family
+from fewround.protocol.aggregate import FloatArray
+
+
+class PassState(NamedTuple):
+    """The inputs and accumulators that the batches of a pass share."""
+
+    reader_address: int
+    loss_address: int
+    family_parameter: float
+    null_estimate: FloatArray  # empty unless the null model is requested
+    effects: FloatArray
+    tile: FloatArray
+    step_count: int
+    queue: NDArray[np.int64]
+    copy_count: int  # 1 for the observed information, 2 with the expected, 0 for the gradient
+    tables: FloatArray  # a row for each copy; without any, a row of the score of each effect
+    totals: FloatArray  # a row of `TOTAL_COUNT` for the model, and one for the null model
+
+
+def start_pass(
+    layout: Layout,
+    family: Family,
+    estimate: FloatArray,
+    copy_count: int,
+    null_intercept: float | None,
+) -> PassState:
+    step_count = count_steps(layout.plan, copy_count)
+    tables = np.zeros((1, layout.effect_count))
+    if copy_count:
+        tables = allocate_aligned(copy_count * layout.table_size).reshape(copy_count, -1)
+    return PassState(
+        compile_reader().address,
+        compile_loss(family.name, family.link).address,
+        float(family.parameter),
+        np.array([] if null_intercept is None else [null_intercept], np.float64),
+        compute_effects(layout, estimate),
+        create_tile(layout.column_count),
+        step_count,
+        allocate_queue(len(layout.plan.inputs) + ROLE_COUNT, step_count),
+        copy_count,
+        tables,
+        np.zeros((2, TOTAL_COUNT)),
+    )
+
+
+def expand_effects(layout: Layout, sums: FloatArray) -> FloatArray:
+    """Given a sum for each effect, return that of each parameter."""
+    values = sums.take(layout.effect_indices)
+    return np.asarray(np.bincount(layout.effect_parameters, values, layout.parameter_count), float)
+
+
+@define_inline
+def fill_roles(tile: Pointer, count: int) -> None:
+    """Write the values of the roles that a batch lacks."""
+    for column in range(ROLE_COUNT):
+        is_zero = column in (RESPONSE, OFFSET)
+        fill_column(get_column(tile, column), count, 0.0 if is_zero else 1.0)
+
+
+@define_inline
+def load_roles(state: PassState, roles: Pointer, start: int, count: int, tile: Pointer) -> None:
+    """`roles` has their descriptors."""
+    for column in range(ROLE_COUNT):
+        descriptor, output = get_descriptor(roles, column), get_column(tile, column)
+        call_address(state.reader_address, (descriptor, start, count, output, 0.0, 1.0))
+
+
+@define_inline
+def evaluate_null_model(state: PassState, roles: Pointer, tile: Pointer, count: int) -> None:
+    if not len(state.null_estimate):
+        return
+    output, intercept = get_column(tile, PREDICTOR), get_pointer(state.null_estimate)
+    output[0], mode = intercept[0], CONSTANT_PREDICTOR
+    if get_descriptor(roles, OFFSET)[VALUES]:
+        offsets, mode = get_column(tile, OFFSET), ALL_TERMS
+        combine_columns(output, count, offsets, get_column(tile, ONES), intercept, 1)
+    totals, queue = (
+        advance_pointer(get_pointer(state.totals), TOTAL_COUNT),
+        get_pointer(state.queue),
+    )
+    call_address(state.loss_address, (mode, tile, count, state.family_parameter, totals, queue, 0))
+
+
+@define_inline
+def evaluate_loss(state: PassState, tile: Pointer, count: int, queue: Queue) -> None:
+    """A total that grows by one term per tile, not per row, loses few digits on long passes."""
+    mode, totals = ALL_TERMS if state.copy_count else SCORE_ONLY, get_pointer(state.totals)
+    arguments = mode, tile, count, state.family_parameter, totals, queue[0], queue[1]
+    call_address(state.loss_address, arguments)

@@ -1,0 +1,169 @@
+"""The parts of a layout, and their conversion to the batches that the kernels read."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+
+from fewround.columns.construction import count_column_bytes
+from fewround.columns.operations import get_values, select_rows
+from fewround.expressions.nodes import list_columns
+from fewround.kernels.cell_loops import MAXIMUM_VARIABLE_COUNT, SLICE_WIDTH
+from fewround.kernels.cells import CellBatch, CellGroups, Slices
+from fewround.model.design.column_types import copy_column_types
+from fewround.model.design.design import Design, EncodedBatch, Roles, Term, find_parameter_indices
+from fewround.model.design.encoding import Encoder
+from fewround.passes.pilot.stored_sample import check_data_errors
+from fewround.protocol.rows import Batch, Column
+
+Columns = Mapping[str | int, Column]  # by the name of a stored column, or by one of `ROLES`
+# `SOURCE` has the index of each row's batch, if no rows were merged.
+RESPONSE, EXPOSURE, OFFSET, WEIGHTS, SOURCE = ROLES = range(5)
+NameSets = frozenset[frozenset[str]]  # of stored columns; each must be in one group
+
+# Relative to a plain row: a row of a cell, and a cell's update for each inner group.
+_ROW_COST, _CODE_COST = 0.3, 0.2
+
+
+@dataclass(frozen=True, slots=True)
+class Group:
+    code_count: int
+    columns: dict[str, Column]  # with a value for each code
+
+
+@dataclass(frozen=True, slots=True)
+class Cells:
+    """The stored columns that have one value for many rows. See `kernels.cells`."""
+
+    groups: tuple[Group, ...]
+    groups_id: int  # equal in the parts whose `groups` are
+    slices: Slices
+
+    def expand_column(self, name: str) -> Column:
+        """Return its value for each row."""
+        index = next(index for index, group in enumerate(self.groups) if name in group.columns)
+        heights, codes, stops, partition_codes = self.slices
+        if index < len(self.groups) - 1:
+            first_code = sum(group.code_count for group in self.groups[:index])
+            codes = (codes[:, index] - np.uint16(first_code)).repeat(heights, axis=0).ravel()
+        else:
+            row_counts = np.diff(SLICE_WIDTH * heights.cumsum(dtype=np.int64)[stops - 1], prepend=0)
+            codes = partition_codes.repeat(row_counts)
+        return select_rows(self.groups[index].columns[name], codes)
+
+
+@dataclass(frozen=True, slots=True)
+class LayoutPart:
+    """Selected rows. `where` has been applied, and the roles have been evaluated."""
+
+    row_count: int
+    columns: dict[str, Column]
+    roles: tuple[Column | None, ...]  # in the order of `ROLES`; a zero response is None
+    cells: Cells | None = None
+
+    def count_bytes(self) -> int:
+        columns = [*self.columns.values(), *filter(None, self.roles)]
+        arrays = self.cells.slices if self.cells else ()
+        return sum(map(count_column_bytes, columns)) + sum(array.nbytes for array in arrays)
+
+    def estimate_cost(self) -> float:
+        """Return the number of plain rows over which a round takes as long."""
+        if self.cells is None:
+            return self.row_count
+        return _ROW_COST * self.row_count + _CODE_COST * self.cells.slices.codes.size
+
+    def select_sources(self, is_selected: NDArray[np.uint8]) -> "LayoutPart":
+        """Return it with a zero weight in the rows of the other batches."""
+        *roles, weights, sources = self.roles
+        assert sources is not None
+        mask = Column("integer", sources.values, is_selected)
+        weights = Column("float", get_values(weights) * get_values(mask)) if weights else mask
+        return replace(self, roles=(*roles, weights, sources))
+
+
+def create_part(row_count: int, columns: Columns, cells: Cells | None = None) -> LayoutPart:
+    stored = {name: column for name, column in columns.items() if isinstance(name, str)}
+    return LayoutPart(row_count, stored, tuple(map(columns.get, ROLES)), cells)
+
+
+def list_cell_columns(design: Design) -> NameSets:
+    """Return the columns of each term's factors, or none if the design cannot use cells."""
+    terms = [term for term in design.terms if term.factor_indices]
+    if (
+        len(design.variables) > MAXIMUM_VARIABLE_COUNT
+        or any(variable.expression.operator == "spline" for variable in design.variables)
+        or any(term.variable_index is not None for term in terms)
+    ):
+        return frozenset()
+    return frozenset(_list_term_columns(design, term) for term in terms)
+
+
+def covers_name_sets(name_sets: NameSets, others: NameSets) -> bool:
+    """Return whether cells that were built for `name_sets` serve a design with `others`."""
+    return bool(others) and all(any(map(names.issubset, name_sets)) for names in others)
+
+
+def _list_term_columns(design: Design, term: Term) -> frozenset[str]:
+    return frozenset(list_columns(*(design.factors[i].expression for i in term.factor_indices)))
+
+
+class PartEncoder:
+    def __init__(self, design: Design) -> None:
+        self._design = structs.replace(design, roles=copy_column_types(Roles(), design.roles))
+        self._encoder = self._create_encoder(range(len(design.factors)), True)
+        self._variable_encoder = self._create_encoder((), True)
+        self._groups: dict[int, CellGroups | None] = {}  # by `Cells.groups_id`
+
+    def encode_part(self, part: LayoutPart) -> EncodedBatch:
+        """A design that cannot use the cells of `part` gets their values for each row."""
+        cells, columns = part.cells, dict(part.columns)
+        if cells and cells.groups_id not in self._groups:
+            self._groups[cells.groups_id] = self._encode_groups(cells.groups)
+        groups = cells and self._groups[cells.groups_id]
+        encoder = self._variable_encoder if groups else self._encoder
+        if cells:
+            columns |= {x: cells.expand_column(x) for x in encoder.column_names if x not in columns}
+        rows = _encode_columns(encoder, part.row_count, columns)
+        response, exposure, offset, weights, _ = part.roles
+        fields = rows.factors, rows.variables, response or rows.response, exposure, offset, weights
+        if cells and groups:
+            return CellBatch(part.row_count, *fields, groups, cells.slices, response is not None)
+        return EncodedBatch(part.row_count, *fields)
+
+    def _encode_groups(self, groups: Sequence[Group]) -> CellGroups | None:
+        """Return None unless each term of factors has its columns in one group."""
+        design = self._design
+        terms: list[list[Term]] = [[] for _ in groups]
+        for term in (term for term in design.terms if term.factor_indices):
+            names = _list_term_columns(design, term)
+            indices = [index for index, x in enumerate(groups) if names <= x.columns.keys()]
+            if not indices:
+                return None
+            terms[indices[0]].append(term)
+        if not list_cell_columns(design):
+            return None
+        parameters = [
+            np.empty((x.code_count, len(y)), np.intp) for x, y in zip(groups, terms, strict=True)
+        ]
+        for group, group_terms, output in zip(groups, terms, parameters, strict=True):
+            indices = sorted({index for term in group_terms for index in term.factor_indices})
+            rows = _encode_columns(self._create_encoder(indices, False), len(output), group.columns)
+            levels = dict(zip(indices, map(get_values, rows.factors), strict=True))
+            for position, term in enumerate(group_terms):
+                term_levels = [levels[index] for index in term.factor_indices]
+                output[:, position] = find_parameter_indices(design, term, term_levels)
+        return CellGroups(parameters)
+
+    def _create_encoder(self, factor_indices: Iterable[int], has_variables: bool) -> Encoder:
+        factors = tuple(self._design.factors[index] for index in factor_indices)
+        variables = self._design.variables if has_variables else ()
+        design = structs.replace(self._design, factors=factors, variables=variables)
+        return Encoder(design, checks_values=False)
+
+
+def _encode_columns(encoder: Encoder, row_count: int, columns: dict[str, Column]) -> EncodedBatch:
+    batch, errors = encoder.encode_batch(Batch("", 0, row_count, columns, tuple(columns)))
+    check_data_errors(errors)
+    return batch
