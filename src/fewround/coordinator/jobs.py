@@ -25,7 +25,7 @@ from fewround.coordinator.manifests.assignments import LogHead, prepare_log
 from fewround.coordinator.manifests.compact import create_stored_result
 from fewround.errors import Reason, RefusalError
 from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
-from fewround.programs.jobs import create_program
+from fewround.programs.jobs import create_program, estimate_work_share
 from fewround.protocol.api import (
     FINAL_STATES,
     AnySubmission,
@@ -347,6 +347,8 @@ class JobService:
             priority=status.priority,
             submitted_at=status.submitted_at,
             delay_timeout=submission.delay_timeout,
+            client=submission.client,
+            expected_share=estimate_work_share(submission, fits, new_blocks, snapshot.row_count),
             change_times=repository.datasets[status.dataset].change_times,
             get_latest_commit=get_latest_commit,
         )
