@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fewround.coordinator.hashing import collector, exchanges
 from fewround.coordinator.hashing.index_cache import HashIndexCache
@@ -221,3 +222,17 @@ async def test_small_files_that_each_have_a_sampled_row_of_their_own_are_hashed_
     index = (await leader.cache.load_index("claims", SETTINGS, site.blocks, 60_000)).index
     assert len(index.list_unsampled_lowest(index.maximum_hash).hashes)
     assert len(site.requested[exchanges.HashExchanges]) == len(files)
+
+
+@run_in_event_loop
+async def test_compaction_of_common_rows_is_found_without_sorting_the_blocks(site, monkeypatch):
+    coordinator, generator = site.start_coordinator("a"), np.random.default_rng(0)
+    files = [site.write_file(0, generator.integers(40, size=500)) for _ in range(6)]
+    dataset = replace(DATASET, key_columns=())
+    monkeypatch.setitem(globals(), "DATASET", dataset)
+    assert await site.commit(coordinator) is None
+    await coordinator.cache.save_index("claims")
+    monkeypatch.delattr(hash_index.HashIndex, "order_inputs")
+
+    merged = site.write_file(0, np.concatenate([site.rows[x.block_id] for x in files[2:4]]))
+    assert await site.commit(coordinator) == (files[2].path, files[3].path, merged.path)

@@ -1,5 +1,7 @@
 """An index that is updated night by night, against one computation over all files."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -75,17 +77,20 @@ def test_every_night_finds_the_repeats_of_the_full_comparison(delivery, seed):
     has_key, kind = seed % 4 == 3, "integer" if seed % 4 == 2 else "float"
     index = HashIndex((HASH_LIMIT - 1) // (1 if seed < 4 else 8))
     expected_index = full_comparison.HashIndex.from_samples({}, index.maximum_hash)
-    statistics, kept = RepeatStatistics(), {}
+    statistics, kept, blocks = RepeatStatistics(), {}, {}
     for night in range(NIGHT_COUNT):
         files, dropped = draw_night(generator, fresh, kept)
         new = {f"{night % 3}/{night:02}-{number}": rows for number, rows in enumerate(files)}
         kept = {name: rows for name, rows in kept.items() if name not in dropped}
+        if seed % 2 and index.runs:  # as in idle time, when the dropped blocks were not known
+            index = dataclasses.replace(index, input_orders=index.order_inputs(blocks))
         comparison = create_comparison(index, statistics, kept, new, dropped, seed, kind)
         expected, added = compare_all_files(
             comparison.blocks, expected_index, new, seed, kind, has_key
         )
         assert find_repeats(comparison, has_key) == expected
 
+        blocks = comparison.blocks
         kept |= new  # as with --allow-repeats, so that later nights have repeats in the index
         if dropped:
             removed = index.select_entries(comparison.dropped)

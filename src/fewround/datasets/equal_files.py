@@ -1,20 +1,18 @@
 """New files that have exactly the rows of other files, found by the digests of all their rows."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Set
 from posixpath import dirname
 
 import numpy as np
 
 from fewround.datasets.hash_index import MAXIMUM_COPIES
-from fewround.datasets.hash_runs import BlockRecords, Indices, locate_values
+from fewround.datasets.hash_runs import BlockRecords, locate_values
 from fewround.datasets.matches import BlockPairs, Comparison, Matches
 from fewround.protocol.hash_samples import HASH_LIMIT, Hashes
 
 _MINIMUM_DISTINCT_ROWS = 16  # files with fewer can be equal by chance
 _MAXIMUM_NAMED_COPIES = 8
 _MAXIMUM_SEARCHED_OUTPUTS = 16  # in one directory, whose inputs are searched one by one
-_BATCH_SIZE = 2**16  # blocks that are Python objects at once
 
 
 def find_equal_files(comparison: Comparison, has_key: bool) -> BlockPairs:
@@ -45,23 +43,19 @@ def find_compactions(matches: Matches) -> BlockPairs:
     comparison = matches.comparison
     if not (candidates := _list_compaction_candidates(matches)):
         return
-    digests = comparison.committed.get_column("digest")
-    for directory, inputs in _iterate_input_orders(comparison, candidates.keys()):
-        sums = np.cumsum(np.r_[np.uint64(0), digests[inputs]]) % np.uint64(HASH_LIMIT)
-        for outputs, total in candidates[directory]:
-            _, starts, stops = np.intersect1d(
-                (sums + total) % np.uint64(HASH_LIMIT), sums, return_indices=True
-            )
-            if len(starts) and starts[0] < stops[0]:
-                named = inputs[starts[0] : stops[0]][:_MAXIMUM_NAMED_COPIES]
-                others = (named + comparison.new.block_count).tolist()
-                yield from ((output, other) for output in outputs for other in others)
+    committed = comparison.committed
+    orders = committed.input_orders or committed.order_inputs(comparison.blocks)
+    for directory, groups in candidates.items():
+        totals = [total for _, total in groups]
+        for index, inputs in orders.find_inputs(directory, totals, comparison.dropped):
+            others = (inputs[:_MAXIMUM_NAMED_COPIES] + comparison.new.block_count).tolist()
+            yield from ((output, other) for output in groups[index][0] for other in others)
 
 
 def _list_compaction_candidates(
     matches: Matches,
-) -> dict[str | None, list[tuple[list[int], np.uint64]]]:
-    """Return groups of new blocks with their total digest, by directory; None stands for all.
+) -> dict[str | None, list[tuple[list[int], tuple[int, int]]]]:
+    """Return groups of new blocks with their rows and digest, by directory; None stands for all.
 
     A group has only rows of kept blocks, as far as its sample and its lowest hash show.
     """
@@ -82,8 +76,10 @@ def _list_compaction_candidates(
         singles = [[x] for x in group] if 1 < len(group) <= _MAXIMUM_SEARCHED_OUTPUTS else []
         for outputs in [group, *singles]:
             if is_possible[outputs].all() and _may_be_output(comparison, records[outputs]):
-                total = records["digest"][outputs].sum() % np.uint64(HASH_LIMIT)
-                candidates[directory].append((outputs, total))
+                row_count, digest = (
+                    int(records[x][outputs].sum()) for x in ("row_count", "digest")
+                )
+                candidates[directory].append((outputs, (row_count, digest % HASH_LIMIT)))
     return candidates
 
 
@@ -94,30 +90,3 @@ def _may_be_output(comparison: Comparison, records: BlockRecords) -> bool:
     return np.bitwise_count(mask) >= _MINIMUM_DISTINCT_ROWS and bool(
         comparison.mark_kept(comparison.committed.find_lowest(lowest).blocks).any()
     )
-
-
-def _iterate_input_orders(
-    comparison: Comparison, directories: Set[str | None]
-) -> Iterator[tuple[str | None, Indices]]:
-    """Yield the kept blocks of each directory in three orders. This visits all of them."""
-    committed = comparison.committed
-    kept = np.delete(np.arange(committed.block_count), comparison.dropped)
-    numbers = {directory: number for number, directory in enumerate(directories)}
-    batches = []
-    for batch in np.array_split(kept, len(kept) // _BATCH_SIZE + 1):
-        blocks = list(map(comparison.blocks.__getitem__, committed.get_ids(batch)))
-        batches.append(
-            (
-                np.array([block.path.encode() for block in blocks]),
-                np.array([block.row_count for block in blocks]),
-                np.array([block.modified_at for block in blocks]),
-                np.array([numbers.get(block.path.rpartition("/")[0], -1) for block in blocks]),
-            )
-        )
-    paths, row_counts, times, block_numbers = map(np.concatenate, zip(*batches, strict=True))
-    by_path = np.argsort(paths, kind="stable")
-    for directory, number in numbers.items():
-        group = by_path if directory is None else by_path[block_numbers[by_path] == number]
-        yield directory, kept[group]
-        for keys in (row_counts, times):
-            yield directory, kept[group[np.argsort(keys[group], kind="stable")]]

@@ -1,7 +1,7 @@
 """The hash samples of many blocks, as a few runs. A look-up takes time only for its hashes."""
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate
@@ -24,7 +24,9 @@ from fewround.datasets.hash_runs import (
     merge_runs,
     number_values,
 )
+from fewround.datasets.input_orders import InputOrders
 from fewround.protocol.hash_samples import HASH_LIMIT, Hashes
+from fewround.store.records import HeldBlock
 
 MAXIMUM_COPIES = 8  # no test distinguishes higher numbers of rows or blocks with one hash
 
@@ -33,6 +35,7 @@ MAXIMUM_COPIES = 8  # no test distinguishes higher numbers of rows or blocks wit
 _SAMPLED_ROWS_PER_ROOT = 100
 _MINIMUM_SAMPLED_ROWS = 2**18
 _MAXIMUM_MERGED_WEIGHT = 2**22  # bounds the memory and the writes of a merge, or of a removal
+_BATCH_SIZE = 2**14  # blocks that are Python objects at once
 _MERGE_RATIO = 3  # a run is merged with the later ones once they are this much larger
 
 
@@ -71,6 +74,7 @@ class HashIndex:
 
     maximum_hash: int = HASH_LIMIT - 1
     runs: tuple[HashRun, ...] = ()  # oldest first
+    input_orders: InputOrders | None = None  # the result of `order_inputs`, if it is known
 
     @cached_property
     def offsets(self) -> list[int]:
@@ -83,6 +87,20 @@ class HashIndex:
     @property
     def entry_count(self) -> int:
         return sum(len(run.entries.hashes) for run in self.runs)
+
+    def has_common_rows(self) -> bool:
+        """Return whether most `lowest_hashes` of the largest run are in several blocks."""
+        run = max(self.runs, key=lambda run: len(run.blocks))
+        is_shared = run.lowest.mark_shared()
+        run.storage.release_pages()
+        return 2 * int(is_shared.sum()) > len(is_shared)
+
+    def order_inputs(self, blocks: Mapping[str, HeldBlock]) -> InputOrders:
+        """Leave out the blocks that `blocks` lacks. This visits all others."""
+        batches = np.array_split(np.arange(self.block_count), self.block_count // _BATCH_SIZE + 1)
+        return InputOrders(
+            (list(map(blocks.get, self.get_ids(x))) for x in batches), self.get_column("digest")
+        )
 
     def add_runs(self, runs: Sequence[HashRun]) -> "HashIndex":
         """Return the index with the new blocks of `runs`, at the lowest of the sampling rates."""

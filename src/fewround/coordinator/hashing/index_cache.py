@@ -82,7 +82,15 @@ class SnapshotIndex:
         missing_ids = self.missing_ids[~np.isin(self.missing_ids, np.array(removed, "S"), True)]
         missing_ids = np.r_[missing_ids, np.array(added, missing_ids.dtype)]
         state = self.remove_blocks(self.index.find_blocks(removed))
-        return replace(state, blocks=blocks, missing_ids=missing_ids)
+        index = replace(state.index, input_orders=None)  # blocks may have been renamed
+        return replace(state, blocks=blocks, index=index, missing_ids=missing_ids)
+
+    def prepare_compaction_search(self) -> "SnapshotIndex":
+        """With few distinct rows, every delivery looks like a compaction until that search."""
+        index = self.index
+        if index.input_orders or not index.runs or not index.has_common_rows():
+            return self
+        return replace(self, index=replace(index, input_orders=index.order_inputs(self.blocks)))
 
     def compare_all_blocks(self, blocks: PackedBlocks[HeldBlock]) -> "SnapshotIndex":
         keys = (key for key in blocks if not blocks.empty_ids or blocks[key].row_count)
@@ -154,10 +162,10 @@ class HashIndexCache:
     async def save_index(self, dataset: str) -> None:
         """Do what commits have left for idle time, and write the new runs."""
 
-        def lower_rate(state: SnapshotIndex | None) -> SnapshotIndex:
+        def update_state(state: SnapshotIndex | None) -> SnapshotIndex:
             assert state
             maximum_hash = add_rate_margin(compute_maximum_hash(state.blocks.row_count))
-            return state.truncate(maximum_hash, _IDLE_RATE_EXCESS)
+            return state.truncate(maximum_hash, _IDLE_RATE_EXCESS).prepare_compaction_search()
 
         async def write_files() -> None:
             async with self._save_lock:
@@ -167,7 +175,7 @@ class HashIndexCache:
                 runs = RunList(state.settings, index.maximum_hash, names, state.statistics, digest)
                 await asyncio.to_thread(save_index, self._directory / dataset, index, runs)
 
-        await asyncio.shield(self._run_update(dataset, lower_rate))
+        await asyncio.shield(self._run_update(dataset, update_state))
         await asyncio.shield(write_files())
 
     async def _run_update(
