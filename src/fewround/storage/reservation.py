@@ -8,7 +8,7 @@ import psutil
 from fewround.columns.memory import HUGE_PAGE_BYTES, POOL, REGION_BYTES
 from fewround.storage.records import BlockFile
 
-_BYTES_PER_ROW = 40  # of a typical model's columns, whatever the number of columns in the file
+_BYTES_PER_ROW = 32  # of a typical model's columns, whatever the number of columns in the file
 _BYTES_PER_VALUE = 3
 _LOCK = threading.Lock()
 

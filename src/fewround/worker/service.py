@@ -41,7 +41,7 @@ _MINIMUM_RECONNECT_SECONDS = 0.05
 # Memory apart from the column cache. It limits the number of child processes.
 _PARENT_BYTES = 512 * 2**20
 _CHILD_BYTES = 192 * 2**20
-_RESERVATION_TIMEOUT_SECONDS = 1.0  # the rest of the memory is reserved while the worker serves
+_LOADING_TIMEOUT_SECONDS = 1.0  # the rest of the memory is filled while the worker serves
 # Attempts during a partition end quickly, so that the next one follows soon after it heals.
 _TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=5)
 
@@ -99,11 +99,12 @@ async def _serve_coordinators(
     )
     idle_queue = IdleQueue(engine)
     inventories = InventoryService(scanner, idle_queue)
-    await inventories.reserve_memory(_RESERVATION_TIMEOUT_SECONDS)
     revision_file = RevisionFile(Path(configuration.state_directory, REVISION_FILE_NAME))
     warm_up_path = Path(configuration.state_directory, WARM_UP_FILE_NAME)
     warm_up = WarmUp(idle_queue, scanner, warm_up_path, core_count * settings.cache_bytes)
-    warm_up.resume()
+    # A warm-up touches the memory that it needs, so a reservation would only delay it.
+    loading = warm_up.resume() or inventories.reserve_memory(_LOADING_TIMEOUT_SECONDS)
+    await asyncio.wait([loading], timeout=_LOADING_TIMEOUT_SECONDS)
     disk_upkeep = DiskUpkeep(idle_queue, scanner, settings.create_disk_cache())
     disk_upkeep.postpone_work()
 

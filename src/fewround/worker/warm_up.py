@@ -29,10 +29,11 @@ class WarmUp:
         self.cache_row_count = cache_bytes // _CACHED_BYTES_PER_ROW
         self._resumed_call: asyncio.Task[None] | None = None
 
-    def resume(self) -> None:
+    def resume(self) -> asyncio.Task[None] | None:
         """Start on the task that the previous process saved, if it is still usable."""
         if task := load_cached_value(self._path, PROTOCOL_VERSION, Task):
             self._resumed_call = self._submit_task(task)
+        return self._resumed_call
 
     @property
     def is_resuming(self) -> bool:
