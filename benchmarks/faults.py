@@ -1,6 +1,7 @@
 """Times loaded fits with two replicas under a fault, alternately with fits without one.
 
-A signal strikes at a random moment within the fault-free median time. Every answer is checked.
+A signal strikes at a random moment within the fault-free median time. The first fit is recomputed
+from the rows, and the others are verified and compared with it.
 """
 
 import contextlib
@@ -18,22 +19,19 @@ from collections import defaultdict
 from functools import partial
 from pathlib import Path
 
+from deployment import check_fits
 from long_link import emulate_link
 from support import (
     DATASET,
     Cluster,
     add_layout_argument,
-    compare_fit,
     create_parser,
     describe_exchanges,
     generate_data,
-    get_estimates,
     prepare_machine,
     run_command,
     shuffle_terms,
 )
-
-from fewround.synthetic.pooled import fit_pooled, read_pooled_rows
 
 FAULT_FREE = "fault-free"
 IDLE_SECONDS = 10.0  # for the workers' idle work after their first fits
@@ -49,12 +47,15 @@ class Series:
             f"--coordinators={3 if any('leader' in case for case in arguments.cases) else 1}",
         )
         self.formula, self.is_long = truth["formula"], is_long
-        self.seconds, self.documents = defaultdict(list), []
+        self.seconds, self.fit_count = defaultdict(list), 0
+        self.dataset, self.results = DATASET, Path(state, "results")  # for `check_fits`
+        self.results.mkdir()
 
     def run_fit(self, case=None):
         formula = shuffle_terms(self.formula, self.generator)
         document, seconds = self.cluster.fit(formula, exposure="exposure")
-        self.documents.append(document)
+        self.fit_count += 1
+        (self.results / f"{self.fit_count}.json").write_text(json.dumps(document))
         if case:
             self.seconds[case].append(seconds)
             manifest = document["manifest"]
@@ -174,13 +175,10 @@ def main():
         series = Series(data_root, state, truth, arguments, is_long)
         try:
             measure_faults(series, arguments)
+            check_fits(series.cluster, truth, series)
         finally:
             run_command("cluster", "down", "--state-dir", state)
-        print_summary(series.seconds)
-        documents = series.documents
-        pooled = fit_pooled(read_pooled_rows(data_root, DATASET), get_estimates(documents[0]))
-        drift = max(compare_fit(fit, pooled, len(truth["coefficients"])) for fit in documents)
-    print(f"All {len(documents)} fits checked; largest drift {drift:.1e} SE")
+    print_summary(series.seconds)
 
 
 if __name__ == "__main__":

@@ -280,3 +280,13 @@ def test_probes_are_limited_and_reach_every_worker():
         cluster.handle_event(events.TimeElapsed(TICK_SECONDS))
     assert len(cluster.probes) <= 3 * 24
     assert len(dict(cluster.probes)) == 60
+
+
+@pytest.mark.parametrize(("round_trip", "probe_count"), [(0.0, 24), (0.1, 60)])
+def test_long_links_are_probed_in_every_tick(round_trip, probe_count):
+    cluster = Cluster([f"w{index}" for index in range(60)])
+    cluster.start_exchange()
+    cluster.advance_time(0.5, round_trip)
+    cluster.probes.clear()
+    cluster.handle_event(events.TimeElapsed(TICK_SECONDS))
+    assert len(cluster.probes) == probe_count

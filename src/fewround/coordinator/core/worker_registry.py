@@ -10,10 +10,12 @@ from enum import Enum, auto
 from fewround.lru import LruCache
 from fewround.protocol.messages import IDLE_HEARTBEAT_SECONDS, Heartbeat
 
-# A worker that owes a reply is probed after this much silence. On a link with loss, the probe and
-# its reply also reveal a lost segment to TCP, which would otherwise wait for its own timeout.
-_PROBE_SECONDS = 0.04
+_PROBE_SECONDS = 0.04  # a worker that owes a reply is probed after this much silence
 _MAXIMUM_PROBE_COUNT = 24  # in one tick, so that their cost does not grow with the cluster
+# A long link is probed in every tick, and beyond that count. A probe and its reply reveal a lost
+# segment to TCP, which would otherwise wait for its own timeout. See journal/probes.md.
+_LONG_DELAY_SECONDS = 0.03
+_MAXIMUM_LONG_PROBE_COUNT = 72
 # The range of a link's timeout, after which an unanswered probe makes its worker a suspect.
 _MINIMUM_TIMEOUT_SECONDS = 0.04
 _MAXIMUM_TIMEOUT_SECONDS = 1.0
@@ -40,6 +42,10 @@ class _Link:
     mean: float = 0.0
     deviation: float = 0.0
     sampled_at: float = -1.0
+
+    @property
+    def is_long(self) -> bool:
+        return self.mean > _LONG_DELAY_SECONDS
 
     def record_delay(self, probed_at: float, now: float) -> None:
         """One probe per round trip counts, and with a limit, so that a pause is soon forgotten."""
@@ -153,13 +159,16 @@ class WorkerRegistry:
         """Have the worker probed in this tick, if it has been quiet since `requested_at`."""
         worker = self._workers[name]
         quiet_since = max(worker.last_message_time, worker.probed_at, requested_at)
-        if self.now - quiet_since > _PROBE_SECONDS and worker.liveness is Liveness.READY:
+        interval = 0.0 if worker.link.is_long else _PROBE_SECONDS
+        if self.now - quiet_since > interval and worker.liveness is Liveness.READY:
             self._due_probes[name] = quiet_since
 
     def start_probes(self) -> list[str]:
         """Return the workers to probe at the end of a tick: those that are quiet the longest."""
         due, self._due_probes = self._due_probes, {}
-        names = heapq.nsmallest(_MAXIMUM_PROBE_COUNT, due, key=due.__getitem__)
+        long_count = sum(self._workers[name].link.is_long for name in due)
+        count = _MAXIMUM_PROBE_COUNT + min(long_count, _MAXIMUM_LONG_PROBE_COUNT)
+        names = heapq.nsmallest(count, due, key=due.__getitem__)
         for worker in map(self._workers.__getitem__, names):
             worker.probed_at = self.now
             worker.unanswered_since = min(worker.unanswered_since, self.now)
