@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterable, Mapping, Set
-from functools import wraps
+from functools import partial, wraps
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 import msgspec
@@ -44,6 +44,7 @@ from fewround.store.records import (
     format_sequence_key,
 )
 
+_CACHED_ASSIGNMENT_BYTES = 2**20
 _CACHED_SNAPSHOT_COUNT = 8
 _CACHED_BLOCK_COUNT = 2**21  # of snapshots that were replayed, and so may share no memory
 
@@ -95,6 +96,8 @@ class Repository:
         self._committed_ids: dict[str, IdentitySet] = {}
         self._snapshots = LruCache[tuple[str, str], Snapshot](_CACHED_SNAPSHOT_COUNT)
         self._replayed = LruCache[tuple[str, str], Snapshot](_CACHED_BLOCK_COUNT, _compute_size)
+        # Entries of assignment logs by key, so that a new job's full manifest needs no read.
+        self._assignments = LruCache[str, bytes](_CACHED_ASSIGNMENT_BYTES, len)
         # What an earlier object had loaded, with its sequence. Only later entries are replayed.
         self._earlier: dict[str, tuple[int, PackedBlocks[HeldBlock], IdentitySet]] = {}
         if previous and store.has_revision(previous.store_revision):
@@ -346,10 +349,12 @@ class Repository:
         # A result this large is mostly covariance digits, for which level 1 is faster and smaller.
         level = 1 if len(result) > 2**21 else 3
         blobs = {f"{RESULT_PREFIX}{job_id}/": await compress_blob(result, level)}
-        for index, entry in (assignments or {}).items():
-            key = format_sequence_key(ASSIGNMENT_PREFIX, status.assignment_log, index)
-            blobs[key] = await compress_blob(entry)
+        format_key = partial(format_sequence_key, ASSIGNMENT_PREFIX, status.assignment_log)
+        entries = {format_key(index): entry for index, entry in (assignments or {}).items()}
+        blobs |= {key: await compress_blob(entry) for key, entry in entries.items()}
         await self._save_status(status, blobs, f"{SUBMISSION_PREFIX}{job_id}/")
+        for key, entry in entries.items():
+            self._assignments.put_value(key, entry)
 
     async def load_result(self, job_id: str) -> bytes:
         return await self._read_job_blob(RESULT_PREFIX, job_id)
@@ -357,6 +362,10 @@ class Repository:
     async def load_assignments(self, job: JobStatus) -> list[bytes]:
         """Return the entries of the job's assignment log, up to the last that it uses."""
         last = max(job.assignment_indices)
+        format_key = partial(format_sequence_key, ASSIGNMENT_PREFIX, job.assignment_log)
+        cached = [x for i in range(last + 1) if (x := self._assignments.get_value(format_key(i)))]
+        if len(cached) > last:
+            return cached
         try:
             return await self._read_log(ASSIGNMENT_PREFIX, job.assignment_log, 0, last)
         except StoreFormatError:
