@@ -163,7 +163,7 @@ class Assignment:
         self.slots = [slot for entry in entries for slot in entry.new_slots]
         self.tails = entries[-1].tails
         entries = entries[find_checkpoint(entries) :]
-        blocks = checkpoint_snapshot.table.iterate_blocks()
+        blocks = checkpoint_snapshot.iterate_blocks(is_sorted=False)
         first = pack_ids(block.id for block in blocks if block.row_count)
         changed = [np.frombuffer(entry.block_ids, _ID_TYPE) for entry in entries]
         ids = np.concatenate([first[_sort_ids(first)], *changed])

@@ -17,7 +17,7 @@ from msgspec import Raw, Struct
 from numpy.typing import NDArray
 
 from fewround.coordinator.manifests.assignments import Assignment, assign_slots, pack_ids
-from fewround.protocol.block_table import Block, sort_blocks
+from fewround.protocol.block_table import Block
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.results import Coverage, ManifestBlock, encode_json
 
@@ -145,7 +145,7 @@ def _group_indices(
 
 
 def _iterate_batches(snapshot: Snapshot) -> Iterator[tuple[int, list[Block]]]:
-    blocks = sort_blocks(snapshot.table.iterate_blocks())
+    blocks = snapshot.iterate_blocks()
     for start in range(0, snapshot.block_count, _BATCH_SIZE):
         yield start, list(islice(blocks, _BATCH_SIZE))
 
