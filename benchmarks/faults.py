@@ -5,6 +5,7 @@ from the rows, and the others are verified and compared with it.
 """
 
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -39,7 +40,7 @@ IDLE_SECONDS = 10.0  # for the workers' idle work after their first fits
 
 class Series:
     def __init__(self, data_root, state, truth, arguments, is_long):
-        self.generator = random.Random(0)
+        self.generator, self.victim_indices = random.Random(0), itertools.count()
         self.cluster = Cluster(Path(state, "cluster.json"), 0.0)
         self.start_nodes = partial(
             run_command,
@@ -62,12 +63,14 @@ class Series:
             entries = manifest["exchanges"] + manifest["rounds"]
             worker_seconds = sum(entry.get("worker_seconds", 0) for entry in entries)
             print(f"{case}: {seconds:.3f} s ({describe_exchanges(document)})", end=", ")
-            print(f"workers {worker_seconds:.2f} s", flush=True)
+            task_counts = [len(entry["contributions"]) for entry in manifest["rounds"]]
+            print(f"workers {worker_seconds:.2f} s, tasks {task_counts}", flush=True)
 
     def choose_victim(self, role):
         nodes = json.loads(self.cluster.config.read_text())["nodes"]
-        if role == "worker":
-            return self.generator.choice([node["pid"] for node in nodes if node["role"] == role])
+        if role == "worker":  # in turn, since replicas keep the rows that they have taken over
+            pids = [node["pid"] for node in nodes if node["role"] == role]
+            return pids[next(self.victim_indices) % len(pids)]
         leader = self.cluster.run_command("status")[0]["leader"]
         return next(node["pid"] for node in nodes if node["name"] == leader)
 
@@ -99,7 +102,6 @@ def slow_worker(series):
 def lengthen_links(series):
     series.is_long.value = True
     series.run_fit()  # TCP and the coordinator measure the new delay
-    time.sleep(1)  # a congestion window may restart after idle time
     yield
     series.is_long.value = False
 
