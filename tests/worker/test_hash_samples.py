@@ -124,3 +124,10 @@ async def test_small_files_have_the_same_samples_together_as_alone(tmp_path, see
     expected = [sample for rows in ranges for sample in await compute_samples(rows)]
     assert await compute_samples(*ranges) == expected
     assert len(expected) == 6
+
+
+@run_in_event_loop
+async def test_files_are_read_in_path_order_so_that_a_fit_finds_their_merged_columns(data):
+    ranges, (samples, read_ranges) = list_ranges(data), start_worker(data)
+    await samples.run_task(create_task(ranges[::-1]))
+    assert read_ranges == list(ranges)

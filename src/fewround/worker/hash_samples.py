@@ -47,7 +47,7 @@ class HashSampleService:
         request = decode_request(task.request)
         assert isinstance(request, HashRequest)
         samples = await asyncio.to_thread(self._find_samples, task, request)
-        missing = tuple(rows for rows in task.ranges if rows not in samples)
+        missing = self._sort_ranges(task.dataset, (x for x in task.ranges if x not in samples))
         reply = Contribution(task.token, task.index, 0, 0.0, Aggregate())
         if missing and request.reads_files:
             # A large delivery is hashed in several exchanges, and a fit reads all of it.
@@ -63,6 +63,15 @@ class HashSampleService:
             samples |= new
         aggregate = replace(reply.aggregate, samples=list(samples.items()))
         return replace(reply, row_count=count_rows(task.ranges), aggregate=aggregate)
+
+    def _sort_ranges(self, dataset: str, ranges: Iterable[RowRange]) -> tuple[RowRange, ...]:
+        """Return them in a job's order, so that it merges the same small files and finds those."""
+
+        def get_position(rows: RowRange) -> tuple[str, int]:
+            files = self._scanner.find_files(dataset, rows[0])
+            return files[0].path if files else "", rows[1]
+
+        return tuple(sorted(ranges, key=get_position))
 
     def _find_samples(self, task: Task, request: HashRequest) -> dict[RowRange, HashSample]:
         with self._lock:
