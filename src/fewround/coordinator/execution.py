@@ -70,17 +70,19 @@ class Execution:
 
     async def run_job(self) -> Result:
         """Return the result without its `records`, or raise `RefusalError` or `JobFailedError`."""
+        started_at = time.time()
+        # The first tasks then follow the scan's requests at once, and not behind its replies.
+        step = await self._resume_program(None)
         self._driver.open_job(self._job)
         try:
-            return await self._run_program()
+            return await self._run_program(step, started_at)
         finally:
             metrics.WORKER_BYTES.inc(self._driver.byte_counts[self._job.job_id])
             self._driver.close_job(self._job.job_id)
 
-    async def _run_program(self) -> Result:
+    async def _run_program(self, step: Exchange | Result, started_at: float) -> Result:
         job, snapshot = self._job, self._job.snapshot
-        started_at, start_time = time.time(), time.perf_counter()
-        step = await asyncio.to_thread(resume_program, self._program, None, snapshot)
+        start_time = time.perf_counter()
         await self._driver.wait_for_start(job.job_id)
         scan_entry = ExchangeEntry(
             name="holders",
@@ -93,11 +95,10 @@ class Execution:
 
         records = self.records
         while isinstance(step, Exchange):
-            aggregates = await self._collect_replies(step, records)
-            step = await asyncio.to_thread(resume_program, self._program, aggregates, snapshot)
+            step = await self._resume_program(await self._collect_replies(step))
             if self._is_committed:
                 await self._is_committed.wait()
-            for entry in records[-1].result.contributions if records else ():
+            for entry in records[-1].result.contributions:
                 entry.aggregate.sums = NO_SUMS  # the records outlive the arrays, which can be large
 
         if isinstance(step, FitResult) and (
@@ -124,22 +125,21 @@ class Execution:
             PreparationRequest(self._job.job_id, self.snapshot.dataset, encoded)
         )
 
-    async def _collect_replies(
-        self, exchange: Exchange, records: list[ExchangeRecord]
-    ) -> list[Aggregate]:
-        """Append to `records` unless earlier jobs have left the reply."""
-        request, snapshot = exchange.request, self._job.snapshot
-        levels = None
-        # Without a specification, an unreported error in one input may affect other summaries.
-        if isinstance(request, LevelsRequest) and request.specification:
-            levels = request if exchange.block_ids is None else None
-        if levels and (reply := self._levels.find_reply(snapshot, levels)):
-            return [reply]
-        records.append(await self._run_exchange(exchange))
-        aggregates = [entry.aggregate for entry in records[-1].result.contributions]
-        if levels:
+    async def _resume_program(self, aggregates: list[Aggregate] | None) -> Exchange | Result:
+        """Return the next step that earlier jobs have left no reply for."""
+        while True:
+            step = await asyncio.to_thread(resume_program, self._program, aggregates, self.snapshot)
+            levels = _get_levels_request(step)
+            if levels is None or not (reply := self._levels.find_reply(self.snapshot, levels)):
+                return step
+            aggregates = [reply]
+
+    async def _collect_replies(self, exchange: Exchange) -> list[Aggregate]:
+        self.records.append(await self._run_exchange(exchange))
+        aggregates = [entry.aggregate for entry in self.records[-1].result.contributions]
+        if levels := _get_levels_request(exchange):
             aggregates = [await asyncio.to_thread(merge_aggregates, aggregates)]
-            self._levels.add_reply(snapshot, levels, aggregates[0])
+            self._levels.add_reply(self.snapshot, levels, aggregates[0])
         return aggregates
 
     async def _run_exchange(self, exchange: Exchange) -> ExchangeRecord:
@@ -175,3 +175,9 @@ class Execution:
             metrics.DISCARDED_CONTRIBUTIONS.labels(cause).inc(count)
         byte_count = self._driver.byte_counts[job_id] - start_bytes
         return ExchangeRecord(exchange, result, seconds, byte_count)
+
+
+def _get_levels_request(step: Exchange | Result) -> LevelsRequest | None:
+    """Without a specification, an unreported error in one input may affect other summaries."""
+    request = step.request if isinstance(step, Exchange) and step.block_ids is None else None
+    return request if isinstance(request, LevelsRequest) and request.specification else None
