@@ -25,6 +25,7 @@ from msgspec.structs import replace
 from fewround.coordinator.catalog import render_result
 from fewround.coordinator.core.parts import Part
 from fewround.coordinator.manifests.assignments import LogHead
+from fewround.coordinator.manifests.block_lists import BlockLists
 from fewround.coordinator.manifests.compact import create_stored_result
 from fewround.protocol.api import DatasetCreation
 from fewround.protocol.commit import Change, CommitOutcome
@@ -179,9 +180,10 @@ async def read_full_result(store, job, timings):
     with timings.measure("load latest snapshot"):
         await repository.load_snapshot("claims", job.snapshot)
     stored, contents = await repository.load_result(job.job_id), []
+    lists = BlockLists()
     for label in ("full result", "full result again"):
         with timings.measure(label):
-            contents.append(await render_result(repository, job, stored, "full"))
+            contents.append(await render_result(repository, job, stored, "full", lists))
     stalls.cancel()
     assert contents[0] == contents[1]
     return contents[0]

@@ -9,6 +9,7 @@ import pytest
 
 from fewround.coordinator.core.parts import Part
 from fewround.coordinator.errors import JobFailedError
+from fewround.coordinator.manifests import block_lists, full
 from fewround.coordinator.manifests.assignments import (
     Assignment,
     LogHead,
@@ -16,6 +17,7 @@ from fewround.coordinator.manifests.assignments import (
     find_checkpoint,
     prepare_log,
 )
+from fewround.coordinator.manifests.block_lists import BlockLists
 from fewround.coordinator.manifests.compact import convert_to_compact, create_stored_result
 from fewround.coordinator.manifests.full import expand_result
 from fewround.protocol.datasets import Block, Snapshot
@@ -38,7 +40,9 @@ class Dataset:
         for _ in range(count):
             block_id = f"{self.generator.getrandbits(self.id_bit_count):032x}"
             row_count = self.generator.choice([0, 1, 50, 50, 1000])
-            self.blocks[block_id] = Block(block_id, f"{self.generator.random()}.parquet", row_count)
+            self.blocks[block_id] = Block(
+                block_id, f'{self.generator.random()},"workers":[]}}.parquet', row_count
+            )
             self.assign_block(block_id)
 
     def assign_block(self, block_id):
@@ -51,6 +55,8 @@ class Dataset:
         ]
 
     def change_blocks(self):
+        renamed = self.generator.choice(list(self.blocks.values()))
+        self.blocks[renamed.id] = Block(renamed.id, str(self.generator.random()), renamed.row_count)
         self.add_blocks(self.generator.randrange(5))
         for block_id in self.generator.sample(sorted(self.blocks), self.generator.randrange(3)):
             self.removed.append((self.blocks.pop(block_id), self.ranges.pop(block_id)))
@@ -82,8 +88,12 @@ def list_covered_ranges(manifest, contribution):
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_full_manifest_has_the_reported_coverage(seed):
-    generator = random.Random(seed)
+def test_full_manifest_has_the_reported_coverage(monkeypatch, seed):
+    generator, lists = random.Random(seed), BlockLists()
+    if seed % 4 == 3:  # as for a snapshot that is too large to be cached
+        monkeypatch.setattr(block_lists, "_BATCH_SIZE", 7)
+        for module in (block_lists, full):
+            monkeypatch.setattr(module, "CACHED_BLOCK_COUNT", 0)
     # Ids of 60 bits have equal first halves, which the faster sort cannot order.
     dataset = Dataset(generator, generator.choice([20, 300]), generator.choice([60, 128]))
     head, log, kinds = LogHead(), [], set()
@@ -107,11 +117,15 @@ def test_full_manifest_has_the_reported_coverage(seed):
         kinds.update(entry.checkpoint_snapshot is None for entry in log)
         assignments = [
             Assignment(
-                entries, dataset.snapshots[entries[find_checkpoint(entries)].checkpoint_snapshot]
+                entries,
+                lists.list_checkpoint_ids(
+                    dataset.snapshots[entries[find_checkpoint(entries)].checkpoint_snapshot]
+                ),
             )
             for entries in (log[: index + 1] for index in stored.indices)
         ]
-        content = expand_result(stored.content, snapshot, assignments)
+        content = expand_result(stored.content, snapshot, assignments, lists)
+        assert content == expand_result(stored.content, snapshot, assignments, BlockLists())
         manifest = json.loads(content)["manifest"]
 
         ordered = sorted(dataset.blocks.values(), key=lambda block: block.path)

@@ -6,6 +6,7 @@ import msgspec
 
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.manifests.assignments import Assignment, decode_entry, find_checkpoint
+from fewround.coordinator.manifests.block_lists import BlockLists
 from fewround.coordinator.manifests.compact import convert_to_compact
 from fewround.coordinator.manifests.full import expand_result, insert_blocks
 from fewround.errors import abbreviate_names, suggest_match
@@ -82,12 +83,12 @@ async def _load_fit(repository: Repository, job_id: str) -> SavedFit:
 
 
 async def render_result(
-    repository: Repository, job: JobStatus, stored: bytes, manifest: ManifestForm
+    repository: Repository, job: JobStatus, stored: bytes, manifest: ManifestForm, lists: BlockLists
 ) -> bytes:
     """Return a complete job's document in a form other than the one in which it is `stored`."""
     snapshot = await repository.load_snapshot(job.dataset, job.snapshot)
     if not job.assignment_log:
-        content = await asyncio.to_thread(insert_blocks, stored, snapshot)
+        content = await asyncio.to_thread(insert_blocks, stored, snapshot, lists)
         return (
             content if manifest == "full" else await asyncio.to_thread(convert_to_compact, content)
         )
@@ -102,8 +103,13 @@ async def render_result(
         logs[index] = log, await repository.load_snapshot(job.dataset, first_id)
 
     def expand_document() -> bytes:
-        assignments = {index: Assignment(*log) for index, log in logs.items()}
-        return expand_result(stored, snapshot, [assignments[x] for x in job.assignment_indices])
+        assignments = {
+            index: Assignment(log, lists.list_checkpoint_ids(first))
+            for index, (log, first) in logs.items()
+        }
+        return expand_result(
+            stored, snapshot, [assignments[x] for x in job.assignment_indices], lists
+        )
 
     return await asyncio.to_thread(expand_document)
 

@@ -22,6 +22,7 @@ from fewround.coordinator.errors import ApiError, JobFailedError
 from fewround.coordinator.execution import Execution
 from fewround.coordinator.levels_cache import LevelsCache
 from fewround.coordinator.manifests.assignments import LogHead, prepare_log
+from fewround.coordinator.manifests.block_lists import BlockLists
 from fewround.coordinator.manifests.compact import create_stored_result
 from fewround.errors import Reason, RefusalError
 from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
@@ -100,6 +101,7 @@ class JobService:
         self._latest_commits: dict[str, LatestCommit] = {}  # by dataset
         self._submission_lock = asyncio.Lock()
         self._rendering_lock = asyncio.Lock()  # a full manifest can take hundreds of megabytes
+        self._block_lists = BlockLists()
         self._assignment_lock = asyncio.Lock()
         self._assignment_logs: dict[str, tuple[str, LogHead]] = {}  # with its id, by dataset
         self._latest_result = ("", b"")  # a cache for the request that follows its job
@@ -171,7 +173,9 @@ class JobService:
         if status.status != "complete" or (manifest == "compact" and status.assignment_log):
             return stored
         async with self._rendering_lock:
-            return await catalog.render_result(self._repository, status, stored, manifest)
+            return await catalog.render_result(
+                self._repository, status, stored, manifest, self._block_lists
+            )
 
     async def cancel_job(self, job_id: str) -> JobStatus:
         """Cancel the job unless it is final, and return its status."""

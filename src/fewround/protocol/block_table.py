@@ -132,9 +132,9 @@ class OrderedBlocks(Sequence[Block]):
 def sort_blocks(blocks: Iterable[_Block]) -> Iterator[_Block]:
     """Yield `blocks` in the order of path and id. In a thread, it never blocks the event loop."""
     remaining, runs = iter(blocks), list[Iterable[_Block]]()
-    while run := sorted(islice(remaining, _SORTED_RUN_LENGTH), key=_get_sort_key):
+    while run := sorted(islice(remaining, _SORTED_RUN_LENGTH), key=get_sort_key):
         runs.append(_encode_run(run) if len(run) == _SORTED_RUN_LENGTH else run)
-    return iter(merge(*runs, key=_get_sort_key))
+    return iter(merge(*runs, key=get_sort_key))
 
 
 def _encode_run(run: list[_Block]) -> Iterator[_Block]:
@@ -146,5 +146,5 @@ def _encode_run(run: list[_Block]) -> Iterator[_Block]:
     return (block for _ in range(len(parts)) for block in decode(parts.pop()))
 
 
-def _get_sort_key(block: Block) -> str:
+def get_sort_key(block: Block) -> str:
     return f"{block.path}\0{block.id}"

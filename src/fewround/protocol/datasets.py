@@ -1,6 +1,6 @@
 """Files as workers report them, and the datasets and snapshots made from them."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from functools import cached_property
 from typing import Annotated, NamedTuple
 
@@ -8,13 +8,11 @@ from msgspec import Meta, Struct
 from msgspec.structs import force_setattr
 
 from fewround.protocol.block_table import Block as Block
-from fewround.protocol.block_table import OrderedBlocks, PackedBlocks, get_identity, sort_blocks
+from fewround.protocol.block_table import OrderedBlocks, PackedBlocks, get_identity
 from fewround.protocol.schema import RowCount, Schema
 
 BlockId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 RowRange = tuple[str, int, int]  # block id, start, stop
-
-_MAXIMUM_KEPT_BLOCK_COUNT = 2**14  # 4 MB as objects
 
 
 class Piece(Struct, frozen=True, array_like=True, gc=False):
@@ -103,17 +101,6 @@ class Snapshot(Struct, frozen=True, dict=True):
     def digest(self) -> str:
         """Of the blocks' ids, paths and row counts, in any order."""
         return f"{self.table.digest:032x}"
-
-    def iterate_blocks(self, is_sorted: bool = True) -> Iterator[Block]:
-        """`is_sorted` requires the order of path and id. A small snapshot keeps its blocks."""
-        if self.block_count <= _MAXIMUM_KEPT_BLOCK_COUNT:
-            return iter(self._sorted_blocks)
-        blocks = self.table.iterate_blocks()
-        return sort_blocks(blocks) if is_sorted else blocks
-
-    @cached_property
-    def _sorted_blocks(self) -> list[Block]:
-        return list(sort_blocks(self.table.iterate_blocks()))
 
     def has_block(self, block_id: str) -> bool:
         return block_id in self.table.entries or block_id in self.table.empty_ids

@@ -20,7 +20,7 @@ from fewround.coordinator.core.parts import Part
 from fewround.protocol.datasets import RowRange, Snapshot
 
 Slot = tuple[str, int]
-_Ids = NDArray[np.bytes_]
+Ids = NDArray[np.bytes_]
 
 _ID_TYPE, _NUMBER_TYPE = np.dtype("S16"), np.dtype("<u4")
 # A checkpoint takes about 1.5 bytes a block, and a changed block 18.
@@ -156,31 +156,44 @@ def prepare_log(parts: Sequence[tuple[str, Part]], snapshot: Snapshot) -> LogHea
 class Assignment:
     """The assignment after the last of `entries`, which are a log from its start.
 
-    `checkpoint_snapshot` is that of `find_checkpoint(entries)`.
+    `checkpoint_ids` are `list_checkpoint_ids` of the snapshot of `find_checkpoint(entries)`.
     """
 
-    def __init__(self, entries: Sequence[Entry], checkpoint_snapshot: Snapshot) -> None:
+    def __init__(self, entries: Sequence[Entry], checkpoint_ids: Ids) -> None:
         self.slots = [slot for entry in entries for slot in entry.new_slots]
         self.tails = entries[-1].tails
         entries = entries[find_checkpoint(entries) :]
-        blocks = checkpoint_snapshot.iterate_blocks(is_sorted=False)
-        first = pack_ids(block.id for block in blocks if block.row_count)
         changed = [np.frombuffer(entry.block_ids, _ID_TYPE) for entry in entries]
-        ids = np.concatenate([first[_sort_ids(first)], *changed])
+        ids = np.concatenate([checkpoint_ids, *changed])
         order = _sort_ids(ids)
         self._ids = ids[order]
+        self._first_halves = get_first_halves(self._ids)
         self._slot_numbers = np.concatenate([_unpack_numbers(entry) for entry in entries])[order]
 
-    def find_slot_numbers(self, ids: _Ids) -> NDArray[np.uint32]:
+    def find_slot_numbers(self, ids: Ids) -> NDArray[np.uint32]:
         """Return each block's latest slot. The result is arbitrary for a block without rows."""
-        return self._slot_numbers[np.searchsorted(self._ids, ids, side="right") - 1]
+        # Sorted integers are searched ten times as fast as unordered strings.
+        order, indices = np.argsort(halves := get_first_halves(ids)), np.empty(len(ids), np.intp)
+        indices[order] = np.searchsorted(self._first_halves, halves[order], side="right") - 1
+        is_other = self._ids[indices] != ids
+        indices[is_other] = np.searchsorted(self._ids, ids[is_other], side="right") - 1
+        return self._slot_numbers[indices]
+
+
+def list_checkpoint_ids(snapshot: Snapshot) -> Ids:
+    ids = pack_ids(block.id for block in snapshot.table.iterate_blocks() if block.row_count)
+    return ids[_sort_ids(ids)]
+
+
+def get_first_halves(ids: Ids) -> NDArray[np.uint64]:
+    return ids.view(">u8")[::2].astype(np.uint64)
 
 
 def find_checkpoint(entries: Sequence[Entry]) -> int:
     return max(index for index, entry in enumerate(entries) if entry.checkpoint_snapshot)
 
 
-def pack_ids(block_ids: Iterable[str]) -> _Ids:
+def pack_ids(block_ids: Iterable[str]) -> Ids:
     remaining, chunks = iter(block_ids), []
     while text := "".join(islice(remaining, _BATCH_SIZE)):
         chunks.append(bytes.fromhex(text))
@@ -190,7 +203,7 @@ def pack_ids(block_ids: Iterable[str]) -> _Ids:
 decode_entry = msgspec.msgpack.Decoder(Entry).decode
 
 
-def _sort_ids(ids: _Ids) -> NDArray[np.intp]:
+def _sort_ids(ids: Ids) -> NDArray[np.intp]:
     """Return the stable order. Sorting by the first half is faster, and nearly always enough."""
     high, low = ids.view(">u8").reshape(-1, 2).T.astype(np.uint64)
     order = np.argsort(high)

@@ -6,8 +6,7 @@ of a C function holds the interpreter lock throughout. The same input always giv
 
 import io
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
-from itertools import islice
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -16,12 +15,21 @@ import zstandard
 from msgspec import Raw, Struct
 from numpy.typing import NDArray
 
-from fewround.coordinator.manifests.assignments import Assignment, assign_slots, pack_ids
-from fewround.protocol.block_table import Block
+from fewround.coordinator.manifests.assignments import (
+    Assignment,
+    assign_slots,
+    get_first_halves,
+    pack_ids,
+)
+from fewround.coordinator.manifests.block_lists import (
+    CACHED_BLOCK_COUNT,
+    BlockBatch,
+    BlockLists,
+    encode_workers,
+)
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.results import Coverage, ManifestBlock, encode_json
 
-_BATCH_SIZE = 2**14
 _Fields = dict[str, Any]  # a JSON object whose values are `Raw`, or lists of encoded chunks
 
 
@@ -33,7 +41,9 @@ class _Entry(Struct):
     contributions: list[Coverage] = []
 
 
-def expand_result(stored: bytes, snapshot: Snapshot, assignments: Sequence[Assignment]) -> bytes:
+def expand_result(
+    stored: bytes, snapshot: Snapshot, assignments: Sequence[Assignment], lists: BlockLists
+) -> bytes:
     """`assignments` has one item for each exchange of `stored` that lists contributions."""
     document = _decode_fields(stored)
     manifest = _decode_fields(document["manifest"])
@@ -41,7 +51,7 @@ def expand_result(stored: bytes, snapshot: Snapshot, assignments: Sequence[Assig
     del manifest["snapshot_digest"], manifest["snapshot_block_count"]
     named_ids = {block.id for block in listed}
     named_ids.update(rows[0] for assignment in assignments for _, rows in assignment.tails)
-    blocks = _BlockList(snapshot, assignments[-1], named_ids)
+    blocks = _BlockList(snapshot, assignments[-1], named_ids, lists)
     remaining = iter(assignments)
     for key in ("exchanges", "rounds"):
         entries = msgspec.json.decode(manifest[key], type=list[dict[str, Raw]])
@@ -54,7 +64,7 @@ def expand_result(stored: bytes, snapshot: Snapshot, assignments: Sequence[Assig
     return _concatenate_chunks(_encode_fields(document))
 
 
-def insert_blocks(stored: bytes, snapshot: Snapshot) -> bytes:
+def insert_blocks(stored: bytes, snapshot: Snapshot, lists: BlockLists) -> bytes:
     """Return a result of a release before 0.4.0, whose stored form lacks only `blocks`."""
     document = _decode_fields(stored)
     manifest = _decode_fields(document["manifest"])
@@ -69,10 +79,10 @@ def insert_blocks(stored: bytes, snapshot: Snapshot) -> bytes:
         for index, _, _ in coverage.ranges:
             if coverage.worker not in workers[index]:
                 workers[index] += worker
-    chunks = [
-        [_encode_blocks(batch, workers[start : start + len(batch)])]
-        for start, batch in _iterate_batches(snapshot)
-    ]
+    chunks, start = [], 0
+    for batch in lists.iterate_batches(snapshot):
+        suffixes = map(encode_workers, workers[start : (start := start + len(batch.ids))])
+        chunks.append([_encode_blocks(snapshot, batch, suffixes)])
     document["manifest"] = _encode_fields(manifest | {"blocks": _join_chunks(chunks, b"[", b"]")})
     return _concatenate_chunks(_encode_fields(document))
 
@@ -80,29 +90,35 @@ def insert_blocks(stored: bytes, snapshot: Snapshot) -> bytes:
 class _BlockList:
     """A snapshot's blocks in the order of a manifest, with their workers in `last`."""
 
-    def __init__(self, snapshot: Snapshot, last: Assignment, named_ids: set[str]) -> None:
+    def __init__(
+        self, snapshot: Snapshot, last: Assignment, named_ids: set[str], lists: BlockLists
+    ) -> None:
         self._indices: dict[str, int] = {}  # of `named_ids`
         tail_workers = defaultdict(list)
         for number, rows in sorted(last.tails, key=lambda tail: tail[1]):
             tail_workers[rows[0]].append(last.slots[number][0])
-        slot_workers = [(worker,) for worker, _ in last.slots]
-        chunks, ids, row_counts = [], [], []
-        for start, batch in _iterate_batches(snapshot):
-            ids.append(pack_ids(block.id for block in batch))
-            row_counts.append(np.array([block.row_count for block in batch]))
-            workers: list[tuple[str, ...]] = [
-                slot_workers[number] for number in last.find_slot_numbers(ids[-1]).tolist()
-            ]
-            for index, block in enumerate(batch):
-                if not block.row_count:
-                    workers[index] = ()
-                elif block.id in named_ids:
-                    self._indices[block.id] = start + index
-                    workers[index] = (*dict.fromkeys([*workers[index], *tail_workers[block.id]]),)
-            chunks.append([_encode_blocks(batch, workers)])
+        workers = [(worker,) for worker, _ in last.slots]
+        slot_suffixes = np.array([*map(encode_workers, workers), encode_workers(())], object)
+        named_halves = get_first_halves(pack_ids(named_ids))
+        chunks, self._ids, all_numbers, has_rows, start = [], [], [], [], 0
+        for batch in lists.iterate_batches(snapshot):
+            numbers = last.find_slot_numbers(batch.ids)
+            suffixes = slot_suffixes[np.where(batch.has_rows, numbers, len(workers))].tolist()
+            is_named = batch.has_rows & np.isin(get_first_halves(batch.ids), named_halves)
+            for index in np.flatnonzero(is_named).tolist():
+                block_id = batch.ids[index : index + 1].tobytes().hex()
+                self._indices[block_id] = start + index
+                if others := tail_workers.get(block_id):
+                    names = dict.fromkeys([*workers[numbers[index]], *others])
+                    suffixes[index] = encode_workers([*names])
+            chunks.append([_encode_blocks(snapshot, batch, suffixes)])
+            self._ids.append(batch.ids)
+            all_numbers.append(numbers)
+            has_rows.append(batch.has_rows)
+            start += len(suffixes)
         self.chunks = _join_chunks(chunks, b"[", b"]")
-        self._ids = ids
-        self._has_rows = np.concatenate(row_counts) > 0
+        self._last, self._last_numbers = last, all_numbers
+        self._has_rows = np.concatenate(has_rows)
 
     def expand_reads(self, entry: _Fields, listed: Sequence[ManifestBlock]) -> None:
         if "read_blocks" in entry:
@@ -112,7 +128,8 @@ class _BlockList:
             entry["read_blocks"] = [encode_json(np.flatnonzero(self._has_rows))]
 
     def expand_contributions(self, entry: _Fields, assignment: Assignment) -> None:
-        numbers = np.concatenate([assignment.find_slot_numbers(ids) for ids in self._ids])
+        parts = map(assignment.find_slot_numbers, self._ids)
+        numbers = np.concatenate(self._last_numbers if assignment is self._last else list(parts))
         is_whole = self._has_rows.copy()
         ranges: defaultdict[int, list[tuple[int, int, int]]] = defaultdict(list)  # by slot number
         for number, (key, start, stop) in sorted(assignment.tails, key=lambda tail: tail[1]):
@@ -144,17 +161,10 @@ def _group_indices(
     return np.split(indices[np.argsort(numbers[indices], kind="stable")], np.cumsum(counts))
 
 
-def _iterate_batches(snapshot: Snapshot) -> Iterator[tuple[int, list[Block]]]:
-    blocks = snapshot.iterate_blocks()
-    for start in range(0, snapshot.block_count, _BATCH_SIZE):
-        yield start, list(islice(blocks, _BATCH_SIZE))
-
-
-def _encode_blocks(blocks: Sequence[Block], workers: Sequence[tuple[str, ...]]) -> bytes:
-    """Return the items of a JSON array."""
-    pairs = zip(blocks, workers, strict=True)
-    content = encode_json([ManifestBlock(x.id, x.path, x.row_count, names) for x, names in pairs])
-    return _CompressedChunk(zstandard.compress(content[1:-1], 1))
+def _encode_blocks(snapshot: Snapshot, batch: BlockBatch, suffixes: Iterable[bytes]) -> bytes:
+    content = batch.encode_blocks(suffixes)
+    is_large = snapshot.block_count > CACHED_BLOCK_COUNT
+    return _CompressedChunk(zstandard.compress(content, 1)) if is_large else content
 
 
 def _concatenate_chunks(chunks: Sequence[bytes]) -> bytes:
