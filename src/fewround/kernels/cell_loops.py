@@ -180,6 +180,27 @@ def add_cell_sums(
     return _emit_sums(builder, slices, queue, products, tables, information, pair_tables, pairs)
 
 
+@define_operation(types.void(COLUMN, types.intp, COLUMN, COLUMN, types.intp, COLUMN))
+def move_entries(
+    builder: Any, entries: Any, count: Any, totals: Any, weights: Any, first_count: Any, output: Any
+) -> None:
+    """Add `entries` to `totals` and clear them. Write the information of each to `weights`.
+
+    `output` receives the sum of the first `first_count`.
+    """
+    total = cgutils.alloca_once_value(builder, _VECTOR(0.0))
+    for start, stop in ((count.type(0), first_count), (first_count, count)):
+        with emit_loop(builder, start, stop, 1) as index:
+            offset = builder.mul(index, index.type(LANE_COUNT))
+            entry = load_rows(builder, entries, offset, LANE_COUNT)
+            store_vector(builder, builder.gep(entries, [offset]), _VECTOR(0.0))
+            store_vector(builder, builder.gep(weights, [index]), _get_lane(builder, entry, 0))
+            add_to_memory(builder, builder.gep(totals, [offset]), entry)
+            if stop is first_count:
+                _add_product(builder, total, entry)
+    add_to_memory(builder, output, builder.load(total))
+
+
 def _emit_sums(
     builder: Any,
     arguments: Any,

@@ -21,6 +21,7 @@ from fewround.kernels.cell_loops import (
     add_cell_scores,
     add_cell_sums,
     evaluate_cell_predictor,
+    move_entries,
 )
 from fewround.kernels.columns import (
     FLOAT32_FORMAT,
@@ -139,7 +140,7 @@ class CellSums:
             np.array(pairs, np.intp),
             np.zeros((count, 4 * LANE_COUNT)),
             allocate_aligned(count * inner_count * width).reshape(count, -1, width),
-            np.zeros((count, starts[-1], width)),
+            allocate_aligned(count * starts[-1] * width).reshape(count, -1, width),
             np.zeros((copy_count, pair_size)),
             np.zeros((copy_count, len(self._outer_parameters), inner_count)),
             np.zeros(inner_count),
@@ -233,7 +234,7 @@ def _accumulate_cells(
             evaluate_null_model(state, roles, tile, count)
             effects, scalings = get_pointer(tables.effects), get_pointer(tables.scalings)
             queue = evaluate_cell_predictor(arguments, queue, effects, slopes, scalings, sources)
-            evaluate_loss(state, tile, count, queue)
+            evaluate_loss(state, roles, tile, count, queue)
             queue = advance_pointer(queue[0], queue[1] * (count // SLICE_WIDTH)), queue[1]
             if not state.copy_count:
                 add_cell_scores(
@@ -249,11 +250,7 @@ def _accumulate_cells(
                 add_cell_sums(arguments, queue, products, entries, information, pair_sums, pairs)
             first_slice, start = first_slice + slice_count, start + count
         for copy in range(len(tables.entries)):
-            if state.copy_count:
-                _add_outer_sums(tables, copy, code)
-                _move_entries(tables, copy, code, LANE_COUNT)
-            else:
-                _move_entries(tables, copy, code, 1)
+            _end_partition(tables, copy, code)
     slopes[0] = constant
 
 
@@ -308,26 +305,20 @@ def _load_variables(
 
 
 @define_inline
-def _add_outer_sums(tables: _Tables, copy: int, code: int) -> None:
-    entries, weights = get_pointer(tables.entries[copy]), get_pointer(tables.buffer)
-    for index in range(len(tables.buffer)):
-        weights[index] = entries[index * LANE_COUNT]
+def _end_partition(tables: _Tables, copy: int, code: int) -> None:
+    """Move `entries` to `totals`, and add them to the sums of the outer `code`."""
+    entries, totals = get_pointer(tables.entries[copy]), get_pointer(tables.totals[copy])
+    count, weights = len(tables.buffer), get_pointer(tables.buffer)
+    outer = get_pointer(tables.totals[copy, count + code])
+    if tables.entries.shape[2] == 1:
+        outer[0] += tables.entries[copy, : tables.first_code_count].sum()
+        for index in range(count):
+            totals[index] += entries[index]
+            entries[index] = 0.0
+        return
+    move_entries(entries, count, totals, weights, tables.first_code_count, outer)
     for parameter in tables.outer_parameters[code]:
         if parameter >= 0:
             sums = get_pointer(tables.outer_sums[copy, parameter])
-            for index in range(len(tables.buffer)):
+            for index in range(count):
                 sums[index] += weights[index]
-
-
-@define_inline
-def _move_entries(tables: _Tables, copy: int, code: int, width: int) -> None:
-    entries, totals = get_pointer(tables.entries[copy]), get_pointer(tables.totals[copy])
-    outer = advance_pointer(totals, (len(tables.buffer) + code) * width)
-    for lane in range(width):
-        total = 0.0
-        for index in range(tables.first_code_count):
-            total += entries[index * width + lane]
-        outer[lane] += total
-    for index in range(len(tables.buffer) * width):
-        totals[index] += entries[index]
-        entries[index] = 0.0

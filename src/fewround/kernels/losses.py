@@ -35,7 +35,7 @@ from fewround.model.families.families import FAMILIES, Family
 TOTAL_COUNT = 4  # the score, observed information, deviance and Pearson term
 # The modes of a loss. LLVM removes the terms that a mode does not use, and with a constant
 # predictor, that of the first row, it moves the exponential out of the loop.
-ALL_TERMS, SCORE_ONLY, CONSTANT_PREDICTOR = _MODES = range(3)
+ALL_TERMS, SCORE_ONLY, CONSTANT_PREDICTOR, ZERO_RESPONSE = _MODES = range(4)
 _POINTER = types.CPointer(types.float64)
 _SIGNATURE = types.void(types.intp, _POINTER, types.intp, types.float64, _POINTER, *QUEUE)
 
@@ -47,6 +47,7 @@ def compile_loss(family_name: str, link: str) -> Any:
     It writes the weighted score and information of each row, and adds their sums to `totals`. The
     weights must be zero from `row_count` up to the next multiple of `TRACED_LANE_COUNT`.
     `SCORE_ONLY` only writes the score, and `CONSTANT_PREDICTOR` only adds the first three sums.
+    `ZERO_RESPONSE` is `ALL_TERMS` without reading the response.
     It prefetches a step of the queue for every `TRACED_LANE_COUNT` rows, unless its share is 0.
     """
     family_index = [(family.name, family.link) for family in FAMILIES].index((family_name, link))
@@ -103,7 +104,8 @@ def _trace_tile(
 
     constant = broadcast(builder.load(locate(PREDICTOR, count.type(0))))
     columns = [SCORE, OBSERVED] if family.is_canonical else [SCORE, OBSERVED, EXPECTED]
-    column_count, total_count = ((len(columns), TOTAL_COUNT), (1, 0), (0, 3))[mode]
+    counts = {SCORE_ONLY: (1, 0), CONSTANT_PREDICTOR: (0, 3)}
+    column_count, total_count = counts.get(mode, (len(columns), TOTAL_COUNT))
     totals = [cgutils.alloca_once_value(builder, FLOATS(0.0)) for _ in range(total_count)]
     step = cgutils.alloca_once_value(builder, first_step)
     with emit_loop(builder, count.type(0), count, TRACED_LANE_COUNT) as row:
@@ -114,6 +116,7 @@ def _trace_tile(
             for column in (RESPONSE, PREDICTOR, EXPOSURE, WEIGHTS)
         )
         predictor = constant if mode == CONSTANT_PREDICTOR else predictor
+        response = Traced(builder, FLOATS(0.0)) if mode == ZERO_RESPONSE else response
         terms = family.row_function(response, predictor, exposure, broadcast(parameter))
         is_counted = (exposure != 0.0) & (weight != 0.0)
         # A selection, not a product: the terms of a row that adds nothing may be infinite.

@@ -15,6 +15,7 @@ from fewround.kernels.losses import (
     CONSTANT_PREDICTOR,
     SCORE_ONLY,
     TOTAL_COUNT,
+    ZERO_RESPONSE,
     compile_loss,
 )
 from fewround.kernels.predictor import compute_effects
@@ -115,8 +116,11 @@ def evaluate_null_model(state: PassState, roles: Pointer, tile: Pointer, count: 
 
 
 @define_inline
-def evaluate_loss(state: PassState, tile: Pointer, count: int, queue: Queue) -> None:
+def evaluate_loss(
+    state: PassState, roles: Pointer, tile: Pointer, count: int, queue: Queue
+) -> None:
     """A total that grows by one term per tile, not per row, loses few digits on long passes."""
-    mode, totals = ALL_TERMS if state.copy_count else SCORE_ONLY, get_pointer(state.totals)
+    mode = ALL_TERMS if get_descriptor(roles, RESPONSE)[VALUES] else ZERO_RESPONSE
+    mode, totals = mode if state.copy_count else SCORE_ONLY, get_pointer(state.totals)
     arguments = mode, tile, count, state.family_parameter, totals, queue[0], queue[1]
     call_address(state.loss_address, arguments)
