@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from fewround.protocol.api import DatasetCreation
+from fewround.store import changelog
 from fewround.store.identities import IdentitySet, pack_identities
 from fewround.store.interface import ConflictError, LeadershipLostError, StoreFormatError
 from fewround.store.records import HeldBlock
@@ -121,7 +122,10 @@ async def test_repository_of_an_earlier_term_is_fenced_on_the_same_store_object(
 
 
 @run_in_event_loop
-async def test_every_snapshot_is_rebuilt_from_checkpoints_and_differences(create_store):
+async def test_every_snapshot_is_rebuilt_from_checkpoints_and_differences(
+    create_store, monkeypatch
+):
+    monkeypatch.setattr(changelog, "_BATCH_SIZE", 4)
     generator = random.Random(2)
     expected, numbers = {}, set(range(60))
     async with open_repository(create_store()) as first:
@@ -150,6 +154,27 @@ async def test_every_snapshot_is_rebuilt_from_checkpoints_and_differences(create
         assert await second.load_committed_ids("claims") == all_ids
         with pytest.raises(KeyError):
             await second.load_snapshot("claims", "unknown")
+
+
+@run_in_event_loop
+async def test_checkpoints_of_idle_time_leave_none_to_the_commits(create_store, monkeypatch):
+    monkeypatch.setattr(changelog, "_MINIMUM_IDLE_BLOCK_COUNT", 0)
+    expected = {}
+    async with open_repository(create_store()) as first:
+        await first.create_dataset(CREATION)
+        for night in range(25):
+            blocks = create_blocks(range(5 * night, 5 * night + 100), "a")
+            dataset = await first.commit_snapshot(first.datasets["claims"], blocks, "a")
+            assert dataset.checkpoint_sequence < dataset.sequence or not night
+            expected[dataset.latest_snapshot] = set(blocks)
+            if changelog.is_checkpoint_due(dataset):
+                await first.write_checkpoint("claims")
+    assert dataset.sequence > 27
+    async with open_repository(create_store()) as second:
+        assert await second.load_blocks(second.datasets["claims"]) == blocks
+        for snapshot_id, keys in expected.items():
+            assert set((await second.load_snapshot("claims", snapshot_id)).table) == keys
+        assert await second.load_committed_ids("claims") == set().union(*expected.values())
 
 
 @run_in_event_loop

@@ -1,4 +1,4 @@
-"""The deletion of finished jobs after the operator's retention period."""
+"""The leader's upkeep of the store: the deletion of expired jobs, and checkpoints."""
 
 import asyncio
 import time
@@ -9,6 +9,8 @@ import structlog
 
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Leader
+from fewround.store.changelog import is_checkpoint_due
+from fewround.store.interface import StoreFullError
 
 _SECONDS_PER_DAY = 86_400
 _MINIMUM_INTERVAL_SECONDS, _MAXIMUM_INTERVAL_SECONDS = 0.1, 60.0
@@ -28,3 +30,15 @@ async def expire_jobs(leader: Leader, retention_days: float) -> NoReturn:
                 leader.check_serving()
                 await leader.jobs.delete_job(job_id)
                 logger.info("job_expired", job_id=job_id)
+
+
+async def write_checkpoints(leader: Leader) -> NoReturn:
+    """Write a dataset's checkpoint while no job runs, before a commit would have to."""
+    while True:
+        await asyncio.sleep(_MAXIMUM_INTERVAL_SECONDS)
+        for name, dataset in list(leader.repository.datasets.items()):
+            if is_checkpoint_due(dataset) and leader.is_serving and not leader.jobs.active:
+                async with leader.commit_locks[name]:
+                    with suppress(StoreFullError):
+                        await leader.repository.write_checkpoint(name)
+                        logger.info("checkpoint_written", dataset=name)

@@ -14,7 +14,7 @@ from fewround.coordinator.connection import WorkerConnection
 from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import RECONNECT_GRACE_SECONDS, Access, Leader
-from fewround.coordinator.retention import expire_jobs
+from fewround.coordinator.retention import expire_jobs, write_checkpoints
 from fewround.coordinator.standby import DatasetCaches
 from fewround.node import sleep_before_retry
 from fewround.protocol.messages import (
@@ -164,6 +164,7 @@ class Coordinator:
                 tasks.create_task(self._watch_leadership())
                 tasks.create_task(self._offer_leadership_while_isolated(leader))
                 tasks.create_task(_log_failure(self._prepare_datasets(leader)))
+                tasks.create_task(_log_failure(write_checkpoints(leader)))
                 if days := self.configuration.retention_days:
                     tasks.create_task(expire_jobs(leader, days))
                 self.leader = leader

@@ -1,10 +1,11 @@
 """A dataset's block lists as a log of differences with occasional checkpoints. No I/O."""
 
 from collections.abc import Iterable, Iterator, Mapping, Set
-from itertools import chain
+from itertools import chain, islice
 
 import msgspec
 import xxhash
+import zstandard
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -18,16 +19,19 @@ BlockTable = Mapping[str, HeldBlock]  # by identity
 NO_BLOCKS = PackedBlocks(HeldBlock)
 
 _ENTRY_COST = 20  # reading one more log entry takes as long as replaying this many blocks
+_BATCH_SIZE = 2**13
+# The replay cost for each block at which idle time, or else a commit, writes a checkpoint.
+_IDLE_REPLAY_RATIO, _MAXIMUM_REPLAY_RATIO = 1.5, 2
+_MINIMUM_IDLE_BLOCK_COUNT = 20_000  # a smaller checkpoint does not delay a commit
 _decode_changes = msgspec.msgpack.Decoder(BlockChanges).decode
-_decode_block = msgspec.msgpack.Decoder(HeldBlock).decode
-_encoder = msgspec.msgpack.Encoder()
+_decode_batch = msgspec.msgpack.Decoder(list[HeldBlock]).decode
 
 
 class LogEntry(Struct, frozen=True):
     """What a commit writes."""
 
     dataset: DatasetRecord
-    changes: bytearray  # encoded `BlockChanges`
+    changes: bytes  # encoded `BlockChanges`
     new_identities: bytearray  # as `pack_identities` returns them
     snapshot: SnapshotRecord | None  # None if only holders or members have changed
 
@@ -48,35 +52,35 @@ def create_entry(
 ) -> LogEntry:
     """Return the entry that turns `previous` into `blocks`. `schema` is given if it changes."""
     previous, blocks = pack_blocks(previous), pack_blocks(blocks)
-    removed, updated, updated_count = [], bytearray(), 0
-    new_identities, empty_ids = bytearray(), set()
-    is_first = not committed_ids
-    for key, known, block in blocks.entries.compare_entries(previous.entries):
-        if block is None:
-            removed.append(key)
-            continue
-        _encoder.encode_into(block, updated, -1)
-        updated_count += 1
-        if known is None and (is_first or key not in committed_ids):
-            new_identities += bytes.fromhex(key)
-        if not block.row_count and block.id not in committed_ids:
-            empty_ids.add(block.id)
+    removed, updated_count = list[str](), 0
+    new_identities, empty_ids, is_first = bytearray(), set[str](), not committed_ids
+
+    def iterate_updates() -> Iterator[HeldBlock]:
+        nonlocal updated_count
+        for key, known, block in blocks.entries.compare_entries(previous.entries):
+            if block is None:
+                removed.append(key)
+                continue
+            updated_count += 1
+            if known is None and (is_first or key not in committed_ids):
+                new_identities.extend(bytes.fromhex(key))
+            if not block.row_count and block.id not in committed_ids:
+                empty_ids.add(block.id)
+            yield block
+
+    changes = _encode_changes(removed, iterate_updates())
     new_identities += bytes.fromhex("".join(sorted(empty_ids)))
 
     sequence = dataset.sequence + 1
     replay_cost = dataset.replay_cost + len(removed) + updated_count + _ENTRY_COST
-    if replay_cost > 2 * len(blocks) or dataset.sequence == 0:
-        if updated_count < len(blocks):
-            updated.clear()
-            for block in blocks.iterate_blocks():
-                _encoder.encode_into(block, updated, -1)
-        _add_header([], updated, len(blocks))
-        dataset = replace(dataset, sequence=sequence, checkpoint_sequence=sequence, replay_cost=0)
+    if replay_cost > _MAXIMUM_REPLAY_RATIO * len(blocks) or dataset.sequence == 0:
+        if removed or updated_count < len(blocks):
+            changes = _encode_changes([], blocks.iterate_blocks())
+        dataset = _start_log(dataset)
     else:
-        _add_header(removed, updated, updated_count)
         dataset = replace(dataset, sequence=sequence, replay_cost=replay_cost)
     if blocks.digest == previous.digest and dataset.latest_snapshot and not schema:
-        return LogEntry(dataset, updated, new_identities, None)
+        return LogEntry(dataset, changes, new_identities, None)
 
     snapshot_id = compute_snapshot_id(dataset, blocks, schema)
     summary = SnapshotSummary(snapshot_id, committed_at, len(blocks), blocks.row_count)
@@ -85,7 +89,20 @@ def create_entry(
     )
     snapshots = dataset.snapshots | {snapshot_id: snapshot}
     dataset = replace(dataset, latest_snapshot=snapshot_id, snapshots=snapshots)
-    return LogEntry(dataset, updated, new_identities, snapshot)
+    return LogEntry(dataset, changes, new_identities, snapshot)
+
+
+def is_checkpoint_due(dataset: DatasetRecord) -> bool:
+    """Return whether a commit would soon have to write a large checkpoint."""
+    latest = dataset.snapshots.get(dataset.latest_snapshot or "")
+    block_count = latest.summary.block_count if latest else 0
+    return _MINIMUM_IDLE_BLOCK_COUNT <= block_count < dataset.replay_cost / _IDLE_REPLAY_RATIO
+
+
+def create_checkpoint(dataset: DatasetRecord, blocks: PackedBlocks[HeldBlock]) -> LogEntry:
+    """Return an entry that repeats the latest `blocks`."""
+    changes = _encode_changes([], blocks.iterate_blocks())
+    return LogEntry(_start_log(dataset), changes, bytearray(), None)
 
 
 def compute_snapshot_id(
@@ -106,11 +123,20 @@ def replay_entries(
 
 def _iterate_changes(changes: BlockChanges) -> Iterator[tuple[str, HeldBlock | None]]:
     yield from ((identity, None) for identity in changes.removed)
-    for block in map(_decode_block, changes.updated):
+    batches = map(_decode_batch, map(zstandard.decompress, changes.batches))
+    for block in chain(chain.from_iterable(batches), changes.updated):
         yield get_identity(block.id, block.path, block.row_count), block
 
 
-def _add_header(removed: list[str], updated: bytearray, updated_count: int) -> None:
-    """Turn the encoded blocks in `updated` into `BlockChanges`, without a copy of them."""
-    array_header = msgspec.Raw(b"\xdd" + updated_count.to_bytes(4, "big"))  # MessagePack's array 32
-    updated[:0] = _encoder.encode((removed, array_header))
+def _encode_changes(removed: list[str], blocks: Iterator[HeldBlock]) -> bytes:
+    """`removed` is read after `blocks`."""
+    batches = []
+    while len(updated := list(islice(blocks, _BATCH_SIZE))) == _BATCH_SIZE:
+        # A copy, because the compressor leaves spare capacity in its result.
+        batches.append(bytes(memoryview(zstandard.compress(msgspec.msgpack.encode(updated)))))
+    return msgspec.msgpack.encode(BlockChanges(removed, updated, batches))
+
+
+def _start_log(dataset: DatasetRecord) -> DatasetRecord:
+    sequence = dataset.sequence + 1
+    return replace(dataset, sequence=sequence, checkpoint_sequence=sequence, replay_cost=0)

@@ -3,7 +3,7 @@
 from itertools import dropwhile
 
 import xxhash
-from msgspec import Raw, Struct
+from msgspec import Struct
 
 from fewround.protocol.block_table import Block
 from fewround.protocol.commit import SnapshotSummary
@@ -69,10 +69,12 @@ class HeldBlock(Block, frozen=True, array_like=True, gc=False):
 
 
 class BlockChanges(Struct, frozen=True, array_like=True):
-    """An entry of a dataset's change log. A checkpoint lists every block as `updated`."""
+    """An entry of a dataset's change log. A checkpoint lists every block."""
 
     removed: list[str]  # identities
-    updated: list[Raw]  # each a `HeldBlock`; decoding millions in one call would block all threads
+    updated: list[HeldBlock]
+    # More updated blocks, as compressed lists. Millions would not fit in memory as objects.
+    batches: list[bytes] = []
 
 
 class SnapshotRecord(Struct, frozen=True, array_like=True):

@@ -19,6 +19,8 @@ from fewround.protocol.schema import Schema
 from fewround.store.changelog import (
     NO_BLOCKS,
     BlockTable,
+    LogEntry,
+    create_checkpoint,
     create_entry,
     pack_blocks,
     replay_entries,
@@ -299,25 +301,22 @@ class Repository:
             request_digest,
             schema,
         )
-        sequence = entry.dataset.sequence
-        records = _create_dataset_records(entry.dataset)
-        if entry.snapshot is not None:
-            records[format_sequence_key(SNAPSHOT_PREFIX, name, sequence)] = entry.snapshot
-            commits = {}
-        contents = {CHANGE_PREFIX: entry.changes, IDENTITY_PREFIX: entry.new_identities}
-        blobs = {
-            format_sequence_key(prefix, name, sequence): await compress_blob(content)
-            for prefix, content in contents.items()
-        }
+        commits = commits if entry.snapshot is None else {}
         committed_ids = await asyncio.to_thread(committed_ids.merge_new, entry.new_identities)
-        await self._store.write(records | commits, blobs)
+        await self._save_entry(entry, blocks, commits)
         if expected.latest_snapshot:  # a refit compares the new snapshot with it
             self._cache_snapshot(expected, expected.latest_snapshot, previous)
-        self._commits |= commits
-        self._datasets[name] = entry.dataset
-        self._blocks[name] = (sequence, blocks)
         self._committed_ids[name] = committed_ids
         return entry.dataset
+
+    @_serialize_write
+    async def write_checkpoint(self, name: str) -> None:
+        """Shorten the log that loads the latest blocks. A concurrent commit would conflict."""
+        dataset = self._datasets[name]
+        blocks = await self.load_blocks(dataset)
+        await self._save_entry(
+            await asyncio.to_thread(create_checkpoint, dataset, blocks), blocks, {}
+        )
 
     @_serialize_write
     async def save_job(self, status: JobStatus, submission: AnySubmission) -> None:
@@ -391,6 +390,23 @@ class Repository:
         status = replace(status, progress=None)
         await self._store.write({f"{JOB_PREFIX}{status.job_id}/": status}, blobs, deleted_prefixes)
         self._jobs[status.job_id] = status
+
+    async def _save_entry(
+        self, entry: LogEntry, blocks: PackedBlocks[HeldBlock], commits: dict[str, KeyedCommit]
+    ) -> None:
+        name, sequence = entry.dataset.name, entry.dataset.sequence
+        records = _create_dataset_records(entry.dataset)
+        if entry.snapshot is not None:
+            records[format_sequence_key(SNAPSHOT_PREFIX, name, sequence)] = entry.snapshot
+        contents = ((CHANGE_PREFIX, entry.changes), (IDENTITY_PREFIX, entry.new_identities))
+        blobs = {
+            format_sequence_key(prefix, name, sequence): await compress_blob(content)
+            for prefix, content in contents
+        }
+        await self._store.write(records | commits, blobs)
+        self._commits |= commits
+        self._datasets[name] = entry.dataset
+        self._blocks[name] = (sequence, blocks)
 
     async def _save_dataset(self, dataset: DatasetRecord) -> None:
         await self._store.write(_create_dataset_records(dataset), {})
