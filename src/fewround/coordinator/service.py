@@ -139,7 +139,8 @@ class Coordinator:
             if not (snapshot_id := repository.datasets[name].latest_snapshot):
                 continue
             if not (inventories := dict(driver.core.get_locations(name).inventories)):
-                inventories = await driver.scan_dataset(name)
+                members = frozenset(repository.datasets[name].members)
+                inventories = await driver.scan_dataset(name, members)
             leader.prepare_snapshot(name, snapshot_id)
             async with leader.commit_locks[name]:
                 dataset = repository.datasets[name]

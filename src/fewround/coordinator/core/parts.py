@@ -13,6 +13,7 @@ from fewround.protocol.messages import RowRange, count_rows
 from fewround.protocol.packing import (
     NO_KEYS,
     PackedRanges,
+    Packing,
     RangeKeys,
     find_keys,
     hash_ranges,
@@ -36,7 +37,7 @@ class Part(Sequence[RowRange]):
     borrowed_block_ids: tuple[str, ...] = ()  # see `Task`
     row_count = 0
     _keys = NO_KEYS
-    _packed: PackedRanges | None = None
+    _packing: Packing | None = None  # the last of this part or of its base
     # The `_version` of the part that it was derived from, and the added and removed ranges.
     _last_changes: tuple[object, list[RowRange], list[RowRange]] | None = None
 
@@ -45,7 +46,7 @@ class Part(Sequence[RowRange]):
         self._version = object()
         if base:
             self._buckets, self._keys = base._buckets.copy(), base._keys
-            self.row_count = base.row_count
+            self.row_count, self._packing = base.row_count, base._packing
         self._add_ranges(list(ranges))
 
     def __len__(self) -> int:
@@ -109,9 +110,14 @@ class Part(Sequence[RowRange]):
         return [x for x in new if x not in common], [x for x in old if x not in common]
 
     def pack_ranges(self, file_keys: RangeKeys, version: str) -> PackedRanges:
-        if self._packed is None or self._packed.version != version:
-            self._packed = pack_ranges(self, self._keys, file_keys, version)
-        return self._packed
+        last, keys = self._packing, self._keys
+        if last and last.keys is keys and last.ranges.version == version:
+            return last.ranges
+        packed = last and last.extend(keys, file_keys, version)
+        self._packing = Packing(
+            packed or pack_ranges(self, keys, file_keys, version), keys, file_keys
+        )
+        return self._packing.ranges
 
     @cached_property
     def _first_range(self) -> RowRange:
