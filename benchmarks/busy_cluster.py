@@ -12,6 +12,7 @@ Cases:
   burst     only all clients, for faults that are injected from outside
   faults    bursts without and with a worker that is paused or loses power every 6 s (local)
   short     a night's refit among the clients, and a fit behind one client's 50 jobs (local)
+  failover  the leader stops without closing its connections, among the clients and a refit (local)
 """
 
 import argparse
@@ -50,7 +51,7 @@ from support import (
 
 from fewround import Client, Fit
 
-CASES = ("overview", "burst", "faults", "short")
+CASES = ("overview", "burst", "faults", "short", "failover")
 MAIN_MODEL = 0  # the index of the model with all terms
 HIGH_PRIORITY = 10
 FAULT_PERIOD_SECONDS = 6.0
@@ -64,6 +65,7 @@ class TimedFit:
     model_index: int
     content: bytes
     seconds: float
+    start_time: float = 0.0
 
 
 class Workload:
@@ -87,7 +89,8 @@ class Workload:
 
     def wait_for_fit(self, client, job_id, model_index, start_time):
         content = client.wait(job_id)
-        self.fits.append(fit := TimedFit(model_index, content, time.perf_counter() - start_time))
+        fit = TimedFit(model_index, content, time.perf_counter() - start_time, start_time)
+        self.fits.append(fit)
         return fit
 
     def run_serial_fits(self, model_indices):
@@ -306,6 +309,59 @@ def measure_faults(workload, arguments, data_root):
     print(f"Throughput and 95th percentile against no faults: {'; '.join(ratios)}")
 
 
+def measure_failover(workload, arguments, previous):
+    """Compare the jobs that are open when the leader stops with those that end before."""
+    cluster, client, times = Cluster(workload.config, 0.0), Client(workload.config), {}
+
+    def run_refit():
+        start_time = time.perf_counter()
+        refit = client.refit(previous)
+        seconds = time.perf_counter() - start_time
+        workload.fits.append(TimedFit(MAIN_MODEL, json.dumps(refit.document).encode(), seconds))
+        return seconds
+
+    def stop_leader():
+        time.sleep(arguments.seconds / 2)
+        times["usual refit"] = run_refit()
+        time.sleep(arguments.seconds / 4)
+        with ThreadPoolExecutor(1) as executor:
+            refit = executor.submit(run_refit)
+            times["stop"] = time.perf_counter()
+            leader = cluster.signal_leader(signal.SIGSTOP)
+            times["failover"] = time.perf_counter() - times["stop"]
+            times["refit"] = refit.result()
+        time.sleep(arguments.seconds / 2)
+        leader.kill()
+
+    fits = run_burst(workload, arguments.clients, stop_leader).fits
+    begun = sorted((x for x in fits if x.start_time < times["stop"]), key=lambda x: x.start_time)
+    usual = [
+        x.seconds for x in begun[arguments.clients :] if x.start_time + x.seconds < times["stop"]
+    ]
+    resumed = [x.seconds for x in begun if x.start_time + x.seconds > times["stop"]]
+    print(f"Failover {times['failover']:.2f} s; usual fits: {describe_seconds(usual)}")
+    print(f"  interrupted fits, oldest first: {' '.join(f'{x:.1f}' for x in resumed)}")
+    added = {
+        "the median fit": statistics.median(resumed) - statistics.median(usual),
+        "the slowest": max(resumed) - max(usual),
+        "a refit": times["refit"] - times["usual refit"],
+    }
+    texts = (f"{name} {seconds - times['failover']:.2f} s" for name, seconds in added.items())
+    print(f"  added beyond the failover: {', '.join(texts)}", flush=True)
+
+
+def measure_failovers(workload, arguments, data_root):
+    fits = workload.run_serial_fits([MAIN_MODEL] * 5)
+    print(f"fit alone: {describe_fits(fits[2:])}", flush=True)
+    for _ in range(arguments.repeats):
+        wait_for_idle_workers(Cluster(workload.config, 0.0), arguments.workers)
+        previous = Client(workload.config).refit(Fit(json.loads(fits[-1].content)))
+        wait_for_idle_workers(Cluster(workload.config, 0.0), arguments.workers)
+        measure_failover(workload, arguments, previous)
+        run_command("cluster", "up", data_root, "--state-dir", workload.config.parent)
+    report_checks(workload, arguments)
+
+
 def count_nights(arguments):
     return 4 * arguments.repeats  # with and without `commit`, alone and among the clients
 
@@ -387,7 +443,7 @@ def main():
     arguments = parser.parse_args()
     if bool(arguments.config) != bool(arguments.truth):
         parser.error("--config and --truth must be given together")
-    if arguments.config and arguments.case in ("faults", "short"):
+    if arguments.config and arguments.case not in ("overview", "burst"):
         parser.error(f"the case {arguments.case} needs a local cluster, so omit --config")
     with contextlib.ExitStack() as stack:
         if arguments.config:
@@ -396,7 +452,7 @@ def main():
             directory = stack.enter_context(prepare_machine(arguments))
             names = ("rows", "workers", "seed", "size_skew", "layout")
             options = {name: getattr(arguments, name) for name in names}
-            if arguments.case == "faults":
+            if arguments.case in ("faults", "failover"):
                 file_rows = min(arguments.rows // arguments.workers // 16, 1_000_000)
                 options |= {"replicas": 2, "file_rows": file_rows}
             elif arguments.case == "short":
@@ -405,7 +461,8 @@ def main():
             deliveries = (
                 hide_nights(stack, data_root, arguments) if arguments.case == "short" else []
             )
-            config = stack.enter_context(start_cluster(data_root)).config
+            coordinator_count = 3 if arguments.case == "failover" else 1
+            config = stack.enter_context(start_cluster(data_root, coordinator_count)).config
         workload = Workload(config, truth, arguments)
         match arguments.case:
             case "overview":
@@ -414,6 +471,8 @@ def main():
                 measure_burst(workload, arguments)
             case "faults":
                 measure_faults(workload, arguments, data_root)
+            case "failover":
+                measure_failovers(workload, arguments, data_root)
             case "short":
                 measure_short_jobs(workload, arguments, deliveries)
 

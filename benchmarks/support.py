@@ -101,13 +101,23 @@ class Cluster:
         self.run_command("dataset", "create", DATASET, "--workers", worker_count)
         _, self.commit_seconds = self.run_command("dataset", "commit", DATASET)
 
+    def signal_leader(self, signal_number):
+        """Return the leader's process, which has the signal, once a standby serves."""
+        client = Client(self.config, on_notice=lambda _: None)
+        name, nodes = client.get_status()["leader"], json.loads(self.config.read_text())["nodes"]
+        (process,) = [psutil.Process(node["pid"]) for node in nodes if node["name"] == name]
+        process.send_signal(signal_number)
+        while client.get_status()["leader"] == name:
+            time.sleep(0.01)
+        return process
+
     def fit(self, formula, **options):
         words = [f"--{name}={value}" for name, value in options.items()]
         return self.run_command("fit", DATASET, "--formula", formula, *words)
 
 
 @contextlib.contextmanager
-def start_cluster(data_root):
+def start_cluster(data_root, coordinator_count=1):
     """Yield a new cluster with the dataset committed and nothing decoded.
 
     The dataset is hidden during `cluster up`, so that its commit is timed alone.
@@ -119,7 +129,8 @@ def start_cluster(data_root):
     ):
         with hide_directories(directories):
             stack.callback(run_command, "cluster", "down", "--state-dir", state)
-            _, seconds = run_command("cluster", "up", data_root, "--state-dir", state)
+            options = "--state-dir", state, "--coordinators", coordinator_count
+            _, seconds = run_command("cluster", "up", data_root, *options)
         cluster = Cluster(Path(state, "cluster.json"), seconds)
         if directories:
             cluster.commit_dataset(len(directories))

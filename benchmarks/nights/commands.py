@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import time
 from collections import Counter
 from contextlib import suppress
@@ -59,7 +60,10 @@ def restart_cluster(cluster, data_root):
 
 
 def iterate_nights(arguments, directory, producer_class, incidents=(), refit_words=()):
-    """`incidents` has functions that run before the last nights, one for each."""
+    """`incidents` has functions that run before the last nights, one for each.
+
+    With `arguments.etcd`, the leader is killed in each of the two nights before those.
+    """
     data_root = directory / "data"
     producer = producer_class(arguments, data_root)
     producer.deliver_files(0)
@@ -67,7 +71,9 @@ def iterate_nights(arguments, directory, producer_class, incidents=(), refit_wor
     refit_words = [*refit_words, *(("--manifest", "compact") if arguments.compact else ())]
     previous_path, result_path = directory / "previous.json", directory / "result.json"
     incidents = dict(enumerate(incidents, arguments.nights + 1 - len(incidents)))
-    with start_cluster(data_root) as cluster:
+    first_failover = min(incidents, default=arguments.nights + 1) - 2
+    failover_nights = (first_failover, first_failover + 1) if arguments.etcd else ()
+    with start_cluster(data_root, 3 if arguments.etcd else 1) as cluster:
         document, timing = time_command(cluster, *fit_words, "--output", result_path)
         timings = {"first commit": Timing(cluster.commit_seconds), "cold fit": timing}
         timings["idle time"], events = wait_for_idle_workers(cluster, arguments.workers)
@@ -78,6 +84,9 @@ def iterate_nights(arguments, directory, producer_class, incidents=(), refit_wor
                 incident(cluster, data_root)
             suffix = f", after {incident.__name__}" if incident else ""
             row_count = producer.deliver_files(night)
+            if night in failover_nights:
+                cluster.signal_leader(signal.SIGKILL)
+                suffix = ", right after a failover"
             result_path.replace(previous_path)
             _, commit_timing = time_command(
                 cluster, "dataset", "commit", DATASET, "--expect-rows", row_count
@@ -89,7 +98,11 @@ def iterate_nights(arguments, directory, producer_class, incidents=(), refit_wor
             label = "refit, full pass" if read_share >= 1 else "refit, stored sums"
             timings = {f"commit{suffix}": commit_timing, label + suffix: timing}
             events, manifest = [], document["manifest"]
-            if read_share >= 1 or manifest.keys() & {"next_basis", "expected_jump"}:
+            if (
+                arguments.etcd
+                or read_share >= 1
+                or manifest.keys() & {"next_basis", "expected_jump"}
+            ):
                 timings["idle time"], events = wait_for_idle_workers(cluster, arguments.workers)
             if arguments.fit_interval and night % arguments.fit_interval == 0:
                 cluster.run_command("verify", result_path, "--recompute")

@@ -28,6 +28,7 @@ class SynthDeliveries:
     def run_synth(self, *words):
         names = ("rows", "workers", "seed", "layout")
         options = [f"--{name}={getattr(self._arguments, name)}" for name in names]
+        options += ["--replicas=2"] * self._arguments.etcd  # a new leader has a choice of holders
         run_command("synth", self._data_root, *options, *words)
 
     def write_files(self, night):
@@ -50,18 +51,26 @@ class SmallFileDeliveries(SynthDeliveries):
             file_rows = self._arguments.rows // self._arguments.files
             self.run_synth("--file-rows", file_rows, "--claim-rate", 0.5)
             paths = sorted(self._data_root.rglob("*.parquet"))
-            self._withheld_paths = [paths[index::50] for index in range(self._arguments.nights)]
+            names = list(dict.fromkeys(path.name for path in paths))  # copies have one name
+            nights = {name: index % 50 for index, name in enumerate(names)}
+            self._withheld_paths = [
+                [path for path in paths if nights[path.name] == index]
+                for index in range(self._arguments.nights)
+            ]
             for path in (path for paths in self._withheld_paths for path in paths):
-                path.rename(self._data_root.parent / path.name)  # the names are distinct
+                path.rename(self._get_hidden_path(path))
             return
         for path in self._withheld_paths[night - 1]:
-            (self._data_root.parent / path.name).rename(path)
+            self._get_hidden_path(path).rename(path)
+
+    def _get_hidden_path(self, path):
+        return self._data_root.parent / "-".join(path.relative_to(self._data_root).parts)
 
     def deliver_files(self, night):
         """Read each file only once, since that takes longer than a night."""
         self.write_files(night)
         paths = (
-            self._withheld_paths[night - 1]
+            {path.name: path for path in self._withheld_paths[night - 1]}.values()
             if night
             else list_pooled_files(self._data_root, DATASET)
         )
@@ -84,7 +93,7 @@ class SmallNightDeliveries(SmallFileDeliveries):
         directory, self._withheld_paths = min(self._data_root.glob(f"*/{DATASET}")), []
         for index, path in enumerate(list_pooled_files(source, DATASET)):
             self._withheld_paths.append([directory / f"night-{index}.parquet"])
-            path.rename(self._data_root.parent / f"night-{index}.parquet")
+            path.rename(self._get_hidden_path(self._withheld_paths[-1][0]))
 
 
 class YearDeliveries:
