@@ -131,9 +131,9 @@ class EmulatedWorker:
         self.started_tasks = {}  # by token and index, the start time and the row count
 
     async def run(self):
-        await self.report_own_ranges()
         self.state.workers[self.index].add(self)
         async with self.tasks:
+            self.first_report = self.tasks.create_task(self.report_own_ranges())
             try:
                 async for frame in self.socket:
                     if frame.type is not aiohttp.WSMsgType.BINARY:
@@ -168,8 +168,7 @@ class EmulatedWorker:
     async def handle_message(self, message):
         match message:
             case messages.RegistrationRequest():
-                await self.send_message(messages.Registration(None, ()))
-                self.tasks.create_task(self.send_idle_heartbeats())
+                self.tasks.create_task(self.send_registration())
             case messages.HeartbeatRequest(sent_at):
                 progress = tuple(self.describe_progress())
                 await self.send_message(messages.Heartbeat(progress, probed_at=sent_at))
@@ -265,7 +264,9 @@ class EmulatedWorker:
             identity = token.job_id, token.exchange_index, index
             yield messages.TaskProgress(*identity, seconds, done_count)
 
-    async def send_idle_heartbeats(self):
+    async def send_registration(self):
+        await self.first_report
+        await self.send_message(messages.Registration(None, ()))
         await asyncio.sleep(self.index / self.state.dataset.worker_count)
         while True:
             await self.send_message(messages.Heartbeat())

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from fewround.coordinator.core import work_budget
+from fewround.coordinator.core import planner, work_budget
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.planner import AssignmentPlanner
 from fewround.coordinator.core.work_budget import NEXT_TICK, WorkBudget
@@ -102,6 +102,7 @@ class Cluster:
 @pytest.mark.parametrize("seed", range(8))
 def test_updated_state_equals_the_full_computation(monkeypatch, seed, blocks_per_tick):
     monkeypatch.setattr(work_budget, "BLOCKS_PER_TICK", blocks_per_tick)
+    monkeypatch.setattr(planner, "_UPDATED_PART_COUNT", 1)
     generator, cluster = random.Random(seed), Cluster()
     locations, snapshot = cluster.locations, Snapshot("claims", "first", tuple(BLOCKS))
 
@@ -115,6 +116,8 @@ def test_updated_state_equals_the_full_computation(monkeypatch, seed, blocks_per
         if generator.random() < 0.3:
             blocks = generator.sample(BLOCKS, generator.randint(1, 12))
             snapshot = Snapshot("claims", str(step), (*blocks, *[EMPTY_BLOCK][: step % 3]))
+        if generator.random() < 0.1:  # a first plan, with owners
+            cluster.planner._schedules.clear()
         if generator.random() < 0.2:  # a job that is cancelled while it is planned
             other = Snapshot("claims", "other", tuple(generator.sample(BLOCKS, 6)))
             next(cluster.planner.create_plan(other, locations), None)
@@ -197,3 +200,35 @@ def test_preparation_waits_for_a_worker_that_may_return():
     cluster.registry.add_worker("w1")
     run_steps(work)
     assert {cluster.planner.owners.get_owner(block.id, 0) for block in blocks} == {"w0", "w1"}
+
+
+def test_plan_starts_again_when_most_workers_connect_after_it(monkeypatch):
+    monkeypatch.setattr(work_budget, "BLOCKS_PER_TICK", 100)
+    cluster, blocks = create_ring(10, 2000)
+    snapshot, late = Snapshot("claims", "1", tuple(blocks)), [f"w{x}" for x in range(1, 10)]
+    for name in late:
+        cluster.registry.remove_worker(name)
+    cluster.create_plan(snapshot)
+    for name in late:
+        cluster.registry.add_worker(name)
+    assert sum(cluster.planner.create_plan(snapshot, cluster.locations)) <= len(blocks)
+    assert len(list_owners(cluster.create_plan(snapshot))) == len(blocks)
+
+
+@pytest.mark.parametrize("is_connected", [False, True])
+@pytest.mark.parametrize("worker", ["w0", "w4", "w9"])
+def test_owner_is_lost_during_a_first_plan(monkeypatch, worker, is_connected):
+    monkeypatch.setattr(work_budget, "BLOCKS_PER_TICK", 100)
+    monkeypatch.setattr(planner, "_UPDATED_PART_COUNT", 1)
+    cluster, blocks = create_ring(10, 2000)
+    for index in range(10):
+        cluster.planner.owners.add_cached_blocks(f"w{index}", [x.id for x in blocks[index::10]])
+    snapshot = Snapshot("claims", "1", tuple(blocks))
+    next(cluster.planner.create_plan(snapshot, cluster.locations))
+    if is_connected:
+        cluster.report_files(worker, FileTable())
+    else:
+        cluster.registry.remove_worker(worker)
+    owners = list_owners(cluster.create_plan(snapshot))
+    assert len(owners) == len(blocks)
+    assert worker not in owners.values()

@@ -52,9 +52,11 @@ class StandbyPlans:
         self.locations: defaultdict[str, BlockLocations] = defaultdict(BlockLocations)
         self.planner = AssignmentPlanner(WorkerRegistry(), WorkBudget())
         self.logs: dict[str, tuple[str, LogHead]] = {}  # by dataset, with the id of the snapshot
+        self.report_count = 0
         self._reports = OwnerReports()
 
     def record_own_ranges(self, worker: str, report: OwnRanges) -> None:
+        self.report_count += 1
         owners = self._reports.apply_report(worker, report)
         self.planner.change_owners(report.dataset, owners, self.locations[report.dataset])
 
@@ -137,7 +139,8 @@ class DatasetCaches:
             await asyncio.sleep(_POLL_SECONDS)
             try:
                 head, workers = await read_head(store), {*self.queries.connections.values()}
-                is_changing, observed = observed != (head, workers), (head, workers)
+                current = head, workers, self.plans.report_count
+                is_changing, observed = observed != current, current
                 if not head or (is_changing and poll < quiet_poll + _MAXIMUM_POSTPONED_POLLS):
                     continue
                 quiet_poll = poll

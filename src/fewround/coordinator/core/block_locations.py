@@ -34,6 +34,10 @@ def hash_block_id(block_id: str) -> int:
     return xxh3_64_intdigest(block_id.encode())
 
 
+def hash_block_ids(block_ids: Iterable[str]) -> list[int]:
+    return list(map(xxh3_64_intdigest, map(str.encode, block_ids)))
+
+
 class _OtherFiles(NamedTuple):
     snapshot: Snapshot
     all_files: Sequence[FileEntry]
@@ -127,11 +131,19 @@ class BlockLocations:
         pieces = self._pieces.get(block_id)
         return (*whole, *(name for name, _, _ in pieces)) if pieces else whole
 
+    def list_whole_holders(self, block_ids: Sequence[str]) -> list[tuple[str, ...] | None]:
+        """Return None for a block that has no copy, or of which any worker has a piece."""
+        holders = self._whole.list_values(hash_block_ids(block_ids))
+        for index, block_id in enumerate(block_ids) if self._pieces else ():
+            if block_id in self._pieces:
+                holders[index] = None
+        return holders
+
     def find_holders(self, ranges: Iterable[RowRange]) -> Iterator[tuple[RowRange, Sequence[str]]]:
         """Cut `ranges` at the boundaries of pieces, and yield each part with its holders."""
         remaining = iter(ranges)
         while batch := list(islice(remaining, _BATCH_SIZE)):
-            holders = self._whole.list_values([xxh3_64_intdigest(x[0].encode()) for x in batch])
+            holders = self._whole.list_values(hash_block_ids([rows[0] for rows in batch]))
             for rows, whole in zip(batch, holders, strict=True):
                 if rows[0] in self._pieces:
                     yield from self._cut_range(rows, whole or ())
@@ -183,14 +195,15 @@ class BlockLocations:
         return copies if len(copies) == len(keys) else None
 
     def _add_copies(self, worker: str, files: Iterable[FileEntry]) -> None:
-        keys = []
+        block_ids = []
         for file in files:
             if file.piece:
                 piece = worker, file.piece.start, file.piece.stop
                 self._pieces.setdefault(file.block_id, []).append(piece)
                 self._piece_counts[worker] += 1
             elif file.row_count:  # empty files have one id, and no row to find
-                keys.append(xxh3_64_intdigest(file.block_id.encode()))
+                block_ids.append(file.block_id)
+        keys = hash_block_ids(block_ids)
         changes: dict[int, tuple[str, ...]] = {}
         extended: dict[tuple[str, ...] | None, tuple[str, ...]] = {}  # blocks share equal tuples
         for key, holders in zip(keys, self._whole.list_values(keys), strict=True):

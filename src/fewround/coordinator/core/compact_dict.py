@@ -32,8 +32,10 @@ class CompactDict(Generic[_Value]):
             return list(map(self._recent.get, keys))
         if len(keys) < _MINIMUM_BATCH_SIZE:
             return list(map(self.get_value, keys))
-        indices, is_found = find_keys(np.array(keys, np.uint64), self._keys)
-        values = np.where(is_found, self._values.take(indices, mode="clip"), np.array(None))
+        array, values = np.fromiter(keys, np.uint64, len(keys)), np.empty(len(keys), object)
+        order = array.argsort()  # a search in order misses the processor's cache less often
+        indices, is_found = find_keys(array[order], self._keys)
+        values[order[is_found]] = self._values[indices[is_found]]
         return list(map(self._recent.get, keys, values.tolist()))
 
     def set_values(self, items: Iterable[tuple[int, _Value | None]]) -> None:

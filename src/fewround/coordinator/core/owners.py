@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 
 from xxhash import xxh3_64_intdigest
 
+from fewround.coordinator.core.block_locations import hash_block_ids
 from fewround.coordinator.core.compact_dict import CompactDict
 from fewround.protocol.messages import OwnRanges, RowRange
 
@@ -20,6 +21,10 @@ class Owners:
 
     def list_owners(self, ranges: Sequence[RowRange]) -> list[str | None]:
         return self._owners.list_values(_hash_starts(ranges))
+
+    def list_block_owners(self, block_ids: Sequence[str]) -> list[str | None]:
+        """Return the owner of each block's first row."""
+        return self._owners.list_values(hash_block_ids(block_ids))
 
     def set_owner(self, block_id: str, start: int, worker: str) -> None:
         self.set_owners({(block_id, start, start): worker})

@@ -21,6 +21,7 @@ from fewround.protocol.messages import RowRange, count_rows
 _Change = tuple[str, str | None]
 # In one step of a first plan. A part's update has a fixed cost, so it waits for more ranges.
 _UPDATED_PART_COUNT = 32
+_OWNED_BLOCKS_PER_BLOCK = 3  # in a first plan, they take as long as one block without an owner
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,6 +80,8 @@ class _DatasetSchedule:
         self.unassigned_rows = RowSet({})
         # The rest of the first snapshot, which is assigned before any change.
         self._first_blocks: Iterator[Block] | None = snapshot.table.iterate_blocks()
+        self._owned_ranges: defaultdict[str, list[RowRange]] = defaultdict(list)  # for the parts
+        self._change_count = 0  # about that of `_changes`
         self._changes: deque[Iterator[_Change]] = deque()
         self._snapshot, self._workers, self._locations = snapshot, workers, locations
         self._is_sliced = False  # the changes have needed more than one call of `apply_changes`
@@ -88,23 +91,32 @@ class _DatasetSchedule:
     def is_complete(self) -> bool:
         return self._first_blocks is None and not self._changes
 
+    @property
+    def is_obsolete(self) -> bool:
+        """Whether a first plan would be faster than the changes."""
+        return self._change_count > max(len(self._snapshot.table), work_budget.BLOCKS_PER_TICK)
+
     def record_changes(self, snapshot: Snapshot, workers: Set[str]) -> None:
         """Append to `_changes` what differs from the previous call. It visits no block."""
         if snapshot is not self._snapshot:
             entries = snapshot.table.entries.compare_entries(self._snapshot.table.entries)
             self._changes.append((block_id, None) for block_id, _, _ in entries)
         for name in sorted(self._workers - workers):
+            self._apply_owned_ranges(name)
             self._add_changes(name, _iterate_block_ids(self.schedule.remove_worker(name)))
         changed_ids = self._locations.changed_ids
         for name in sorted(workers - self._workers):
             changed_ids[name] = None
         for name, block_ids in changed_ids.items():
             if name in workers and block_ids is None:
+                self._apply_owned_ranges(name)
                 self._add_changes(name, _iterate_block_ids(self.schedule.get_part(name)))
                 files = self._locations.inventories[name].files
                 self._add_changes(name, (file.block_id for file in files))
+                self._change_count += len(files)
             elif name in workers and block_ids:
                 self._add_changes(name, block_ids)
+                self._change_count += len(block_ids)
         changed_ids.clear()
         self._snapshot, self._workers = snapshot, workers
 
@@ -112,13 +124,9 @@ class _DatasetSchedule:
         """Assign up to `BLOCKS_PER_TICK` blocks, and return their count."""
         remaining_count = limit = work_budget.BLOCKS_PER_TICK
         if self._first_blocks is not None:
-            blocks = list(islice(self._first_blocks, limit))
-            self._assign_blocks(blocks, speeds, owners, may_be_increment=False)
-            is_whole = len(self._snapshot.table) < limit
-            is_applied = self.schedule.apply_changes(None if is_whole else _UPDATED_PART_COUNT)
-            if is_applied and len(blocks) < limit:
-                self._first_blocks = None
-            return len(blocks) if is_applied else max(len(blocks), limit // 8)
+            return self._assign_first_blocks(
+                list(islice(self._first_blocks, limit)), speeds, owners
+            )
         former_holders: dict[str, tuple[str | None, ...]] = {}  # by block
         while self._changes and remaining_count:
             for block_id, name in islice(self._changes[0], remaining_count):
@@ -133,12 +141,45 @@ class _DatasetSchedule:
         blocks = list(filter(None, map(self._snapshot.get_block, former_holders)))
         self._assign_blocks(blocks, speeds, owners, not (self._changes or self._is_sliced))
         self._is_sliced = bool(self._changes)
+        self._change_count = max(self._change_count - len(former_holders), 0) * self._is_sliced
         self.schedule.apply_changes()
         return limit - remaining_count
 
     def list_holders(self, rows: RowRange) -> Sequence[str]:
         """`rows` must be assigned, so that no piece of a ready worker begins or ends inside it."""
         return next(self._locations.find_holders([rows]))[1]
+
+    def _assign_first_blocks(
+        self, blocks: list[Block], speeds: dict[str, float], owners: Owners
+    ) -> int:
+        """A block that stays whole with its owner skips the general steps, as nearly all do."""
+        limit, workers, owned = work_budget.BLOCKS_PER_TICK, self._workers, self._owned_ranges
+        share, others = self._snapshot.row_count / (len(workers) or 1), []
+        block_ids = [block.id for block in blocks]
+        all_holders = self._locations.list_whole_holders(block_ids)
+        known = owners.list_block_owners(block_ids)
+        for block, holders, owner in zip(blocks, all_holders, known, strict=True):
+            if holders and block.row_count <= share:
+                owner = holders[0] if len(holders) == 1 else owner
+                if owner and owner in holders and owner in workers:
+                    owned[owner].append((block.id, 0, block.row_count))
+                    continue
+            others.append(block)
+        for name in sorted(workers & set(chain.from_iterable(filter(None, set(all_holders))))):
+            self.schedule.add_worker(name)
+        part_count = None if len(self._snapshot.table) < limit else _UPDATED_PART_COUNT
+        for name in list(islice(owned, part_count)):
+            self._apply_owned_ranges(name)
+        self._assign_blocks(others, speeds, owners, may_be_increment=False)
+        is_applied = self.schedule.apply_changes(part_count) and not owned
+        if is_applied and len(blocks) < limit:
+            self._first_blocks = None
+        cost = len(others) + (len(blocks) - len(others)) // _OWNED_BLOCKS_PER_BLOCK
+        return cost if is_applied else max(cost, limit // 8)
+
+    def _apply_owned_ranges(self, worker: str) -> None:
+        if ranges := self._owned_ranges.pop(worker, None):
+            self.schedule.extend_part(worker, ranges)
 
     def _assign_blocks(
         self, blocks: list[Block], speeds: dict[str, float], owners: Owners, may_be_increment: bool
@@ -265,9 +306,10 @@ class AssignmentPlanner:
         """Take the complete schedule out of `_schedules`. Return it, with its last step's size."""
         while True:
             workers = locations.inventories.keys() & list_workers()
-            if not (saved := self._schedules.pop(snapshot.dataset, None)):
+            if saved := self._schedules.pop(snapshot.dataset, None):
+                saved.record_changes(snapshot, workers)
+            if not saved or saved.is_obsolete:
                 saved = _DatasetSchedule(snapshot, workers, locations)
-            saved.record_changes(snapshot, workers)
             block_count = saved.apply_changes(self._registry.speeds, self.owners)
             if saved.is_complete:
                 return saved, block_count

@@ -54,6 +54,16 @@ class Schedule:
         self._apply_change(worker)
         return self._parts.get(worker)
 
+    def add_worker(self, worker: str) -> None:
+        """Let it receive rows from others."""
+        self._row_counts.setdefault(worker, 0)
+
+    def extend_part(self, worker: str, ranges: Sequence[RowRange]) -> None:
+        """Assign `ranges`, which no worker has, to their owner."""
+        known = self.get_part(worker) or _NO_ROWS
+        part = self._parts[worker] = known.apply_changes((), ranges)
+        self._row_counts[worker] += part.row_count - known.row_count
+
     def remove_worker(self, worker: str) -> Part | None:
         """Return its rows."""
         self._apply_change(worker)
@@ -77,7 +87,7 @@ class Schedule:
         """`may_be_increment` is False for one of several calls that add many rows."""
         row_counts = self._row_counts
         for name in sorted(set(chain.from_iterable(map(itemgetter(1), candidates)))):
-            row_counts.setdefault(name, 0)
+            self.add_worker(name)
         unowned = self._assign_to_owners(_split_large_ranges(candidates, row_counts), owners)
         if may_be_increment:
             new = [candidate for candidate, owner in unowned if not owner]
