@@ -36,11 +36,12 @@ def gather_entries(
     entries: NDArray[Any],
     indices: NDArray[Any],
     allocate: Callable[[int, Any], NDArray[Any]] = np.empty,
+    is_shuffled: bool = False,
 ) -> NDArray[Any]:
     """Return `entries[indices]` for numeric `entries` and valid, unsigned `indices`."""
     output = allocate(len(indices), entries.dtype)
-    is_sparse = indices.itemsize == 4 and len(entries) > _SPARSE_INTERVAL * len(indices)
-    gather = _gather_sparse if is_sparse else _gather_entries
+    is_sparse = is_shuffled or len(entries) > _SPARSE_INTERVAL * len(indices)
+    gather = _gather_sparse if is_sparse and indices.itemsize == 4 else _gather_entries
     gather(view_bits(entries), view_bits(indices), output.view(f"u{entries.itemsize}"))
     return output
 

@@ -189,7 +189,7 @@ class LayoutBuilder:
             order = order_cells(digits, self._name_sets, row_count, self._check_interrupt)
             del digits
             if order:
-                return _arrange_columns(order, names, keys, load_column)
+                return _arrange_columns(order, names, keys, load_column, self._check_interrupt)
         columns = {key: load_column(key) for key in keys}
         bounds = pairwise([*range(0, row_count, PART_ROW_COUNT), row_count])
         return [
@@ -240,7 +240,11 @@ class LayoutBuilder:
 
 
 def _arrange_columns(
-    order: CellOrder, cell_names: Sequence[str], keys: list[str | int], load_column: _ColumnSource
+    order: CellOrder,
+    cell_names: Sequence[str],
+    keys: list[str | int],
+    load_column: _ColumnSource,
+    check_interrupt: Callable[[], None],
 ) -> list[LayoutPart]:
     """Only one column at a time is in memory twice."""
     others: dict[str | int, Column] = {}
@@ -249,8 +253,9 @@ def _arrange_columns(
         column = load_column(key)
         others[key] = _select_column(column, order.other_rows)
         for (rows, _), part_columns in zip(order.parts, columns, strict=True):
+            check_interrupt()
             if key not in cell_names:
-                part_columns[key] = _select_column(column, rows)
+                part_columns[key] = _select_column(column, rows, is_shuffled=True)
         del column
     parts = [
         create_part(len(rows), x, cells)
@@ -275,9 +280,9 @@ def _pop_joined_column(unmerged: dict[str | int, list[_Selected]], key: str | in
     return _join_columns([x if rows is None else _select_column(x, rows) for x, rows in items])
 
 
-def _select_column(column: Column, indices: RowIndices) -> Column:
+def _select_column(column: Column, indices: RowIndices, is_shuffled: bool = False) -> Column:
     """Unlike `select_rows`, it allocates from the pool, whose pages need no fault."""
-    values = gather_entries(column.values, indices, allocate_array)
+    values = gather_entries(column.values, indices, allocate_array, is_shuffled)
     nulls = None if column.nulls is None else gather_entries(column.nulls, indices)
     return replace(column, values=values, nulls=nulls, is_dictionary_exact=False, bounds=None)
 
@@ -319,4 +324,5 @@ def estimate_distinct_share(batches: Iterable[Batch], maximum_row_count: int) ->
         samples.append(hashes[hashes < 2**63 // _SAMPLING_INTERVAL])
         if (row_count := row_count + batch.row_count) >= maximum_row_count:
             break
-    return _SAMPLING_INTERVAL * len(np.unique(np.concatenate(samples))) / row_count
+    distinct_count = 1 + np.count_nonzero(np.diff(np.sort(np.concatenate(samples))))
+    return float(_SAMPLING_INTERVAL * distinct_count / row_count)

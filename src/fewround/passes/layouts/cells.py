@@ -11,8 +11,8 @@ from numpy.typing import NDArray
 
 from fewround.columns.memory import allocate_array, copy_array
 from fewround.columns.operations import RowIndices, get_entries, select_rows
-from fewround.columns.row_loops import gather_entries
-from fewround.jit import define_allocating_kernel
+from fewround.columns.row_loops import gather_entries, prefetch_entry
+from fewround.jit import define_allocating_kernel, define_kernel
 from fewround.kernels.cell_loops import SLICE_WIDTH
 from fewround.kernels.cells import MAXIMUM_HEIGHT, Slices
 from fewround.passes.layouts.parts import Cells, Group, NameSets
@@ -24,7 +24,8 @@ _ROWS_PER_PARTITION = 4096  # on average, at least
 _MAXIMUM_CODE_COUNT = 512  # of an inner group, so that a table of pairs stays in the CPU's cache
 _MAXIMUM_INNER_COUNT = 3  # of groups; the tables of more cost as much as those of plain rows
 _CHUNK_ROW_COUNT = 2**16  # also the most rows of a partition
-_MULTIPLIER = 0x9E3779B97F4A7C15  # odd, so that it permutes the integers of any width
+_MULTIPLIER = 0x9E3779B1  # odd, so that it permutes the 32-bit integers
+_ROW_BITS = np.uint64(32)
 
 Codes = NDArray[np.uint16]
 
@@ -48,22 +49,23 @@ def order_cells(
     codes = [
         _compute_codes([columns[x] for x in names], row_count, check_interrupt) for names in groups
     ]
-    keys, starts = _sort_rows(codes, code_counts, check_interrupt)
+    keys, starts = _partition_rows(codes, code_counts, check_interrupt)
     part_count, other_rows, parts = math.ceil(row_count / PART_ROW_COUNT), [], []
     # A row of each code. An unused code has the values of a used one, which every formula accepts.
     code_rows = [np.zeros(count, np.uint32) for count in code_counts]
     for start, stop in pairwise(row_count * index // part_count for index in range(part_count + 1)):
         check_interrupt()
-        bounds = np.union1d(starts.clip(start, stop), [*range(start, stop, _CHUNK_ROW_COUNT), stop])
-        rows, cell_rows, heights, stops, others = _fill_slices(
-            keys, bounds, np.uint64(row_count.bit_length())
-        )
+        bounds = np.union1d(starts.clip(start, stop), [stop])
+        for low, high in pairwise(bounds.tolist()):
+            keys[low:high].sort()
+        bounds = np.union1d(bounds, range(start, stop, _CHUNK_ROW_COUNT))
+        rows, cell_rows, heights, stops, others = _fill_slices(keys, bounds)
         other_rows.append(others.copy())
         if len(rows):
             shape = len(heights), len(groups) - 1, SLICE_WIDTH
             inner_codes = allocate_array(math.prod(shape), np.uint16).reshape(shape)
             for index, group_codes in enumerate(codes[:-1]):
-                cell_codes = gather_entries(group_codes, cell_rows)
+                cell_codes = gather_entries(group_codes, cell_rows, is_shuffled=True)
                 code_rows[index][cell_codes] = cell_rows
                 inner_codes[:, index] = cell_codes.reshape(-1, SLICE_WIDTH) + sum(
                     code_counts[:index]
@@ -114,7 +116,7 @@ def _choose_groups(
         for unit in others:
             min(groups, key=count_codes).extend(unit)
         if max(map(count_codes, groups)) <= _MAXIMUM_CODE_COUNT:
-            return [*groups, outer] if count_codes(sizes) * row_count < 2**62 else None
+            return [*groups, outer]
     return None
 
 
@@ -132,40 +134,53 @@ def _compute_codes(
     return codes
 
 
-def _sort_rows(
+def _partition_rows(
     codes: list[Codes], code_counts: list[int], check_interrupt: Callable[[], None]
-) -> tuple[NDArray[np.uint64], NDArray[np.intp]]:
-    """Return sorted keys with a row's outer code, cell and index, and each outer code's start."""
-    row_count = len(codes[0])
-    keys, row_bits = allocate_array(row_count, np.uint64), row_count.bit_length()
-    shift = row_bits + math.prod(code_counts[:-1]).bit_length()
-    for start in range(0, row_count, _CHUNK_ROW_COUNT):
+) -> tuple[NDArray[np.uint64], NDArray[np.int64]]:
+    """Return keys with a row's cell and then its index, by outer code, and each code's start."""
+    row_count, counts = len(codes[0]), np.zeros(code_counts[-1], np.int64)
+    chunks = [slice(row, row + _CHUNK_ROW_COUNT) for row in range(0, row_count, _CHUNK_ROW_COUNT)]
+    for rows in chunks:
+        counts += np.bincount(codes[-1][rows], minlength=len(counts))
+    keys, starts = allocate_array(row_count, np.uint64), counts.cumsum() - counts
+    cursors = starts.copy()
+    for rows in chunks:
         check_interrupt()
-        rows = slice(start, start + _CHUNK_ROW_COUNT)
-        chunk = keys[rows]
-        chunk[:] = codes[0][rows]
+        cells = codes[0][rows].astype(np.uint32)
         for group_codes, count in zip(codes[1:-1], code_counts[1:-1], strict=True):
-            chunk *= count
-            chunk += group_codes[rows]
+            cells *= count
+            cells += group_codes[rows]
         # An update waits for the last one to the same table entry, so similar cells are separated.
-        chunk *= _MULTIPLIER << row_bits & 2**64 - 1
-        chunk &= 2**shift - 1
-        chunk |= codes[-1][rows].astype(np.uint64) << shift
-        chunk |= np.arange(start, start + len(chunk), dtype=np.uint64)
-    keys.sort()
-    return keys, keys.searchsorted(np.arange(code_counts[-1], dtype=np.uint64) << shift)
+        cells *= _MULTIPLIER
+        _scatter_keys(cells, rows.start, codes[-1][rows], cursors, keys)
+    return keys, starts
+
+
+@define_kernel
+def _scatter_keys(
+    cells: NDArray[np.uint32],
+    start: int,
+    codes: Codes,
+    cursors: NDArray[np.int64],
+    keys: NDArray[np.uint64],
+) -> None:
+    for row in range(len(cells)):
+        position = cursors[codes[row]]
+        keys[position] = np.uint64(cells[row]) << _ROW_BITS | np.uint64(start + row)
+        cursors[codes[row]] = position + 1
+        prefetch_entry(keys, position + 8)
 
 
 @define_allocating_kernel
 def _fill_slices(
-    keys: NDArray[np.uint64], bounds: NDArray[np.int64], row_bits: np.uint64
+    keys: NDArray[np.uint64], bounds: NDArray[np.int64]
 ) -> tuple[RowIndices, RowIndices, NDArray[np.uint8], NDArray[np.int64], RowIndices]:
     """Order the partitions between `bounds`. Return the rows, one row of each cell, `heights`,
     `partition_stops`, and the rows that are in no slice.
 
     Slices are filled from the highest down, so a cell's rows can be divided among several.
     """
-    size, mask = bounds[-1] - bounds[0], (np.uint64(1) << row_bits) - np.uint64(1)
+    size, mask = bounds[-1] - bounds[0], (np.uint64(1) << _ROW_BITS) - np.uint64(1)
     rows, cell_rows = np.empty(size, np.uint32), np.empty(size, np.uint32)
     heights, stops = np.empty(size, np.uint8), np.empty(len(bounds), np.int64)
     others = np.empty(SLICE_WIDTH * len(bounds), np.uint32)

@@ -1,6 +1,6 @@
 """Rows whose sums equal those of a worker's rows, for every formula over the same columns."""
 
-from collections.abc import Callable, Sequence, Set
+from collections.abc import Callable, Collection, Sequence, Set
 from dataclasses import dataclass
 from typing import TypeGuard
 
@@ -20,7 +20,7 @@ from fewround.protocol.messages import RowRange, count_rows
 @dataclass(frozen=True, slots=True)
 class RowLayout:
     source_row_count: int  # of the selected rows that it replaces
-    parts: tuple[LayoutPart, ...]
+    parts: Collection[LayoutPart]
     sources: tuple[RowRange, ...] = ()  # the batch of each value of `SOURCE`, or of the first ones
 
     def count_rows(self) -> int:
