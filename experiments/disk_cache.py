@@ -80,7 +80,7 @@ def measure_sources(data_directory, directory):
     def read_rows(cache=None, is_forced=False):
         reader = BlockReader(scanner, 0, disk_cache=cache)
         if is_forced:
-            reader._stored_columns._add_credit = lambda _: None
+            reader.loads._add_credit = lambda _: None
         for _ in iterate_merged_batches(reader, "claims", ranges, NAMES):
             pass
         return reader

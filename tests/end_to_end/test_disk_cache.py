@@ -61,7 +61,7 @@ def test_a_restarted_worker_loads_its_columns_and_a_recomputation_does_not(clust
         keys = get_disk_keys((block["id"], 0, ROW_COUNT), "exposure")
         stored = cache.load_value(*keys, StoredColumn)
         column = dataclasses.replace(stored.column, dictionary=stored.column.dictionary / 2)
-        assert cache.save_value(*keys, StoredColumn(column, 1.0))
+        assert cache.save_value(*keys, StoredColumn(column, decoding_seconds=1.0))
     cluster.recover()
     altered_fit = fit_model(cluster)
     assert altered_fit.verify(cluster.client.recompute(altered_fit))

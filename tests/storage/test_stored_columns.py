@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from fewround.storage import reader as reader_module
-from fewround.storage import stored_columns
+from fewround.storage import timed_loads
 from fewround.storage.disk_cache import DiskCache
 from fewround.storage.merging import iterate_merged_batches
 from fewround.storage.reader import BlockReader, BlockUnavailableError
@@ -92,7 +92,7 @@ def slow_device(monkeypatch):
 
     clock = SimpleNamespace(perf_counter=lambda: 0.06 * device.load_count, thread_time=lambda: 0)
     monkeypatch.setattr(DiskCache, "load_value", load_slowly)
-    monkeypatch.setattr(stored_columns, "time", clock)
+    monkeypatch.setattr(timed_loads, "time", clock)
     monkeypatch.setattr(
         resource, "getrusage", lambda _: SimpleNamespace(ru_inblock=device.load_count)
     )
@@ -203,7 +203,7 @@ def test_columns_are_prefetched_only_from_a_device(worker, monkeypatch):
 def test_columns_beyond_the_page_cache_are_not_saved_on_a_slow_device(
     worker, slow_device, monkeypatch
 ):
-    monkeypatch.setattr(stored_columns, "read_memory_limit", lambda: 2**20)
+    monkeypatch.setattr(timed_loads, "read_memory_limit", lambda: 2**20)
     worker.save_columns()
     assert slow_device.load_count == len(list(worker.directory.iterdir())) == 2
 

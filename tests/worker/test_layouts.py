@@ -14,6 +14,8 @@ from fewround.passes.pilot.sampling import Sampling
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import ReleaseRequest, Task, TaskFailure, Token
+from fewround.storage.disk_cache import DiskCache
+from fewround.storage.reader import BlockReader
 from fewround.worker import layout_cache, layout_plans, tasks
 from fewround.worker.idle import IdleQueue
 from fewround.worker.runner import TaskRunner
@@ -29,8 +31,10 @@ FORMULA = "y ~ C(a) + C(b) + C(c) + C(d) + x"
 class Site:
     """Each file is one month of the same policies, or has `month_count` of its own policies."""
 
-    def __init__(self, directory, monkeypatch, month_count=None, cache_bytes=2**28):
-        self.data, self.tables = DataDirectory(directory, cache_bytes), []
+    def __init__(self, directory, monkeypatch, month_count=None, cache_bytes=2**28, disk_bytes=0):
+        self.data, self.tables = DataDirectory(directory), []
+        self.disk_cache = DiskCache(directory / "cache", disk_bytes)
+        self.data.reader = BlockReader(self.data.scanner, cache_bytes, disk_cache=self.disk_cache)
         for month in range(FILE_COUNT):
             generator = np.random.default_rng(month if month_count else 0)
             columns = {name: generator.integers(0, 4, ROW_COUNT) for name in "abcdz"}
@@ -126,7 +130,8 @@ async def test_new_column_and_new_file_extend_the_layout(tmp_path, monkeypatch):
 @run_in_event_loop
 async def test_column_that_prevents_merging_affects_only_its_formulas(tmp_path, monkeypatch):
     site = Site(tmp_path, monkeypatch)
-    monthly, request = site.create_request(f"{FORMULA} + I(x * month + z)"), site.create_request()
+    monthly = site.create_request(f"{FORMULA} + C(a):I(x * month + z)")  # it cannot use cells
+    request = site.create_request()
     for item in (monthly, request, monthly):
         await site.build_layouts(item)
     assert await site.count_layout_rows(monthly) == 0
@@ -186,8 +191,8 @@ async def test_steps_keep_groups_whole_and_ranges_can_be_released(tmp_path, monk
 
 @pytest.mark.parametrize("month_count", [1, 2, None])
 @run_in_event_loop
-async def test_only_a_compact_layout_evicts_columns(tmp_path, monkeypatch, month_count):
-    site = Site(tmp_path, monkeypatch, month_count, 13 * FILE_COUNT * ROW_COUNT)
+async def test_only_a_layout_that_fits_evicts_columns(tmp_path, monkeypatch, month_count):
+    site = Site(tmp_path, monkeypatch, month_count, 5 * FILE_COUNT * ROW_COUNT)
     request, cache = site.create_request(), site.data.reader.cache
     await site.build_layouts(request)
     assert cache.used_bytes <= cache.capacity_bytes

@@ -10,7 +10,7 @@ import os
 import shutil
 import threading
 import time
-from collections.abc import Set
+from collections.abc import Iterable, Set
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -30,6 +30,8 @@ from fewround.columns.memory import allocate_array
 from fewround.storage.block_results import compute_code_version
 from fewround.storage.checksums import prefetch_file
 
+TEMPORARY_PREFIX = "temporary "  # of the key of an entry that no later process can find
+_TEMPORARY_SUFFIX = "-temporary"
 _ALIGNMENT = 64
 _SIZE_BYTES = 8
 _ARRAY_EXTENSION, _LABELS_EXTENSION = 1, 2
@@ -108,6 +110,16 @@ class DiskCache:
         if self.is_enabled:
             prefetch_file(self._get_path(block_id, key))
 
+    def remove_values(self, all_keys: Iterable[tuple[str, str]]) -> None:
+        for block_id, key in all_keys if self.is_enabled else ():
+            with suppress(OSError):
+                Path(self._get_path(block_id, key)).unlink()
+
+    def remove_temporary_values(self) -> None:
+        with suppress(OSError):
+            for path in self._directory.glob(f"*{_TEMPORARY_SUFFIX}"):
+                path.unlink()
+
     def retain_blocks(self, block_ids: Set[str]) -> None:
         prefixes = set(map(_hash_text, block_ids))
         with suppress(OSError):
@@ -133,7 +145,8 @@ class DiskCache:
             self._free_bytes = free_bytes
 
     def _get_path(self, block_id: str, key: str) -> str:
-        return f"{self._directory}/{_hash_text(block_id)}-{_hash_text(key)}"
+        suffix = _TEMPORARY_SUFFIX if key.startswith(TEMPORARY_PREFIX) else ""
+        return f"{self._directory}/{_hash_text(block_id)}-{_hash_text(key)}{suffix}"
 
     def _reserve_space(self, byte_count: int, quota_share: float) -> bool:
         """Count the directory only when this process has written its allowance."""

@@ -30,6 +30,7 @@ from fewround.storage.partitions import check_stored_partition, create_partition
 from fewround.storage.records import MAXIMUM_KEPT_ROW_BYTES, MINIMUM_SEGMENT_ROWS, BlockFile
 from fewround.storage.scanner import describe_content_error
 from fewround.storage.stored_columns import RowsKey, StoredColumns, get_cache_key
+from fewround.storage.timed_loads import TimedLoads
 
 _MAXIMUM_PREFETCH_BYTES = 2**26
 
@@ -62,7 +63,8 @@ class BlockReader:
         self._hashed_types = hashed_types
         self.cache = ColumnCache(compute_default_capacity() if cache_bytes is None else cache_bytes)
         self.disk_cache = disk_cache or DiskCache()
-        self._stored_columns = StoredColumns(self.disk_cache)
+        self.loads = TimedLoads(self.disk_cache)
+        self._stored_columns = StoredColumns(self.loads)
         self._parent: BlockReader | None = None  # of a reader without caches of its own
         self._used_names: dict[str, set[str]] = {}  # by dataset
         self._scanner = scanner

@@ -27,6 +27,7 @@ class DiskUpkeep:
         self._queue.submit_work("disk-cache", self._update_cache, _DELAY_SECONDS)
 
     async def _enforce_quota(self) -> None:
+        await asyncio.to_thread(self._disk_cache.remove_temporary_values)  # of an earlier process
         while True:
             await asyncio.to_thread(self._disk_cache.shrink_to_quota)
             await asyncio.sleep(_QUOTA_CHECK_SECONDS)

@@ -32,6 +32,7 @@ from fewround.protocol.rows import RowSource
 from fewround.resources import read_memory_limit
 from fewround.storage.cache import CacheKey
 from fewround.storage.reader import BlockReader
+from fewround.worker.stored_layouts import MissingPartError, StoredLayout, save_layout
 
 _MAXIMUM_PART_BYTES = 2**28
 _PART_SHARE = 1 / 16  # of a process's memory; a build needs about 3 times this beside the cache
@@ -56,13 +57,15 @@ class _Entry(NamedTuple):
 class LayoutCache:
     """A task uses the layouts that have its ranges, and reads its other rows as usual.
 
-    A layout that is not compact evicts the columns that it replaces, if the cache is full.
+    A layout that is not compact evicts the columns that it replaces, if the cache is full. Those of
+    rows beyond the cache go to the disk cache if they do not fit.
     """
 
     def __init__(self, reader: BlockReader) -> None:
         self._reader = reader
         self._lock = threading.Lock()
         self._entries: dict[_Entry, float] = {}  # with its share of the source's rows
+        self._stored: dict[_Entry, tuple[str, StoredLayout]] = {}  # on disk, with their dataset
         self._expansion_counts: dict[_Entry, int] = {}
         self._evicted_keys: set[CacheKey] = set()  # of the columns that layouts have replaced
 
@@ -85,7 +88,8 @@ class LayoutCache:
         if self._entries and accepts_layouts(request):
             layouts, remaining = self._choose_layouts(request, dataset, ranges)
             if layouts:
-                with suppress(RefusalError):  # the plain rows report it, with their file
+                # The plain rows report a refusal, with their file.
+                with suppress(RefusalError, MissingPartError):
                     aggregate = sum_layouts(
                         request,
                         layouts,
@@ -96,6 +100,11 @@ class LayoutCache:
                     if aggregate is not None and aggregate.is_finite():
                         return aggregate
         return read_rows(request, ranges)
+
+    def remove_outdated_layouts(self) -> None:
+        """Delete the copies of rows whose files have changed, or that have lost a part."""
+        for entry, (dataset, _) in list(self._stored.items()):
+            self._get_layout(dataset, entry)
 
     def _choose_layouts(
         self, request: SumsRequest, dataset: str, ranges: Sequence[RowRange]
@@ -110,6 +119,10 @@ class LayoutCache:
             if count_rows(excluded) > (1 - _MINIMUM_SELECTED_SHARE) * count_rows(entry.ranges):
                 continue
             if share >= COMPACT_ROW_SHARE and not self._is_faster(entry, name_sets):
+                continue
+            # Stored thinned rows are fewer than those of a layout that is not compact.
+            is_slower = share >= COMPACT_ROW_SHARE and request.thinned_share
+            if entry in self._stored and (is_slower or not self._reader.loads.has_credit):
                 continue
             layout = self._get_layout(dataset, entry)
             if layout := layout and (layout.exclude_ranges(excluded) if excluded else layout):
@@ -138,9 +151,8 @@ class LayoutCache:
             return LayoutResult(layout.count_rows())
         merges_rows = request.tries_merging and self._has_duplicates(request, source)
         result = LayoutResult(unmerged_count=int(not merges_rows))
-        has_cells = request.name_sets and not request.is_streaming
         try:
-            if not (merges_rows or has_cells or request.design.roles.where):
+            if not (merges_rows or request.name_sets or request.design.roles.where):
                 raise UnsupportedRowsError
             with np.errstate(all="ignore"):
                 layout_or_count = self._read_layout(request, entry, source, merges_rows)
@@ -149,7 +161,9 @@ class LayoutCache:
         if isinstance(layout_or_count, int):
             return replace(result, part_row_count=layout_or_count)
         result.layout_row_count = layout_or_count.count_rows()
-        result.rejected_count = int(not self._put_layout(request, dataset, entry, layout_or_count))
+        result.rejected_count = int(
+            not self._keep_layout(request, dataset, entry, layout_or_count, source)
+        )
         return result
 
     def _has_duplicates(self, request: LayoutRequest, source: RowSource) -> bool:
@@ -187,16 +201,34 @@ class LayoutCache:
         parts += builder.take_parts()
         return RowLayout(builder.selected_row_count, tuple(parts), tuple(builder.sources))
 
-    def _put_layout(
-        self, request: LayoutRequest, dataset: str, entry: _Entry, layout: RowLayout
+    def _keep_layout(
+        self,
+        request: LayoutRequest,
+        dataset: str,
+        entry: _Entry,
+        layout: RowLayout,
+        source: RowSource,
     ) -> bool:
-        cache, row_count = self._reader.cache, count_rows(entry.ranges)
-        if layout.estimate_cost() > _MAXIMUM_COST_SHARE * row_count:
+        cache, loads = self._reader.cache, self._reader.loads
+        if layout.estimate_cost() > _MAXIMUM_COST_SHARE * source.row_count:
             return False
-        entries, share = (
-            [other for other, _ in self._list_entries()],
-            layout.count_rows() / row_count,
-        )
+        share = layout.count_rows() / source.row_count
+        self._cache_layout(entry, layout, share)
+        if _get_cache_key(entry) not in cache and request.streamed_row_count and loads.has_credit:
+            arguments = entry.ranges, request.streamed_row_count, loads, source.check_interrupt
+            if stored := save_layout(layout, *arguments):
+                self._stored[entry] = dataset, stored
+        with self._lock:
+            self._entries[entry] = share
+            self._entries = {
+                x: y
+                for x, y in self._entries.items()
+                if x in self._stored or _get_cache_key(x) in cache
+            }
+        return self._get_layout(dataset, entry) is not None
+
+    def _cache_layout(self, entry: _Entry, layout: RowLayout, share: float) -> None:
+        cache, entries = self._reader.cache, [other for other, _ in self._list_entries()]
         cache_key, byte_count = _get_cache_key(entry), layout.count_bytes()
         # Reading the other layouts makes them the last candidates for eviction.
         others = filter(None, map(cache.get_value, map(_get_cache_key, entries)))
@@ -204,20 +236,16 @@ class LayoutCache:
             byte_count + sum(x.count_bytes() for x in others)
             > _EVICTING_SHARE * cache.capacity_bytes
         ):
-            return False
+            return
         if share < COMPACT_ROW_SHARE:
             cache.put_value(cache_key, layout, byte_count)
-        elif not request.is_streaming:
+        else:
             block_ids = {x[0] for y in (entry, *entries) if y.key == entry.key for x in y.ranges}
             keys = cache.replace_columns(cache_key, layout, byte_count, block_ids, entry.names)
             missing = {
                 key for key in self._evicted_keys if key[0] in block_ids and key not in cache
             }
             self._evicted_keys = missing.union(key for key in keys or () if key[-1] in entry.names)
-        with self._lock:
-            self._entries[entry] = share
-            self._entries = {x: y for x, y in self._entries.items() if _get_cache_key(x) in cache}
-        return self._get_layout(dataset, entry) is not None
 
     def _list_entries(self) -> list[tuple[_Entry, float]]:
         """Return the entries with their shares, the most compact first."""
@@ -228,6 +256,8 @@ class LayoutCache:
         if entry not in self._entries:
             return None
         layout: RowLayout | None = self._reader.cache.get_value(_get_cache_key(entry))
+        if (item := self._stored.get(entry)) and item[1].has_all_parts():
+            layout = item[1]
         if layout and all(self._reader.has_unchanged_rows(dataset, *x) for x in entry.ranges):
             return layout
         self._remove_entry(entry)
@@ -237,6 +267,7 @@ class LayoutCache:
         self._reader.cache.remove_value(_get_cache_key(entry))
         with self._lock:
             self._entries.pop(entry, None)
+            self._stored.pop(entry, None)
             self._expansion_counts.pop(entry, None)
 
 

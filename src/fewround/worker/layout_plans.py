@@ -144,7 +144,7 @@ class LayoutPlanner:
                 design,
                 plan.names,
                 plan.name_sets,
-                is_streaming=task.is_streaming,
+                streamed_row_count=task.is_streaming * count_rows(task.ranges),
                 retained_names=tuple(x.names for x in plans if x is not plan),
                 is_concurrent=is_concurrent,
             )

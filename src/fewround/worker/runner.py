@@ -131,6 +131,7 @@ class TaskRunner:
         entry = self._queue.add_entry(IDLE_RANK)
         try:
             check_interrupt = partial(self._queue.wait_for_core, entry)
+            await asyncio.to_thread(self._layouts.remove_outdated_layouts)
             await asyncio.wrap_future(
                 self._executor.submit(self._reader.save_columns, check_interrupt)
             )

@@ -23,7 +23,7 @@ class LayoutRequest(Request[LayoutResult], frozen=True):
     names: frozenset[str]  # the stored columns
     name_sets: NameSets = frozenset()  # the columns of its cells
     tries_merging: bool = True
-    is_streaming: bool = False  # True if only merged rows can fit in memory
+    streamed_row_count: int = 0  # of the whole task, if it exceeds the column cache
     retained_names: tuple[frozenset[str], ...] = ()  # of the layouts that it does not replace
     is_splittable: bool = False  # True stops at `LayoutResult.part_row_count`
     is_concurrent: bool = False  # True shares the core with jobs, instead of waiting for them
