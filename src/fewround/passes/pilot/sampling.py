@@ -4,7 +4,7 @@ The sample only selects the starting point of the rounds, so it never affects th
 """
 
 import math
-from collections.abc import Callable, Hashable, Iterable, Mapping
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, AnyStr
 
@@ -29,7 +29,7 @@ from fewround.passes.pilot.drawn_rows import (
 )
 from fewround.passes.pilot.sampled_inputs import SampledInputs
 from fewround.passes.pilot.tails import find_tail_rows, list_tails
-from fewround.passes.shared_cache import BatchValues, SharedCache
+from fewround.passes.shared_cache import BatchValues, SharedCache, compute_key
 from fewround.protocol.aggregate import FloatArray, Result
 from fewround.protocol.rows import Column
 
@@ -46,6 +46,7 @@ _RARE_FACTOR_SHARE = 1 / 3
 _RARE_TOTAL_SHARE = 2 / 3
 # Levels are counted in this many runs of adjacent rows, which share a cache line.
 _RUN_COUNT, _RUN_LENGTH = 2048, 4
+_JOINED_CACHE_SHARE = 1 / 3  # of the cache's capacity, for the joined values of one sample
 _NO_INDICES = np.zeros(0, np.uint32)
 
 
@@ -113,10 +114,22 @@ def compute_whole_event_share(sampling: Sampling) -> float:
     return max(pooled_share, _EVENT_QUOTA / sampling.interval)
 
 
+@dataclass(frozen=True, slots=True)
+class _Part:
+    """Drawn rows of one batch."""
+
+    values: BatchValues  # without the batch
+    key: Hashable
+    rows: DrawnRows
+    segments: RowIndices
+    arrays: dict[bytes, NDArray[Any]]  # by input; those that are absent must be cached
+
+
 class Sampler:
     """Draws the sample of a task that has `row_count` rows before `where` selects any.
 
     Each batch's drawn rows, and each input's values in them, are separate entries of `cache`.
+    So are the joined values of each input, unless the sample is large.
     """
 
     def __init__(
@@ -138,12 +151,13 @@ class Sampler:
         self._tails = list_tails(design, self.interval) if self.interval > 1 else []
         self._subsample_count = sampling.subsample_count
         self._row_count = 0
-        self._subsample_starts: list[tuple[int, ...]] = []  # of each part
-        # For each input, then for the intervals and for the segments, the array of each part.
-        self._parts: list[list[NDArray[Any]]] = [[] for _ in range(len(self._inputs.gathers) + 2)]
+        self._parts: list[_Part] = []
 
     def add_batch(self, batch: EncodedBatch | None, seed: int) -> None:
-        """`seed` identifies the batch's rows. Without `batch`, `CacheMissError` can be raised."""
+        """`seed` identifies the batch's rows.
+
+        Without `batch`, this and `create_sample` can raise `CacheMissError`.
+        """
         values = BatchValues(self._cache, seed, batch)
         row_count = values.load_value(self._inputs.selection_key, lambda rows: rows.row_count)
         event_key = self._inputs.response_key, self._family.name
@@ -193,13 +207,37 @@ class Sampler:
         self._add_part(BatchValues(self._cache, seed, batch), None, drawn)
 
     def create_sample(self) -> Sample:
-        subsamples: list[list[NDArray[Any]]] = [[] for _ in range(self._subsample_count)]
-        for parts in self._parts if self._subsample_starts else ():
-            pairs = list(zip(parts, self._subsample_starts, strict=True))
-            parts.clear()  # so that only one input is in memory twice
-            for index, arrays in enumerate(subsamples):
-                arrays.append(_join_arrays([x[at[index] : at[index + 1]] for x, at in pairs]))
-        return Sample(list(map(self._create_subsample, subsamples)), self._row_count)
+        parts = self._parts
+        if not parts:
+            return Sample([None] * self._subsample_count, self._row_count)
+        rows_key = compute_key([(hex(part.values.seed), part.key) for part in parts])
+        joined = {key: self._cache.get_value((rows_key, key)) for key, _ in self._inputs.gathers}
+        missing = {key: gather for key, gather in self._inputs.gathers if joined[key] is None}
+        for key, gather in missing.items():  # popped, so that only one input is in memory twice
+            joined[key] = self._join_parts(
+                part.arrays.pop(key)
+                if key in part.arrays
+                else part.values.load_value((part.key, key), gather, part.rows.indices)
+                for part in parts
+            )
+        columns: list[Any] = [joined[key] for key, _ in self._inputs.gathers]
+        byte_count = sum(array.nbytes for arrays in columns for array in arrays)
+        for key in missing if byte_count <= _JOINED_CACHE_SHARE * self._cache.capacity else ():
+            self._cache.put_value((rows_key, key), joined[key])
+        columns.append(self._join_parts(part.rows.intervals for part in parts))
+        columns.append(self._join_parts(part.segments for part in parts))
+        subsamples = map(self._create_subsample, zip(*columns, strict=True))
+        return Sample(list(subsamples), self._row_count)
+
+    def _join_parts(self, arrays: Iterable[NDArray[Any]]) -> tuple[NDArray[Any], ...]:
+        """Return the values in each subsample. `arrays` has those of each part."""
+        pairs = [
+            (x, part.rows.subsample_starts) for x, part in zip(arrays, self._parts, strict=True)
+        ]
+        return tuple(
+            _join_arrays([x[at[index] : at[index + 1]] for x, at in pairs])
+            for index in range(self._subsample_count)
+        )
 
     def _choose_event_interval(self, event_count: int, row_count: int) -> int:
         interval = 1
@@ -232,17 +270,15 @@ class Sampler:
     def _add_part(self, values: BatchValues, key: Hashable, rows: DrawnRows) -> None:
         if not len(rows.indices):
             return
-        arrays = [
-            values.load_value((key, input_key), gather, rows.indices)
-            for input_key, gather in self._inputs.gathers
-        ]
+        arrays = {
+            input_key: values.load_value((key, input_key), gather, rows.indices)
+            for input_key, gather in (self._inputs.gathers if values.batch else ())
+        }
         segments = rows.segments + np.uint32(SEGMENT_COUNT * len(self.seeds))
-        for parts, array in zip(self._parts, [*arrays, rows.intervals, segments], strict=True):
-            parts.append(array)
-        self._subsample_starts.append(rows.subsample_starts)
+        self._parts.append(_Part(replace(values, batch=None), key, rows, segments, arrays))
 
-    def _create_subsample(self, arrays: list[NDArray[Any]]) -> Subsample | None:
-        if not arrays or not len(arrays[0]):
+    def _create_subsample(self, arrays: Sequence[NDArray[Any]]) -> Subsample | None:
+        if not len(arrays[0]):
             return None
         batch, intervals = self._inputs.create_batch(arrays[:-2]), arrays[-2].astype(np.float64)
         weights = intervals * get_values(batch.weights) if batch.weights else intervals

@@ -70,7 +70,7 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
 
         def compute_own_anchor(indices: slice) -> FloatArray:
             """A half that shared the whole's anchor would not have twice the whole's bias."""
-            own = self._add_parts(parts[indices])
+            own = sums if indices == slice(None) else self._add_parts(parts[indices])
             own = own if own.class_counts.min() > 0 else sums
             return compute_anchor(self.design, bounds, own, self.offset_center, ridge)
 
@@ -80,4 +80,6 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
         fitter.add_fits(result.fits, sample, compute_own_anchor)
 
     def _add_parts(self, parts: Sequence[SampleSums]) -> SampleSums:
+        if len(parts) == 1:
+            return parts[0]
         return unpack_result(merge_aggregates(list(map(pack_result, parts))), parts[0])
