@@ -19,7 +19,8 @@ _MAXIMUM_LONG_PROBE_COUNT = 72
 # The range of a link's timeout, after which an unanswered probe makes its worker a suspect.
 _MINIMUM_TIMEOUT_SECONDS = 0.04
 _MAXIMUM_TIMEOUT_SECONDS = 1.0
-LATE_SECONDS = 0.45  # of silence on a fast link; twice a link's further timeout is added
+_LATE_SLACK_SECONDS = 0.22  # a suspect is late after twice the timeout, plus this
+LATE_SECONDS = 0.45  # for an optional reply, on a link of any delay
 SILENT_SECONDS = 4 * IDLE_HEARTBEAT_SECONDS
 BRIEF_SILENCE_SECONDS = 15.0  # a commit waits this long for the scan of a worker that it needs
 _SPEED_SMOOTHING = 0.25
@@ -147,9 +148,7 @@ class WorkerRegistry:
                 self._set_liveness(worker, Liveness.SILENT)
             elif (silence := self.now - worker.unanswered_since) > 0:
                 timeout = worker.link.timeout
-                if silence + _PROBE_SECONDS > LATE_SECONDS + 2 * (
-                    timeout - _MINIMUM_TIMEOUT_SECONDS
-                ):
+                if silence > _LATE_SLACK_SECONDS + 2 * timeout:
                     self._set_liveness(worker, Liveness.LATE)
                 # The reply may have arrived in this tick, behind other work of the coordinator.
                 worker.is_suspect |= silence - seconds > timeout
