@@ -13,6 +13,8 @@ from fewround.packed_map import PackedMap
 from fewround.protocol.commit import BlockLocation
 from fewround.store.records import HeldBlock
 
+_LISTED_COUNT = 1000  # every commit sends them to its client, and a refit stores them
+
 
 class SettledBlocks:
     """Tombstoned copies and renamed blocks. A commit examines only those that it concerns.
@@ -89,4 +91,4 @@ class SettledBlocks:
             locations = chain(self.listed_tombstones, locate_blocks(filter(None, changes.values())))
         else:
             locations = chain(locate_blocks(x for _, x in self.tombstones.iterate_items()))
-        self.listed_tombstones = truncate_locations(locations).list_items()
+        self.listed_tombstones = truncate_locations(locations).list_items()[:_LISTED_COUNT]

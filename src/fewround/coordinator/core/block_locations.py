@@ -168,6 +168,7 @@ class BlockLocations:
                 compared_count = removal.compare_blocks()
                 copies = self._find_removed_files(worker, removal)
             if copies is not None:
+                compared_count += len(copies)  # each look-up has decoded a chunk
                 removed, added = compare_files(known.all_files, files)
                 candidates = [*{*known.files}.difference(removed).union(added, copies)]
         others = [file for file in candidates if not snapshot.has_block(file.block_id)]

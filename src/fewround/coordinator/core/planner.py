@@ -21,6 +21,7 @@ from fewround.protocol.messages import RowRange, count_rows
 _Change = tuple[str, str | None]
 # In one step of a first plan. A part's update has a fixed cost, so it waits for more ranges.
 _UPDATED_PART_COUNT = 32
+_SLICED_PART_COUNT = 256  # in one step of changes that need several
 _OWNED_BLOCKS_PER_BLOCK = 3  # in a first plan, they take as long as one block without an owner
 
 
@@ -85,11 +86,12 @@ class _DatasetSchedule:
         self._changes: deque[Iterator[_Change]] = deque()
         self._snapshot, self._workers, self._locations = snapshot, workers, locations
         self._is_sliced = False  # the changes have needed more than one call of `apply_changes`
+        self._is_applied = True  # the parts have the changes so far
         locations.changed_ids.clear()
 
     @property
     def is_complete(self) -> bool:
-        return self._first_blocks is None and not self._changes
+        return self._first_blocks is None and not self._changes and self._is_applied
 
     @property
     def is_obsolete(self) -> bool:
@@ -127,6 +129,9 @@ class _DatasetSchedule:
             return self._assign_first_blocks(
                 list(islice(self._first_blocks, limit)), speeds, owners
             )
+        if not self._is_applied:
+            self._is_applied = self.schedule.apply_changes(_SLICED_PART_COUNT)
+            return limit
         former_holders: dict[str, tuple[str | None, ...]] = {}  # by block
         while self._changes and remaining_count:
             for block_id, name in islice(self._changes[0], remaining_count):
@@ -139,10 +144,11 @@ class _DatasetSchedule:
             self.schedule.remove_block(block_id, dict.fromkeys(holders))
             self.unassigned_rows.remove_block(block_id)
         blocks = list(filter(None, map(self._snapshot.get_block, former_holders)))
-        self._assign_blocks(blocks, speeds, owners, not (self._changes or self._is_sliced))
+        is_single = not (self._changes or self._is_sliced)
+        self._assign_blocks(blocks, speeds, owners, is_single)
         self._is_sliced = bool(self._changes)
         self._change_count = max(self._change_count - len(former_holders), 0) * self._is_sliced
-        self.schedule.apply_changes()
+        self._is_applied = self.schedule.apply_changes(None if is_single else _UPDATED_PART_COUNT)
         return limit - remaining_count
 
     def list_holders(self, rows: RowRange) -> Sequence[str]:
