@@ -34,24 +34,26 @@ class _DenseMatrix:
     """
 
     def __init__(self, design: Design) -> None:
-        self._tile = np.empty((TILE_ROW_COUNT, len(design.parameter_names) + 2))
-        self._row_starts = np.arange(CHUNK_ROW_COUNT) % TILE_ROW_COUNT * self._tile.shape[1]
-        self._indices = np.empty((len(design.terms) + 1, CHUNK_ROW_COUNT), np.intp)
-        self._values = np.empty(self._indices.shape)
+        self._tile = np.empty((len(design.parameter_names) + 2, TILE_ROW_COUNT))  # transposed
+        self._row_indices = np.arange(TILE_ROW_COUNT)
+        self._values = np.empty((len(design.terms) + 1, CHUNK_ROW_COUNT))
 
     def compute_gram(self, entries: list[Entry], roots: FloatArray) -> FloatArray:
         """Return X' diag(`roots`**2) X for the matrix X that has `entries`."""
-        used = (slice(len(entries)), slice(len(roots)))
-        indices, values = self._indices[used], self._values[used]
-        for index, (columns, value) in enumerate(entries):
-            np.add(self._row_starts[: len(roots)], columns, out=indices[index])
-            np.multiply(roots, value, out=values[index])
-        product = np.zeros((self._tile.shape[1],) * 2)
+        values = self._values[: len(entries), : len(roots)]
+        for (_, value), weighted in zip(entries, values, strict=True):
+            np.multiply(roots, value, out=weighted)
+        product, flat_tile = np.zeros((len(self._tile),) * 2), self._tile.ravel()
         for start in range(0, len(roots), TILE_ROW_COUNT):
-            rows, tile = slice(start, start + TILE_ROW_COUNT), self._tile[: len(roots) - start]
+            rows, tile = slice(start, start + TILE_ROW_COUNT), self._tile[:, : len(roots) - start]
             tile.fill(0.0)
-            tile.ravel()[indices[:, rows].ravel()] = values[:, rows].ravel()
-            product += tile.T @ tile
+            row_indices = self._row_indices[: tile.shape[1]]
+            for (columns, _), weighted in zip(entries, values[:, rows], strict=True):
+                if isinstance(columns, np.ndarray):
+                    flat_tile[columns[rows] * TILE_ROW_COUNT + row_indices] = weighted
+                else:
+                    tile[columns] = weighted
+            product += tile @ tile.T
         return product
 
 
@@ -147,19 +149,25 @@ def _evaluate_chunk(
     predictor += _read_values(batch.offset, rows, 0.0)
     estimate = np.append(estimate, 0.0)
     for columns, value in entries:
-        predictor += estimate.take(columns) * value
+        effects = estimate.take(columns)
+        predictor += effects * value if isinstance(value, np.ndarray) else effects
     response = _read_values(batch.response, rows, 0.0)
     return entries, weights, evaluate_rows(design.specification, response, predictor)
 
 
 def _iterate_terms(design: Design, batch: EncodedBatch, rows: slice) -> Iterator[Entry]:
     for term in design.terms:
+        columns = np.array(term.parameter_indices) % (len(design.parameter_names) + 1)
         cells: Any = 0
         for position, index in enumerate(term.factor_indices):
-            levels = _read_column(batch.factors[index], rows).astype(np.intp)
-            level_count = len(design.factors[index].levels)
-            cells = cells * level_count + levels if position else levels
-        columns = (np.array(term.parameter_indices) % (len(design.parameter_names) + 1)).take(cells)
+            column, level_count = batch.factors[index], len(design.factors[index].levels)
+            if len(term.factor_indices) == 1 and column.dictionary is not None:
+                # An entry that no selected row uses may have no level.
+                columns, cells = columns.take(column.dictionary, mode="clip"), column.values[rows]
+            else:
+                levels = _read_column(column, rows).astype(np.intp)
+                cells = cells * level_count + levels if position else levels
+        columns = columns.take(cells)
         if term.variable_index is None:
             yield columns, 1.0
         else:
