@@ -73,17 +73,20 @@ def test_corrected_pilot_is_certified_in_one_round():
     assert 0 < result["manifest"]["pilot"]["score_share"] < 0.6
 
 
-@pytest.mark.parametrize("layout", ["shuffled", "by_level", "small_tasks"])
+@pytest.mark.parametrize("layout", ["shuffled", "by_level", "small_tasks", "small_level"])
 def test_local_fits_need_their_own_exchange_only_if_tasks_have_few_claims(layout):
     frame, exchanges = create_claims(600_000, [0.5, 0.3, 0.2]), []
     blocks = split_rows(frame, [1] * (300 if layout == "small_tasks" else 6))
     if layout == "by_level":  # each task's cross products are singular
         blocks = [block for _, block in frame.groupby("a")]
+    if layout == "small_level":  # only a task with few claims has it
+        blocks.append(create_claims(2000).assign(a=3))
+        frame = pd.concat(blocks, ignore_index=True)
     program = fit_model(ModelSpecification(formula=FORMULA), FitOptions(), settings=SPARSE)
     result = run_program(program, list(map(create_source, blocks)), exchanges)
     check_against_oracle(result, fit_dense(frame, FORMULA))
     names = [exchange.name for exchange in exchanges]
-    assert ("pilot" in names) == (layout == "small_tasks")
+    assert ("pilot" in names) == layout.startswith("small")
     assert len(names) - names.count("levels") - names.count("pilot") <= 3
     assert result["manifest"]["pilot"]["local_fit_count"] == 3 * len(blocks)
 

@@ -2,10 +2,11 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
-from fewround.model.design.predictor_bounds import create_predictor_bounds
+from fewround.model.design.predictor_bounds import PredictorBounds, create_predictor_bounds
 from fewround.model.families.families import get_family
 from fewround.passes.pilot.anchor import compute_anchor
 from fewround.passes.pilot.local_fits import (
@@ -33,6 +34,7 @@ _ANCHOR_RIDGE = 0.1
 class SummaryResult:
     sums: SampleSums
     fits: PilotResult | None  # their displacements are from zero
+    unfitted_weights: FloatArray  # the column sums X'W1 of the tasks without fits
     row_count: int = 0  # of `Sample`
 
 
@@ -47,7 +49,9 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
 
     def create_result(self) -> SummaryResult:
         fits = create_pilot_result(self.design, pair_count=1) if self.settings else None
-        return SummaryResult(create_sample_sums(self.design), fits)
+        return SummaryResult(
+            create_sample_sums(self.design), fits, np.zeros(len(self.design.parameter_names))
+        )
 
     def add_sample(
         self, result: SummaryResult, sample: Sample, check_interrupt: Callable[[], None]
@@ -57,27 +61,45 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
             check_interrupt()
             parts.append(sum_subsample(self.design, subsample, self.offset_center))
         sums = result.sums = self._add_parts(parts)
-        result.row_count, size = sample.row_count, len(self.design.parameter_names)
-        if not (self.settings and result.fits):
-            return
-        event_count = float(sums.class_counts.min())
-        if event_count < _MINIMUM_EVENTS_PER_PARAMETER * size:
-            return
-        family, bounds = get_family(self.design.specification), create_predictor_bounds(self.design)
+        result.row_count = sample.row_count
+        if self.settings and result.fits:
+            bounds = create_predictor_bounds(self.design)
+            if sums.class_counts.min() >= _MINIMUM_EVENTS_PER_PARAMETER * len(bounds.constant):
+                fitter = self._create_fitter(self.settings, bounds, sums, check_interrupt)
+                fitter.add_fits(
+                    result.fits, sample, partial(self._compute_anchor, bounds, parts, sums)
+                )
+            if not result.fits.task_count:
+                result.unfitted_weights = sums.gram @ bounds.constant
+
+    def _create_fitter(
+        self,
+        settings: Settings,
+        bounds: PredictorBounds,
+        sums: SampleSums,
+        check_interrupt: Callable[[], None],
+    ) -> LocalFitter:
+        family, origin = get_family(self.design.specification), np.zeros(len(bounds.constant))
         mean = sums.response_total / sums.prior_weight_total
-        information = compute_event_information(family, mean, sums.prior_weight_total / event_count)
-        ridge = np.full(size, _ANCHOR_RIDGE * sums.weight_total / event_count)
-
-        def compute_own_anchor(indices: slice) -> FloatArray:
-            """A half that shared the whole's anchor would not have twice the whole's bias."""
-            own = sums if indices == slice(None) else self._add_parts(parts[indices])
-            own = own if own.class_counts.min() > 0 else sums
-            return compute_anchor(self.design, bounds, own, self.offset_center, ridge)
-
-        fitter = LocalFitter(
-            self.design, family, bounds, np.zeros(size), self.settings, information, check_interrupt
+        weight_per_event = sums.prior_weight_total / float(sums.class_counts.min())
+        information = compute_event_information(family, mean, weight_per_event)
+        return LocalFitter(
+            self.design, family, bounds, origin, settings, information, check_interrupt
         )
-        fitter.add_fits(result.fits, sample, compute_own_anchor)
+
+    def _compute_anchor(
+        self,
+        bounds: PredictorBounds,
+        parts: Sequence[SampleSums],
+        whole: SampleSums,
+        indices: slice,
+    ) -> FloatArray:
+        """A half that shared the whole's anchor would not have twice the whole's bias."""
+        own = whole if indices == slice(None) else self._add_parts(parts[indices])
+        own = own if own.class_counts.min() > 0 else whole
+        ridge = _ANCHOR_RIDGE * whole.weight_total / whole.class_counts.min()
+        ridges = np.full(len(bounds.constant), ridge)
+        return compute_anchor(self.design, bounds, own, self.offset_center, ridges)
 
     def _add_parts(self, parts: Sequence[SampleSums]) -> SampleSums:
         if len(parts) == 1:

@@ -21,8 +21,8 @@ from fewround.protocol.exchange import Steps, run_exchange
 
 # A sample of at most this share of the rows is sparse: a refinement on it is worth an exchange.
 _SPARSE_SAMPLE_SHARE = 0.125
-# The summary's local fits must stand for this share of the rows.
-_MINIMUM_FITTED_SHARE = 0.7
+# The summary's local fits may lack this share of the rows that replied, and of those of any cell.
+_UNFITTED_SHARE = 0.2
 
 Pairs = Literal["extrapolated", "anchor"]
 
@@ -44,8 +44,12 @@ class LocalFits(PairSolution):
 
 def solve_summary_fits(objective: Objective, summary: Summary) -> LocalFits | None:
     """Return None if the local fits must be repeated around the pooled anchor."""
-    sums, row_count = summary.fits, objective.totals.observation_count
-    if sums is None or sums.row_count < _MINIMUM_FITTED_SHARE * row_count:
+    sums, bounds = summary.fits, objective.bounds
+    row_count = summary.covered_share * summary.sampling.pooled_row_count
+    if sums is None or sums.row_count <= (1 - _UNFITTED_SHARE) * row_count:
+        return None
+    excess = summary.unfitted_weights - _UNFITTED_SHARE * summary.gram @ bounds.constant
+    if (bounds.sum_cells(excess)[bounds.is_indicator] > 1e-12 * summary.weight_total).any():
         return None
     solution = solve_pairs(objective, np.zeros(len(objective.transform)), sums.pairs[-1])
     if not math.isfinite(solution.bias):

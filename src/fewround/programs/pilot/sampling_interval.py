@@ -209,7 +209,7 @@ class _SamplingErrors:
         variance *= self._total_variance
         deviations = np.sqrt(variance / (self._event_counts * self._cell_shares))
         sizes = _CELL_ERROR_DEVIATIONS * self._cell_scales * deviations
-        step = self._draw_cell_errors(sizes + self._anchor_errors**2 / 2)
+        step = self._draw_cell_errors(sizes)
         return step + self.draw_sampled_step(len(step) * variance)
 
     def _draw_cell_errors(self, sizes: FloatArray) -> FloatArray:

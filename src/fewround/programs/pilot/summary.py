@@ -37,6 +37,7 @@ class Summary(SampleSums):
     covered_share: float  # of the rows
     offset_center: float
     fits: PilotResult | None  # around each task's own anchor
+    unfitted_weights: FloatArray  # see `SummaryResult`
 
     def compute_anchor(self, objective: Objective, ridge: FloatArray | None = None) -> FloatArray:
         return compute_anchor(objective.design, objective.bounds, self, self.offset_center, ridge)
@@ -124,4 +125,5 @@ def summarize_rows(
         covered_share=share,
         offset_center=request.offset_center,
         fits=result.fits,
+        unfitted_weights=result.unfitted_weights / (share or 1.0),
     )
