@@ -40,6 +40,7 @@ _PROBE_BYTES_PER_ROW = 16  # so that a probe reads about as many rows as the lon
 _MAXIMUM_DISTINCT_SHARE = 0.7  # of the rows, for merging
 _MAXIMUM_COST_SHARE = 0.7  # of a round over the source's rows; a slower layout is not kept
 COMPACT_ROW_SHARE = 0.5  # a layout with fewer of its source's rows evicts any column
+_THINNED_COST_RATIO = 1 / 4  # of a row of a layout on disk to a stored thinned row
 _EVICTING_SHARE = 7 / 8  # of the cache's capacity, for all layouts
 _MINIMUM_SELECTED_SHARE = 1 / 3  # of a layout's rows, for a task that lacks some of its ranges
 _MAXIMUM_EXPANSION_COUNT = (
@@ -120,8 +121,7 @@ class LayoutCache:
                 continue
             if share >= COMPACT_ROW_SHARE and not self._is_faster(entry, name_sets):
                 continue
-            # Stored thinned rows are fewer than those of a layout that is not compact.
-            is_slower = share >= COMPACT_ROW_SHARE and request.thinned_share
+            is_slower = 0 < request.thinned_share < _THINNED_COST_RATIO * share
             if entry in self._stored and (is_slower or not self._reader.loads.has_credit):
                 continue
             layout = self._get_layout(dataset, entry)
