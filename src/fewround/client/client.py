@@ -35,6 +35,7 @@ if TYPE_CHECKING:
 Document = dict[str, "Any"]
 
 POLL_SECONDS = 0.25  # the interval between progress reports; a result is returned at once
+_QUIET_POLL_SECONDS = 0.75  # without progress reports; below `PENDING_INTERVAL_SECONDS`
 
 
 class Client:
@@ -215,7 +216,8 @@ class Client:
         A "compact" `manifest` lists only the blocks that a refit read.
         """
         check_manifest_form(manifest)
-        path = f"/v1/jobs/{quote_segment(job_id)}/result?wait={POLL_SECONDS}"
+        seconds = POLL_SECONDS if on_status else _QUIET_POLL_SECONDS
+        path = f"/v1/jobs/{quote_segment(job_id)}/result?wait={seconds}"
         path += "&manifest=compact" if manifest == "compact" else ""
         reported_reason = None
         while True:

@@ -70,6 +70,12 @@ class Core:
                     if (run := self.jobs.get(progress.job_id)) and run.exchange:
                         run.exchange.record_progress(worker, progress)
                 return instructions
+            case MessageReceived(worker, Contribution(token) as reply) if token.job_id in self.jobs:
+                self.registry.record_message(worker)
+                self.jobs[token.job_id].record_contribution(worker, reply)
+                exchange = self.jobs[token.job_id].exchange
+                if not (exchange and (exchange.coverage.is_complete() or exchange.has_quorum())):
+                    return instructions  # so that its cost does not grow with the queue
             case MessageReceived():
                 instructions += self._handle_message(event)
             case TimeElapsed(seconds):
@@ -144,8 +150,6 @@ class Core:
         worker, message = event.worker, event.message
         self.registry.record_message(worker)
         match message:
-            case Contribution() if message.token.job_id in self.jobs:
-                self.jobs[message.token.job_id].record_contribution(worker, message)
             case Contribution():  # of a job that has ended: every open job counts it as stale
                 for run in self.jobs.values():
                     run.record_contribution(worker, message)

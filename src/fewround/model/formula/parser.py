@@ -98,7 +98,7 @@ def check_specification(specification: ModelSpecification) -> None:
     parse_model(specification)
 
 
-@functools.lru_cache(maxsize=16)
+@functools.lru_cache(maxsize=64)  # a job parses its model again when it starts and ends
 def parse_model(specification: ModelSpecification) -> ParsedModel:
     get_family(specification)
     check_elastic_net(specification)
