@@ -417,7 +417,11 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
         if self.covariance is None:
             return all(missing) and self.penalty is not None
         if not any(missing):
-            return not any(None in row for row in self.covariance)
+            try:  # seven times as fast as a search for None, and every `replace` repeats it
+                sum(map(sum, self.covariance))  # type: ignore[arg-type]
+            except TypeError:
+                return False
+            return True
         return self.model.covariance == "robust" and all(
             [value is None for value in row] == [is_missing or other for other in missing]
             for row, is_missing in zip(self.covariance, missing, strict=True)
