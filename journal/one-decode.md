@@ -96,11 +96,7 @@ The first fit's 1.5 is not reached reliably. Six alternating pairs with the fina
 - **A first fit with one decode.** 400 million rows per core need 2.6 times 0.3.0's speed for 45 s, and two
   decodes cannot give that. The commit would have to write the entries without knowing the response. It could
   treat the nonzero rows of any mostly zero column as events, at about a sixth more time for a first commit.
-- **Merging `summary` with `pilot`.** Each worker would need its own anchor. On paper, a level with 25 events
-  per worker then has a bias of 0.7 to 1 standard errors at 40 billion rows, because the ridge no longer cancels
-  in the extrapolation, and the fit needs a second round. An anchor from marginal totals that the coordinator keeps with the
-  levels should work. A loaded fit still has three exchanges at 40 billion rows and four below, beside the
-  scan that overlaps the first.
+- **Merging `summary` with `pilot`** was built later; see [three exchanges](three-exchanges.md).
 - **A control variate in place of the partial score.** With the exact exposure-weighted cross products, only the
   part of the mean that is not linear in the predictor would be sampled. For a predictor with a variance of
   0.3, that is 1/27 of the variance, on paper, so the head would suffice. It needs exact tables for every pair of inputs.
