@@ -214,3 +214,14 @@ def test_scan_maps_no_region_that_a_reservation_would_count(data, monkeypatch):
     data.write_file("a", {"x": VALUES}, **LAYOUT)
     assert data.scan_files()["a"].row_count == len(VALUES)
     assert pool.mapped_bytes == 0
+
+
+def test_pool_releases_only_the_pages_of_free_extents():
+    pool, size = memory.MemoryPool(), 3 * memory.HUGE_PAGE_BYTES + 64
+    arrays = [pool.allocate_array(size, np.uint8) for _ in range(5)]
+    for array in arrays:
+        array.fill(7)
+    del arrays[1::2]
+    pool.release_memory(0)
+    assert all(array.min() == 7 for array in arrays)
+    assert np.count_nonzero(pool.allocate_array(size, np.uint8) == 0) >= size // 2

@@ -305,3 +305,15 @@ async def test_thinned_rows_beside_a_layout_estimate_the_whole_score(tmp_path, m
         )
     assert site.layout_row_count == 6 * ROW_COUNT
     np.testing.assert_allclose(*gradients, atol=0.01 * np.abs(gradients[1]).max())
+
+
+@run_in_event_loop
+async def test_formula_without_the_month_gets_merged_rows_after_cells(tmp_path, monkeypatch):
+    site = Site(tmp_path, monkeypatch)
+    await site.build_layouts(site.create_request(f"{FORMULA} + month"))
+    request = site.create_request()
+    await site.build_layouts(request)
+    async with asyncio.timeout(60):
+        while site.service._layouts._find_plan(DATASET, request.design).row_share > 0.2:
+            await asyncio.sleep(0.005)
+    assert await site.count_layout_rows(request) == FILE_COUNT * ROW_COUNT

@@ -65,6 +65,20 @@ class MemoryPool:
         with self._lock:
             self._add_region(region)
 
+    def release_memory(self, kept_bytes: int) -> None:
+        """Return the pages of the free extents, except for the smallest `kept_bytes`."""
+        with self._lock:
+            while self._released_extents:
+                self._add_extent(*self._released_extents.popleft())
+            for size, address in self._free_extents:
+                region_index, offset = divmod(address, _REGION_STRIDE)
+                start = offset + min(max(kept_bytes, 0), size)
+                start += -start % HUGE_PAGE_BYTES
+                length = (offset + size - start) // HUGE_PAGE_BYTES * HUGE_PAGE_BYTES
+                if length > 0:
+                    self._regions[region_index].madvise(mmap.MADV_DONTNEED, start, length)
+                kept_bytes -= size
+
     def _add_region(self, region: mmap.mmap) -> None:
         start = len(self._regions) * _REGION_STRIDE
         self._regions.append(region)

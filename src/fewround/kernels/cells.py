@@ -9,12 +9,14 @@ cell: its sums are read from the other tables after each partition. See journal/
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
+from fewround.columns.memory import allocate_array
+from fewround.columns.row_loops import view_bits
 from fewround.jit import define_inline, define_kernel
 from fewround.kernels.cell_loops import (
     SLICE_WIDTH,
@@ -199,6 +201,37 @@ class CellSums:
         for parameters, codes in zip(groups, self._codes, strict=True):
             np.add.at(result, parameters.ravel(), sums[codes].repeat(parameters.shape[1]))
         return result[:-1]
+
+
+def expand_codes(values: NDArray[Any], slices: Slices, group: int, first_code: int) -> NDArray[Any]:
+    """Given a value of 1 or 2 bytes for each code of a group, return that of each row."""
+    output = allocate_array(SLICE_WIDTH * int(slices.heights.sum()), values.dtype)
+    _expand_codes(view_bits(values), slices, group, first_code, output.view(f"u{values.itemsize}"))
+    return output
+
+
+@define_kernel
+def _expand_codes(
+    values: NDArray[Any], slices: Slices, group: int, first_code: int, output: NDArray[Any]
+) -> None:
+    table, start, partition = advance_pointer(get_pointer(values), -first_code), 0, 0
+    for index in range(len(slices.heights)):
+        partition += index == slices.partition_stops[partition]
+        rows, count = (
+            advance_pointer(get_pointer(output), start),
+            SLICE_WIDTH * slices.heights[index],
+        )
+        if group < slices.codes.shape[1]:
+            for cell in range(SLICE_WIDTH):
+                rows[cell] = table[slices.codes[index, group, cell]]
+        else:
+            value = values[slices.partition_codes[partition]]
+            for cell in range(SLICE_WIDTH):
+                rows[cell] = value
+        for row in range(SLICE_WIDTH, count, SLICE_WIDTH):
+            for cell in range(SLICE_WIDTH):
+                rows[row + cell] = rows[cell]
+        start += count
 
 
 def _create_indicators(parameters: Indices) -> tuple[Indices, FloatArray]:

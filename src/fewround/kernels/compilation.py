@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fewround.kernels.cells import CellBatch, CellGroups, CellSums, Slices
+from fewround.kernels.cells import CellBatch, CellGroups, CellSums, Slices, expand_codes
 from fewround.kernels.losses import compile_loss
 from fewround.kernels.lowering import compile_lowering
 from fewround.kernels.scores import add_group_scores, compute_scores
@@ -37,6 +37,8 @@ def compile_cells() -> None:
     slices = Slices(np.zeros(0, np.uint8), codes.reshape(0, 1, 1), np.zeros(0, np.int64), codes)
     batch = CellBatch(0, (), (), _BATCH.response, None, None, None, groups, slices, False)
     CellSums(_DESIGN, groups, FAMILIES[0], np.zeros(1), 1, None).add_batch(batch)
+    for dtype in (np.uint8, np.uint16):
+        expand_codes(np.zeros(1, dtype), slices, 0, 0)
 
 
 def compile_losses() -> None:

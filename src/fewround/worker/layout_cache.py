@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from fewround.columns.memory import POOL
 from fewround.errors import RefusalError
 from fewround.passes.layouts.builder import (
     LayoutBuilder,
@@ -43,9 +44,8 @@ COMPACT_ROW_SHARE = 0.5  # a layout with fewer of its source's rows evicts any c
 _THINNED_COST_RATIO = 1 / 4  # of a row of a layout on disk to a stored thinned row
 _EVICTING_SHARE = 7 / 8  # of the cache's capacity, for all layouts
 _MINIMUM_SELECTED_SHARE = 1 / 3  # of a layout's rows, for a task that lacks some of its ranges
-_MAXIMUM_EXPANSION_COUNT = (
-    8  # consecutive tasks without a gain, before a layout gives way to columns
-)
+_MAXIMUM_EXPANSION_COUNT = 8  # consecutive tasks that cannot use its cells, before a layout goes
+_MINIMUM_THINNED_SHARE = 1 / 3  # fewer cached rows are faster than the exact score of cells
 
 
 class _Entry(NamedTuple):
@@ -85,7 +85,10 @@ class LayoutCache:
     ) -> Aggregate:
         """`source` has the rows of `ranges`. `read_rows` runs a request without layouts."""
         if isinstance(request, LayoutRequest):
-            return pack_result(self._build_layout(request, dataset, ranges, source))
+            result, cache = self._build_layout(request, dataset, ranges, source), self._reader.cache
+            if request.is_last and not result.part_row_count:
+                POOL.release_memory(cache.capacity_bytes - cache.used_bytes)
+            return pack_result(result)
         if self._entries and accepts_layouts(request):
             layouts, remaining = self._choose_layouts(request, dataset, ranges)
             if layouts:
@@ -112,14 +115,14 @@ class LayoutCache:
     ) -> tuple[list[RowLayout], tuple[RowRange, ...]]:
         """Return disjoint layouts, and the other ranges."""
         key, names = compute_layout_key(request.design), list_predictor_columns(request.design)
-        remaining, layouts, name_sets = set(ranges), [], list_cell_columns(request.design)
+        remaining, layouts = set(ranges), []
         for entry, share in self._list_entries():
             if entry.key != key or not entry.names >= names or entry.ranges.isdisjoint(remaining):
                 continue
             excluded = entry.ranges - remaining
             if count_rows(excluded) > (1 - _MINIMUM_SELECTED_SHARE) * count_rows(entry.ranges):
                 continue
-            if share >= COMPACT_ROW_SHARE and not self._is_faster(entry, name_sets):
+            if share >= COMPACT_ROW_SHARE and not self._is_faster(entry, request):
                 continue
             is_slower = 0 < request.thinned_share < _THINNED_COST_RATIO * share
             if entry in self._stored and (is_slower or not self._reader.loads.has_credit):
@@ -130,12 +133,15 @@ class LayoutCache:
                 remaining -= entry.ranges
         return layouts, tuple(item for item in ranges if item in remaining)
 
-    def _is_faster(self, entry: _Entry, name_sets: NameSets) -> bool:
+    def _is_faster(self, entry: _Entry, request: SumsRequest) -> bool:
         """Cells that a design cannot use are slower than cached columns, but faster than files."""
-        if covers_name_sets(entry.name_sets, name_sets):
-            self._expansion_counts.pop(entry, None)
+        if entry in self._stored:
             return True
-        if all(key in self._reader.cache for key in self._evicted_keys):
+        has_columns = all(key in self._reader.cache for key in self._evicted_keys)
+        if covers_name_sets(entry.name_sets, list_cell_columns(request.design)):
+            self._expansion_counts.pop(entry, None)
+            return not (has_columns and 0 < request.thinned_share < _MINIMUM_THINNED_SHARE)
+        if has_columns:
             return False
         count = self._expansion_counts[entry] = self._expansion_counts.get(entry, 0) + 1
         if count > _MAXIMUM_EXPANSION_COUNT:

@@ -59,6 +59,9 @@ class _Plan:
         is_own = name_sets == self.name_sets
         return self.names >= list_predictor_columns(design) and (has_gain or is_own)
 
+    def includes_plan(self, other: "_Plan") -> bool:
+        return self.names >= other.names and self.name_sets >= other.name_sets
+
 
 class LayoutPlanner:
     def __init__(self, queue: IdleQueue) -> None:
@@ -89,13 +92,15 @@ class LayoutPlanner:
             return
         plan = self._find_plan(task.dataset, design)
         is_recent = plan and time.monotonic() < plan.next_check_time
+        build = Task(_TOKEN, 0, (0, 0.0), task.dataset, ranges, task.request)
+        build = replace(build, is_streaming=task.is_streaming)
         if plan and is_recent and (plan.is_rejected or not _regroup_ranges(plan, ranges)[1]):
+            self._try_merging(build, design, plan)
             return
         if not plan and self._is_rejected(task.dataset, design, _create_own_plan(design)):
             return
         if self._pending is None:
-            build = Task(_TOKEN, 0, (0, 0.0), task.dataset, ranges, task.request)
-            self._pending = replace(build, is_streaming=task.is_streaming), design
+            self._pending = build, design
             self._round_count = 0
         self._round_count += 1
         if self._round_count in (1, _BUILD_ROUND_COUNT):
@@ -103,6 +108,15 @@ class LayoutPlanner:
             work = partial(self._build_layouts, *self._pending, is_concurrent)
             delay_seconds = 0.0 if is_concurrent else _DELAY_SECONDS
             self._queue.submit_work(_TOKEN.job_id, work, delay_seconds, is_concurrent)
+
+    def _try_merging(self, task: Task, design: Design, plan: _Plan) -> None:
+        """The rows of `plan` may differ only in a column that `design` lacks, such as a date."""
+        merged = _Plan(list_predictor_columns(design), frozenset())
+        if plan.row_share < COMPACT_ROW_SHARE or plan.names == merged.names or design.roles.where:
+            return
+        if not self._is_rejected(task.dataset, design, merged):
+            work = partial(self._build_plan, task, design, merged, False)
+            self._queue.submit_work((_TOKEN.job_id, merged.names), work, _DELAY_SECONDS)
 
     def _list_plans(self, dataset: str, design: Design) -> list[_Plan]:
         """Return the list that is stored, sorted with the most compact plan first."""
@@ -132,40 +146,45 @@ class LayoutPlanner:
         if plans and (plan.name_sets or plans[0].row_share < COMPACT_ROW_SHARE):
             joined = _Plan(plan.names | plans[0].names, plan.name_sets | plans[0].name_sets)
             plan = plan if self._is_rejected(dataset, design, joined) else joined
-        kept = [x for x in plans if x.row_share < COMPACT_ROW_SHARE or not plan.name_sets]
+        kept = [x for x in plans if x.row_share < COMPACT_ROW_SHARE or not plan.includes_plan(x)]
         plans[:] = [*sorted(kept, key=lambda x: x.next_check_time)[1 - _MAXIMUM_PLAN_COUNT :], plan]
         return plan
 
     async def _build_layouts(self, task: Task, design: Design, is_concurrent: bool) -> None:
         try:
             plan = self._find_plan(task.dataset, design) or self._create_plan(task.dataset, design)
-            plans = self._list_plans(task.dataset, design)
-            request = LayoutRequest(
-                design,
-                plan.names,
-                plan.name_sets,
-                streamed_row_count=task.is_streaming * count_rows(task.ranges),
-                retained_names=tuple(x.names for x in plans if x is not plan),
-                is_concurrent=is_concurrent,
-            )
-            former_groups, start_time = plan.groups, time.monotonic()
-            plan.is_rejected = not await self._build_groups(task, request, plan)
-            if plan.is_rejected or plan.groups != former_groups:
-                structlog.get_logger().info(
-                    "layout_rejected" if plan.is_rejected else "layout_built",
-                    dataset=task.dataset,
-                    row_share=round(plan.row_share, 3),
-                    seconds=round(time.monotonic() - start_time, 2),
-                )
-            interval = _RETRY_INTERVAL_SECONDS if plan.is_rejected else _CHECK_INTERVAL_SECONDS
-            plan.next_check_time = time.monotonic() + interval
-            if not plan.groups:
-                plans.remove(plan)
-                key = task.dataset, compute_layout_key(design), plan.names, plan.name_sets
-                self._retry_times.put_value(key, plan.next_check_time)
+            await self._build_plan(task, design, plan, is_concurrent)
         finally:
             if is_concurrent or self._round_count < _BUILD_ROUND_COUNT:  # or it has been replaced
                 self._pending = None
+
+    async def _build_plan(
+        self, task: Task, design: Design, plan: _Plan, is_concurrent: bool
+    ) -> None:
+        plans = self._list_plans(task.dataset, design)
+        request = LayoutRequest(
+            design,
+            plan.names,
+            plan.name_sets,
+            streamed_row_count=task.is_streaming * count_rows(task.ranges),
+            retained_names=tuple(x.names for x in plans if x is not plan),
+            is_concurrent=is_concurrent,
+        )
+        former_groups, start_time = plan.groups, time.monotonic()
+        plan.is_rejected = not await self._build_groups(task, request, plan)
+        plans[:] = [x for x in plans if x is not plan] + [plan] * bool(plan.groups)
+        if plan.is_rejected or plan.groups != former_groups:
+            structlog.get_logger().info(
+                "layout_rejected" if plan.is_rejected else "layout_built",
+                dataset=task.dataset,
+                row_share=round(plan.row_share, 3),
+                seconds=round(time.monotonic() - start_time, 2),
+            )
+        interval = _RETRY_INTERVAL_SECONDS if plan.is_rejected else _CHECK_INTERVAL_SECONDS
+        plan.next_check_time = time.monotonic() + interval
+        if not plan.groups:
+            key = task.dataset, compute_layout_key(design), plan.names, plan.name_sets
+            self._retry_times.put_value(key, plan.next_check_time)
 
     async def _build_groups(self, task: Task, request: LayoutRequest, plan: _Plan) -> bool:
         """Return whether every layout is cached. New ranges are first tried as one group."""
@@ -174,7 +193,8 @@ class LayoutPlanner:
         source_row_count = layout_row_count = 0
         while groups:
             group = groups.popleft()
-            encoded = Raw(encode_value(replace(request, is_splittable=group is new_ranges)))
+            options = {"is_splittable": group is new_ranges, "is_last": not groups}
+            encoded = Raw(encode_value(replace(request, **options)))
             reply = await self._queue.run_task(
                 replace(task, ranges=group, request=encoded, is_streaming=False)
             )

@@ -8,10 +8,10 @@ from msgspec import structs
 from numpy.typing import NDArray
 
 from fewround.columns.construction import count_column_bytes
-from fewround.columns.operations import get_values, select_rows
+from fewround.columns.operations import get_values
 from fewround.expressions.nodes import list_columns
-from fewround.kernels.cell_loops import MAXIMUM_VARIABLE_COUNT, SLICE_WIDTH
-from fewround.kernels.cells import CellBatch, CellGroups, Slices
+from fewround.kernels.cell_loops import MAXIMUM_VARIABLE_COUNT
+from fewround.kernels.cells import CellBatch, CellGroups, Slices, expand_codes
 from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Design, EncodedBatch, Roles, Term, find_parameter_indices
 from fewround.model.design.encoding import Encoder
@@ -44,14 +44,14 @@ class Cells:
     def expand_column(self, name: str) -> Column:
         """Return its value for each row."""
         index = next(index for index, group in enumerate(self.groups) if name in group.columns)
-        heights, codes, stops, partition_codes = self.slices
-        if index < len(self.groups) - 1:
-            first_code = sum(group.code_count for group in self.groups[:index])
-            codes = (codes[:, index] - np.uint16(first_code)).repeat(heights, axis=0).ravel()
-        else:
-            row_counts = np.diff(SLICE_WIDTH * heights.cumsum(dtype=np.int64)[stops - 1], prepend=0)
-            codes = partition_codes.repeat(row_counts)
-        return select_rows(self.groups[index].columns[name], codes)
+        column, slices = self.groups[index].columns[name], self.slices
+        first_code = sum(group.code_count for group in self.groups[:index])
+        values, nulls = (
+            None if array is None else expand_codes(array, slices, index, first_code)
+            for array in (column.values, column.nulls)
+        )
+        assert values is not None
+        return replace(column, values=values, nulls=nulls)
 
 
 @dataclass(frozen=True, slots=True)

@@ -26,6 +26,7 @@ class LayoutRequest(Request[LayoutResult], frozen=True):
     streamed_row_count: int = 0  # of the whole task, if it exceeds the column cache
     retained_names: tuple[frozenset[str], ...] = ()  # of the layouts that it does not replace
     is_splittable: bool = False  # True stops at `LayoutResult.part_row_count`
+    is_last: bool = False  # of a sequence; True returns the memory that the builds have used
     is_concurrent: bool = False  # True shares the core with jobs, instead of waiting for them
 
     def create_result(self) -> LayoutResult:
