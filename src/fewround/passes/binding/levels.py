@@ -23,13 +23,11 @@ from fewround.columns.operations import (
 )
 from fewround.errors import abbreviate_names
 from fewround.expressions.nodes import list_columns, resolve_alternatives
-from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.limits import MAXIMUM_LABEL_LENGTH, MAXIMUM_LEVEL_COUNT
 from fewround.model.design.design import EncodedBatch, Input, Roles
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.model.families.families import Family, get_family
 from fewround.passes.contract import ColumnRequest, DesignRequest
-from fewround.passes.encoded_rows import count_informative_rows, sum_informative_weights
 from fewround.protocol.aggregate import DataError, FloatArray, Label, Range
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.specification import ModelSpecification
@@ -77,6 +75,10 @@ class RowTotals:
     saturated_log_likelihood: float = 0.0  # 0 for a family with a dispersion parameter
 
     def add_batch(self, batch: EncodedBatch, family: Family) -> None:
+        # A recomputation imports this module, and must not import the kernels.
+        from fewround.kernels.likelihood import compute_saturated_log_likelihood
+        from fewround.passes.encoded_rows import count_informative_rows, sum_informative_weights
+
         self.row_count += count_informative_rows(batch)
         self.weight_total += sum_informative_weights(batch)
         if not family.has_dispersion_parameter:
