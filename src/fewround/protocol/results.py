@@ -417,7 +417,7 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
         if self.covariance is None:
             return all(missing) and self.penalty is not None
         if not any(missing):
-            try:  # seven times as fast as a search for None, and every `replace` repeats it
+            try:  # four times as fast as a search for None, and every `replace` repeats it
                 sum(map(sum, self.covariance))  # type: ignore[arg-type]
             except TypeError:
                 return False
