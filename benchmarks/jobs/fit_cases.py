@@ -43,7 +43,7 @@ class Run:
                     self._measure_case("restarted", self._fit_main_model, has_idle_work=True)
         if cases.intersection(STREAMING_CASES):
             with self._start_workers(STREAMING_CACHE_SHARE * DECODED_ROW_BYTES) as self._workers:
-                self._commit_dataset()
+                self._measure_case("streaming-commit", self._commit_dataset)
                 self._measure_case("streaming-first", self._fit_main_model, has_idle_work=True)
                 self._measure_later_fits("streaming-later", 2)
                 self._measure_clients("streaming-10", 10)

@@ -2,9 +2,13 @@
 
 import dataclasses
 import os
+import subprocess
+import sys
 
+import pyarrow as pa
 import pytest
 
+from fewround.cluster.formats import format_toml
 from fewround.storage.disk_cache import DiskCache
 from fewround.storage.stored_columns import StoredColumn, get_disk_keys
 from tests.end_to_end.portfolio import FORMULA, assert_matches_pooled_fit, create_table, write_table
@@ -76,3 +80,40 @@ def test_the_columns_of_a_rewritten_file_are_deleted(cluster, table):
     cluster.client.commit_dataset("claims")
     assert_matches_pooled_fit(fit_model(cluster).document, rows, FORMULA)
     wait_until(lambda: old_entries.isdisjoint(list_entries(cluster)))
+
+
+@pytest.fixture
+def streaming_cluster(cluster, tmp_path):
+    """Its worker has no column cache."""
+    cluster.kill("w0")
+    wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] != "ready")
+    settings = {
+        "name": "w0",
+        "coordinators": cluster.local.layout.coordinator_urls,
+        "token": cluster.local.layout.worker_token,
+        "data_directory": str(cluster.data_root / "w0"),
+        "state_directory": str(cluster.get_node("w0").state_directory),
+        "cache_bytes": 0,
+        "thread_count": 2,
+    }
+    (tmp_path / "worker.toml").write_bytes(format_toml(settings))
+    command = [sys.executable, "-m", "fewround", "worker", "--config", tmp_path / "worker.toml"]
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] == "ready")
+            yield cluster
+        finally:
+            process.terminate()
+
+
+def test_only_a_large_commit_beyond_the_cache_stores_rows(streaming_cluster, table):
+    cluster = streaming_cluster
+    entry_counts, tables = [], [table]
+    for seed, row_count in enumerate([3 * ROW_COUNT, ROW_COUNT], 1):
+        old_entries = set(list_entries(cluster))
+        tables.append(create_table(row_count, seed))
+        write_table(tables[-1], cluster.data_root / f"w0/claims/new-{seed}.parquet")
+        cluster.client.commit_dataset("claims")
+        entry_counts.append(len(set(list_entries(cluster)) - old_entries))
+    assert entry_counts == [3, 0]  # the statistics, the head and the tail of one batch
+    assert_matches_pooled_fit(fit_model(cluster).document, pa.concat_tables(tables), FORMULA)

@@ -20,7 +20,7 @@ from fewround.columns.row_loops import (
 from fewround.protocol.hash_samples import Hashes
 from fewround.protocol.rows import Column
 
-_TILE_ROW_COUNT = 2**15  # keeps the temporary arrays in the CPU cache
+_TILE_ROW_COUNT = 2**16  # keeps the temporary arrays in the CPU cache
 _MINIMUM_INEXACT_DECIMAL = 1e13  # below it, float64 keeps every digit down to hundredths
 _EXAMINED_ROW_COUNT = 4096
 _MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
