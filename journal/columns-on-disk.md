@@ -98,7 +98,45 @@ its first task, which only finds levels, so the fit still drew its sample: 0.16 
 that reads all columns. Restarted is then 2.2 times as fast (1.05 in the worst pair), and cold was 2.6 in that series. The first commit
 took 1.09 and 1.17 times as long in the two series; it now pays the page faults of the columns that it keeps.
 
+## Prefetching
+
+A load waited for its own file. The next batch's columns are now requested ahead, but only while loads come from the device,
+so that the page cache costs no further calls. A round over evicted columns fell from 65 to 67 ns per row to 42 to 46, and its
+waits from 18 to 3. A prefetch hides the device from the load's own block count, so the credit remembers that state.
+
+Hashing an entry in pieces while it is read gained nothing: 2.5 to 2.8 ms for 23 MB with any size, of which the copy is 1.8.
+
+## Layouts on disk
+
+With a cache of 4.8 bytes per row, the merged rows of monthly files (5 bytes) were rejected, and cells were never built. A layout
+of a streaming task now stays in memory if it fits, and otherwise its parts go to the disk cache, under the same credit and probe.
+
+| 40 million rows, 4 workers; seconds, one run each | Later fit: before | After | Its round: before | After | 10 clients, per fit: before | After |
+|---|---|---|---|---|---|---|
+| Monthly | 0.63 | 0.22 | 0.31 | 0.04 | 0.57 | 0.16 |
+| Independent rows | 0.54 | 0.40 | 0.28 | 0.16 | 0.43 | 0.34 to 0.37 |
+
+- The parts are a lazy collection in an ordinary layout. A subclass with no parts and a loading method was written first, but any
+  code that overlooked the method would have summed no rows.
+- Their keys are random, and they are deleted with the layout's last reference, or by the next process. So parts of two builds can
+  never mix, and no index is stored. The price is a new build after a restart.
+- The exact score of cells on disk takes 11 ns per row against 12 for a tail of 41%, so it answers shares above a quarter.
+
+## A restart on slow page faults
+
+A restarted fit of policy-months was only 1.1 times as fast as in 0.3.0 in one series: its summary took 0.55 s instead of 0.02. On this
+machine a reservation of 400 MB takes 0.02 s or over 0.8 s, as the host has the pages or not. It came before the warm-up, and its rest competed
+with the fit. Now the warm-up has that second, and the reservation is 32 bytes per row, not 40. Three runs then took 0.43 to 0.48 s, against 0.95
+to 1.65 in 0.3.0, with the same start time.
+
+The first commit of policy-months pays those page faults, which 0.3.0 left to the cold fit: 2.7 against 1.7 s for the commit, and 0.6 against 1.2 for the fit.
+
+## A disk that fills
+
+The quota was enforced only in idle time after a task, at most every ten minutes, so a delivery to an idle worker could have found
+half of the space taken. Each worker now reads the free space every second, and lists its entries only when that has fallen by a sixteenth.
+
 ## Not done
 
-Layouts are not saved on disk, so a restarted worker's first fit of policy-months reads the plain columns. Policy-months
+Layouts do not outlive their process, so a restarted worker's first fit reads the plain columns. Policy-months
 decode at 50 ns per row although they have a fifth of the bytes; the time is in the page loops, probably in their short runs.

@@ -42,7 +42,7 @@ worker's disk cache. `levels` writes them while it has the columns decoded.
 | Entry | Content | Bytes per row | Read by |
 |---|---|---|---|
 | Statistics | The validated summary of each input, as the coordinator keeps it for a snapshot | Negligible | `levels` |
-| Head | All events and rare rows, 1 in 32 other rows, and the exact row totals | 1.3 | `summary` |
+| Head | All events and rare rows, and 1 in 32 other rows | 1.3 | `summary` |
 | Tail | Runs with a share of 1 / (1 + √rows / 4,500), or single rows if neighbours are similar | 13 at 40 million rows, 6 at 400 million, 2 at 5 billion | `partial_score` |
 
 - **Stored columns, not encoded inputs.** Levels are unknown while `levels` runs, and a new formula over the
@@ -83,19 +83,48 @@ most 16 later jobs, and never for a lower priority. Without any disk cache, 10 c
 against 1,381 in 0.3.0, and took 2.53 core-seconds against 4.38 (one run). The limit is the coordinator's three running jobs. It was not
 raised, because each job holds a sample of up to 160 MiB on every core.
 
-## Results
+## A commit stores the entries
 
-[Performance](../docs/performance.md) has the final figures, which include the [columns on disk](columns-on-disk.md).
-Without any disk cache, a first and a later fit are only 1.19 and 1.13 times as fast as in 0.3.0 (one run).
+With the entries above, a first fit still decoded twice, and six alternating pairs gave 0.79 to 1.75 times 0.3.0's speed.
+400 million rows per core need 2.6. Without any disk cache, a first and a later fit are only 1.19 and 1.13 times as fast.
 
-The first fit's 1.5 is not reached reliably. Six alternating pairs with the final storage gave 0.79, 1.38, 1.39, 1.56,
-1.63 and 1.75, on cores whose speed changed by a factor of two. Its two decodes take about 90% of its time.
+| Option | Outcome |
+|---|---|
+| The first pass writes the decoded columns | Not built: writing costs 20 ns per row and loading 7, and 400 million rows have 12.8 GB |
+| The first pass reads the response, and then only sampled rows | Not built: a page of 20,000 rows always has a claim, so every page is decompressed |
+| Bind from a sample, and validate within the round | Not built: it suits any expression, but a new level or extreme changes the design after the round, on the coordinator |
+| The commit stores model-free statistics, heads and tails (chosen) | Only workers change. Any input that they cannot answer is read as before |
+
+- **Statistics are a small batch, not a second validator.** A column keeps all of its values if there are at most 4,096, and
+  otherwise its minimum and maximum, and a null if it has one. The ordinary `levels` code runs on those rows. That is exact for any
+  expression of one complete column, and for a monotonic one of any column. An error, a zero multiplier, `where` or weights make the
+  worker read the role columns, and the other columns too if not every row is selected. The moments come from the same 257 rows as always.
+- **Any mostly zero column may be the response.** The head has the nonzero rows of the sparsest columns, up to an eighth of the rows.
+  Treating them all as whole rows was the first plan, but a flag of 3% would exceed the sample's allowance, and have the claims thinned
+  with it. So a head marks its rows, and each model selects its own whole rows, and applies its `where`, when it loads them.
+- **Identifiers are left out**, here and from the columns that a commit keeps in memory. They were 4 to 8 of about 40 bytes per row.
+- **A night's commit stores nothing**, so it takes no longer. Its 2% of the rows are decoded twice by the next full fit.
+
+In one process, with the tail of 3.2 billion rows, in ns per row:
+
+| Step | Independent rows | Policy-months |
+|---|---|---|
+| The commit's scan, decoding and hashing | 78 | 80 |
+| Storing: sparse and rare rows; gathering; statistics; writing 4.1 or 3.7 bytes | 11: 2.4; 3.5; 0.5; 3.6 | 16: 3.0; 5.5; 0.6; 4.4 |
+| A first fit: `levels`; sample and local fits; partial score; round | 3.0; 4.2; 3.4; 54 | 5.3; 7.2; 5.2; 80, on a slower core |
+
+`levels` had taken 86 to 96. The round is the roofline, and a first fit reaches 82% to 84% of it. The other steps are a
+flat profile of Python calls, about 10 ms for each batch. With files of 50,000 rows they take 126 ns per row beside a round of 164, and storing adds
+a quarter to the commit. At 40 million rows the tail has 14 bytes per row, and storing adds 30 ns.
+
+Hashing a larger tile through all columns, not a column through all rows, took back about 4 ns of the commit. Joining small
+factors into one look-up gained 2 ns more for 14 lines, and was dropped.
 
 ## Not done
 
-- **A first fit with one decode.** 400 million rows per core need 2.6 times 0.3.0's speed for 45 s, and two
-  decodes cannot give that. The commit would have to write the entries without knowing the response. It could
-  treat the nonzero rows of any mostly zero column as events, at about a sixth more time for a first commit.
+- **Entries for groups of small files.** A commit merges files under 32,768 rows in another order than a fit does, so it stores
+  nothing for them. Joining the heads of several batches would also remove most of the fixed costs above.
+- **Sharing the sample of stored rows between jobs**, which would save about 2.5 of a later fit's 30 ns per row.
 - **Merging `summary` with `pilot`** was built later; see [three exchanges](three-exchanges.md).
 - **A control variate in place of the partial score.** With the exact exposure-weighted cross products, only the
   part of the mean that is not linear in the predictor would be sampled. For a predictor with a variance of
