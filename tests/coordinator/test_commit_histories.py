@@ -109,7 +109,8 @@ def test_random_histories_keep_the_invariants(worker_local_paths, globs, monkeyp
                 request = replace(request, files=dict.fromkeys(paths), incremental=True)
             copies = HeldCopies(record, inventories, copies)
             state = record, blocks, committed_ids, request, inventories
-            tables_to_settle = copies.whole, pack_blocks(blocks).entries, committed_ids
+            silent = set(record.members) - inventories.keys()
+            tables_to_settle = copies.whole, pack_blocks(blocks).entries, committed_ids, silent
             settled = SettledBlocks(*tables_to_settle, settled)
             rebuilt = SettledBlocks(*tables_to_settle)
             assert (settled.entries, settled.tombstones) == (rebuilt.entries, rebuilt.tombstones)

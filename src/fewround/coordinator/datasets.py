@@ -81,7 +81,12 @@ class ReplicaCache:
         if revision and not repository.has_revision(revision):  # it may lack committed ids
             previous = None
         settled = await asyncio.to_thread(
-            SettledBlocks, replicas.whole, latest.entries, committed_ids, previous
+            SettledBlocks,
+            replicas.whole,
+            latest.entries,
+            committed_ids,
+            replicas.silent_workers,
+            previous,
         )
         self._settled[name] = repository.store_revision, settled
         return settled

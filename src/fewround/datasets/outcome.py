@@ -35,7 +35,7 @@ def create_outcome(
             locate_blocks(held_blocks[key] for key in left_out if key in once_committed),
             (
                 x
-                for x in settled.listed_tombstones
+                for x in settled.list_tombstones()
                 if get_identity(x.id, x.path, x.row_count) not in left_out
             ),
         )

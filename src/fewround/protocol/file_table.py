@@ -132,7 +132,7 @@ class FileTable(Sequence[FileEntry]):
 def find_file(files: Sequence[FileEntry], path: str) -> FileEntry | None:
     """`files` must be in path order."""
     if isinstance(files, FileTable) and files:
-        files = _decode_chunk(files._chunks[files._find_chunk(path)])
+        return _find_in_chunk(files._chunks[files._find_chunk(path)], path)
     index = bisect_left(files, path, key=_get_path)
     return files[index] if index < len(files) and files[index].path == path else None
 
@@ -180,6 +180,15 @@ def _create_chunk(files: Sequence[FileEntry]) -> _Chunk:
     content = _encode((prefix, suffixes, packed_ids, row_counts, change_times, *others))
     # A copy, because the encoder leaves spare capacity in its result.
     return _Chunk(paths[0], bytes(memoryview(content)), max(change_times))
+
+
+def _find_in_chunk(chunk: _Chunk, path: str) -> FileEntry | None:
+    prefix, suffixes, packed_ids, *others = astuple(_decode_columns(chunk.content))
+    index = bisect_left(suffixes, path[len(prefix) :])
+    if index == len(suffixes) or prefix + suffixes[index] != path:
+        return None
+    block_id = packed_ids[16 * index : 16 * index + 16].hex()
+    return FileEntry(path, block_id, *[column[index] for column in others])
 
 
 def _decode_chunk(chunk: _Chunk) -> list[FileEntry]:
