@@ -15,19 +15,20 @@ def create_arrays(length):
     return [np.ones(5, np.uint8), np.arange(2 * length)[::2], records, np.zeros(0, np.int32)]
 
 
-@pytest.mark.parametrize("directory_name", ["", "absent"])
+@pytest.mark.parametrize("directory_name", ["", "file/directory"])
 @pytest.mark.parametrize("length", [10, 2**14, 2**21])
 def test_arrays_keep_their_values(length, directory_name, tmp_path, monkeypatch):
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / directory_name))
+    (tmp_path / "file").touch()
     storage = MappedArrays(create_arrays(length))
     storage.release_pages()
 
     assert all(map(np.array_equal, storage.arrays, create_arrays(length)))
-    assert not list(tmp_path.iterdir())
+    assert [path.name for path in tmp_path.iterdir()] == ["file"]
 
 
 def test_released_pages_are_not_resident(tmp_path, monkeypatch):
-    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "absent"))
     storage = MappedArrays([np.ones(2**22, np.int64)])
 
     def get_resident_bytes():

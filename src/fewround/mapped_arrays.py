@@ -5,10 +5,13 @@ import tempfile
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from itertools import accumulate
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
+
+from fewround.cache_files import PRIVATE_DIRECTORY_MODE
 
 _MINIMUM_MAPPED_BYTES = 2**16
 _MINIMUM_FILE_BYTES = 2**23
@@ -46,6 +49,7 @@ class MappedArrays:
 
 
 def _map_file(arrays: Sequence[NDArray[Any]], offsets: Sequence[int], size: int) -> mmap.mmap:
+    Path(tempfile.gettempdir()).mkdir(PRIVATE_DIRECTORY_MODE, parents=True, exist_ok=True)
     with tempfile.TemporaryFile() as file:
         for array, offset in zip(arrays, offsets, strict=True):
             file.seek(offset)

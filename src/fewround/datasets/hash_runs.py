@@ -241,6 +241,15 @@ def locate_values(
     return starts, array.searchsorted(values, "right", order) - starts
 
 
+def mark_members(values: NDArray[Any], others: NDArray[Any]) -> NDArray[np.bool_]:
+    """Return `np.isin(values, others)`, in little memory and in short calls."""
+    is_member, ordered = np.zeros(len(values), np.bool_), np.sort(others)
+    for chunk in _iterate_chunks(len(values) if len(others) else 0):
+        indices = ordered.searchsorted(values[chunk])
+        is_member[chunk] = ordered.take(indices, mode="clip") == values[chunk]
+    return is_member
+
+
 def compute_filter_masks(hashes: Hashes) -> Hashes:
     """Return three bits for each hash, chosen by its lowest 18."""
     masks = np.zeros(len(hashes), np.uint64)

@@ -22,7 +22,7 @@ _Change = tuple[str, str | None]
 # In one step of a first plan. A part's update has a fixed cost, so it waits for more ranges.
 _UPDATED_PART_COUNT = 32
 _SLICED_PART_COUNT = 256  # in one step of changes that need several
-_OWNED_BLOCKS_PER_BLOCK = 3  # in a first plan, they take as long as one block without an owner
+_OWNED_BLOCKS_PER_BLOCK = 2  # in a first plan, they take as long as one block without an owner
 
 
 @dataclass(frozen=True, slots=True)

@@ -30,7 +30,7 @@ from fewround.coordinator.hashing.index_cache import HashIndexCache, SnapshotInd
 from fewround.coordinator.queries import WorkerQueries
 from fewround.datasets.difference import Difference
 from fewround.datasets.hash_index import HashIndex, compute_maximum_hash
-from fewround.datasets.hash_runs import Entries, HashRun, merge_entries
+from fewround.datasets.hash_runs import Entries, HashRun, mark_members, merge_entries
 from fewround.datasets.matches import Comparison
 from fewround.datasets.obstacles import create_file_obstacle
 from fewround.datasets.repeats import check_repeated_rows
@@ -240,7 +240,7 @@ async def _restore_samples(
     """Add the missing blocks of `state` that stay."""
 
     def iterate_missing_blocks() -> Iterator[HeldBlock]:
-        is_restored = np.isin(state.missing_ids, samples.index.get_column("id"), True)
+        is_restored = mark_members(state.missing_ids, samples.index.get_column("id"))
         keys = map(bytes.decode, state.missing_ids[~is_restored])
         yield from (state.blocks[key] for key in keys if key not in dropped)
 

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from fewround.coordinator.hashing.index_files import RunList, load_index, load_run_list, save_index
 from fewround.datasets.difference import Difference
 from fewround.datasets.hash_index import HashIndex, RepeatStatistics, compute_maximum_hash
-from fewround.datasets.hash_runs import BLOCK_RECORD, Indices
+from fewround.datasets.hash_runs import BLOCK_RECORD, Indices, mark_members
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.hash_samples import HashSettings, add_rate_margin
 from fewround.store.changelog import NO_BLOCKS
@@ -46,7 +46,7 @@ class SnapshotIndex:
         added = added.truncate(state.index.maximum_hash)
         missing_ids = self.missing_ids
         if len(missing_ids):
-            missing_ids = missing_ids[~np.isin(missing_ids, added.get_column("id"), True)]
+            missing_ids = missing_ids[~mark_members(missing_ids, added.get_column("id"))]
         statistics = state.index.extend_statistics(state.statistics, added.iterate_partitions())
         index = state.index.add_runs(added.runs)
         return replace(state, index=index, statistics=statistics, missing_ids=missing_ids)
@@ -79,7 +79,7 @@ class SnapshotIndex:
                 removed.append(key)
             elif not previous and block.row_count:
                 added.append(key)
-        missing_ids = self.missing_ids[~np.isin(self.missing_ids, np.array(removed, "S"), True)]
+        missing_ids = self.missing_ids[~mark_members(self.missing_ids, np.array(removed, "S"))]
         missing_ids = np.r_[missing_ids, np.array(added, missing_ids.dtype)]
         state = self.remove_blocks(self.index.find_blocks(removed))
         index = replace(state.index, input_orders=None)  # blocks may have been renamed
@@ -95,8 +95,8 @@ class SnapshotIndex:
     def compare_all_blocks(self, blocks: PackedBlocks[HeldBlock]) -> "SnapshotIndex":
         keys = (key for key in blocks if not blocks.empty_ids or blocks[key].row_count)
         expected, indexed = np.fromiter(keys, self.missing_ids.dtype), self.index.get_column("id")
-        state = self.remove_blocks(np.flatnonzero(~np.isin(indexed, expected, True)))
-        missing_ids = expected[~np.isin(expected, indexed, True)]
+        state = self.remove_blocks(np.flatnonzero(~mark_members(indexed, expected)))
+        missing_ids = expected[~mark_members(expected, indexed)]
         return replace(state, blocks=blocks, missing_ids=missing_ids)
 
     def _replace_index(self, index: HashIndex) -> "SnapshotIndex":
@@ -152,7 +152,7 @@ class HashIndexCache:
         blocks, dropped = difference.blocks, list(difference.dropped)
 
         def advance_state() -> SnapshotIndex:
-            is_dropped = np.isin(previous.missing_ids, np.array(dropped, "S"), True)
+            is_dropped = mark_members(previous.missing_ids, np.array(dropped, "S"))
             state = previous.remove_blocks(previous.index.find_blocks(dropped))
             state = replace(state, blocks=blocks, missing_ids=state.missing_ids[~is_dropped])
             return state.add_samples(added)
