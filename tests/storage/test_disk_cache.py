@@ -105,6 +105,12 @@ def test_a_failed_write_leaves_no_file(tmp_path, monkeypatch):
     assert not list(tmp_path.iterdir())
 
 
+def test_a_large_disk_that_is_mostly_full_has_a_cache(tmp_path, monkeypatch):
+    usage = shutil.disk_usage(tmp_path)._replace(total=4 * 10**12, free=10**11)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    assert DiskCache(tmp_path, None).save_value("block", "key", VALUE)
+
+
 @pytest.mark.parametrize("capacity_bytes", [None, 10**6])
 def test_a_delivery_gets_all_of_the_space_of_the_cache(tmp_path, monkeypatch, capacity_bytes):
     delivered_bytes, usage = 0, shutil.disk_usage(tmp_path)._replace(total=10**6)

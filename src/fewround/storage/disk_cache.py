@@ -35,7 +35,7 @@ _TEMPORARY_SUFFIX = "-temporary"
 _ALIGNMENT = 64
 _SIZE_BYTES = 8
 _ARRAY_EXTENSION, _LABELS_EXTENSION = 1, 2
-_MINIMUM_FREE_SHARE = 0.05  # of the file system
+_RESERVE_SHARE, _MAXIMUM_RESERVE_BYTES = 0.05, 2**31  # of the file system, which stay free
 _UNUSED_SECONDS = 3 * 86400.0  # a full cache evicts only older entries, so a scan keeps its share
 _RECOUNT_SECONDS = 10.0  # for which a full cache is not counted again
 _ALLOWANCE_SHARE = 1 / 16  # of the quota: what all processes may write between their counts
@@ -180,7 +180,8 @@ class DiskCache:
 
     def _compute_quota(self, used_bytes: int) -> int:
         disk = shutil.disk_usage(self._directory)
-        usable_bytes = used_bytes + disk.free - int(_MINIMUM_FREE_SHARE * disk.total)
+        reserve_bytes = min(int(_RESERVE_SHARE * disk.total), _MAXIMUM_RESERVE_BYTES)
+        usable_bytes = used_bytes + disk.free - reserve_bytes
         if self._capacity_bytes is None:
             return usable_bytes // 2
         return min(usable_bytes, self._capacity_bytes)
