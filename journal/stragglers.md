@@ -67,3 +67,17 @@ two the paused or killed worker held the only other copy of some of its files.
 The simulation caught a missing epoch check in only 7 of 6,000 schedules, and the new timing moved
 those out of the test's seeds. It now replays a former leader's reply when the matching task starts,
 which catches 109.
+
+## Releases alone
+
+Later, releases were turned on and off between the fits of one cluster. Seconds through the command, median (worst):
+
+| Workers | Fits | With releases | Without |
+|---|---|---|---|
+| 4 even ones with 12 million rows each, on a busy machine | 12 | 0.66 (0.95) | 0.60 (1.06) |
+| The same, while one has half of its core | 12 | 0.93 (1.60) | 1.23 (2.10) |
+| 12 with `--size-skew 1` and 240 million rows | 7 | 0.84 (1.74); 0.94 (1.34) | 1.07 (1.58) |
+
+They gain nothing on even workers, and 12% to 24% on uneven ones, so they stay. The series are noisy: three earlier pairs of
+separate clusters with a slow worker gave 0.77, 0.74 and 0.78 with releases, and 0.82, 0.68 and 0.81 without.
+[probes.md](probes.md) has the later design of detection and hedges.
