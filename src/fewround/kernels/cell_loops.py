@@ -1,19 +1,18 @@
 """The loops over a tile of slices, before and after the loss. See `kernels.cells`.
 
 Each is compiled for every number of variables up to `MAXIMUM_VARIABLE_COUNT`, so that its sums stay
-in registers. Each prefetches a step of its queue for every vector of rows, and returns the rest.
+in registers.
 """
 
 from collections.abc import Iterator
-from contextlib import contextmanager
 from typing import Any, NamedTuple
 
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 
+from fewround.jit import prefetch_address
 from fewround.kernels.intrinsics import define_operation
-from fewround.kernels.prefetching import QUEUE, emit_prefetches
 from fewround.kernels.tile import (
     COLUMN,
     COLUMN_STRIDE,
@@ -45,6 +44,8 @@ from fewround.kernels.vector_ir import (
 SLICE_WIDTH = TRACED_LANE_COUNT  # so that no row of a tile needs a zero weight
 # An entry of a table has the information, its product with each variable, and last the score.
 MAXIMUM_VARIABLE_COUNT = LANE_COUNT - 2
+MAXIMUM_GROUP_COUNT = 3  # inner ones; the tables of more cost as much as those of plain rows
+PREFETCH_ROW_COUNT = 512
 
 _INTEGERS = types.CPointer(types.intp)
 _CODES = types.CPointer(types.uint16)
@@ -76,16 +77,11 @@ class _Slices(NamedTuple):
         cell_count = builder.mul(self.slice_count, self.slice_count.type(SLICE_WIDTH))
         return iterate_rows(builder, cell_count, width)
 
-    @contextmanager
-    def iterate_rows(self, builder: Any, cell: Any, step: Any, share: Any) -> Iterator[Any]:
-        """Loop over the rows of `cell`. The variable `step` has the position in the queue."""
+    def iterate_rows(self, builder: Any, cell: Any) -> Any:
         width = cell.type(SLICE_WIDTH)
         bounds = builder.gep(self.bounds, [builder.udiv(cell, width)])
         start, stop = (load_scalar(builder, bounds, index) for index in range(2))
-        first = builder.add(start, builder.urem(cell, width))
-        with emit_loop(builder, first, stop, SLICE_WIDTH) as row:
-            yield row
-            builder.store(emit_prefetches(builder, builder.load(step), share), step)
+        return emit_loop(builder, builder.add(start, builder.urem(cell, width)), stop, SLICE_WIDTH)
 
 
 def _emit_variable_counts(builder: Any, slices: _Slices) -> Iterator[int]:
@@ -100,21 +96,23 @@ def _add_product(builder: Any, total: Any, left: Any, right: Any = None) -> None
     builder.store(value, total)
 
 
-@define_operation(QUEUE(_SLICES, QUEUE, COLUMN, COLUMN, COLUMN, _INTEGERS))
+@define_operation(types.void(types.intp, types.intp))
+def prefetch_bytes(builder: Any, address: Any, count: Any) -> None:
+    with iterate_rows(builder, count, 8 * LANE_COUNT) as offset:
+        prefetch_address(builder, builder.add(address, offset))
+
+
+@define_operation(types.void(_SLICES, COLUMN, COLUMN, COLUMN, _INTEGERS))
 def evaluate_cell_predictor(
-    builder: Any, arguments: Any, queue: Any, effects: Any, slopes: Any, scalings: Any, sources: Any
-) -> list[Any]:
+    builder: Any, arguments: Any, effects: Any, slopes: Any, scalings: Any, sources: Any
+) -> None:
     """Write the constant `slopes[0]`, each group's effect, the offset and the variables' terms.
 
     A variable whose address in `sources` is not 0 is first read from that float32 array, with its
     center and multiplier in `scalings`.
     """
     slices = _Slices(*cgutils.unpack_tuple(builder, arguments))
-    first_step, share = cgutils.unpack_tuple(builder, queue)
-    step, total = (
-        cgutils.alloca_once_value(builder, first_step),
-        cgutils.alloca_once(builder, FLOATS),
-    )
+    total = cgutils.alloca_once(builder, FLOATS)
 
     def broadcast(pointer: Any, index: int) -> Any:
         return broadcast_scalar(builder, load_scalar(builder, pointer, index), SLICE_WIDTH)
@@ -127,15 +125,18 @@ def evaluate_cell_predictor(
         with builder.if_else(cgutils.is_not_null(builder, source)) as (from_source, from_tile):
             with from_source:
                 values = builder.fpext(load_rows(builder, source, row, SLICE_WIDTH), FLOATS)
-                values = builder.fsub(values, constants[index][0])
-                builder.store(values := builder.fmul(values, constants[index][1]), value)
+                builder.store(values := multiply_add(builder, values, *constants[index]), value)
+                later = builder.gep(source, [builder.add(row, row.type(PREFETCH_ROW_COUNT))])
+                prefetch_address(builder, builder.ptrtoint(later, row.type))
                 store_vector(builder, builder.gep(column, [row]), values)
             with from_tile:
                 builder.store(load_rows(builder, column, row, SLICE_WIDTH), value)
         return builder.load(value)
 
     for count in _emit_variable_counts(builder, slices):
-        constants = [[broadcast(scalings, 2 * i + j) for j in range(2)] for i in range(count)]
+        pairs = [[broadcast(scalings, 2 * i + j) for j in range(2)] for i in range(count)]
+        # The rounding of this product is far below the precision of float32.
+        constants = [(y, builder.fneg(builder.fmul(x, y))) for x, y in pairs]
         constant, *factors = (broadcast(slopes, index) for index in range(1 + count))
         addresses = (load_scalar(builder, sources, index) for index in range(count))
         pointers = [builder.inttoptr(x, ir.FloatType().as_pointer()) for x in addresses]
@@ -144,7 +145,7 @@ def evaluate_cell_predictor(
             with iterate_rows(builder, slices.group_count, 1) as group:
                 codes = slices.locate_codes(builder, cell, group)
                 _add_product(builder, total, gather_vector(builder, effects, codes, SLICE_WIDTH))
-            with slices.iterate_rows(builder, cell, step, share) as row:
+            with slices.iterate_rows(builder, cell) as row:
                 offset = load_rows(builder, slices.locate_column(builder, OFFSET), row, SLICE_WIDTH)
                 value = builder.fadd(builder.load(total), offset)
                 for index, source in enumerate(pointers):
@@ -152,32 +153,30 @@ def evaluate_cell_predictor(
                     value = multiply_add(builder, variable, factors[index], value)
                 output = slices.locate_column(builder, PREDICTOR)
                 store_vector(builder, builder.gep(output, [row]), value)
-    return [builder.load(step), share]
 
 
-@define_operation(QUEUE(_SLICES, QUEUE, COLUMN, COLUMN))
-def add_cell_scores(builder: Any, slices: Any, queue: Any, products: Any, tables: Any) -> list[Any]:
+@define_operation(types.void(_SLICES, COLUMN, COLUMN))
+def add_cell_scores(builder: Any, slices: Any, products: Any, tables: Any) -> None:
     """Add the score by code to `tables`, and its product with each variable to `products`."""
-    return _emit_sums(builder, slices, queue, products, tables)
+    _emit_sums(builder, slices, products, tables)
 
 
-@define_operation(QUEUE(_SLICES, QUEUE, COLUMN, COLUMN, COLUMN, COLUMN, _INTEGERS))
+@define_operation(types.void(_SLICES, COLUMN, COLUMN, COLUMN, COLUMN, _INTEGERS))
 def add_cell_sums(
     builder: Any,
     slices: Any,
-    queue: Any,
     products: Any,
     tables: Any,
     information: Any,
     pair_tables: Any,
     pairs: Any,
-) -> list[Any]:
+) -> None:
     """Add an entry by code to `tables`, and the information by pair of codes to `pair_tables`.
 
     `products` receives those of the score with each variable, then the lower triangle of the
     variables' weighted products. `pairs` has a start and a row stride for each pair of groups.
     """
-    return _emit_sums(builder, slices, queue, products, tables, information, pair_tables, pairs)
+    _emit_sums(builder, slices, products, tables, information, pair_tables, pairs)
 
 
 @define_operation(types.void(COLUMN, types.intp, COLUMN, COLUMN, types.intp, COLUMN))
@@ -204,15 +203,12 @@ def move_entries(
 def _emit_sums(
     builder: Any,
     arguments: Any,
-    queue: Any,
     products: Any,
     tables: Any,
     information: Any = None,
     *pair_arguments: Any,
-) -> list[Any]:
+) -> None:
     slices = _Slices(*cgutils.unpack_tuple(builder, arguments))
-    first_step, share = cgutils.unpack_tuple(builder, queue)
-    step = cgutils.alloca_once_value(builder, first_step)
 
     def create_sums(count: int) -> list[Any]:
         return [cgutils.alloca_once_value(builder, _VECTOR(0.0)) for _ in range(count)]
@@ -222,7 +218,7 @@ def _emit_sums(
         totals = create_sums(count + len(triangle))
         with slices.iterate_cells(builder, LANE_COUNT) as cell:
             sums = create_sums(LANE_COUNT)
-            with slices.iterate_rows(builder, cell, step, share) as row:
+            with slices.iterate_rows(builder, cell) as row:
                 score, *values = (
                     load_rows(builder, slices.locate_column(builder, index), row, LANE_COUNT)
                     for index in (SCORE, *range(_FIRST_VARIABLE, _FIRST_VARIABLE + count))
@@ -258,9 +254,8 @@ def _emit_sums(
         for start in range(0, len(totals), LANE_COUNT):
             vectors = [builder.load(total) for total in totals[start : start + LANE_COUNT]]
             add_to_memory(
-                builder, builder.gep(products, [share.type(start)]), add_lanes(builder, vectors)
+                builder, builder.gep(products, [cgutils.intp_t(start)]), add_lanes(builder, vectors)
             )
-    return [builder.load(step), share]
 
 
 def _get_lane(builder: Any, vector: Any, lane: int) -> Any:
@@ -276,22 +271,17 @@ def _update_tables(
     pair_tables: Any = None,
     pairs: Any = None,
 ) -> None:
+    """The updates are ordered by cell, because one waits for the last to the same entry."""
     tables = builder.bitcast(tables, entries[0].type.as_pointer())
-    next_pair = pairs and cgutils.alloca_once_value(builder, pairs)
-    with iterate_rows(builder, slices.group_count, 1) as group:
-        codes = slices.locate_codes(builder, cell, group)
+    first_codes = slices.locate_codes(builder, cell, cell.type(0))
+    for count in emit_cases(builder, slices.group_count, range(1, MAXIMUM_GROUP_COUNT + 1)):
+        indices = [(i, j) for i in range(count) for j in range(i) if pairs]
+        fields = [load_scalar(builder, pairs, index) for index in range(2 * len(indices))]
+        starts = [builder.gep(pair_tables, [start]) for start in fields[::2]]
         for lane, entry in enumerate(entries):
-            add_to_memory(builder, builder.gep(tables, [load_index(builder, codes, lane)]), entry)
-        if pairs is None:
-            return
-        with iterate_rows(builder, group, 1) as earlier:
-            others, pair = slices.locate_codes(builder, cell, earlier), builder.load(next_pair)
-            builder.store(builder.gep(pair, [cell.type(2)]), next_pair)
-            table, stride = (
-                builder.gep(pair_tables, [load_scalar(builder, pair, 0)]),
-                load_scalar(builder, pair, 1),
-            )
-            for lane, entry in enumerate(entries):
-                row = builder.mul(load_index(builder, codes, lane), stride)
-                offset = builder.add(row, load_index(builder, others, lane))
+            codes = [load_index(builder, first_codes, SLICE_WIDTH * i + lane) for i in range(count)]
+            for code in codes:
+                add_to_memory(builder, builder.gep(tables, [code]), entry)
+            for (later, earlier), table, stride in zip(indices, starts, fields[1::2], strict=True):
+                offset = builder.add(builder.mul(codes[later], stride), codes[earlier])
                 add_to_memory(builder, builder.gep(table, [offset]), _get_lane(builder, entry, 0))

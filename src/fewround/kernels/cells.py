@@ -19,11 +19,13 @@ from fewround.columns.memory import allocate_array
 from fewround.columns.row_loops import view_bits
 from fewround.jit import define_inline, define_kernel
 from fewround.kernels.cell_loops import (
+    PREFETCH_ROW_COUNT,
     SLICE_WIDTH,
     add_cell_scores,
     add_cell_sums,
     evaluate_cell_predictor,
     move_entries,
+    prefetch_bytes,
 )
 from fewround.kernels.columns import (
     FLOAT32_FORMAT,
@@ -45,7 +47,6 @@ from fewround.kernels.pass_state import (
     load_roles,
     start_pass,
 )
-from fewround.kernels.prefetching import Queue
 from fewround.kernels.tile import (
     CONSTANT_LANE,
     FIRST_VARIABLE_LANE,
@@ -61,10 +62,6 @@ from fewround.model.families.families import Family
 from fewround.protocol.aggregate import FloatArray
 
 MAXIMUM_HEIGHT = 16  # a tile has whole slices
-_LINE_BYTES = 64
-_PREFETCH_ROW_COUNT = 2 * TILE_ROW_COUNT
-_QUEUE_LENGTH = 4 * TILE_ROW_COUNT
-_STEPS_PER_VECTOR = 4  # of `SLICE_WIDTH` rows: the predictor, the loss, and two of the sums
 
 Indices = NDArray[np.intp]
 
@@ -146,7 +143,7 @@ class CellSums:
             np.zeros((copy_count, pair_size)),
             np.zeros((copy_count, len(self._outer_parameters), inner_count)),
             np.zeros(inner_count),
-            np.zeros((3, _QUEUE_LENGTH), np.intp),
+            np.zeros((2, TILE_ROW_COUNT // SLICE_WIDTH + 1), np.intp),
             starts[1],
         )
 
@@ -261,17 +258,22 @@ def _accumulate_cells(
             slice_count = _choose_slices(slices.heights[first_slice:stop], bounds)
             count, codes = bounds[slice_count], get_pointer(slices.codes[first_slice])
             arguments = tile, variable_count, bounds, slice_count, codes, group_count
-            queue = _fill_queue(descriptor_array, start, count, get_pointer(tables.integers[2]))
             _load_variables(state, tables.scalings, descriptors, start, count, sources)
             load_roles(state, roles, start, count, tile)
+            for index in range(len(descriptor_array)):
+                if index >= variable_count or not sources[index]:
+                    size, values = (
+                        descriptor_array[index, ITEM_SIZE],
+                        descriptor_array[index, VALUES],
+                    )
+                    prefetch_bytes(values + (start + PREFETCH_ROW_COUNT) * size, count * size)
             evaluate_null_model(state, roles, tile, count)
             effects, scalings = get_pointer(tables.effects), get_pointer(tables.scalings)
-            queue = evaluate_cell_predictor(arguments, queue, effects, slopes, scalings, sources)
-            evaluate_loss(state, roles, tile, count, queue)
-            queue = advance_pointer(queue[0], queue[1] * (count // SLICE_WIDTH)), queue[1]
+            evaluate_cell_predictor(arguments, effects, slopes, scalings, sources)
+            evaluate_loss(state, roles, tile, count)
             if not state.copy_count:
                 add_cell_scores(
-                    arguments, queue, get_pointer(tables.products), get_pointer(tables.entries)
+                    arguments, get_pointer(tables.products), get_pointer(tables.entries)
                 )
             for copy in range(state.copy_count):
                 products, entries = (
@@ -280,7 +282,7 @@ def _accumulate_cells(
                 )
                 information, pairs = get_column(tile, OBSERVED + copy), get_pointer(tables.pairs)
                 pair_sums = get_pointer(tables.pair_sums[copy])
-                add_cell_sums(arguments, queue, products, entries, information, pair_sums, pairs)
+                add_cell_sums(arguments, products, entries, information, pair_sums, pairs)
             first_slice, start = first_slice + slice_count, start + count
         for copy in range(len(tables.entries)):
             _end_partition(tables, copy, code)
@@ -297,22 +299,6 @@ def _choose_slices(heights: NDArray[np.uint8], bounds: Pointer) -> int:
             return index
         bounds[index + 1] = row_count
     return len(heights)
-
-
-@define_inline
-def _fill_queue(
-    descriptors: NDArray[np.int64], start: int, count: int, addresses: Pointer
-) -> Queue:
-    """List the cache lines of `count` later rows. The other entries are of earlier tiles."""
-    line_count = 0
-    for index in range(len(descriptors)):
-        size, output = descriptors[index, ITEM_SIZE], advance_pointer(addresses, line_count)
-        first = descriptors[index, VALUES] + (start + _PREFETCH_ROW_COUNT) * size
-        column_line_count = (count * size + _LINE_BYTES - 1) // _LINE_BYTES
-        for line in range(column_line_count):
-            output[line] = first + line * _LINE_BYTES
-        line_count += column_line_count
-    return addresses, 2 if line_count * SLICE_WIDTH <= 2 * _STEPS_PER_VECTOR * count else 4
 
 
 @define_inline

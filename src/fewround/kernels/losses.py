@@ -8,7 +8,6 @@ from numba.core import cgutils
 
 from fewround.jit import compile_callback
 from fewround.kernels.intrinsics import Pointer, define_intrinsic
-from fewround.kernels.prefetching import QUEUE, emit_prefetches
 from fewround.kernels.tile import (
     COLUMN_STRIDE,
     EXPECTED,
@@ -37,46 +36,31 @@ TOTAL_COUNT = 4  # the score, observed information, deviance and Pearson term
 # predictor, that of the first row, it moves the exponential out of the loop.
 ALL_TERMS, SCORE_ONLY, CONSTANT_PREDICTOR, ZERO_RESPONSE = _MODES = range(4)
 _POINTER = types.CPointer(types.float64)
-_SIGNATURE = types.void(types.intp, _POINTER, types.intp, types.float64, _POINTER, *QUEUE)
+_SIGNATURE = types.void(types.intp, _POINTER, types.intp, types.float64, _POINTER)
 
 
 @functools.cache
 def compile_loss(family_name: str, link: str) -> Any:
-    """Return the callback `(mode, tile, row_count, parameter, totals, *queue)` of a family.
+    """Return the callback `(mode, tile, row_count, parameter, totals)` of a family.
 
     It writes the weighted score and information of each row, and adds their sums to `totals`. The
     weights must be zero from `row_count` up to the next multiple of `TRACED_LANE_COUNT`.
     `SCORE_ONLY` only writes the score, and `CONSTANT_PREDICTOR` only adds the first three sums.
     `ZERO_RESPONSE` is `ALL_TERMS` without reading the response.
-    It prefetches a step of the queue for every `TRACED_LANE_COUNT` rows, unless its share is 0.
     """
     family_index = [(family.name, family.link) for family in FAMILIES].index((family_name, link))
 
     def evaluate_tile(
-        mode: int,
-        tile: Pointer,
-        count: int,
-        parameter: float,
-        totals: Pointer,
-        step: Pointer,
-        share: int,
+        mode: int, tile: Pointer, count: int, parameter: float, totals: Pointer
     ) -> None:
-        _evaluate_tile(family_index, mode, tile, count, parameter, totals, step, share)
+        _evaluate_tile(family_index, mode, tile, count, parameter, totals)
 
     return compile_callback(evaluate_tile, f"{family_name}_{link}", _SIGNATURE)
 
 
 @define_intrinsic(prefer_literal=True)
 def _evaluate_tile(
-    _: Any,
-    family_index: Any,
-    _mode: Any,
-    _tile: Any,
-    _count: Any,
-    _parameter: Any,
-    _totals: Any,
-    _step: Any,
-    _share: Any,
+    _: Any, family_index: Any, _mode: Any, _tile: Any, _count: Any, _parameter: Any, _totals: Any
 ) -> Any:
     def generate(_context: Any, builder: Any, _: Any, arguments: Any) -> None:
         for mode in emit_cases(builder, arguments[1], _MODES):
@@ -86,15 +70,7 @@ def _evaluate_tile(
 
 
 def _trace_tile(
-    builder: Any,
-    family: Family,
-    mode: int,
-    tile: Any,
-    count: Any,
-    parameter: Any,
-    output: Any,
-    first_step: Any,
-    share: Any,
+    builder: Any, family: Family, mode: int, tile: Any, count: Any, parameter: Any, output: Any
 ) -> None:
     def locate(column: int, row: Any) -> Any:
         return builder.gep(tile, [builder.add(row, row.type(column * COLUMN_STRIDE))])
@@ -107,10 +83,7 @@ def _trace_tile(
     counts = {SCORE_ONLY: (1, 0), CONSTANT_PREDICTOR: (0, 3)}
     column_count, total_count = counts.get(mode, (len(columns), TOTAL_COUNT))
     totals = [cgutils.alloca_once_value(builder, FLOATS(0.0)) for _ in range(total_count)]
-    step = cgutils.alloca_once_value(builder, first_step)
     with emit_loop(builder, count.type(0), count, TRACED_LANE_COUNT) as row:
-        with builder.if_then(cgutils.is_not_null(builder, share)):
-            builder.store(emit_prefetches(builder, builder.load(step), share), step)
         response, predictor, exposure, weight = (
             Traced(builder, load_vector(builder, locate(column, row), FLOAT, TRACED_LANE_COUNT))
             for column in (RESPONSE, PREDICTOR, EXPOSURE, WEIGHTS)

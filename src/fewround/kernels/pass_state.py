@@ -19,7 +19,7 @@ from fewround.kernels.losses import (
     compile_loss,
 )
 from fewround.kernels.predictor import compute_effects
-from fewround.kernels.prefetching import Queue, allocate_queue
+from fewround.kernels.prefetching import allocate_queue
 from fewround.kernels.tile import (
     OFFSET,
     ONES,
@@ -108,19 +108,13 @@ def evaluate_null_model(state: PassState, roles: Pointer, tile: Pointer, count: 
     if get_descriptor(roles, OFFSET)[VALUES]:
         offsets, mode = get_column(tile, OFFSET), ALL_TERMS
         combine_columns(output, count, offsets, get_column(tile, ONES), intercept, 1)
-    totals, queue = (
-        advance_pointer(get_pointer(state.totals), TOTAL_COUNT),
-        get_pointer(state.queue),
-    )
-    call_address(state.loss_address, (mode, tile, count, state.family_parameter, totals, queue, 0))
+    totals = advance_pointer(get_pointer(state.totals), TOTAL_COUNT)
+    call_address(state.loss_address, (mode, tile, count, state.family_parameter, totals))
 
 
 @define_inline
-def evaluate_loss(
-    state: PassState, roles: Pointer, tile: Pointer, count: int, queue: Queue
-) -> None:
+def evaluate_loss(state: PassState, roles: Pointer, tile: Pointer, count: int) -> None:
     """A total that grows by one term per tile, not per row, loses few digits on long passes."""
     mode = ALL_TERMS if get_descriptor(roles, RESPONSE)[VALUES] else ZERO_RESPONSE
     mode, totals = mode if state.copy_count else SCORE_ONLY, get_pointer(state.totals)
-    arguments = mode, tile, count, state.family_parameter, totals, queue[0], queue[1]
-    call_address(state.loss_address, arguments)
+    call_address(state.loss_address, (mode, tile, count, state.family_parameter, totals))

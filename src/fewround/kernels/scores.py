@@ -100,7 +100,7 @@ def _convert_to_scores(
             get_column(tile, RESPONSE)[row] = response[index]
             get_column(tile, EXPOSURE)[row] = exposure[index] if len(exposure) else 1.0
             get_column(tile, WEIGHTS)[row] = weights[index] if len(weights) else 1.0
-        call_address(loss_address, (SCORE_ONLY, tile, count, parameter, tile, tile, 0))
+        call_address(loss_address, (SCORE_ONLY, tile, count, parameter, tile))
         for row in range(count):
             predictors[np.uint64(start + row)] = get_column(tile, SCORE)[row]
 

@@ -217,7 +217,7 @@ def _accumulate_batch(
             get_column(tile, WEIGHTS)[row] = 0.0  # so that whole vectors can be processed
         evaluate_null_model(state, roles, tile, count)
         queue = evaluate_predictor(plan, get_pointer(state.effects), tile, count, first_step)
-        evaluate_loss(state, roles, tile, count, (queue[0], 0))
+        evaluate_loss(state, roles, tile, count)
         _accumulate_tile(plan, state, tile, count, queue)
         advance_queue(state.queue, first_step, state.step_count)
     return True

@@ -13,7 +13,7 @@ from fewround.columns.memory import allocate_array, copy_array
 from fewround.columns.operations import RowIndices, get_entries, select_rows
 from fewround.columns.row_loops import gather_entries, prefetch_entry
 from fewround.jit import define_allocating_kernel, define_kernel
-from fewround.kernels.cell_loops import SLICE_WIDTH
+from fewround.kernels.cell_loops import MAXIMUM_GROUP_COUNT, SLICE_WIDTH
 from fewround.kernels.cells import MAXIMUM_HEIGHT, Slices
 from fewround.passes.layouts.parts import Cells, Group, NameSets
 from fewround.protocol.rows import Column
@@ -22,7 +22,6 @@ from fewround.protocol.rows import Column
 PART_ROW_COUNT = 15 * 2**16
 _ROWS_PER_PARTITION = 4096  # on average, at least
 _MAXIMUM_CODE_COUNT = 512  # of an inner group, so that a table of pairs stays in the CPU's cache
-_MAXIMUM_INNER_COUNT = 3  # of groups; the tables of more cost as much as those of plain rows
 _CHUNK_ROW_COUNT = 2**16  # also the most rows of a partition
 _MULTIPLIER = 0x9E3779B1  # odd, so that it permutes the 32-bit integers
 _ROW_BITS = np.uint64(32)
@@ -111,7 +110,7 @@ def _choose_groups(
             outer += unit
         else:
             others.append(unit)
-    for count in range(1, _MAXIMUM_INNER_COUNT + 1):
+    for count in range(1, MAXIMUM_GROUP_COUNT + 1):
         groups: list[list[str]] = [[] for _ in range(count)]
         for unit in others:
             min(groups, key=count_codes).extend(unit)

@@ -12,10 +12,12 @@ from fewround.columns.operations import get_values
 from fewround.expressions.nodes import list_columns
 from fewround.kernels.cell_loops import MAXIMUM_VARIABLE_COUNT
 from fewround.kernels.cells import CellBatch, CellGroups, Slices, expand_codes
+from fewround.lru import LruCache
 from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Design, EncodedBatch, Roles, Term, find_parameter_indices
 from fewround.model.design.encoding import Encoder
 from fewround.passes.pilot.stored_sample import check_data_errors
+from fewround.passes.shared_cache import compute_key
 from fewround.protocol.rows import Batch, Column
 
 Columns = Mapping[str | int, Column]  # by the name of a stored column, or by one of `ROLES`
@@ -24,7 +26,8 @@ RESPONSE, EXPOSURE, OFFSET, WEIGHTS, SOURCE = ROLES = range(5)
 NameSets = frozenset[frozenset[str]]  # of stored columns; each must be in one group
 
 # Relative to a plain row: a row of a cell, and a cell's update for each inner group.
-_ROW_COST, _CODE_COST = 0.3, 0.2
+_ROW_COST, _CODE_COST = 0.3, 0.15
+_ENCODED_GROUPS = LruCache[tuple[int, bytes], CellGroups](64)  # by `groups_id` and design
 
 
 @dataclass(frozen=True, slots=True)
@@ -114,14 +117,12 @@ class PartEncoder:
         self._design = structs.replace(design, roles=copy_column_types(Roles(), design.roles))
         self._encoder = self._create_encoder(range(len(design.factors)), True)
         self._variable_encoder = self._create_encoder((), True)
-        self._groups: dict[int, CellGroups | None] = {}  # by `Cells.groups_id`
+        self._key = compute_key(design) if list_cell_columns(design) else None
 
     def encode_part(self, part: LayoutPart) -> EncodedBatch:
         """A design that cannot use the cells of `part` gets their values for each row."""
         cells, columns = part.cells, dict(part.columns)
-        if cells and cells.groups_id not in self._groups:
-            self._groups[cells.groups_id] = self._encode_groups(cells.groups)
-        groups = cells and self._groups[cells.groups_id]
+        groups = cells and self._get_groups(cells)
         encoder = self._variable_encoder if groups else self._encoder
         if cells:
             columns |= {x: cells.expand_column(x) for x in encoder.column_names if x not in columns}
@@ -131,6 +132,14 @@ class PartEncoder:
         if cells and groups:
             return CellBatch(part.row_count, *fields, groups, cells.slices, response is not None)
         return EncodedBatch(part.row_count, *fields)
+
+    def _get_groups(self, cells: Cells) -> CellGroups | None:
+        if self._key is None:
+            return None
+        groups = _ENCODED_GROUPS.get_value(key := (cells.groups_id, self._key))
+        if groups is None and (groups := self._encode_groups(cells.groups)):
+            _ENCODED_GROUPS.put_value(key, groups)
+        return groups
 
     def _encode_groups(self, groups: Sequence[Group]) -> CellGroups | None:
         """Return None unless each term of factors has its columns in one group."""
@@ -142,8 +151,6 @@ class PartEncoder:
             if not indices:
                 return None
             terms[indices[0]].append(term)
-        if not list_cell_columns(design):
-            return None
         parameters = [
             np.empty((x.code_count, len(y)), np.intp) for x, y in zip(groups, terms, strict=True)
         ]
