@@ -19,9 +19,9 @@ one round trip for each exchange, and one more for a lost segment: with 100 work
 The timeout is 40 ms, plus twice the mean delay, plus four deviations. A reply also gets the rest of the tick in which
 the timeout ends, since a leader that has stalled runs its timer before it has read its sockets.
 
-False suspicion of busy one-core workers was expected, but did not occur: in 38 fits of 12 million rows per worker, all but
-one or two of about 1,090 replies from running workers came within the probe's tick. With 800 emulated workers and the leader on four
-cores, 17 tasks were hedged needlessly in seven jobs, each in a job's first exchange.
+False suspicion of busy one-core workers was expected, but did not occur. In 37 fits of 12 million rows per worker, 1,086 replies
+came within the probe's tick, about 50 later, and only the seven fits with a pause had hedges. With 800 emulated workers and the
+leader on four cores, 17 tasks were hedged needlessly in seven jobs, each in a job's first exchange.
 
 ## A false alarm must be cheap
 
