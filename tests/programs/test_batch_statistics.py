@@ -10,6 +10,7 @@ from fewround.model.design.design import Input
 from fewround.model.formula.parser import parse_model
 from fewround.passes.binding.batch_statistics import compute_batch_statistics
 from fewround.passes.binding.levels import InputQuery, LevelsRequest
+from fewround.passes.pilot.stored_rows import thin_committed_batch
 from fewround.protocol.rows import Batch
 from fewround.protocol.schema import ColumnType
 from fewround.protocol.specification import ModelSpecification
@@ -22,6 +23,12 @@ TERMS = [
     *("C(small, missing='none')", "label", "C(label, missing='none')", "I(label == 'b')", "flag"),
     *("year(day)", "C(day)", "indexed", "log(indexed)"),
 ]
+
+
+@pytest.fixture(autouse=True)
+def ignore_float_errors():
+    with np.errstate(all="ignore"):  # as in every pass
+        yield
 
 
 def create_batch(generator):
@@ -67,16 +74,15 @@ def create_request(term, **fields):
 @pytest.mark.parametrize("seed", range(25))
 def test_a_summary_equals_that_of_the_rows(seed):
     batch, answered = create_batch(np.random.default_rng(seed)), []
-    statistics = compute_batch_statistics(batch)
+    statistics = compute_batch_statistics(batch, thin_committed_batch(batch, ROW_COUNT)[0])
     for term in TERMS:
         request = create_request(term, family="gaussian")
         if not statistics.has_query(*request.queries):
             continue
-        with np.errstate(all="ignore"):
-            result, expected = (
-                statistics.summarize_queries(request),
-                request.summarize_batches([batch]),
-            )
+        result, expected = (
+            statistics.summarize_queries(request),
+            request.summarize_batches([batch]),
+        )
         if result is None:
             assert expected.errors or term == "x_text"
             continue
@@ -94,13 +100,22 @@ def test_a_summary_equals_that_of_the_rows(seed):
 @pytest.mark.parametrize("seed", range(25))
 def test_the_roles_are_summarized_only_if_every_row_is_valid_and_selected(seed):
     batch = create_batch(np.random.default_rng(seed))
-    statistics = compute_batch_statistics(batch)
+    statistics = compute_batch_statistics(batch, thin_committed_batch(batch, ROW_COUNT)[0])
     for fields in ({"exposure": "e"}, {"offset": "log(e)"}, {"weights": "e"}, {"where": "y < 9"}):
         request = create_request("1", **fields)
-        with np.errstate(all="ignore"):
-            result = statistics.summarize_roles(request, batch.columns)
-            expected = request.summarize_batches([batch])
+        result = statistics.summarize_roles(request)
+        expected = request.summarize_batches([batch])
         is_whole = not expected.errors and expected.observation_count == ROW_COUNT
         assert result == (
             expected if is_whole and fields.keys() <= {"exposure", "offset"} else None
         )
+
+
+@pytest.mark.parametrize("rate", [0, 0.05, 3])
+def test_the_saturated_likelihood_needs_every_nonzero_response(rate):
+    values = pa.array(np.random.default_rng(0).poisson(rate, ROW_COUNT))
+    batch = Batch("block", 0, ROW_COUNT, {"y": convert_column(values)}, ["y"])
+    statistics = compute_batch_statistics(batch, thin_committed_batch(batch, ROW_COUNT)[0])
+    request = create_request("1")
+    expected = request.summarize_batches([batch]) if rate < 1 else None
+    assert statistics.summarize_roles(request) == expected

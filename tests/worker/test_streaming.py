@@ -6,6 +6,7 @@ from collections import Counter
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
 from msgspec import Raw
 from msgspec.structs import replace
@@ -170,6 +171,28 @@ async def test_a_commit_spares_the_first_fit_a_decode(
         assert result[name] == pytest.approx(expected[name], abs=0.01)
     for item, other in zip(result["coefficients"], expected["coefficients"], strict=True):
         assert abs(item["estimate"] - other["estimate"]) < 0.02 * other["standard_error"]
+
+
+@pytest.mark.parametrize("seed", range(4))
+@run_in_event_loop
+async def test_a_commit_stores_columns_of_any_type(tmp_path, monkeypatch, seed):
+    frame, generator = create_claims(40_000), np.random.default_rng(seed)
+    site = Site(tmp_path, monkeypatch, frame, file_count=1)
+    is_set = generator.random(len(frame)) < [0.01, 1][seed % 2]
+    codes = generator.integers([3, 9000][seed // 2], size=len(frame)) * is_set
+    integers = pa.array(codes, mask=generator.random(len(frame)) < 0.1 * (seed % 3))
+    types = [pa.string(), pa.bool_(), pa.float16(), pa.uint64(), pa.decimal128(22, 2)]
+    columns = {str(x): integers.cast(x, safe=False) for x in [*types, pa.timestamp("s", "UTC")]}
+    columns["date"] = integers.cast(pa.int32()).cast(pa.date32())
+    columns["null"], columns["list"] = pa.nulls(len(frame)), pa.array([[1]] * len(frame))
+    columns["infinite"] = np.where(is_set, np.float32([np.inf, np.nan][seed // 2]), np.float32(0))
+    (site.data.directory / "00").unlink()
+    site.data.write_file("region=A/00", {**frame[[*"axy"]].to_dict("series"), **columns})
+    site.commit_files()
+    await site.hash_rows(len(frame))
+    assert len(list(site.cache_directory.iterdir())) == 3
+    result, _ = await site.fit_model()
+    check_against_oracle(result, fit_dense(frame, FORMULA))
 
 
 @run_in_event_loop

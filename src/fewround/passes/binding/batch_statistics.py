@@ -11,6 +11,7 @@ from msgspec import Struct, structs
 from numpy.typing import NDArray
 
 from fewround.columns.operations import (
+    find_nonzero_rows,
     get_used_entries,
     get_values,
     index_column,
@@ -22,12 +23,14 @@ from fewround.expressions.nodes import Expression, list_columns, resolve_alterna
 from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Roles
 from fewround.model.design.selection import list_role_inputs
+from fewround.model.families.families import get_family
 from fewround.passes.binding.levels import (
     InputQuery,
     LevelsRequest,
     LevelsResult,
     compute_moment_stride,
 )
+from fewround.passes.pilot.stored_rows import Head, get_column_name
 from fewround.protocol.rows import Batch, Column
 
 _MAXIMUM_ENTRY_COUNT = 2**12  # of a column whose values are all listed
@@ -49,14 +52,14 @@ class BatchStatistics(Struct):
     values: dict[str, Column]
     complete_names: set[str]  # of the columns with every value
     samples: dict[str, Column]  # the rows that estimate a mean and a deviation
+    thinned_names: set[str]  # the columns of the batch's stored rows
+    sparse_names: list[str]  # see `Head`
+    events: dict[str, Column]  # the nonzero rows of each sparse column with few values
 
-    def summarize_roles(
-        self, request: LevelsRequest, event_columns: dict[str, Column]
-    ) -> LevelsResult | None:
-        """Return the result without queries, or None if it needs the rows.
-
-        `event_columns` has every row that adds to the saturated log-likelihood.
-        """
+    def summarize_roles(self, request: LevelsRequest) -> LevelsResult | None:
+        """Return the result without queries, or None if it needs the rows."""
+        assert request.specification is not None
+        family = get_family(request.specification)
         roles, request = request.roles, structs.replace(request, queries=())
         is_known = all(self._has_input(item.expression) for item in list_role_inputs(roles))
         if roles.where or roles.weights or not is_known:
@@ -64,7 +67,14 @@ class BatchStatistics(Struct):
         result = self._read_columns(request, self.values)
         if result.errors or result.observation_count < result.selected_row_count:
             return None
-        totals = self._read_columns(request, event_columns).totals
+        totals = result.totals
+        if not family.has_dispersion_parameter:
+            # Only the nonzero responses add to the saturated log-likelihood.
+            if (name := get_column_name(roles.response)) not in self.events:
+                return None
+            roles = copy_column_types(Roles(response=roles.response), roles)
+            events = {name: self.events[name]}
+            totals = self._read_columns(structs.replace(request, roles=roles), events).totals
         totals.row_count = totals.weight_total = self.row_count
         return replace(
             result,
@@ -108,13 +118,18 @@ class BatchStatistics(Struct):
         return request.summarize_batches([Batch("", 0, row_count, columns, self.column_names)])
 
 
-def compute_batch_statistics(batch: Batch) -> BatchStatistics:
+def compute_batch_statistics(batch: Batch, head: Head) -> BatchStatistics:
     """Columns with NaN, without a value, or with many labels or times are left out."""
     columns = batch.columns
     entries = {name: x for name, column in columns.items() if (x := _list_entries(column))}
     rows = np.arange(1 + max((len(x) for x, _ in entries.values()), default=0), dtype=np.uint16)
     sampled_rows = np.arange(0, batch.row_count, compute_moment_stride(batch.row_count))
-    statistics = BatchStatistics(batch.row_count, list(batch.column_names), {}, set(), {})
+    statistics = BatchStatistics(
+        batch.row_count, [*batch.column_names], {}, set(), {}, {*columns}, head.sparse_names, {}
+    )
+    for name in head.sparse_names:
+        if (column := head.columns[name]).values.itemsize == 1:
+            statistics.events[name] = select_rows(column, find_nonzero_rows(column))
     for name, (dictionary, is_complete) in entries.items():
         column = columns[name]
         statistics.values[name] = replace(

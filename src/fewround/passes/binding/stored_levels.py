@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import replace
-from functools import partial
 
 from msgspec import structs
 
@@ -20,7 +19,13 @@ from fewround.passes.binding.levels import (
     LevelsResult,
     resolve_roles,
 )
-from fewround.passes.pilot.stored_rows import HEADS, TAILS, get_entry_keys, thin_committed_batch
+from fewround.passes.pilot.stored_rows import (
+    HEADS,
+    TAILS,
+    get_entry_keys,
+    has_events,
+    thin_committed_batch,
+)
 from fewround.passes.pilot.stored_sample import (
     StoredPart,
     ThinnedPart,
@@ -91,7 +96,7 @@ def save_committed_batch(batch: Batch, disk_cache: DiskCache, snapshot_row_count
     is_large = batch.row_count >= MINIMUM_SEGMENT_ROWS and not batch.merged_ranges
     if is_large and 0 < row_bytes <= MAXIMUM_KEPT_ROW_BYTES:
         head, tail = thin_committed_batch(batch, snapshot_row_count)
-        values = {_STATISTICS: compute_batch_statistics(batch), HEADS: [head], TAILS: [tail]}
+        values = {_STATISTICS: compute_batch_statistics(batch, head), HEADS: [head], TAILS: [tail]}
         for name, value in values.items():
             disk_cache.save_value(*get_entry_keys(batch.list_ranges(), name), value)
 
@@ -120,11 +125,11 @@ def _summarize_part(
     def read_rows(reduced: LevelsRequest) -> LevelsResult:
         return reduced.summarize_batches(part.rows.iterate_batches(reduced.list_columns(), True))
 
-    thinned = _find_thinned_rows(request, part)
-    heads = (thinned and thinned.heads) or []
-    if len(heads) == 1 and (statistics := part.load_value(_STATISTICS, BatchStatistics)):
-        summarize_roles = partial(statistics.summarize_roles, event_columns=heads[0].columns)
-        if not (stored or add_entries({}, summarize_roles) or add_entries({}, read_rows)):
+    statistics, thinned = _find_stored_rows(request, part)
+    if statistics:
+        if not (
+            stored or add_entries({}, statistics.summarize_roles) or add_entries({}, read_rows)
+        ):
             return None
         if stored[keys[0]].observation_count == statistics.row_count:
             known = {key: query for key, query in missing.items() if statistics.has_query(query)}
@@ -137,18 +142,21 @@ def _summarize_part(
         thinned.save_rows(batches, request.snapshot_row_count)
     elif (missing or not stored) and not add_entries(missing, read_rows):
         return None
-    part.save_value(
-        name, dict(list(stored.items())[-_MAXIMUM_ENTRY_COUNT:]) | {keys[0]: stored[keys[0]]}
-    )
+    kept = dict(list(stored.items())[-_MAXIMUM_ENTRY_COUNT:]) | {keys[0]: stored[keys[0]]}
+    part.save_value(name, kept)
     return join_entries([stored[key] for key in keys])
 
 
-def _find_thinned_rows(request: LevelsRequest, part: StoredPart) -> ThinnedPart | None:
-    """Return None unless `request` validates a model."""
+def _find_stored_rows(
+    request: LevelsRequest, part: StoredPart
+) -> tuple[BatchStatistics | None, ThinnedPart | None]:
+    """Return the commit's statistics if its rows suit the model, or else the model's own rows."""
     assert request.specification is not None
     if request.roles.response is None:
-        return None
-    available = {name for x in part.rows.iterate_batches([], True) for name in x.column_names}
+        return None, None
+    statistics = part.load_value(_STATISTICS, BatchStatistics)
+    batches = [statistics] if statistics else part.rows.iterate_batches([], True)
+    available = {name for batch in batches for name in batch.column_names}
     design = Design(
         specification=request.specification,
         factors=(),
@@ -157,7 +165,14 @@ def _find_thinned_rows(request: LevelsRequest, part: StoredPart) -> ThinnedPart 
         parameter_names=(),
         roles=resolve_roles(request.roles, available),
     )
-    return ThinnedPart(part, design, available.intersection(request.list_columns()))
+    names = available.intersection(request.list_columns())
+    if (
+        statistics
+        and names <= statistics.thinned_names
+        and has_events(statistics.sparse_names, design)
+    ):
+        return statistics, None
+    return None, ThinnedPart(part, design, names)
 
 
 def _create_entry(

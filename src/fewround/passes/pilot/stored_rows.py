@@ -21,6 +21,8 @@ from fewround.columns.operations import (
     select_rows,
 )
 from fewround.columns.row_loops import find_true_indices, gather_entries
+from fewround.model.design.design import Design, Input
+from fewround.model.families.families import get_family
 from fewround.passes.pilot.drawn_rows import SEGMENT_COUNT, compute_seed, draw_indices
 from fewround.passes.pilot.sampling import choose_rare_factors, find_rare_rows
 from fewround.passes.pilot.thinning import draw_runs, has_similar_neighbors
@@ -68,6 +70,19 @@ def choose_tail_weight(row_count: int, has_events: bool) -> float:
 
 def get_entry_keys(ranges: Sequence[RowRange], name: str) -> tuple[str, str]:
     return ranges[0][0], f"{compute_key(ranges).hex()} {name}"
+
+
+def get_column_name(item: Input | None) -> str:
+    """Return an empty string unless `item` is a plain column."""
+    return (
+        str(item.expression.constants[0]) if item and item.expression.operator == "column" else ""
+    )
+
+
+def has_events(sparse_names: Sequence[str], design: Design) -> bool:
+    """Return whether the head of a commit has all events of `design`."""
+    has_boundary = get_family(design.specification).lower_boundary is not None
+    return not has_boundary or get_column_name(design.roles.response) in sparse_names
 
 
 def thin_committed_batch(batch: Batch, snapshot_row_count: int) -> tuple[Head, Tail]:

@@ -27,7 +27,9 @@ from fewround.passes.pilot.stored_rows import (
     Mask,
     Tail,
     choose_tail_weight,
+    get_column_name,
     get_entry_keys,
+    has_events,
     thin_batch,
 )
 from fewround.passes.shared_cache import compute_key
@@ -87,7 +89,7 @@ class ThinnedPart:
         self.names = sorted(required_names.union(*(head.columns for head in self.heads or ())))
         if self.heads is None:
             self._key, self.heads = "", part.load_value(HEADS, list[Head])
-            if self.heads and not _has_events(self.heads[0], design):
+            if self.heads and not has_events(self.heads[0].sparse_names, design):
                 self.heads = None
         if not all(head.columns.keys() >= required_names for head in self.heads or ()):
             self.heads = None
@@ -137,13 +139,6 @@ class ThinnedPart:
         return pairs
 
 
-def _has_events(head: Head, design: Design) -> bool:
-    """Return whether a commit's head has all events, and all terms of the saturated likelihood."""
-    family = get_family(design.specification)
-    is_needless = family.lower_boundary is None and family.has_dispersion_parameter
-    return is_needless or _has_sparse_response(head, design)
-
-
 def add_stored_rows(
     sampler: Sampler, parts: Iterable[StoredPart], design: Design, pooled_row_count: int
 ) -> None:
@@ -174,19 +169,13 @@ def iterate_stored_rows(
                         yield select_rows(rows, indices), weight
 
 
-def _has_sparse_response(head: Head, design: Design) -> bool:
-    response = design.roles.response and design.roles.response.expression
-    names = response.constants[:1] if response and response.operator == "column" else ()
-    return any(name in head.sparse_names for name in names)
-
-
 def _select_masks(head: Head, design: Design, rows: EncodedBatch, mask: Mask) -> tuple[Mask, Mask]:
     """Return which of the head's selected `rows` are whole, and their entries of `mask`."""
     is_whole = head.is_whole
     if rows.row_count < len(mask):
         selected = _select_batch_rows(_create_batch(head.columns), design).row_indices
         is_whole, mask = is_whole[selected], mask[selected]
-    if _has_sparse_response(head, design):
+    if get_column_name(design.roles.response) in head.sparse_names:
         is_whole = is_whole | mark_other_rows(rows.response, 0)
     return is_whole, mask
 
