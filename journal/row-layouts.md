@@ -54,7 +54,7 @@ Wrong guesses:
 - **A rejected set of columns also rejected its subsets**, so one model with `C(month)` disabled layouts
   for the models without it. It now rejects only its supersets.
 
-## Months in separate files: the target is missed
+## Months in separate files, before cells
 
 A loaded fit of 10 million rows for each worker takes, in CPU ms on each: summary 20, local fits 18, partial score
 18, round 24, and about 20 for messages and the scan. Four times fewer than 0.3.0 would be 68. The two steps on the
@@ -64,7 +64,7 @@ A worker with several cores deals whole files to its children, so each merges on
 rows in 24 files, a loaded fit took 3.57 times fewer core-seconds than 0.3.0 on one core, and 1.13 times fewer on
 four (one run each). The children would have to divide a layout by the rows' hashes, not by their ranges.
 
-## Independent rows: the target is missed
+## Independent rows: sorting alone
 
 Commit 4ace3e8 sorts the rows by the largest factors. A term of those factors then only shifts the
 constant within a run, and its products are collected from the tables after each run. That leaves 2
@@ -87,13 +87,62 @@ It was removed. The gain was 1.24 on a round, which is 60% of a fit. It needs a 
 row, and a 4 GiB machine with 50 million rows has room for 13. And it made the plain kernel 4% slower, and
 each call 20 µs.
 
-The cell layout was not built. These rows have 0.50 cells for each row, and the work for each cell is 53% of
-the profile above, so cells within the existing kernel would take about 6.5 to 7 ns. The prototype's 4.6 ns needs
-a fused loop with its own exponential for each list of column types. Either one also needs the second copy.
+## Cells
 
-**Next step.** Let a cell layout *replace* the cached columns, now that other passes can map those from disk,
-and let it answer the partial score, which is 22% of the fit. With the prototype's speed, that is an
-estimated 1.5 to 1.7 times fewer core-seconds.
+Rows with the same level of every factor form a cell, and 16 cells with the same number of rows form a slice, so
+a cell's sums stay in registers. The largest factors select a partition, whose sums are read from the other tables
+when it ends. Ten million `synth` rows have 0.51 cells per row in 1,920 partitions. The machine had a load average
+of 18 to 30, so the figures are medians of paired ratios to the plain round, from 15 to 40 alternating runs. They
+repeat to about 4%.
+
+| Design, each with the changes above it | Round, times as fast | Score alone, times as fast as the plain score |
+|---|---|---|
+| The plain kernel's tables and loops, once for each cell; no partitions | 1.27 | 1.2 |
+| Partitions | 1.47 | 1.3 |
+| Cells in the order of a hash, not of their levels | 1.60 | 1.4 |
+| One stored code for each of 2 groups, and a fused loop on each side of the loss | 1.95 | 1.9 |
+| A loss without a response; a vector loop at the end of a partition | 2.07 | 1.9 |
+| Prefetches in the loop, without a queue | 2.11 | 1.9 |
+| Updates ordered by cell, not by table | 2.21 | 1.9 |
+
+The last takes 5.6 ns per row against 12.3, and 3.3 against 6.2 for the score. On merged months it gains 1.2, since
+their 1.4 million rows have 0.72 cells each, in 3 groups, and 4 ms of a round are fixed costs. The sums agree with the plain
+kernel's within 10⁻¹⁴ of the largest entry.
+
+**Roofline.** A row reads 22 bytes, which is 2.2 ns at 10 GB/s. It has 7 vector stores for 8 rows, and each cell 2
+vector updates and a scalar one, which is about 1.3 ns. So memory is the limit, and the round reaches 40% of that speed
+and the score 67%. Before the last three changes the profile was: updates 28%, loss 18%, predictor and reading 17%,
+Python 10%, products 9%, null model 3%, ends of partitions 4%.
+
+| Choice | Reason |
+|---|---|
+| The loss stays a callback between the two loops | Fusing it would compile each family for each number of variables. The loops alone have 7 cases, and no formula compiles |
+| A group stores one row of its columns for each code | The ordinary `Encoder` turns that small table into parameters, so any expression or reference level works. Unused codes repeat a used row, which every formula accepts |
+| The columns of an interaction share a group | The first design ran any interaction and any number of variables, but was 1.4 times slower |
+| Leftover cells of a height are split, and the last rows stay plain | No padding, so no weight column. 0.15% of the rows stay plain |
+| The layout evicts the widest of the columns that it replaces | 23 bytes per row do not fit beside 32. Floats are the fastest to read again for each byte. Mapping would rely on a page cache that a 4 GiB worker lacks |
+| A byte for each row names its batch | Replicas take over single files. Without it, one moved file costs a segment of 12 million rows its layout, with its columns evicted. The excluded rows get a zero weight |
+| A part has 983,040 rows | Its arrays fit into the extents that evicted columns leave in the pool |
+
+One worker with 50 million rows and a cache of 2.08 GB builds 4 segments in 7 to 9 s. Its loaded fit takes 0.8
+core-seconds against 1.3 without the layout. Its memory peaked at 3.1 GB, against 2.1 before the build, so the last
+segment now returns the pool's free pages.
+
+Wrong guesses and costs:
+
+- **Cells sorted by their levels** were expected to find their table entries in the cache. Each update waited
+  for the one before instead.
+- **Smaller tiles** of 256 rows lost 8%. **More partitions** (6,720; 20,160) lost 3% and 16%, and 3 smaller groups 15%.
+  Non-temporal prefetches changed nothing, and no prefetches lost 4 to 9%.
+- **A model that cannot use the cells**, while its columns are evicted, has them expanded to rows. With NumPy that
+  nearly doubled a round. A compiled loop makes it 1.19 times the plain round, and after 8 such passes the layout
+  is dropped.
+- **A layout of cells hid that fewer columns would merge**, as after a model with the month. A subset now gets one probe.
+- **A build takes 130 ns per row**, and 20 for the probe, against the prototype's 26 to 104. Most is gathering and
+  joining columns. First touches of memory can triple it in this virtual machine.
+
+**Not done.** A partial score reads all cells, which costs as much as 55% of the plain rows. Thinning them needs rare
+levels kept whole, and would save about a tenth of a loaded fit. A worker's cores still merge only their own months.
 
 ## Rows with a zero exposure or weight
 
