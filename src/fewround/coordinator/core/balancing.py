@@ -14,6 +14,7 @@ from fewround.protocol.messages import RowRange, count_rows
 _REDUCTION_RATIO = 0.9  # a smaller reduction of the highest row count is not searched for
 # Of the mean row count: the imbalance that is accepted to divide the files that holders share.
 _IMBALANCE_SHARE = 0.05
+_MINIMUM_GROUP_SIZE = 4  # dividing fewer files costs more in balance than it saves in a takeover
 
 Holders = Mapping[RowRange, Sequence[str]]  # at least one for each range, the preferred first
 
@@ -38,11 +39,11 @@ class _Assignment:
         groups: defaultdict[frozenset[str], list[RowRange]] = defaultdict(list)  # by holders
         for rows, names in holders.items():
             groups[frozenset(names)].append(rows)
-        # Until it is assigned, a range of a group with several counts for each holder in part.
+        # Until it is assigned, a range of a large group counts for each holder in part.
         expected: defaultdict[str, float] = defaultdict(float)
         shares: dict[RowRange, dict[str, int]] = {}  # each holder's rows of the range's group
         for group, ranges in groups.items():
-            if len(ranges) > 1:
+            if len(ranges) >= _MINIMUM_GROUP_SIZE:
                 shares |= dict.fromkeys(ranges, dict.fromkeys(group, 0))
                 for name in group:
                     expected[name] += count_rows(ranges) / len(group)
