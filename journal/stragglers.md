@@ -80,4 +80,5 @@ Later, releases were turned on and off between the fits of one cluster. Seconds 
 
 They gain nothing on even workers, and 12% to 24% on uneven ones, so they stay. The series are noisy: three earlier pairs of
 separate clusters with a slow worker gave 0.77, 0.74 and 0.78 with releases, and 0.82, 0.68 and 0.81 without.
-[probes.md](probes.md) has the later design of detection and hedges.
+In a simulation of 100 workers and 20 clients they added 2% to 8% of throughput, and had 7% of the dataset decoded again per
+10 fits, so they are off while several jobs have an exchange. [probes.md](probes.md) has the later design of detection and hedges.
