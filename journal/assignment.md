@@ -39,3 +39,21 @@ The worst run after the change had one round of 5.1 s, whose cause was not found
 
 The same series showed that a full cache decoded each moved block twice, because it admitted a
 column only at its second offer. `column-cache.md` has that change.
+
+## Balancing a night's files
+
+A night takes as long as the worker with the most new files. These are the means of that number over 20 deliveries
+of a random 2% of the files, with two replicas:
+
+| Workers, and files of each | First holder | Holder with the fewest | With augmenting paths | Their CPU time, ms |
+|---|---|---|---|---|
+| 16 with 50 | 3.5 | 2.1 | 1.95 | 0.1 |
+| 100 with 50 | 4.0 | 2.6 | 2.0 | 0.4 |
+| 800 with 50 | 5.15 | 3.05 | 2.05 | 2.8 |
+| 100 with 400 | 19.8 | 10.05 | 8.7 | 3.9 |
+| 100, uneven (`--size-skew 1`) | 19.45 | 6.15 | 5.15 | 0.3 |
+| 800, uneven (`--size-skew 0.5`) | 15.2 | 7.1 | 5.95 | 2.6 |
+
+On a real worker, in four alternating nights each, two files of a million rows took 0.29 s to commit and 0.066 s in the
+refit's first round (medians), and three took 0.74 and 0.093. So the time at least follows the count, the paths save
+13% to 33% of it from 100 workers, and they stay. The two variants were not timed against each other on a large cluster.

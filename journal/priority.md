@@ -1,6 +1,6 @@
 # Sharing a worker's cores and memory among jobs
 
-Measured with `benchmarks/features.py` on 8 cores of a virtual machine that other work shared.
+Measured with `benchmarks/features.py` on 8 cores of a virtual machine that other work shared. The order within a priority is in `scheduling.md`.
 
 ## An urgent job among five clients
 

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from fewround.cluster.processes import is_paused
+from fewround.coordinator.core.admission import MAXIMUM_RUNNING_JOB_COUNT
 from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from tests.coordinator.processes import (
     TABLE,
@@ -22,7 +23,7 @@ from tests.coordinator.processes import (
     submit_fit,
     wait_for_state,
 )
-from tests.end_to_end.portfolio import create_table, write_blocks, write_table
+from tests.end_to_end.portfolio import FORMULA, create_table, write_blocks, write_table
 from tests.support.cluster import run_cluster, wait_until
 
 
@@ -148,6 +149,33 @@ def test_busy_worker_sends_heartbeats_and_yields_to_a_higher_priority(cluster):
     assert cluster.client.get_job(job_id)["status"] == "running"
     set_faults(cluster)
     check_result(cluster, job_id)
+
+
+def test_refit_and_other_clients_start_before_the_backlog_of_a_client(cluster):
+    client = cluster.client
+    previous = client.refit(check_result(cluster, submit_fit(cluster))["job_id"])
+    set_faults(cluster, spin_at_priority=0)
+    running_ids = [submit_fit(cluster) for _ in range(MAXIMUM_RUNNING_JOB_COUNT)]
+    backlog_id = submit_fit(cluster)
+    words = "fit", "claims", "--formula", FORMULA, "--exposure", "exposure", "--no-wait"
+    command_id = cluster.run_command(*words).stdout.strip()
+    http_id = json.loads(send_request(cluster, "/v1/jobs", create_submission())[1])["job_id"]
+    refit_id = client.submit_refit(previous)["job_id"]
+
+    def count_tasks():
+        return max(worker["task_count"] for worker in client.get_status()["workers"])
+
+    wait_until(lambda: count_tasks() == MAXIMUM_RUNNING_JOB_COUNT + 1)
+    for job_id in (backlog_id, command_id, http_id):
+        wait_for_state(cluster, job_id, "queued")
+    for job_id in (refit_id, running_ids.pop(), running_ids.pop()):
+        client.cancel_job(job_id)
+    for job_id in (command_id, http_id):
+        wait_for_state(cluster, job_id, "running")
+    assert client.get_job(backlog_id)["status"] == "queued"
+    set_faults(cluster)
+    for job_id in (*running_ids, backlog_id, command_id, http_id):
+        check_result(cluster, job_id)
 
 
 def test_cancelled_job_frees_its_worker_and_can_be_deleted(cluster):
