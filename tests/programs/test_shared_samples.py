@@ -60,6 +60,14 @@ def test_sample_does_not_depend_on_earlier_jobs(frame, capacity_bytes):
         assert 0 < shared.used_size <= capacity_bytes
 
 
+def test_task_with_other_rows_reads_only_its_new_batches(frame):
+    shared, design = SharedCache(), bind_tables(FORMULA, frame).design
+    for row_count, expected_starts in ((40_000, {0, 20_000}), (60_000, {40_000}), (20_000, set())):
+        source = create_source(frame[:row_count], "block", batch_row_count=20_000)
+        assert RowCache(shared).load_sample(source, design, SAMPLING).row_count == row_count
+        assert {start for _, start in source._columns} == expected_starts
+
+
 def test_part_of_a_batch_does_not_take_the_entries_of_the_whole(frame):
     shared = SharedCache()
     load_sample(frame, shared, FORMULA, {})

@@ -1,5 +1,6 @@
 """Runs statistical programs on in-memory tables, without a cluster."""
 
+import copy
 import shutil
 import tempfile
 import weakref
@@ -43,8 +44,9 @@ class TableSource:
 
     def iterate_batches(self, column_names, merges_blocks=True):
         available = self._table.column_names
-        for start in range(0, self.row_count, self._batch_row_count):
-            row_count = min(self._batch_row_count, self.row_count - start)
+        ((_, first, stop),) = self.ranges
+        for start in range(first, stop, self._batch_row_count):
+            row_count = min(self._batch_row_count, stop - start)
             names = [name for name in column_names if name in available]
             columns = {name: self.get_column(name, start, row_count) for name in names}
             yield Batch(self.block_id, start, row_count, columns, available)
@@ -62,8 +64,12 @@ class TableSource:
     borrowed_block_ids = new_block_ids = ()
 
     def select_ranges(self, ranges, next_range):
-        assert ranges == self.ranges
-        return self
+        if ranges == self.ranges:
+            return self
+        selected = copy.copy(self)
+        ((_, start, stop),) = selected.ranges = ranges
+        selected.row_count = stop - start
+        return selected
 
     def open_results(self, purpose, key):
         if self.results_directory is None:

@@ -3,9 +3,9 @@
 import threading
 import weakref
 from collections.abc import Callable, Hashable, Iterator, Sequence
-from contextlib import suppress
 from dataclasses import replace
-from typing import ClassVar
+from itertools import chain, pairwise
+from typing import ClassVar, cast
 
 from fewround.model.design.deferred_columns import list_stored_columns
 from fewround.model.design.design import Design, EncodedBatch
@@ -23,7 +23,8 @@ from fewround.passes.pilot.stored_sample import (
 )
 from fewround.passes.pilot.tails import list_heavy_variables
 from fewround.passes.pilot.thinning import iterate_runs
-from fewround.passes.shared_cache import CacheMissError, SharedCache, compute_key
+from fewround.passes.shared_cache import SharedCache, compute_key
+from fewround.passes.stored_results import BlockSource
 from fewround.protocol.rows import Batch, ConditionMasks, RowSource
 from fewround.storage.disk_cache import DiskCache
 
@@ -79,11 +80,7 @@ class RowCache:
             return
         encoder = Encoder(design, checks_values=False)
         retained: _EncodedRows | None = _EncodedRows()
-        for batch in self.iterate_batches(source, encoder.column_names):
-            encoded, errors = encoder.encode_batch(batch, keeps_zero_rows)
-            check_data_errors(errors)
-            if not encoded.row_count:
-                continue
+        for batch, encoded in self._encode_batches(source, encoder, keeps_zero_rows):
             item = compute_seed(batch), encoded
             is_filtered = design.roles.where or encoded.row_count < batch.row_count
             is_costly = is_filtered or batch.row_count < _SMALL_BATCH_ROW_COUNT
@@ -131,6 +128,15 @@ class RowCache:
     def discard_sample(self) -> None:
         self.sample_key = self.sample = None
 
+    def _encode_batches(
+        self, source: RowSource, encoder: Encoder, keeps_zero_rows: bool = False
+    ) -> Iterator[tuple[Batch, EncodedBatch]]:
+        for batch in self.iterate_batches(source, encoder.column_names):
+            encoded, errors = encoder.encode_batch(batch, keeps_zero_rows)
+            check_data_errors(errors)
+            if encoded.row_count:
+                yield batch, encoded
+
     def _find_stored_parts(
         self, source: RowSource, design: Design, sampling: Sampling
     ) -> Iterator[StoredPart] | None:
@@ -147,24 +153,28 @@ class RowCache:
         sampling: Sampling,
         add_batch: Callable[[EncodedBatch], None] | None,
     ) -> Sample:
-        """Without `add_batch`, no column is read if the shared cache has all of the sample."""
-        shared, key = self._shared, None
-        if shared is not None and add_batch is None:
-            seeds = tuple(map(compute_seed, source.iterate_batches([], True)))
-            key = compute_key(restrict_column_types(design.roles), repr(seeds))
-            with suppress(CacheMissError):
-                if (selected_seeds := shared.get_value(key)) is not None:
-                    sampler = Sampler(design, sampling, source.row_count, shared)
-                    for seed in selected_seeds:
-                        sampler.add_batch(None, seed)
-                    return sampler.create_sample()
+        """Without `add_batch`, only the batches whose sample the shared cache lacks are read."""
+        shared = self._shared
         sampler = Sampler(design, sampling, source.row_count, shared)
-        for seed, batch in self.iterate_encoded_batches(source, design):
-            if add_batch:
-                add_batch(batch)
-            sampler.add_batch(batch, seed)
-        if shared is not None and key is not None:
-            shared.put_value(key, tuple(sampler.seeds))
+        if shared is None or add_batch:
+            for seed, encoded in self.iterate_encoded_batches(source, design):
+                if add_batch:
+                    add_batch(encoded)
+                sampler.add_batch(encoded, seed)
+            return sampler.create_sample()
+        roles_key = compute_key(restrict_column_types(design.roles))
+        encoder = Encoder(design, checks_values=False)
+        parts = (batch.list_ranges() for batch in source.iterate_batches([], True))
+        for ranges, next_ranges in pairwise(chain(parts, [[]])):
+            # A part has no batch without selected rows, and several if its files cannot be merged.
+            key, first_index = compute_key(roles_key, ranges), len(sampler.seeds)
+            if (seeds := shared.get_value(key)) is None or not sampler.add_cached_batches(seeds):
+                rows = cast(BlockSource, source).select_ranges(
+                    ranges, next(iter(next_ranges), None)
+                )
+                for batch, encoded in self._encode_batches(rows, encoder):
+                    sampler.add_batch(encoded, compute_seed(batch))
+                shared.put_value(key, tuple(sampler.seeds[first_index:]))
         return sampler.create_sample()
 
 

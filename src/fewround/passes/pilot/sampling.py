@@ -29,7 +29,7 @@ from fewround.passes.pilot.drawn_rows import (
 )
 from fewround.passes.pilot.sampled_inputs import SampledInputs
 from fewround.passes.pilot.tails import find_tail_rows, list_tails
-from fewround.passes.shared_cache import BatchValues, SharedCache, compute_key
+from fewround.passes.shared_cache import BatchValues, CacheMissError, SharedCache, compute_key
 from fewround.protocol.aggregate import FloatArray, Result
 from fewround.protocol.rows import Column
 
@@ -118,11 +118,10 @@ def compute_whole_event_share(sampling: Sampling) -> float:
 class _Part:
     """Drawn rows of one batch."""
 
-    values: BatchValues  # without the batch
-    key: Hashable
+    key: tuple[str, Hashable]  # the batch's seed, and the draw's key
     rows: DrawnRows
     segments: RowIndices
-    arrays: dict[bytes, NDArray[Any]]  # by input; those that are absent must be cached
+    arrays: dict[bytes, NDArray[Any]]  # by input
 
 
 class Sampler:
@@ -153,11 +152,20 @@ class Sampler:
         self._row_count = 0
         self._parts: list[_Part] = []
 
-    def add_batch(self, batch: EncodedBatch | None, seed: int) -> None:
-        """`seed` identifies the batch's rows.
+    def add_cached_batches(self, seeds: Iterable[int]) -> bool:
+        """Return False, and add nothing, unless the cache has all that these batches need."""
+        state = self.event_allowance, self._row_count, len(self.seeds), len(self._parts)
+        try:
+            for seed in seeds:
+                self.add_batch(None, seed)
+        except CacheMissError:
+            self.event_allowance, self._row_count, seed_count, part_count = state
+            del self.seeds[seed_count:], self._parts[part_count:]
+            return False
+        return True
 
-        Without `batch`, this and `create_sample` can raise `CacheMissError`.
-        """
+    def add_batch(self, batch: EncodedBatch | None, seed: int) -> None:
+        """`seed` identifies the batch's rows."""
         values = BatchValues(self._cache, seed, batch)
         row_count = values.load_value(self._inputs.selection_key, lambda rows: rows.row_count)
         event_key = self._inputs.response_key, self._family.name
@@ -210,16 +218,11 @@ class Sampler:
         parts = self._parts
         if not parts:
             return Sample([None] * self._subsample_count, self._row_count)
-        rows_key = compute_key([(hex(part.values.seed), part.key) for part in parts])
+        rows_key = compute_key([part.key for part in parts])
         joined = {key: self._cache.get_value((rows_key, key)) for key, _ in self._inputs.gathers}
-        missing = {key: gather for key, gather in self._inputs.gathers if joined[key] is None}
-        for key, gather in missing.items():  # popped, so that only one input is in memory twice
-            joined[key] = self._join_parts(
-                part.arrays.pop(key)
-                if key in part.arrays
-                else part.values.load_value((part.key, key), gather, part.rows.indices)
-                for part in parts
-            )
+        missing = [key for key, arrays in joined.items() if arrays is None]
+        for key in missing:  # popped, so that only one input is in memory twice
+            joined[key] = self._join_parts(part.arrays.pop(key) for part in parts)
         columns: list[Any] = [joined[key] for key, _ in self._inputs.gathers]
         byte_count = sum(array.nbytes for arrays in columns for array in arrays)
         for key in missing if byte_count <= _JOINED_CACHE_SHARE * self._cache.capacity else ():
@@ -272,10 +275,10 @@ class Sampler:
             return
         arrays = {
             input_key: values.load_value((key, input_key), gather, rows.indices)
-            for input_key, gather in (self._inputs.gathers if values.batch else ())
+            for input_key, gather in self._inputs.gathers
         }
         segments = rows.segments + np.uint32(SEGMENT_COUNT * len(self.seeds))
-        self._parts.append(_Part(replace(values, batch=None), key, rows, segments, arrays))
+        self._parts.append(_Part((hex(values.seed), key), rows, segments, arrays))
 
     def _create_subsample(self, arrays: Sequence[NDArray[Any]]) -> Subsample | None:
         if not len(arrays[0]):
