@@ -73,6 +73,15 @@ def test_corrected_pilot_is_certified_in_one_round():
     assert 0 < result["manifest"]["pilot"]["score_share"] < 0.6
 
 
+def test_sample_that_memory_limits_gets_a_partial_score(monkeypatch):
+    monkeypatch.setattr("fewround.passes.pilot.sampling.MAXIMUM_SAMPLE_BYTES", 400_000)
+    frame, exchanges = create_claims(600_000, [0.6, 0.4]), []
+    settings = Settings(sampling_interval=2, minimum_sample_row_count=1)
+    program = fit_model(ModelSpecification(formula=FORMULA), FitOptions(), settings=settings)
+    run_program(program, list(map(create_source, split_rows(frame, [1, 2]))), exchanges)
+    assert [exchange.name for exchange in exchanges[-2:]] == ["partial_score", "round"]
+
+
 @pytest.mark.parametrize("layout", ["shuffled", "by_level", "small_tasks", "small_level"])
 def test_local_fits_need_their_own_exchange_only_if_tasks_have_few_claims(layout):
     frame, exchanges = create_claims(600_000, [0.5, 0.3, 0.2]), []

@@ -1,10 +1,11 @@
 """The choice of cheapest sample and score for the rounds that they save."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import structs
 
 from fewround.model.design.predictor_bounds import PredictorBounds
 from fewround.passes.pilot.sampling import Sampling, compute_whole_event_share
@@ -104,14 +105,18 @@ class RoundForecast:
         There is none if the next round is expected to earn a certificate without that step, or
         not to earn one even with it.
         """
-        summary, bounds, interval = (
-            self.summary,
-            self.objective.bounds,
-            self.summary.sampling.interval,
-        )
+        summary, bounds = self.summary, self.objective.bounds
         is_curved = self.objective.family.curvature_rate != 0
         is_predictable = is_curved and summary.event_decomposition.is_well_conditioned
-        if interval < BREAK_EVEN_INTERVAL or not is_predictable or not bounds.has_constant:
+        if not is_predictable or not bounds.has_constant:
+            return None
+        # A large task's memory, or its stored rows, can make its sample sparser than requested.
+        interval = int(1 + summary.interval_sums @ bounds.constant / summary.weight_total)
+        sampling = structs.replace(
+            summary.sampling, interval=max(summary.sampling.interval, interval)
+        )
+        summary = replace(summary, sampling=sampling)
+        if sampling.interval < BREAK_EVEN_INTERVAL:
             return None
         errors = _SamplingErrors(bounds, summary, _INFORMATION_SPREAD, self.noise)
         steps = (errors.draw_first_step() for _ in range(_DRAW_COUNT))
@@ -129,9 +134,7 @@ class RoundForecast:
         variance = _TRIAL_VARIANCE * (scale / _PARTIAL_ERROR_MARGIN) ** 2
         # One in k rows gives the step the variance (k - 1) * row_variance, in squared errors.
         event_share = min(summary.class_counts) / summary.sampling.pooled_row_count
-        has_whole_events = event_share < _SAFETY_FACTOR * compute_whole_event_share(
-            self.summary.sampling
-        )
+        has_whole_events = event_share < _SAFETY_FACTOR * compute_whole_event_share(sampling)
         row_variance = min(spread * event_share, 1.0) if has_whole_events else 1.0
         share = max(row_variance / (row_variance + variance), _MINIMUM_SCORE_SHARE)
         spare_variance = _PARTIAL_ERROR_MARGIN**2 * variance - row_variance * (1 / share - 1)
