@@ -71,7 +71,8 @@ are shares of the same run's round.
 Joined inputs are cached only up to a third of the cache, because each batch's own entries must stay: they survive a
 change of the task's files, and the joined ones do not. At first they did not help then either: one other file made the
 task read all of its batches. That went unnoticed while every column was cached. On 100 machines whose layouts had evicted
-columns, the summary took 0.85 to 1.5 s instead of 0.36. Now only the batches without an entry are read.
+columns, the summary took 0.85 to 1.5 s instead of 0.36. Now only the batches without an entry are read. With 47 to 50 files, one of
+them new, and a third of the columns cached, one worker's summary takes 0.11 to 0.19 s of CPU time instead of 1.4 to 2.0.
 
 ## A night
 
