@@ -3,6 +3,7 @@
 import argparse
 import compileall
 import contextlib
+import itertools
 import json
 import os
 import platform
@@ -15,6 +16,7 @@ import tempfile
 import time
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.request import urlopen
 
 import psutil
 import pyarrow as pa
@@ -103,13 +105,17 @@ class Cluster:
 
     def signal_leader(self, signal_number):
         """Return the leader's process, which has the signal, once a standby serves."""
-        client = Client(self.config, on_notice=lambda _: None)
-        name, nodes = client.get_status()["leader"], json.loads(self.config.read_text())["nodes"]
-        (process,) = [psutil.Process(node["pid"]) for node in nodes if node["name"] == name]
+        name = Client(self.config).get_status()["leader"]
+        settings = json.loads(self.config.read_text())
+        nodes = [node for node in settings["nodes"] if node["role"] == "coordinator"]
+        index, urls = [node["name"] for node in nodes].index(name), settings["coordinators"]
+        process = psutil.Process(nodes[index]["pid"])
         process.send_signal(signal_number)
-        while client.get_status()["leader"] == name:
+        standby_urls = itertools.cycle(urls[:index] + urls[index + 1 :])
+        while True:  # a client would notice it later
+            with contextlib.suppress(OSError), urlopen(f"{next(standby_urls)}/readyz", timeout=5):
+                return process
             time.sleep(0.01)
-        return process
 
     def fit(self, formula, **options):
         words = [f"--{name}={value}" for name, value in options.items()]

@@ -161,3 +161,12 @@ def test_every_job_finishes_and_few_run_at_once(seed):
         assert cluster.count_started_jobs() <= 3 * MAXIMUM_RUNNING_JOB_COUNT  # for each size
         cluster.run_task()
     assert len(cluster.finished) == 100
+
+
+@pytest.mark.parametrize(("age", "position"), [(0.0, 3), (20.0, 0)])
+def test_long_job_keeps_the_age_that_it_had_under_an_earlier_leader(age, position):
+    cluster = BusyCluster()
+    cluster.submit_job("long", 8.0, age=age)
+    for index in range(3):
+        cluster.submit_job(f"client-{index}", age=1 - index / 3)
+    assert cluster.run_jobs(4).index("long") == position

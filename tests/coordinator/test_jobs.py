@@ -190,3 +190,26 @@ async def test_nothing_is_served_after_a_later_revision_or_the_end_of_the_term(t
         )
         with pytest.raises(ApiError, match="later state"):  # before the store has been asked
             leader.check_serving(Access.NONE)
+
+
+@run_in_event_loop
+async def test_resumed_jobs_open_in_the_order_of_submission(tmp_path, monkeypatch):
+    monkeypatch.setattr(jobs, "_RESUMPTION_POLL_COUNT", 30_000)
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        repository, job_ids = leader.repository, [f"job-{index}" for index in range(6)]
+        snapshot = repository.datasets["claims"].latest_snapshot
+        for job_id in job_ids:
+            status = replace(create_status(job_id), status="queued", snapshot=snapshot)
+            await repository.save_job(status, SUBMISSION)
+
+        async def load_oldest_last(job_id):
+            await asyncio.sleep(0.02 * job_ids[::-1].index(job_id))
+            return SUBMISSION
+
+        monkeypatch.setattr(repository, "load_submission", load_oldest_last)
+        leader.jobs.resume_jobs()
+        async with asyncio.timeout(60):
+            while len(opened := leader.driver.core.jobs) < len(job_ids):
+                await asyncio.sleep(0.01)
+        assert list(opened) == job_ids
+        assert [run.job.age for run in opened.values()] == [x / 6 for x in range(6, 0, -1)]

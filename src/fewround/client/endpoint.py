@@ -14,6 +14,7 @@ from fewround.addresses import format_authority, parse_url
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 PENDING_INTERVAL_SECONDS = 1.0
+_READ_SECONDS = 0.05  # at least, between two calls of `on_pending`
 KEEPALIVE_INTERVAL_SECONDS = 1
 KEEPALIVE_PROBE_COUNT = 5
 RECEIVE_BYTES = 2**18
@@ -128,8 +129,8 @@ def exchange_messages(
     deadline = time.monotonic() + PENDING_INTERVAL_SECONDS
     while response is None or response.status_code is None:
         if (timeout := deadline - time.monotonic()) <= 0:
-            on_pending()
-            deadline = time.monotonic() + PENDING_INTERVAL_SECONDS
+            on_pending()  # a search that finds no leader takes longer than the interval
+            deadline = max(deadline + PENDING_INTERVAL_SECONDS, time.monotonic() + _READ_SECONDS)
             continue
         stream.settimeout(timeout)
         try:

@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Container, Coroutine, Set
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -52,6 +53,8 @@ from fewround.store.repository import Repository
 
 _FULL_STORE_RETRY_SECONDS = 1.0
 _PLAN_POLL_SECONDS = 0.25
+_RESUMPTION_POLL_SECONDS = 0.002
+_RESUMPTION_POLL_COUNT = 100  # it limits the wait for a job that commits or loads a snapshot
 _MAXIMUM_STATUS_FORMULA_LENGTH = 1000
 _UNSUCCESSFUL_STATES = FINAL_STATES - {"complete"}
 
@@ -66,6 +69,8 @@ RunCommit = Callable[[str, CommitRequest, OnCandidate], Awaitable[CommitOutcome]
 class _ActiveJob:
     task: asyncio.Task[None]
     finished: asyncio.Event = field(default_factory=asyncio.Event)
+    may_resume: asyncio.Event = field(default_factory=asyncio.Event)
+    age: float = 0.0  # see `JobOpened`
     execution: Execution | None = None
     store_problem: Reason | None = None
     is_committing: bool = False
@@ -112,10 +117,17 @@ class JobService:
         self._job_ids_by_key = {job.idempotency_key: job.job_id for job in jobs}
 
     def resume_jobs(self) -> None:
-        for status in self._repository.jobs.values():
-            if status.status not in FINAL_STATES:
-                logger.info("job_resumed", job_id=status.job_id)
-                self._start_job(status, None)
+        """Each job keeps its age, and its position among those of its priority and kind."""
+        statuses = list(self._repository.jobs.values())  # in the order of submission
+        unfinished = [item for item in enumerate(statuses) if item[1].status not in FINAL_STATES]
+        queues: defaultdict[tuple[int, str], dict[str, asyncio.Event]] = defaultdict(dict)
+        for index, status in unfinished:
+            logger.info("job_resumed", job_id=status.job_id)
+            job = self._start_job(status, None)
+            job.age = (len(statuses) - index) / len(unfinished)
+            queues[status.priority, status.kind][status.job_id] = job.may_resume
+        for queue in queues.values():
+            self._create_task(self._resume_in_order(queue))
 
     async def submit_job(self, submission: AnySubmission) -> JobStatus:
         async with self._submission_lock:
@@ -236,16 +248,27 @@ class JobService:
             )
         return earlier
 
-    def _start_job(self, status: JobStatus, submission: AnySubmission | None) -> None:
+    async def _resume_in_order(self, queue: dict[str, asyncio.Event]) -> None:
+        """The core starts jobs as they open, and concurrent ones would open in any order."""
+        for job_id, may_resume in queue.items():
+            may_resume.set()
+            for _ in range(_RESUMPTION_POLL_COUNT):
+                if job_id in self.active and job_id not in self._driver.core.jobs:
+                    await asyncio.sleep(_RESUMPTION_POLL_SECONDS)
+
+    def _start_job(self, status: JobStatus, submission: AnySubmission | None) -> _ActiveJob:
         job = _ActiveJob(self._create_task(self._run_job(status, submission)))
         self.active[status.job_id] = job
         job.task.add_done_callback(lambda _: self.active.pop(status.job_id).finished.set())
+        return job
 
     async def _run_job(self, status: JobStatus, submission: AnySubmission | None) -> None:
         """`submission` is None for a job that an earlier leader accepted."""
         job = self.active[status.job_id]
         try:
-            submission = submission or await self._repository.load_submission(status.job_id)
+            if submission is None:
+                submission = await self._repository.load_submission(status.job_id)
+                await job.may_resume.wait()
             async with EarlyRun(partial(self._execute_job, status, submission)) as early:
                 if commit := _get_commit(submission):
                     status = await _retry_while_full(
@@ -351,6 +374,7 @@ class JobService:
             priority=status.priority,
             submitted_at=status.submitted_at,
             delay_timeout=submission.delay_timeout,
+            age=self.active[status.job_id].age,
             client=submission.client,
             expected_share=estimate_work_share(submission, fits, new_blocks, snapshot.row_count),
             change_times=repository.datasets[status.dataset].change_times,

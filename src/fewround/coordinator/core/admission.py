@@ -53,7 +53,8 @@ class Admission:
             if (other.run.job.client, other.run.job.priority) == (job.client, job.priority)
             and other.work <= _WORK_RATIO * work
         )
-        deadline = self._virtual_time + backlog + _DEADLINE_FACTOR * work
+        arrival = -job.age * job.snapshot.row_count if job.age else self._virtual_time
+        deadline = arrival + backlog + _DEADLINE_FACTOR * work
         self._entries[job.job_id] = _Entry(run, work, deadline)
 
     def remove_job(self, job_id: str) -> None:

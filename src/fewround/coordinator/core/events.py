@@ -78,6 +78,7 @@ class JobOpened(Struct, frozen=True, kw_only=True):
     delay_timeout: float
     client: str = ""  # the clients of a priority get equal shares of the cluster
     expected_share: float = 1.0  # of the work of a fit of `snapshot`
+    age: float = 0.0  # of a resumed job: about the fits that each client has had since submission
     change_times: Mapping[str, float] = {}  # `DatasetRecord.change_times`
     # A function, since a later commit may remove the job's blocks. None if no commit can follow.
     get_latest_commit: Callable[[], LatestCommit] | None = None
