@@ -88,7 +88,7 @@ class Site:
     async def wait_for_builds(self):
         self.engine.retain_jobs(set())
         async with asyncio.timeout(60):
-            while self.service._layouts._pending:
+            while self.service._layouts._pending or self.service.warm_up.idle_queue._calls:
                 await asyncio.sleep(0.005)
 
 
@@ -313,7 +313,42 @@ async def test_formula_without_the_month_gets_merged_rows_after_cells(tmp_path, 
     await site.build_layouts(site.create_request(f"{FORMULA} + month"))
     request = site.create_request()
     await site.build_layouts(request)
+    assert site.service._layouts._find_plan(DATASET, request.design).row_share < 0.2
+    assert await site.count_layout_rows(request) == FILE_COUNT * ROW_COUNT
+
+
+@run_in_event_loop
+async def test_moved_file_neither_divides_nor_rebuilds_cells(tmp_path, monkeypatch):
+    site = create_independent_site(tmp_path, monkeypatch, 17)
+    request = site.create_request()
+    await site.build_layouts(request)
+    monkeypatch.setattr(layout_plans, "_CHECK_INTERVAL_SECONDS", 0.0)
+    plan, decoded = (
+        site.service._layouts._find_plan(DATASET, request.design),
+        count_decoded_columns(site, monkeypatch),
+    )
+    plan.next_check_time = 0.0
+    for _ in range(2):
+        assert await site.count_layout_rows(request, site.ranges[1:]) == 7 * ROW_COUNT
+        await site.wait_for_builds()
+    assert plan.groups == [site.ranges]
+    assert not decoded
+    site.data.write_file("0", site.tables[0].slice(1).to_pydict())
+    await site.build_layouts(request, site.ranges[1:])
+    assert plan.groups == [site.ranges[1:]]
+    assert await site.count_layout_rows(request, site.ranges[1:]) == 7 * ROW_COUNT
+
+
+@run_in_event_loop
+async def test_cells_alone_wait_for_idle_time(tmp_path, monkeypatch):
+    site = create_independent_site(tmp_path, monkeypatch, 100)
+    job, request = site.engine._queue.add_entry((5, 0.0)), site.create_request()
+    for _ in range(2 * layout_plans._BUILD_ROUND_COUNT):
+        assert await site.count_layout_rows(request) == 0
     async with asyncio.timeout(60):
-        while site.service._layouts._find_plan(DATASET, request.design).row_share > 0.2:
+        while site.service._layouts._pending:
             await asyncio.sleep(0.005)
+    assert await site.count_layout_rows(request) == 0
+    site.engine._queue.release_entry(job)
+    await site.wait_for_builds()
     assert await site.count_layout_rows(request) == FILE_COUNT * ROW_COUNT

@@ -125,8 +125,8 @@ class ColumnCache:
     ) -> list[CacheKey] | None:
         """Store `value`, for which it may evict the columns `names` of `block_ids`, or unused ones.
 
-        Return the evicted keys, or None if it does not fit. The largest columns go first, since
-        they are the fastest to decode for each byte.
+        Return the keys of the former, or None if it does not fit. The largest columns go first,
+        since they are the fastest to decode for each byte.
         """
         with self._lock:
             candidates = []
@@ -138,13 +138,12 @@ class ColumnCache:
             if kept_bytes + byte_count > self.capacity_bytes:
                 return None
             candidates.sort(key=lambda item: (not item[0], item[1]))
-            evicted_keys = []
+            keys = [x for _, _, x in candidates if x[0] in block_ids and x[-1] in names]
             while candidates and self.used_bytes + byte_count > _FILL_SHARE * self.capacity_bytes:
-                evicted_keys.append(candidates.pop()[2])
-                self._entries.pop_value(evicted_keys[-1])
+                self._entries.pop_value(candidates.pop()[2])
             entry = _Entry(value, byte_count, next(self._clock), time.monotonic())
             self._entries.put_value(key, entry)
-            return evicted_keys
+            return keys
 
     def remove_value(self, key: CacheKey) -> None:
         with self._lock:

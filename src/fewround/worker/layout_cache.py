@@ -68,7 +68,7 @@ class LayoutCache:
         self._entries: dict[_Entry, float] = {}  # with its share of the source's rows
         self._stored: dict[_Entry, tuple[str, StoredLayout]] = {}  # on disk, with their dataset
         self._expansion_counts: dict[_Entry, int] = {}
-        self._evicted_keys: set[CacheKey] = set()  # of the columns that layouts have replaced
+        self._replaced_keys: set[CacheKey] = set()  # of the columns that layouts may evict
 
     @functools.cached_property
     def _part_bytes(self) -> int:
@@ -137,7 +137,7 @@ class LayoutCache:
         """Cells that a design cannot use are slower than cached columns, but faster than files."""
         if entry in self._stored:
             return True
-        has_columns = all(key in self._reader.cache for key in self._evicted_keys)
+        has_columns = all(key in self._reader.cache for key in self._replaced_keys)
         if covers_name_sets(entry.name_sets, list_cell_columns(request.design)):
             self._expansion_counts.pop(entry, None)
             return not (has_columns and 0 < request.thinned_share < _MINIMUM_THINNED_SHARE)
@@ -158,7 +158,8 @@ class LayoutCache:
         merges_rows = request.tries_merging and self._has_duplicates(request, source)
         result = LayoutResult(unmerged_count=int(not merges_rows))
         try:
-            if not (merges_rows or request.name_sets or request.design.roles.where):
+            has_cells = request.name_sets and not request.is_concurrent
+            if not (merges_rows or has_cells or request.design.roles.where):
                 raise UnsupportedRowsError
             with np.errstate(all="ignore"):
                 layout_or_count = self._read_layout(request, entry, source, merges_rows)
@@ -248,10 +249,8 @@ class LayoutCache:
         else:
             block_ids = {x[0] for y in (entry, *entries) if y.key == entry.key for x in y.ranges}
             keys = cache.replace_columns(cache_key, layout, byte_count, block_ids, entry.names)
-            missing = {
-                key for key in self._evicted_keys if key[0] in block_ids and key not in cache
-            }
-            self._evicted_keys = missing.union(key for key in keys or () if key[-1] in entry.names)
+            kept = {key for key in self._replaced_keys if key[0] in block_ids}
+            self._replaced_keys = kept.union(keys or ())
 
     def _list_entries(self) -> list[tuple[_Entry, float]]:
         """Return the entries with their shares, the most compact first."""

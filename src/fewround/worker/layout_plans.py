@@ -31,6 +31,7 @@ Ranges = tuple[RowRange, ...]
 _TOKEN = Token(0, "layout", 0, "")
 _MINIMUM_ROW_COUNT = 500_000  # a round over fewer takes less than 5 ms
 _MAXIMUM_UNCOVERED_SHARE = 1 / 16  # of a task's rows, before its layouts are built again
+_MINIMUM_HELD_SHARE = 7 / 8  # of an unmerged group's rows, since a round reads all of them
 _DELAY_SECONDS = 0.25  # so that the fit's remaining exchanges come first
 # A build costs about this many rounds. If the cores are not idle by then, it runs beside the jobs.
 _BUILD_ROUND_COUNT = 8
@@ -48,8 +49,11 @@ class _Plan:
     names: frozenset[str]
     name_sets: NameSets
     groups: list[Ranges] = field(default_factory=list)
+    former_groups: list[Ranges] = field(default_factory=list)  # in use until a build has ended
     row_share: float = 1.0  # layout rows per source row
     is_rejected: bool = False
+    is_unmerged: bool = False  # its layouts then serve tasks that lack some of their ranges
+    is_scheduled: bool = False  # of an unmerged plan
     next_check_time: float = -math.inf
 
     def serves_design(self, design: Design) -> bool:
@@ -80,7 +84,7 @@ class LayoutPlanner:
             return []
         names = list_predictor_columns(request.design)
         plans = self._list_plans(task.dataset, request.design)
-        return next((plan.groups for plan in plans if plan.names >= names), [])
+        return next((x.former_groups + x.groups for x in plans if x.names >= names), [])
 
     def record_task(self, task: Task, request: object) -> None:
         """Schedule the layouts from which a task like this one, which has ended, would gain."""
@@ -99,6 +103,9 @@ class LayoutPlanner:
             return
         if not plan and self._is_rejected(task.dataset, design, _create_own_plan(design)):
             return
+        if plan and plan.is_unmerged:
+            self._schedule_plan(build, design, plan)
+            return
         if self._pending is None:
             self._pending = build, design
             self._round_count = 0
@@ -108,6 +115,20 @@ class LayoutPlanner:
             work = partial(self._build_layouts, *self._pending, is_concurrent)
             delay_seconds = 0.0 if is_concurrent else _DELAY_SECONDS
             self._queue.submit_work(_TOKEN.job_id, work, delay_seconds, is_concurrent)
+
+    def _schedule_plan(self, task: Task, design: Design, plan: _Plan) -> None:
+        """Cells alone are built only in idle time. Beside jobs, the worker would seem slow."""
+
+        async def build_plan() -> None:
+            try:
+                if plan in self._list_plans(task.dataset, design):
+                    await self._build_plan(task, design, plan, False)
+            finally:
+                plan.is_scheduled = False
+
+        if not plan.is_scheduled:
+            plan.is_scheduled = True
+            self._queue.submit_work(plan, build_plan, _DELAY_SECONDS)
 
     def _try_merging(self, task: Task, design: Design, plan: _Plan) -> None:
         """The rows of `plan` may differ only in a column that `design` lacks, such as a date."""
@@ -166,12 +187,19 @@ class LayoutPlanner:
             design,
             plan.names,
             plan.name_sets,
+            tries_merging=not plan.is_unmerged,
             streamed_row_count=task.is_streaming * count_rows(task.ranges),
             retained_names=tuple(x.names for x in plans if x is not plan),
             is_concurrent=is_concurrent,
         )
-        former_groups, start_time = plan.groups, time.monotonic()
+        plan.former_groups = former_groups = plan.groups
+        start_time = time.monotonic()
         plan.is_rejected = not await self._build_groups(task, request, plan)
+        if is_concurrent and plan.is_unmerged and plan.name_sets:
+            plan.is_rejected = False
+            self._schedule_plan(task, design, plan)
+            return
+        plan.former_groups = []
         plans[:] = [x for x in plans if x is not plan] + [plan] * bool(plan.groups)
         if plan.is_rejected or plan.groups != former_groups:
             structlog.get_logger().info(
@@ -201,6 +229,11 @@ class LayoutPlanner:
             result = LayoutResult(rejected_count=1)
             if isinstance(reply, Contribution):
                 result = unpack_result(reply.aggregate, LayoutResult())
+            plan.is_unmerged |= bool(result.unmerged_count)
+            if result.rejected_count and not set(group) <= set(task.ranges):
+                plan.groups.remove(group)  # one of its other files is gone
+                groups.append(tuple(filter(set(task.ranges).__contains__, group)))
+                continue
             if result.rejected_count:
                 return False
             if result.part_row_count:
@@ -222,14 +255,15 @@ def _create_own_plan(design: Design) -> _Plan:
 def _regroup_ranges(plan: _Plan, ranges: Ranges) -> tuple[list[Ranges], Ranges]:
     """Return the groups to keep, and the ranges that need new ones.
 
-    A single group is built again with the new ranges, whose rows probably equal some of its own.
+    A single merged group is built again with the new ranges, whose rows probably equal its own.
     """
-    groups = list(filter(set(ranges).issuperset, plan.groups))
+    held, share = set(ranges), _MINIMUM_HELD_SHARE if plan.is_unmerged else 1
+    groups = [x for x in plan.groups if count_rows(held.intersection(x)) >= share * count_rows(x)]
     covered = set().union(*groups)
     uncovered = tuple(rows for rows in ranges if rows not in covered)
     if count_rows(uncovered) <= _MAXIMUM_UNCOVERED_SHARE * count_rows(ranges):
         return groups, ()
-    return (groups, uncovered) if len(groups) > 1 else ([], ranges)
+    return (groups, uncovered) if len(groups) > 1 or plan.is_unmerged else ([], ranges)
 
 
 def _split_ranges(ranges: Sequence[RowRange], maximum_row_count: int) -> Iterator[Ranges]:
