@@ -22,10 +22,10 @@ class BusyCluster:
         self._jobs = {}  # by id: the arguments of `submit_job`, and the exchanges that remain
         self._indices = itertools.count()
 
-    def submit_job(self, client, share=1.0, exchange_count=None, **fields):
-        """A fit has two exchanges that accept a quorum, and a round. A refit has a stored round."""
+    def submit_job(self, client, share=1.0, exchange_count=None, step_count=2, **fields):
+        """A fit has `step_count` exchanges with a quorum, and a round. A refit has only a round."""
         job_id = str(next(self._indices))
-        quorums = [True, True, False] if share >= 1 else [False]
+        quorums = [*[True] * step_count, False] if share >= 1 else [False]
         quorums += [False] * ((exchange_count or 0) - len(quorums))
         self._jobs[job_id] = (client, share, exchange_count), quorums
         self.scenario.open_job(job_id, client=client, expected_share=share, **fields)
@@ -140,6 +140,23 @@ def test_job_that_exceeds_its_expected_work_yields_and_still_finishes():
     cluster.add_repeating_clients(["short"])
     assert cluster.run_jobs(10) == ["short"] * 10
     assert "long" in cluster.run_jobs(60)
+
+
+def test_steps_before_a_round_precede_earlier_rounds_unless_they_are_many():
+    cluster = BusyCluster()
+    cluster.submit_job("first")
+    cluster.run_task()
+    cluster.run_task()
+    job_id = cluster.submit_job("second")
+    cluster.run_task()
+    cluster.run_task()
+    assert not cluster.finished
+    assert not cluster.scenario.core.jobs[job_id].exchange.accepts_quorum
+
+    cluster.submit_job("third", step_count=100)
+    for _ in range(25):
+        cluster.run_task()
+    assert cluster.finished == ["first", "second"]
 
 
 def test_priority_precedes_expected_work():

@@ -1,4 +1,4 @@
-"""Which open jobs run, and the order of their tasks on workers. See journal/priority.md.
+"""Which open jobs run, and the order of their tasks on workers. See journal/scheduling.md.
 
 Within a priority, jobs are ordered by a deadline in virtual time, as in weighted fair queueing.
 Virtual time is the work that each client would have received from an equal share of the cluster.
@@ -21,8 +21,9 @@ _WORK_RATIO = 4
 # A job's own work counts this often in its deadline. With 1, the deadline of the job that is about
 # to finish would always be the present, and no short job could precede it.
 _DEADLINE_FACTOR = 2
-_EXCHANGE_SHARE = 0.25  # of a fit's work; a job is charged that for each exchange that reads rows
-_MINIMUM_SHARE = 0.05  # of a fit's work, for a job that reads no row
+# Shares of a fit's work. A job that is charged more than its expected work gets a later deadline.
+_ROUND_SHARE = 0.25
+_MINIMUM_SHARE = 0.05  # of a job, and of an exchange on samples
 
 
 @dataclass(slots=True, eq=False)
@@ -69,15 +70,16 @@ class Admission:
         """Charge the job for `request`, and return the rank of its tasks."""
         entry = self._entries[request.job_id]
         job = entry.run.job
-        share = _EXCHANGE_SHARE * job.snapshot.row_count
-        if request.measures_speed and request.block_ids is None:  # it reads every row
-            entry.charged_work += share
+        round_work = _ROUND_SHARE * job.snapshot.row_count
+        if request.measures_speed and request.block_ids is None:  # it has no stored results
+            work = _MINIMUM_SHARE * job.snapshot.row_count if request.accepts_quorum else round_work
+            entry.charged_work += work
             if entry.charged_work > entry.expected_work:
-                entry.deadline += share
-                self._advance_time(share)
-        if request.accepts_quorum:  # a short step, after which idle workers can start the round
-            self._virtual_time += 1
-            return -job.priority, min(entry.deadline, self._virtual_time + share)
+                entry.deadline += work
+                self._advance_time(work)
+            elif request.accepts_quorum:  # after this short step, idle workers can start the round
+                self._virtual_time += 1
+                return -job.priority, min(entry.deadline, self._virtual_time + round_work)
         return -job.priority, entry.deadline
 
     def iterate_jobs(self) -> Iterator[tuple[JobRun, bool]]:
