@@ -20,6 +20,8 @@ TlsFiles = tuple[str | None, str | None, str | None]  # the arguments of `create
 CALL_TIMEOUT_SECONDS = 15.0  # includes an election, and the retries on a slow disk
 _FIRST_ATTEMPT_SECONDS = 0.5
 _RETRY_DELAY_SECONDS = 0.05
+# Otherwise a new leader opens a connection for each job and client, and the handshakes time out.
+_MAXIMUM_ATTEMPT_COUNT = 4  # at once
 
 # gRPC status codes
 _NOT_FOUND = 5
@@ -39,6 +41,7 @@ class EtcdGateway:
         self.tls_files = tls_files
         self._tls_context = create_client_context(*tls_files) if tls_files else None
         self._index = 0
+        self._attempts = asyncio.Semaphore(_MAXIMUM_ATTEMPT_COUNT)
         self._latencies: dict[str, float] = {}  # of the last successful attempt, by path
         self._session: aiohttp.ClientSession | None = None
 
@@ -46,6 +49,7 @@ class EtcdGateway:
         """Return a gateway for another event loop, which starts at the current member."""
         gateway = copy(self)
         gateway._latencies, gateway._session = {}, None
+        gateway._attempts = asyncio.Semaphore(_MAXIMUM_ATTEMPT_COUNT)
         return gateway
 
     async def call_method(
@@ -73,10 +77,11 @@ class EtcdGateway:
         # On slow disks, a fixed timeout would make every write wait for its own duplicates.
         attempt_seconds = max(_FIRST_ATTEMPT_SECONDS, 2 * self._latencies.get(path, 0))
         while True:
-            index, started_at = self._index, loop.time()
             try:
-                url = self.endpoints[index] + path
-                response = await self._send_request(url, body, attempt_seconds)
+                async with self._attempts:
+                    index, started_at = self._index, loop.time()
+                    url = self.endpoints[index] + path
+                    response = await self._send_request(url, body, attempt_seconds)
                 self._latencies[path] = loop.time() - started_at
                 return response
             except EtcdRejectionError:

@@ -1,0 +1,27 @@
+import asyncio
+
+from fewround.store import etcd_gateway
+from fewround.store.interface import StoreUnavailableError
+from tests.support.stores import run_in_event_loop
+
+
+@run_in_event_loop
+async def test_burst_uses_few_connections_and_leaves_a_failed_member_once(monkeypatch):
+    gateway = etcd_gateway.EtcdGateway(["failed", "healthy"], None)
+    urls, open_counts, open_count = [], [], 0
+
+    async def send_request(url, body, timeout):
+        nonlocal open_count
+        urls.append(url)
+        open_counts.append(open_count := open_count + 1)
+        await asyncio.sleep(0)
+        open_count -= 1
+        if url.startswith("failed"):
+            raise StoreUnavailableError("no answer")
+        return body
+
+    monkeypatch.setattr(gateway, "_send_request", send_request)
+    replies = await asyncio.gather(*(gateway.call_method("kv/range", [x]) for x in range(50)))
+    assert replies == [b"[%d]" % index for index in range(50)]
+    limit = etcd_gateway._MAXIMUM_ATTEMPT_COUNT
+    assert (max(open_counts), urls.count("failed/v3/kv/range")) == (limit, limit)
