@@ -10,8 +10,11 @@ from types import ModuleType
 # They must register no exit handler. journal/command-start-up.md has the gain of each setting.
 _REQUEST_COMMANDS = ("fit", "refit", "dataset")
 _ALLOCATIONS_PER_COLLECTION = 100_000  # more than all their imports allocate
-# `socket`, `ssl` and msgspec import them for functions that these commands do not call.
-_UNUSED_MODULES = ("array", "base64", "msgspec.inspect", "selectors", "textwrap")
+# They are imported for functions that a successful command does not call.
+_UNUSED_MODULES = (
+    *("array", "base64", "selectors", "textwrap", "unicodedata"),
+    *("msgspec.inspect", "msgspec.msgpack", "msgspec.toml", "msgspec.yaml"),
+)
 
 
 def run_process() -> None:
@@ -33,6 +36,8 @@ def _reduce_import_time() -> None:
     _defer_import("platform", system=lambda: os.uname().sysname)  # all that `uuid` calls
     # argparse would search for translations of its messages, which Python does not ship.
     _defer_import("gettext", gettext=str, ngettext=lambda one, other, n: one if n == 1 else other)
+    if sys.version_info < (3, 12):  # `datetime` defines its classes, and replaces them by these
+        sys.modules.setdefault("datetime", importlib.import_module("_datetime"))
     # msgspec would import it, and with it `inspect`, for names that `typing` also has.
     sys.modules.setdefault("typing_extensions", None)  # type: ignore[arg-type]
 

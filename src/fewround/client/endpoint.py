@@ -4,7 +4,7 @@ Responses are parsed by httptools, since `http.client` imports `email`, which sl
 """
 
 import os
-import selectors
+import select
 import socket
 import sys
 import time
@@ -106,10 +106,10 @@ class Endpoint:
                 process_id, stream = self._idle_streams.pop()
             except IndexError:
                 return None
-            with selectors.DefaultSelector() as selector:
-                selector.register(stream, selectors.EVENT_READ)
-                if process_id == os.getpid() and not selector.select(0):
-                    return stream
+            poller = select.poll()
+            poller.register(stream, select.POLLIN)
+            if process_id == os.getpid() and not poller.poll(0):
+                return stream
             stream.close()
 
     def _open_connection(self) -> socket.socket:
