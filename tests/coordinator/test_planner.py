@@ -160,7 +160,7 @@ def test_first_plan_is_made_in_bounded_steps_and_is_balanced(monkeypatch):
     monkeypatch.setattr(work_budget, "BLOCKS_PER_TICK", 100)
     cluster, blocks = create_ring(10, 2000)
     snapshot = Snapshot("claims", "1", tuple(blocks))
-    assert list(cluster.planner.create_plan(snapshot, cluster.locations)) == [100] * 20
+    assert list(cluster.planner.create_plan(snapshot, cluster.locations)) == [100] * 40
     assert max(len(part) for _, part in cluster.create_plan(snapshot).parts) <= 205
 
 
@@ -211,7 +211,7 @@ def test_plan_starts_again_when_most_workers_connect_after_it(monkeypatch):
     cluster.create_plan(snapshot)
     for name in late:
         cluster.registry.add_worker(name)
-    assert sum(cluster.planner.create_plan(snapshot, cluster.locations)) <= len(blocks)
+    assert sum(cluster.planner.create_plan(snapshot, cluster.locations)) <= 2 * len(blocks)
     assert len(list_owners(cluster.create_plan(snapshot))) == len(blocks)
 
 

@@ -58,12 +58,12 @@ class _Removal:
         """Return the count of changes that this step has visited."""
         if self._is_finished:
             return 0
-        changes = list(islice(self._changes, work_budget.BLOCKS_PER_TICK))
+        changes = list(islice(self._changes, work_budget.get_slice_size()))
         removed = [old for _, old, new in changes if old and not new]
         self.paths.update((hash_range((x.id, 0, x.row_count)), x.path) for x in removed)
         if 0 in self.paths or len(self.paths) > _MAXIMUM_REMOVED_COUNT:  # 0 is any empty block
             self._is_finished, self.paths = True, {}
-        elif len(changes) < work_budget.BLOCKS_PER_TICK:
+        elif len(changes) < work_budget.get_slice_size():
             self._is_finished, self.keys = True, np.sort(np.fromiter(self.paths, np.uint64))
         return len(changes)
 
@@ -173,7 +173,7 @@ class BlockLocations:
                 candidates = [*{*known.files}.difference(removed).union(added, copies)]
         others = [file for file in candidates if not snapshot.has_block(file.block_id)]
         self._other_files[worker] = _OtherFiles(snapshot, files, others)
-        return others, len(candidates) + compared_count * work_budget.FILES_PER_BLOCK
+        return others, len(candidates) + 2 * compared_count * work_budget.FILES_PER_BLOCK
 
     def _cut_range(
         self, row_range: RowRange, whole: Sequence[str]

@@ -20,7 +20,7 @@ from fewround.protocol.messages import RowRange, count_rows
 # A block whose assignment may be outdated, and a former holder that may still have its rows.
 _Change = tuple[str, str | None]
 # In one step of a first plan. A part's update has a fixed cost, so it waits for more ranges.
-_UPDATED_PART_COUNT = 32
+_UPDATED_PART_COUNT = 16
 _SLICED_PART_COUNT = 256  # in one step of changes that need several
 _OWNED_BLOCKS_PER_BLOCK = 2  # in a first plan, they take as long as one block without an owner
 
@@ -126,12 +126,13 @@ class _DatasetSchedule:
         """Assign up to `BLOCKS_PER_TICK` blocks, and return their count."""
         remaining_count = limit = work_budget.BLOCKS_PER_TICK
         if self._first_blocks is not None:
-            return self._assign_first_blocks(
-                list(islice(self._first_blocks, limit)), speeds, owners
-            )
+            blocks = list(islice(self._first_blocks, work_budget.get_slice_size()))
+            return self._assign_first_blocks(blocks, speeds, owners)
         if not self._is_applied:
             self._is_applied = self.schedule.apply_changes(_SLICED_PART_COUNT)
             return limit
+        if self._is_sliced:
+            remaining_count = work_budget.get_slice_size()
         former_holders: dict[str, tuple[str | None, ...]] = {}  # by block
         while self._changes and remaining_count:
             for block_id, name in islice(self._changes[0], remaining_count):
@@ -139,6 +140,9 @@ class _DatasetSchedule:
                 remaining_count -= 1
             if remaining_count:
                 self._changes.popleft()
+        if self._changes:
+            later = list(former_holders)[work_budget.get_slice_size() :]
+            self._changes.appendleft(iter([(x, y) for x in later for y in former_holders.pop(x)]))
         for block_id, names in former_holders.items():
             holders = filter(None, (*self._locations.list_holders(block_id), *names))
             self.schedule.remove_block(block_id, dict.fromkeys(holders))
@@ -149,7 +153,7 @@ class _DatasetSchedule:
         self._is_sliced = bool(self._changes)
         self._change_count = max(self._change_count - len(former_holders), 0) * self._is_sliced
         self._is_applied = self.schedule.apply_changes(None if is_single else _UPDATED_PART_COUNT)
-        return limit - remaining_count
+        return limit - remaining_count if is_single else limit
 
     def list_holders(self, rows: RowRange) -> Sequence[str]:
         """`rows` must be assigned, so that no piece of a ready worker begins or ends inside it."""
@@ -159,7 +163,7 @@ class _DatasetSchedule:
         self, blocks: list[Block], speeds: dict[str, float], owners: Owners
     ) -> int:
         """A block that stays whole with its owner skips the general steps, as nearly all do."""
-        limit, workers, owned = work_budget.BLOCKS_PER_TICK, self._workers, self._owned_ranges
+        limit, workers, owned = work_budget.get_slice_size(), self._workers, self._owned_ranges
         share, others = self._snapshot.row_count / (len(workers) or 1), []
         block_ids = [block.id for block in blocks]
         all_holders = self._locations.list_whole_holders(block_ids)
@@ -180,7 +184,7 @@ class _DatasetSchedule:
         is_applied = self.schedule.apply_changes(part_count) and not owned
         if is_applied and len(blocks) < limit:
             self._first_blocks = None
-        cost = len(others) + (len(blocks) - len(others)) // _OWNED_BLOCKS_PER_BLOCK
+        cost = 2 * len(others) + (len(blocks) - len(others)) // _OWNED_BLOCKS_PER_BLOCK
         return cost if is_applied else max(cost, limit // 8)
 
     def _apply_owned_ranges(self, worker: str) -> None:

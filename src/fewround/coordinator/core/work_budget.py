@@ -10,6 +10,11 @@ Work = Iterator[int]
 NEXT_TICK = -1  # the work waits for something else
 
 
+def get_slice_size() -> int:
+    """Return the blocks in a step of long work. They count twice, since they miss the caches."""
+    return -(BLOCKS_PER_TICK // -2)
+
+
 class WorkBudget:
     def __init__(self) -> None:
         self.block_count = BLOCKS_PER_TICK  # what remains; the last step can make it negative
