@@ -66,8 +66,6 @@ The rest was not profiled. Of the first commit, 235 s were its hash exchanges.
 
 ## Not done
 
-- Building `HeldCopies` from nothing takes 55 to 65 s at 1.5 million files, mostly in cache misses. Dividing the files by the first bits
-  of their bucket before merging them should halve that; it is an estimate.
-- A block that was renamed, or a tombstoned copy that stays on a disk, is examined in every commit. After a move of all files, every commit would visit all of them.
-- A checkpoint is written inside the commit that needs it, in a thread. It follows twice as many changes as the dataset has blocks.
+[leader-memory.md](leader-memory.md) and [settled-blocks.md](settled-blocks.md) close the misses above.
+
 - A worker that reconnects sends its next changed inventory whole, and the leader indexes one inventory in one step.

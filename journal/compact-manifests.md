@@ -44,10 +44,10 @@ checkpoints.
 
 - The full manifest is slow. Of its 23 s of expansion, 7 are `searchsorted` on 16-byte strings, once
   for the block list and once for each round. Next: search on 64-bit halves, once per assignment.
-- In that run, saving a result rose from 0.08 s in the first month to 0.31 s in the last, on shared
-  cores. That is not flat, and was not profiled.
-- Replaying the 1,826 entries of the block log took 67 s. A full manifest pays that again for its
-  checkpoint's snapshot, unless that is cached: 92 s, against 25 s the second time.
+- In that run, saving a result rose from 0.08 s in the first month to 0.31 s in the last. That did not recur:
+  `create_stored_result` takes 0.04 s of CPU time at 10,000 files and at 1.5 million.
+- A full manifest replays the block log for its checkpoint's snapshot, unless that is cached. Entry by entry, 1,826
+  entries took 67 s, so they are now applied in batches; that run was not repeated.
 
 ## `refit --commit`
 

@@ -23,9 +23,9 @@ six times. Afterwards it merged the whole array again (1.5 s), and a new leader 
 
 | Option | Result |
 |---|---|
-| Map the files instead of reading them | Rejected: damage after the checksum would reach a commit, and truncation would be a SIGBUS |
+| Map the saved files instead of reading them | Rejected: damage after the checksum would reach a commit, and truncation would be a SIGBUS. A copy without a name is mapped instead; see [leader-memory.md](leader-memory.md) |
 | One run, merged in idle time, as before | It would write 570 MB each night on each coordinator, and a second commit would wait for it |
-| Tombstones for removed blocks | Not built. A removal rewrites its runs and recounts the totals in idle time: 1.5 s at 25 million entries |
+| Tombstones for removed blocks | Not built. A removal rewrites its runs in idle time, and subtracts its entries from the totals |
 | Runs with different sampling rates | The totals would need a full pass each night. New files are sampled at the index's rate instead, which is lowered in idle time once it is 10% too high |
 | Filter words read in chunks of 32,768 hashes | 500,000 look-ups: 0.156 s in 13 runs before, 0.118 s in 17 runs after |
 | Runs in anonymous mappings, and a limit of 4 million entries instead of 8 | Peak memory while 570 MiB are built: 931 MiB before, 878 after, with about 150 for the process itself |
@@ -57,7 +57,7 @@ that from the small files alone, and so missed a small file whose rows were divi
 ## What still visits all blocks
 
 - The compaction search, if every sampled row of a new file, and its lowest hash, is in kept files. That is a real
-  compaction, or data with so few distinct rows that all recur, in which case it happens every night. The next step is to keep
-  the three orders' prefix sums in idle time.
+  compaction, or data with so few distinct rows that all recur, in which case it happens every night. Idle time then
+  sorts the blocks for it; see [settled-blocks.md](settled-blocks.md).
 - One vectorized pass over the runs, if two files share more than 13 sampled rows.
 - The lowest hashes above the sampling rate, which are many only if most files have fewer than four sampled rows.

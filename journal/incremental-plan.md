@@ -81,8 +81,6 @@ to index the copies and to store the result.
 
 ## What remains
 
-- The leader's peak is 2.06 GiB at 1.5 million files, and 2.17 after a restart, against a limit of 2. The core has 0.43 of it, and keeps
-  its own index of holders beside that of the commit's rules. One shared index would save about 0.15.
 - A job that arrives in a new leader's first half minute at 1.5 million files waits for the first plan.
   Vectorizing it for blocks whose owner is known would be the next step.
 - An exchange stops looking for holders once 16,384 ranges are unreachable, so the reason of such a delay
