@@ -117,6 +117,10 @@ def iterate_nights(arguments, directory):
             yield run_night("night right after a failover")
         print(f"Restart of all coordinators: {cluster.restart_coordinators():.1f} s")
         yield run_night("night right after a restart")
+        if arguments.etcd:
+            print(f"Failover: {cluster.replace_leader():.1f} s")
+            wait_for_idle_coordinators(cluster)
+            yield run_night("night after a failover and idle time")
         # A rolling window, whose files stay on the workers.
         for label, start, stop in (("night", 0, 1), ("month", 1, min(31, initial_count))):
             removed_row_count = stop * arguments.workers * file_rows
