@@ -8,7 +8,7 @@ demo: install
 	$(BIN)/fewround demo
 
 test: install
-	tools/install-etcd
+	tools/install-programs
 	$(BIN)/python -c "from fewround.worker.precompilation import compile_kernels; compile_kernels()"
 	$(BIN)/pytest --numprocesses logical --maxprocesses 12 --dist worksteal
 

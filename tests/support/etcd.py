@@ -17,7 +17,7 @@ TOOLS_DIRECTORY = Path(__file__).parents[2] / ".tools" / "bin"
 
 def find_program(name):
     path = shutil.which(name) or shutil.which(name, path=TOOLS_DIRECTORY)
-    assert path is not None, f"{name} is not installed; run tools/install-etcd"
+    assert path is not None, f"{name} is not installed; run tools/install-programs"
     return path
 
 
