@@ -16,7 +16,8 @@ from fewround.protocol import commit, results, selection_results
 
 ROOT = Path(__file__).parents[1]
 PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md"))]
-LINKING_PAGES = [*PAGES, ROOT / "CHANGELOG.md", *sorted((ROOT / "journal").glob("*.md"))]
+LINKING_PAGES = [*PAGES, ROOT / "CHANGELOG.md", ROOT / "tests" / "README.md"]
+LINKING_PAGES += sorted((ROOT / "journal").glob("*.md"))
 MANUAL = "\n".join(page.read_text() for page in PAGES)
 
 
@@ -63,7 +64,7 @@ def test_commands_and_options_are_documented():
 def test_documented_options_exist():
     options = {"--json", "--help", "--version"}.union(*map(list_options, COMMANDS))
     # These pages also show the options of tests and benchmarks.
-    excluded_names = {"guarantees.md", "performance.md", "study.md"}
+    excluded_names = {"performance.md", "study.md"}
     text = "".join(page.read_text() for page in PAGES if page.name not in excluded_names)
     other_programs_options = {"--system", "--now", "--peer-urls"}
     assert set(re.findall(r"(?<![\w-])--[a-z][a-z0-9-]*", text)) - options == other_programs_options

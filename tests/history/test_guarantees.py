@@ -1,4 +1,4 @@
-"""docs/guarantees.md names every check of the history checker, and only checks that exist."""
+"""tests/README.md names every check of the history checker, and only checks that exist."""
 
 import re
 from pathlib import Path
@@ -7,7 +7,7 @@ from tests.history.checker import CHECKS
 from tests.history.nightly.checks import CHECKS as NIGHTLY_CHECKS
 
 TESTS_DIRECTORY = Path(__file__).parents[1]
-PAGE = (TESTS_DIRECTORY.parent / "docs" / "guarantees.md").read_text()
+PAGE = (TESTS_DIRECTORY / "README.md").read_text()
 
 
 def test_page_names_exactly_the_checks_of_the_checker():
