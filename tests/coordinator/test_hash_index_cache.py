@@ -40,7 +40,7 @@ class Site:
         monkeypatch.setattr(hash_index, "_MINIMUM_SAMPLED_ROWS", 500)
         monkeypatch.setattr(hash_index, "_SAMPLED_ROWS_PER_ROOT", 10)
         monkeypatch.setattr(exchanges, "_MAXIMUM_EXCHANGE_BLOCKS", 5)
-        for source in (exchanges.HashExchanges, exchanges.SavedSamples):
+        for source in (exchanges.HashExchanges, exchanges.SavedHashSamples):
             monkeypatch.setattr(source, "collect_samples", self._create_source(source))
 
     def _create_source(self, source):
@@ -157,13 +157,13 @@ async def test_restart_requests_only_the_samples_that_the_disk_lacks(site):
     await site.commit(leader)
     await leader.cache.save_index("claims")
     await site.expect_refusal(site.start_coordinator("a"), first[0])
-    assert not site.requested[exchanges.SavedSamples]
+    assert not site.requested[exchanges.SavedHashSamples]
 
     shutil.copytree(site.root / "a", site.root / "stale")
     later = site.write_file(900)
     await site.commit(leader)
     await site.expect_refusal(site.start_coordinator("stale"), later)
-    assert site.requested[exchanges.SavedSamples] == [later.block_id]
+    assert site.requested[exchanges.SavedHashSamples] == [later.block_id]
 
 
 @run_in_event_loop
@@ -183,7 +183,7 @@ async def test_standby_leaves_only_the_delivery_to_its_first_commit(site):
         await site.commit(leader)
         site.requested.clear()
         assert await standby.samples.prepare_index("claims", SETTINGS, site.blocks, None)
-        assert site.requested == {exchanges.SavedSamples: sorted(x.block_id for x in files)}
+        assert site.requested == {exchanges.SavedHashSamples: sorted(x.block_id for x in files)}
     site.requested.clear()
     await site.expect_refusal(standby, files[0])
     assert list(map(len, site.requested.values())) == [1]
@@ -195,10 +195,10 @@ async def test_commit_continues_the_preparation_that_it_ends(site):
     await site.commit(site.start_coordinator("a"))
     leader = site.start_coordinator("b")
     preparation = leader.samples.prepare_index("claims", SETTINGS, site.blocks, None)
-    while len(site.requested[exchanges.SavedSamples]) < 20:
+    while len(site.requested[exchanges.SavedHashSamples]) < 20:
         await asyncio.sleep(0)
     await site.expect_refusal(leader, files[0])
-    assert preparation.cancelled() and len(site.requested[exchanges.SavedSamples]) <= 45
+    assert preparation.cancelled() and len(site.requested[exchanges.SavedHashSamples]) <= 45
     await site.check_index(leader)
 
 

@@ -28,7 +28,7 @@ from fewround.protocol.specification import FitOptions, ModelSpecification
 from fewround.storage.decoder import FileDecoder
 from fewround.storage.disk_cache import DiskCache
 from fewround.storage.reader import BlockReader
-from fewround.worker.priority import CoreQueue, Scan
+from fewround.worker.priority import CoreQueue, ScanProgress
 from fewround.worker.runner import TaskRunner
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.designs import bind_tables
@@ -304,12 +304,12 @@ async def test_concurrent_fits_share_their_decodes(tmp_path, monkeypatch):
 
 def test_later_scans_catch_up_and_then_take_turns():
     queue = CoreQueue()
-    first = queue.add_entry((0, 1.0), Scan(DATASET, "first", 0))
+    first = queue.add_entry((0, 1.0), ScanProgress(DATASET, "first", 0))
     queue.advance_scan(first, 2)
-    second = queue.add_entry((0, 2.0), Scan(DATASET, "second", 0))
+    second = queue.add_entry((0, 2.0), ScanProgress(DATASET, "second", 0))
     others = [
-        queue.add_entry((1, 0.0), Scan(DATASET, "low priority", 0)),
-        queue.add_entry((0, 3.0), Scan("another dataset", "third", 0)),
+        queue.add_entry((1, 0.0), ScanProgress(DATASET, "low priority", 0)),
+        queue.add_entry((0, 3.0), ScanProgress("another dataset", "third", 0)),
         queue.add_entry((0, 4.0)),
     ]
     turns = []
@@ -322,11 +322,11 @@ def test_later_scans_catch_up_and_then_take_turns():
 
 def test_a_stream_of_later_jobs_cannot_starve_a_scan():
     queue = CoreQueue()
-    first = queue.add_entry((0, 0.0), Scan(DATASET, "first", 0))
+    first = queue.add_entry((0, 0.0), ScanProgress(DATASET, "first", 0))
     queue.advance_scan(first, 1)
     is_running = []
     for index in range(1, 40):
-        entry = queue.add_entry((0, index), Scan(DATASET, str(index), 0))
+        entry = queue.add_entry((0, index), ScanProgress(DATASET, str(index), 0))
         is_running.append(first.may_proceed.is_set())
         queue.release_entry(entry)
     assert is_running == [False] * 16 + [True] * 23

@@ -26,6 +26,7 @@ from fewround.protocol.hash_samples import (
     pack_counts,
 )
 from fewround.protocol.rows import Batch, Column
+from fewround.protocol.schema import ColumnTypes
 from fewround.storage.disk_cache import DiskCache
 
 _FILTER_MASK = 2**20 - 1
@@ -38,12 +39,12 @@ class HashResult:
 
 
 class HashRequest(ColumnRequest[HashResult], frozen=True):
-    """Asks for every row hash up to at least `maximum_hash`. Its columns are not cached."""
+    """Samples every row hash up to at least `maximum_hash`. Its columns are not cached."""
 
     settings: HashSettings
     maximum_hash: Hash
     search_hashes: tuple[Hash, ...] = ()  # to look for in all rows, sampled or not
-    reads_files: bool = True  # False asks only for the samples that the worker has saved
+    reads_files: bool = True  # False returns only the samples that the worker has saved
     # Both are zero for a night's delivery. Otherwise the commit does work for the next fit.
     snapshot_row_count: int = 0
     worker_row_count: int = 0  # of the delivery, for each holder
@@ -55,6 +56,18 @@ class HashRequest(ColumnRequest[HashResult], frozen=True):
     @property
     def uses_column_cache(self) -> bool:
         return False  # it reads every column, and those that no model uses must evict none
+
+    @property
+    def hashed_types(self) -> ColumnTypes:
+        return self.settings.column_types
+
+    @property
+    def is_divided_by_segment(self) -> bool:
+        return True
+
+    @property
+    def has_next_task(self) -> bool:
+        return False  # a reserved core would delay the round of the refit that follows
 
     def create_result(self) -> HashResult:
         return HashResult()

@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from fewround.protocol import results
 from fewround.protocol.aggregate import Aggregate, Label, Result, unpack_result
+from fewround.protocol.schema import ColumnTypes
 
 ROUND_NAME = "round"  # of the exchanges that are listed under `manifest.rounds`
 QUORUM_SHARE = 0.75
@@ -45,6 +46,31 @@ class Request(Struct, Generic[Result], frozen=True, tag=True):
 
     @property
     def uses_column_cache(self) -> bool:
+        return True
+
+    @property
+    def hashed_types(self) -> ColumnTypes | None:
+        """The logical types in which a commit hashes its columns, or None for any other pass."""
+        return None
+
+    @property
+    def is_divided_by_segment(self) -> bool:
+        """Whether a worker gives each segment whole to one core, which keeps its columns."""
+        return False
+
+    @property
+    def has_next_task(self) -> bool:
+        """Whether the job usually sends another task at once, for which a core stays reserved."""
+        return True
+
+    @property
+    def is_idle_work(self) -> bool:
+        """Whether it only speeds up later jobs, so that it adds nothing to the column cache."""
+        return False
+
+    @property
+    def waits_for_core(self) -> bool:
+        """Whether its task pauses between batches while a task of a lower rank is running."""
         return True
 
 

@@ -272,7 +272,7 @@ class FileTotals(Record, kw_only=True):
     expected: float
 
 
-class TermChange(Record, kw_only=True):
+class TermEffectChange(Record, kw_only=True):
     term: str
     change: float  # the standard deviation over the rows of the change in the term's effect
 
@@ -289,7 +289,7 @@ class Limit(Record, kw_only=True):
     bound: float | None  # of the magnitude of `value`
     status: LimitStatus
     files: list[FileTotals] = []
-    terms: list[TermChange] = []
+    terms: list[TermEffectChange] = []
 
 
 class RefitChanges(Record, kw_only=True):

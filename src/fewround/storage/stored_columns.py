@@ -48,7 +48,7 @@ class StoredColumns:
             return None
         stored = self._loads.load_value(get_disk_keys(rows, name), StoredColumn)
         if stored is None and (used := self._used_rows.get(rows)):
-            used.byte_counts.pop(name, None)  # its next use has it saved again
+            used.byte_counts.pop(name, None)  # so that the column is saved after its next use
         return None if stored is None else stored.column
 
     def record_decoding(self, name: str, row_count: int, seconds: float) -> None:
@@ -74,7 +74,7 @@ class StoredColumns:
         """Save the used columns, if they will stay in the page cache or the device is fast."""
         used_rows = list(self._used_rows.items())
         byte_count = sum(sum(list(used.byte_counts.values())) for _, used in used_rows)
-        needs_probe = exceeds_page_cache(byte_count * self._disk_cache.process_count)
+        needs_device_timing = exceeds_page_cache(byte_count * self._disk_cache.process_count)
         for rows, used in used_rows:
             unsaved_names = list(used.unsaved_names)
             names = [
@@ -89,11 +89,11 @@ class StoredColumns:
                 stored = StoredColumn(column, decoding_seconds=seconds)
                 if not self._loads.save_value(get_disk_keys(rows, name), stored):
                     return
-            if names and needs_probe:
+            if names and needs_device_timing:
                 all_keys = [get_disk_keys(rows, name) for name in names]
                 if not self._loads.is_device_faster(all_keys, StoredColumn):
                     return
-                needs_probe = False
+                needs_device_timing = False
             used.unsaved_names.difference_update(unsaved_names)
 
 

@@ -37,7 +37,8 @@ from fewround.worker.stored_layouts import MissingPartError, StoredLayout, save_
 
 _MAXIMUM_PART_BYTES = 2**28
 _PART_SHARE = 1 / 16  # of a process's memory; a build needs about 3 times this beside the cache
-_PROBE_BYTES_PER_ROW = 16  # so that a probe reads about as many rows as the longest merge
+# `_has_duplicates` reads one row for this many bytes of a part, about as the longest merge does.
+_DUPLICATE_TEST_BYTES_PER_ROW = 16
 _MAXIMUM_DISTINCT_SHARE = 0.7  # of the rows, for merging
 _MAXIMUM_COST_SHARE = 0.7  # of a round over the source's rows; a slower layout is not kept
 COMPACT_ROW_SHARE = 0.5  # a layout with fewer of its source's rows evicts any column
@@ -175,7 +176,7 @@ class LayoutCache:
 
     def _has_duplicates(self, request: LayoutRequest, source: RowSource) -> bool:
         batches = source.iterate_batches(sorted(request.names), True)
-        share = estimate_distinct_share(batches, self._part_bytes // _PROBE_BYTES_PER_ROW)
+        share = estimate_distinct_share(batches, self._part_bytes // _DUPLICATE_TEST_BYTES_PER_ROW)
         return share <= _MAXIMUM_DISTINCT_SHARE
 
     def _read_layout(

@@ -35,7 +35,7 @@ _MINIMUM_HELD_SHARE = 7 / 8  # of an unmerged group's rows, since a round reads 
 _DELAY_SECONDS = 0.25  # so that the fit's remaining exchanges come first
 # A build costs about this many rounds. If the cores are not idle by then, it runs beside the jobs.
 _BUILD_ROUND_COUNT = 8
-_CHECK_INTERVAL_SECONDS = 15.0  # after it, a round has evicted layouts built again
+_CHECK_INTERVAL_SECONDS = 15.0  # between two checks for evicted layouts
 _RETRY_INTERVAL_SECONDS = 3600.0  # after a rejected layout
 _MAXIMUM_PLAN_COUNT = 4  # for each key
 _MAXIMUM_KEY_COUNT = 16
@@ -43,7 +43,7 @@ _MAXIMUM_REJECTION_COUNT = 256
 
 
 @dataclass(slots=True, eq=False)
-class _Plan:
+class _LayoutPlan:
     """The layouts of one set of columns. Each core has one for its part of each group."""
 
     names: frozenset[str]
@@ -57,26 +57,26 @@ class _Plan:
     next_check_time: float = -math.inf
 
     def serves_design(self, design: Design) -> bool:
-        """Merged rows gain even if the design cannot use their cells."""
+        """A plan that merges rows is faster even for a design that cannot use its cells."""
         name_sets = list_cell_columns(design)
         has_gain = self.row_share < COMPACT_ROW_SHARE or covers_name_sets(self.name_sets, name_sets)
         is_own = name_sets == self.name_sets
         return self.names >= list_predictor_columns(design) and (has_gain or is_own)
 
-    def includes_plan(self, other: "_Plan") -> bool:
+    def includes_plan(self, other: "_LayoutPlan") -> bool:
         return self.names >= other.names and self.name_sets >= other.name_sets
 
 
 class LayoutPlanner:
     def __init__(self, queue: IdleQueue) -> None:
         self._queue = queue
-        self._plans = LruCache[tuple[str, bytes], list[_Plan]](_MAXIMUM_KEY_COUNT)
+        self._plans = LruCache[tuple[str, bytes], list[_LayoutPlan]](_MAXIMUM_KEY_COUNT)
         # The time of the next attempt, by dataset, key and the columns that have had no layout.
         self._retry_times = LruCache[tuple[str, bytes, frozenset[str], NameSets], float](
             _MAXIMUM_REJECTION_COUNT
         )
         self._pending: tuple[Task, Design] | None = None  # whose layouts are being built
-        self._round_count = 0  # that have needed a build since `_pending` was set
+        self._round_count = 0  # the rounds without a layout since `_pending` was set
 
     def list_groups(self, task: Task, request: object) -> list[Ranges]:
         """Return the sets of ranges that a step must not divide, or it would have no layout."""
@@ -116,8 +116,8 @@ class LayoutPlanner:
             delay_seconds = 0.0 if is_concurrent else _DELAY_SECONDS
             self._queue.submit_work(_TOKEN.job_id, work, delay_seconds, is_concurrent)
 
-    def _schedule_plan(self, task: Task, design: Design, plan: _Plan) -> None:
-        """Cells alone are built only in idle time. Beside jobs, the worker would seem slow."""
+    def _schedule_plan(self, task: Task, design: Design, plan: _LayoutPlan) -> None:
+        """An unmerged layout is built only in idle time, or the worker would be rated as slow."""
 
         async def build_plan() -> None:
             try:
@@ -130,16 +130,16 @@ class LayoutPlanner:
             plan.is_scheduled = True
             self._queue.submit_work(plan, build_plan, _DELAY_SECONDS)
 
-    def _try_merging(self, task: Task, design: Design, plan: _Plan) -> None:
+    def _try_merging(self, task: Task, design: Design, plan: _LayoutPlan) -> None:
         """The rows of `plan` may differ only in a column that `design` lacks, such as a date."""
-        merged = _Plan(list_predictor_columns(design), frozenset())
+        merged = _LayoutPlan(list_predictor_columns(design), frozenset())
         if plan.row_share < COMPACT_ROW_SHARE or plan.names == merged.names or design.roles.where:
             return
         if not self._is_rejected(task.dataset, design, merged):
             work = partial(self._build_plan, task, design, merged, False)
             self._queue.submit_work((_TOKEN.job_id, merged.names), work, _DELAY_SECONDS)
 
-    def _list_plans(self, dataset: str, design: Design) -> list[_Plan]:
+    def _list_plans(self, dataset: str, design: Design) -> list[_LayoutPlan]:
         """Return the list that is stored, sorted with the most compact plan first."""
         key = dataset, compute_layout_key(design)
         if (plans := self._plans.get_value(key)) is None:
@@ -147,10 +147,10 @@ class LayoutPlanner:
         plans.sort(key=lambda plan: plan.row_share)
         return plans
 
-    def _find_plan(self, dataset: str, design: Design) -> _Plan | None:
+    def _find_plan(self, dataset: str, design: Design) -> _LayoutPlan | None:
         return next((x for x in self._list_plans(dataset, design) if x.serves_design(design)), None)
 
-    def _is_rejected(self, dataset: str, design: Design, plan: _Plan) -> bool:
+    def _is_rejected(self, dataset: str, design: Design, plan: _LayoutPlan) -> bool:
         """More columns never give fewer rows or cells, so a rejection also holds for supersets."""
         key, now = (dataset, compute_layout_key(design)), time.monotonic()
         return any(
@@ -161,11 +161,11 @@ class LayoutPlanner:
             for item in self._retry_times.list_keys()
         )
 
-    def _create_plan(self, dataset: str, design: Design) -> _Plan:
-        """It extends the most compact plan, so that a sequence of formulas needs few builds."""
+    def _create_plan(self, dataset: str, design: Design) -> _LayoutPlan:
+        """Extend the most compact plan by `design`, so that similar formulas share a build."""
         plans, plan = self._list_plans(dataset, design), _create_own_plan(design)
         if plans and (plan.name_sets or plans[0].row_share < COMPACT_ROW_SHARE):
-            joined = _Plan(plan.names | plans[0].names, plan.name_sets | plans[0].name_sets)
+            joined = _LayoutPlan(plan.names | plans[0].names, plan.name_sets | plans[0].name_sets)
             plan = plan if self._is_rejected(dataset, design, joined) else joined
         kept = [x for x in plans if x.row_share < COMPACT_ROW_SHARE or not plan.includes_plan(x)]
         plans[:] = [*sorted(kept, key=lambda x: x.next_check_time)[1 - _MAXIMUM_PLAN_COUNT :], plan]
@@ -180,7 +180,7 @@ class LayoutPlanner:
                 self._pending = None
 
     async def _build_plan(
-        self, task: Task, design: Design, plan: _Plan, is_concurrent: bool
+        self, task: Task, design: Design, plan: _LayoutPlan, is_concurrent: bool
     ) -> None:
         plans = self._list_plans(task.dataset, design)
         request = LayoutRequest(
@@ -214,7 +214,7 @@ class LayoutPlanner:
             key = task.dataset, compute_layout_key(design), plan.names, plan.name_sets
             self._retry_times.put_value(key, plan.next_check_time)
 
-    async def _build_groups(self, task: Task, request: LayoutRequest, plan: _Plan) -> bool:
+    async def _build_groups(self, task: Task, request: LayoutRequest, plan: _LayoutPlan) -> bool:
         """Return whether every layout is cached. New ranges are first tried as one group."""
         plan.groups, new_ranges = _regroup_ranges(plan, task.ranges)
         groups = deque(filter(None, (*plan.groups, new_ranges)))
@@ -248,11 +248,11 @@ class LayoutPlanner:
         return True
 
 
-def _create_own_plan(design: Design) -> _Plan:
-    return _Plan(list_predictor_columns(design), list_cell_columns(design))
+def _create_own_plan(design: Design) -> _LayoutPlan:
+    return _LayoutPlan(list_predictor_columns(design), list_cell_columns(design))
 
 
-def _regroup_ranges(plan: _Plan, ranges: Ranges) -> tuple[list[Ranges], Ranges]:
+def _regroup_ranges(plan: _LayoutPlan, ranges: Ranges) -> tuple[list[Ranges], Ranges]:
     """Return the groups to keep, and the ranges that need new ones.
 
     A single merged group is built again with the new ranges, whose rows probably equal its own.

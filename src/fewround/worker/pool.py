@@ -14,7 +14,6 @@ from msgspec.structs import replace
 from fewround.children.calls import CallChannel, ChannelClosedError
 from fewround.children.supervisor import ChildProcess, supervise_child
 from fewround.passes.registry import inspect_request
-from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.aggregate import merge_aggregates
 from fewround.protocol.messages import Contribution, Task, TaskFailure, count_rows
 from fewround.storage.scanner import Scanner
@@ -32,7 +31,7 @@ from fewround.worker.engine import EngineSettings
 _TIMEOUT_SECONDS = 120.0, HEARTBEAT_SECONDS + 10.0
 _ATTEMPT_COUNT = 3  # a task that kills every child must fail in the end
 _LISTING_TIMEOUT_SECONDS = 0.5
-_HASH_GROUPS_PER_CHILD = 8
+_SEGMENT_GROUPS_PER_CHILD = 8
 _SMALL_RANGE_ROW_COUNT = 250_000  # below this mean, rows are a poor measure of the hashing time
 
 
@@ -77,14 +76,14 @@ class EnginePool:
         self._scanner = scanner
         self._settings = settings
         cores = sorted(os.sched_getaffinity(0))
-        self._cores = cores if len(cores) == len(processes) else None  # None if cores are to spare
+        self._cores = cores if len(cores) == len(processes) else None  # None if the counts differ
         self._children = [self._adopt_child(*item) for item in enumerate(processes)]
         self._assignments: dict[str, RowAssignment] = {}  # by dataset
         self._generation = scanner.generation
 
     def balance_task(self, task: Task) -> None:
         request = inspect_request(task.request)
-        if not (request.is_stored or _is_hashing_small_ranges(task)):
+        if not (request.is_stored or _is_divided_on_demand(task)):
             self._get_assignment(task.dataset).balance_ranges(task.ranges)
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
@@ -132,15 +131,16 @@ class EnginePool:
     def _divide_task(self, task: Task) -> dict[int, Iterator[Ranges]]:
         """Return the parts of each child that has any."""
         list_boundaries = partial(self._list_boundaries, task.dataset)
-        if _is_hashing_small_ranges(task):  # a free child takes the next part
-            group_count = _HASH_GROUPS_PER_CHILD * len(self._children)
+        request = inspect_request(task.request)
+        if _is_divided_on_demand(task):
+            group_count = _SEGMENT_GROUPS_PER_CHILD * len(self._children)
             groups = iter(group_segments(task.ranges, group_count, list_boundaries))
             first_groups = zip(range(len(self._children)), groups, strict=False)
             return {index: chain([group], groups) for index, group in first_groups}
         assignment = self._get_assignment(task.dataset)
-        if inspect_request(task.request).is_stored:
+        if request.is_stored:
             parts = divide_stored_ranges(assignment, task.ranges)
-        elif isinstance(inspect_request(task.request), HashRequest):  # it keeps the columns
+        elif request.is_divided_by_segment:
             parts = divide_segments(assignment, task.ranges, list_boundaries)
         else:
             parts = assignment.divide_ranges(task.ranges)
@@ -151,7 +151,7 @@ class EnginePool:
         }
 
     def _adopt_child(self, index: int, process: ChildProcess) -> _Child:
-        """Pin it, or the scheduler often wakes two children on one core."""
+        """Pin `process` to core `index`, since the scheduler often runs two children on one."""
         if self._cores:
             with suppress(OSError):  # the process has ended, or the core has been withdrawn
                 os.sched_setaffinity(process[0], [self._cores[index]])
@@ -208,9 +208,10 @@ class EnginePool:
                 child.refresh_files()
 
 
-def _is_hashing_small_ranges(task: Task) -> bool:
-    is_hashing = isinstance(inspect_request(task.request), HashRequest)
-    return is_hashing and count_rows(task.ranges) < _SMALL_RANGE_ROW_COUNT * len(task.ranges)
+def _is_divided_on_demand(task: Task) -> bool:
+    """Return whether each free child takes the next group of segments, which suits small files."""
+    is_divided = inspect_request(task.request).is_divided_by_segment
+    return is_divided and count_rows(task.ranges) < _SMALL_RANGE_ROW_COUNT * len(task.ranges)
 
 
 def _merge_replies(replies: Sequence[Contribution], seconds: float) -> Contribution:

@@ -16,14 +16,16 @@ class TaskCancelledError(BaseException):
 
 
 @dataclass(slots=True, eq=False)
-class Scan:
+class ScanProgress:
     """The progress of one exchange's tasks through rows that exceed the column cache."""
 
     dataset: str
     job_id: str
     exchange_index: int
     row_count: int = 0  # read so far
-    follower_ids: set[str] = field(default_factory=set)  # the jobs that it has waited for
+    follower_ids: set[str] = field(
+        default_factory=set
+    )  # the later jobs for which this scan has paused
 
 
 @dataclass(order=True, slots=True)
@@ -32,7 +34,7 @@ class QueueEntry:
 
     rank: tuple[int, float]
     sequence: int
-    scan: Scan | None = field(default=None, compare=False)
+    scan: ScanProgress | None = field(default=None, compare=False)
     waited_seconds: float = field(default=0.0, compare=False)
     reading_since: float = field(default=math.inf, compare=False)  # monotonic; inf between reads
     is_cancelled: bool = field(default=False, compare=False)
@@ -56,7 +58,7 @@ class CoreQueue:
         self._sequence = itertools.count()
         self._running: QueueEntry | None = None
 
-    def add_entry(self, rank: tuple[int, float], scan: Scan | None = None) -> QueueEntry:
+    def add_entry(self, rank: tuple[int, float], scan: ScanProgress | None = None) -> QueueEntry:
         entry = QueueEntry(rank, next(self._sequence), scan)
         with self._lock:
             insort(self._entries, entry)

@@ -1,4 +1,4 @@
-"""The `Engine` of one core. Tasks take turns in threads, so that the event loop keeps answering."""
+"""The `Engine` of one core. Tasks run in threads, one at a time, off the event loop."""
 
 import asyncio
 import math
@@ -17,10 +17,8 @@ import structlog
 
 from fewround.passes.execution import run_request
 from fewround.passes.inference.cluster_sketch import read_sketch_key
-from fewround.passes.layouts.request import LayoutRequest
 from fewround.passes.registry import decode_request, inspect_request
 from fewround.passes.row_cache import RowCache
-from fewround.passes.row_hashes import HashRequest
 from fewround.passes.shared_cache import SharedCache
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.exchange import Request
@@ -32,7 +30,7 @@ from fewround.storage.reader import BlockReader, BlockUnavailableError
 from fewround.storage.reservation import extend_reservation
 from fewround.worker.engine import IDLE_RANK, PREPARATION_JOB_ID
 from fewround.worker.layout_cache import LayoutCache
-from fewround.worker.priority import CoreQueue, QueueEntry, Scan
+from fewround.worker.priority import CoreQueue, QueueEntry, ScanProgress
 from fewround.worker.read_timeout import READ_TIMEOUT_SECONDS, wait_for_reader
 
 # A job's core stays idle this long for its next task, if only jobs of lower priority wait. A batch
@@ -110,7 +108,7 @@ class TaskRunner:
         self._row_caches: defaultdict[str, dict[tuple[RowRange, ...], RowCache]] = defaultdict(dict)
         self._reserved_entries: dict[str, list[QueueEntry]] = {}  # by job id
         self._block_ids: defaultdict[str, set[str]] = defaultdict(set)  # by job id
-        self._scans: dict[str, Scan] = {}  # by job id
+        self._scans: dict[str, ScanProgress] = {}  # by job id
         self._datasets: dict[str, str] = {}  # by job id
         self._last_block_ids: dict[str, set[str]] = {}  # by dataset, of the last job that ended
 
@@ -170,8 +168,7 @@ class TaskRunner:
             if task.rank < _QUIET_RANK:
                 delay = self._queue.add_entry(_QUIET_RANK)
                 loop.call_later(_QUIET_SECONDS, self._queue.release_entry, delay)
-            # A commit's job has no next task, and the refit's round may be waiting.
-            if aggregate is None or isinstance(inspect_request(task.request), HashRequest):
+            if aggregate is None or not inspect_request(task.request).has_next_task:
                 self._queue.release_entry(entry)
             else:
                 self._reserved_entries.setdefault(task.token.job_id, []).append(entry)
@@ -180,13 +177,13 @@ class TaskRunner:
         seconds = time.perf_counter() - start_time - entry.waited_seconds
         return Contribution(task.token, task.index, count_rows(task.ranges), seconds, aggregate)
 
-    def _get_scan(self, task: Task) -> Scan | None:
+    def _get_scan(self, task: Task) -> ScanProgress | None:
         """The steps of a task continue one scan."""
         if not (task.is_streaming and _uses_column_cache(task)):
             return None
         job_id, index = task.token.job_id, task.token.exchange_index
         if job_id not in self._scans or self._scans[job_id].exchange_index != index:
-            self._scans[job_id] = Scan(task.dataset, job_id, index)
+            self._scans[job_id] = ScanProgress(task.dataset, job_id, index)
         return self._scans[job_id]
 
     def _activate_blocks(self, task: Task) -> None:
@@ -213,10 +210,8 @@ class TaskRunner:
     def _start_thread(self, task: Task, entry: QueueEntry) -> asyncio.Future[Aggregate]:
         request, ranges = decode_request(task.request), task.ranges
         reader = self._reader
-        if isinstance(request, HashRequest):
-            reader = reader.create_uncached_reader(request.settings.column_types)
-        elif not request.uses_column_cache:
-            reader = reader.create_uncached_reader()
+        if not request.uses_column_cache:
+            reader = reader.create_uncached_reader(request.hashed_types)
         elif not _uses_column_cache(task):
             reader = reader.create_read_only_reader()
         rows = _TaskRows(
@@ -247,7 +242,7 @@ class TaskRunner:
             other_cache = RowCache(self._shared_cache, cache.disk_cache)
             return run_request(request, others, other_cache, self._get_key)
 
-        if isinstance(request, LayoutRequest) and request.is_concurrent:
+        if not request.waits_for_core:
             rows = replace(rows, check_interrupt=rows.entry.check_cancellation)
         try:
             rows.check_interrupt()
@@ -258,5 +253,5 @@ class TaskRunner:
 
 def _uses_column_cache(task: Task) -> bool:
     request = inspect_request(task.request)
-    is_preparation = task.token.job_id == PREPARATION_JOB_ID or isinstance(request, LayoutRequest)
+    is_preparation = task.token.job_id == PREPARATION_JOB_ID or request.is_idle_work
     return request.uses_column_cache and not is_preparation

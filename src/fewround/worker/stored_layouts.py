@@ -15,7 +15,7 @@ from fewround.protocol.messages import RowRange, count_rows
 from fewround.storage.disk_cache import TEMPORARY_PREFIX
 from fewround.storage.timed_loads import DiskKeys, TimedLoads, TimedValue, exceeds_page_cache
 
-# Of the decoding that a byte of a layout saves, if no rows are merged.
+# The seconds of decoding that one byte of a layout saves, if no rows are merged.
 _BYTE_SECONDS = 2e-9
 
 
@@ -88,14 +88,14 @@ def save_layout(
 ) -> StoredLayout | None:
     """Return None if the disk is full, or too slow for the layouts of `streamed_row_count` rows."""
     files, row_count = _PartFiles(loads, min(ranges)[0], len(layout.parts)), count_rows(ranges)
-    needs_probe = exceeds_page_cache(layout.count_bytes() * streamed_row_count / row_count)
+    needs_device_timing = exceeds_page_cache(layout.count_bytes() * streamed_row_count / row_count)
     for keys, part in zip(files.keys, layout.parts, strict=True):
         check_interrupt()
         seconds = _BYTE_SECONDS * part.count_bytes() * row_count / layout.count_rows()
         if not loads.save_value(keys, _StoredPart(part, decoding_seconds=seconds)):
             return None
         if (
-            needs_probe
+            needs_device_timing
             and keys == files.keys[0]
             and not loads.is_device_faster([keys], _StoredPart)
         ):

@@ -22,8 +22,8 @@ from fewround.coordinator.hashing.exchanges import (
     IDLE_PRIORITY,
     HashExchanges,
     HashingError,
-    SampleSource,
-    SavedSamples,
+    HashSampleSource,
+    SavedHashSamples,
     iterate_groups,
 )
 from fewround.coordinator.hashing.index_cache import HashIndexCache, SnapshotIndex
@@ -64,13 +64,13 @@ _T = TypeVar("_T")
 
 
 def create_hash_settings(store_id: str, dataset: DatasetRecord, schema: Schema) -> HashSettings:
-    """Derive the salt from `store_id`, which is random and which no client sees."""
+    """Derive the salt from `store_id`, which is random and never sent to a client."""
     salt = xxhash.xxh3_64_intdigest(f"{store_id}/{dataset.name}".encode()) % HASH_LIMIT
     column_types = {name: definition.type for name, definition in schema.items()}
     return HashSettings(salt, dataset.key_columns, column_types)
 
 
-class _Samples:
+class _BlockHashSamples:
     """The samples of some blocks. Only those of one exchange are Python objects at a time."""
 
     def __init__(self, maximum_hash: int) -> None:
@@ -80,7 +80,7 @@ class _Samples:
         self.mistyped: dict[str, tuple[str, ...]] = {}  # the columns, by block id
 
     async def collect_samples(
-        self, source: SampleSource, request: HashRequest, blocks: Iterable[HeldBlock]
+        self, source: HashSampleSource, request: HashRequest, blocks: Iterable[HeldBlock]
     ) -> None:
         groups = iterate_groups(blocks, request.maximum_hash)
         indexing: asyncio.Future[None] | None = None  # it overlaps the next exchange
@@ -140,8 +140,8 @@ class HashSampleCollector:
         # Without new blocks, the samples only prepare the index of a later commit.
         exchanges = HashExchanges(driver, name, DELAY_TIMEOUT_SECONDS if difference.added else 0.0)
         try:
-            restored = _Samples(state.index.maximum_hash)
-            for source in (SavedSamples(self._queries, name), exchanges):
+            restored = _BlockHashSamples(state.index.maximum_hash)
+            for source in (SavedHashSamples(self._queries, name), exchanges):
                 await _restore_samples(restored, source, request, state, difference.dropped)
             if obstacles := change.check_conversions(restored.mistyped):
                 return RowComparison(obstacles)
@@ -192,10 +192,10 @@ class HashSampleCollector:
         async def complete_index() -> bool:
             state = await self._cache.load_index(dataset, settings, blocks, blocks.row_count)
             request = _create_request(settings, state, blocks.row_count)
-            sources: list[SampleSource] = [SavedSamples(self._queries, dataset)]
+            sources: list[HashSampleSource] = [SavedHashSamples(self._queries, dataset)]
             sources += [HashExchanges(driver, dataset, 0.0, IDLE_PRIORITY)] if driver else []
             for source in sources:
-                restored = _Samples(state.index.maximum_hash)
+                restored = _BlockHashSamples(state.index.maximum_hash)
                 try:
                     with suppress(HashingError, ApiError):
                         await _restore_samples(restored, source, request, state, ())
@@ -231,13 +231,13 @@ def _create_request(settings: HashSettings, state: SnapshotIndex, row_count: int
 
 
 async def _restore_samples(
-    samples: _Samples,
-    source: SampleSource,
+    samples: _BlockHashSamples,
+    source: HashSampleSource,
     request: HashRequest,
     state: SnapshotIndex,
     dropped: Collection[str],
 ) -> None:
-    """Add the missing blocks of `state` that stay."""
+    """Sample the blocks of `state.missing_ids` that the commit does not remove."""
 
     def iterate_missing_blocks() -> Iterator[HeldBlock]:
         is_restored = mark_members(state.missing_ids, samples.index.get_column("id"))
@@ -250,7 +250,7 @@ async def _restore_samples(
 
 async def _collect_new_samples(
     exchanges: HashExchanges, template: HashRequest, difference: Difference, committed: HashIndex
-) -> _Samples:
+) -> _BlockHashSamples:
     """Small blocks come first: their `lowest_hashes` are search hashes for all new blocks."""
     blocks, maximum_hash = difference.blocks, template.maximum_hash
     row_limit = compute_small_row_limit(maximum_hash)
@@ -258,7 +258,7 @@ async def _collect_new_samples(
     holders, row_count, counts = set[str](), 0, Counter[bool]()  # by whether a block is small
 
     def iterate_blocks(*kinds: bool) -> Iterator[HeldBlock]:
-        """Any part of this order is spread over all workers."""
+        """Yield the new blocks in an order in which every slice involves all workers."""
         for _, block in blocks.entries.select_items(difference.added):
             if block.row_count and (block.row_count < row_limit) in kinds:
                 yield block
@@ -286,12 +286,12 @@ async def _collect_new_samples(
         )
 
     search_hashes = await asyncio.to_thread(count_blocks)
-    samples = _Samples(committed.maximum_hash)
+    samples = _BlockHashSamples(committed.maximum_hash)
     await collect_samples(create_request(search_hashes), is_small=True)
     new_hashes = list_hashes(samples.index)
     request = create_request(np.sort(np.r_[search_hashes, new_hashes]))
     if needs_second_search(samples.index, samples.lowest_maximum, counts[False] > 0):
-        samples = _Samples(committed.maximum_hash)
+        samples = _BlockHashSamples(committed.maximum_hash)
         await collect_samples(request, is_small=True)
     await collect_samples(request, is_small=False)
     return samples

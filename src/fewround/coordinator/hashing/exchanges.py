@@ -29,7 +29,7 @@ DELAY_TIMEOUT_SECONDS = 60.0  # for rows whose holders answered the commit's sca
 IDLE_PRIORITY = -(2**31)
 _COMMIT_PRIORITY = 2**31  # above every job, since the commit's client holds the dataset's lock
 _MAXIMUM_EXCHANGE_BLOCKS = 2**13  # the event loop assigns them in one step
-_MAXIMUM_REPLY_HASHES = 2**21  # expected, of one worker in one exchange
+_MAXIMUM_REPLY_HASHES = 2**21  # the expected count in one worker's reply
 _HASHES_PER_BLOCK = 16  # the size of a sample's other fields
 
 
@@ -41,15 +41,15 @@ class HashingError(Exception):
         self.files = files
 
 
-class SampleSource(Protocol):
+class HashSampleSource(Protocol):
     async def collect_samples(
         self, request: HashRequest, blocks: Sequence[HeldBlock]
     ) -> dict[str, HashSample]:
         """Return samples by block id, for a group of `iterate_groups`."""
 
 
-class SavedSamples:
-    """Asks all holders of each block, since any of them may have hashed it or a part of it."""
+class SavedHashSamples:
+    """Queries every holder of a block, since any of them may have hashed some of its rows."""
 
     def __init__(self, queries: WorkerQueries, dataset: str) -> None:
         self._queries = queries

@@ -30,7 +30,7 @@ from fewround.passes.binding.levels import (
     LevelsResult,
     compute_moment_stride,
 )
-from fewround.passes.pilot.stored_rows import Head, get_column_name
+from fewround.passes.pilot.stored_rows import StoredHead, get_column_name
 from fewround.protocol.rows import Batch, Column
 
 _MAXIMUM_ENTRY_COUNT = 2**12  # of a column whose values are all listed
@@ -53,7 +53,7 @@ class BatchStatistics(Struct):
     complete_names: set[str]  # of the columns with every value
     samples: dict[str, Column]  # the rows that estimate a mean and a deviation
     thinned_names: set[str]  # the columns of the batch's stored rows
-    sparse_names: list[str]  # see `Head`
+    sparse_names: list[str]  # see `StoredHead`
     events: dict[str, Column]  # the nonzero rows of each sparse column with few values
 
     def summarize_roles(self, request: LevelsRequest) -> LevelsResult | None:
@@ -118,7 +118,7 @@ class BatchStatistics(Struct):
         return request.summarize_batches([Batch("", 0, row_count, columns, self.column_names)])
 
 
-def compute_batch_statistics(batch: Batch, head: Head) -> BatchStatistics:
+def compute_batch_statistics(batch: Batch, head: StoredHead) -> BatchStatistics:
     """Columns with NaN, without a value, or with many labels or times are left out."""
     columns = batch.columns
     entries = {name: x for name, column in columns.items() if (x := _list_entries(column))}

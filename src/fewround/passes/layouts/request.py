@@ -29,5 +29,13 @@ class LayoutRequest(Request[LayoutResult], frozen=True):
     is_last: bool = False  # of a sequence; True returns the memory that the builds have used
     is_concurrent: bool = False  # True shares the core with jobs, instead of waiting for them
 
+    @property
+    def is_idle_work(self) -> bool:
+        return True
+
+    @property
+    def waits_for_core(self) -> bool:
+        return not self.is_concurrent
+
     def create_result(self) -> LayoutResult:
         return LayoutResult()

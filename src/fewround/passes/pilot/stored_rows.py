@@ -36,13 +36,13 @@ _MAXIMUM_TAIL_WEIGHT = 32.0
 _RARE_INTERVAL = 128  # rare rows are limited as in a sample with this interval
 _MAXIMUM_LEVEL_COUNT = 2**12  # a column with more is not searched for rare rows
 _MAXIMUM_SPARSE_SHARE = 1 / 8  # of the rows, for the nonzero rows of all sparse columns
-_PROBE_STRIDE = 257
+_SUBSAMPLE_STRIDE = 257
 _DRAWN, _WHOLE, _OTHER = 1, 2, 4
 
 Mask = NDArray[np.bool_]
 
 
-class Head(Struct):
+class StoredHead(Struct):
     """The rows that a sample is drawn from. It has every nonzero row of `sparse_names`."""
 
     seed: int
@@ -53,7 +53,7 @@ class Head(Struct):
     sparse_names: list[str] = []
 
 
-class Tail(Struct):
+class StoredTail(Struct):
     """A share of all rows of a batch, for the partial score."""
 
     weight: float  # the inverse of that share
@@ -85,7 +85,7 @@ def has_events(sparse_names: Sequence[str], design: Design) -> bool:
     return not has_boundary or get_column_name(design.roles.response) in sparse_names
 
 
-def thin_committed_batch(batch: Batch, snapshot_row_count: int) -> tuple[Head, Tail]:
+def thin_committed_batch(batch: Batch, snapshot_row_count: int) -> tuple[StoredHead, StoredTail]:
     """No model is known, so any sparse column may become the response."""
     sparse_rows = _find_sparse_rows(batch)
     weight = choose_tail_weight(snapshot_row_count, bool(sparse_rows))
@@ -100,7 +100,7 @@ def thin_batch(
     role_names: Sequence[str],
     whole_sets: Sequence[RowIndices],
     other_sets: Sequence[RowIndices] = (),
-) -> tuple[Head, Tail]:
+) -> tuple[StoredHead, StoredTail]:
     """The head includes the rows of both kinds of set, and marks `whole_sets` as whole."""
     seed = compute_seed(batch) % 2**63
     drawn = draw_indices(batch.row_count, HEAD_INTERVAL, np.random.default_rng(seed))
@@ -112,24 +112,24 @@ def thin_batch(
     indices = find_true_indices(flags != 0)
     flags = gather_entries(flags, indices)
     columns = _gather_rows(batch.columns, indices)
-    head = Head(seed, batch.row_count, columns, flags & _DRAWN > 0, flags & _WHOLE > 0)
+    head = StoredHead(seed, batch.row_count, columns, flags & _DRAWN > 0, flags & _WHOLE > 0)
     return head, _draw_tail(batch, role_names, tail_weight, indices, seed + 1)
 
 
 def _draw_tail(
     batch: Batch, role_names: Sequence[str], weight: float, head_rows: RowIndices, seed: int
-) -> Tail:
+) -> StoredTail:
     """Draw runs or, if adjacent rows are similar, one random row of every few."""
     row_count = batch.row_count
     if any(has_similar_neighbors(x, name in role_names) for name, x in batch.columns.items()):
         interval = round(weight)
         indices = draw_indices(row_count, interval, np.random.default_rng(seed))
         has_head_row = np.append(indices, np.uint32(row_count))[head_rows // interval] == head_rows
-        return Tail(float(interval), has_head_row, _gather_rows(batch.columns, indices))
+        return StoredTail(float(interval), has_head_row, _gather_rows(batch.columns, indices))
     runs = draw_runs(row_count, 1 / weight, seed)
     columns = {name: _copy_ranges(column, runs.ranges) for name, column in batch.columns.items()}
     segments = head_rows.astype(np.int64) * SEGMENT_COUNT // row_count
-    return Tail(runs.weight, runs.has_segment[segments], columns)
+    return StoredTail(runs.weight, runs.has_segment[segments], columns)
 
 
 def _find_sparse_rows(batch: Batch) -> dict[str, RowIndices]:
@@ -137,8 +137,8 @@ def _find_sparse_rows(batch: Batch) -> dict[str, RowIndices]:
     row_sets, allowance = {}, _MAXIMUM_SPARSE_SHARE * batch.row_count
     for name, column in batch.columns.items():
         if column.kind in NUMERIC_KINDS:
-            probe = replace(column, values=column.values[::_PROBE_STRIDE].copy())
-            if mark_other_rows(probe, 0).mean() < 2 * _MAXIMUM_SPARSE_SHARE:
+            subsample = replace(column, values=column.values[::_SUBSAMPLE_STRIDE].copy())
+            if mark_other_rows(subsample, 0).mean() < 2 * _MAXIMUM_SPARSE_SHARE:
                 row_sets[name] = find_true_indices(mark_other_rows(column, 0))
     is_included, chosen = np.zeros(batch.row_count, np.bool_), {}
     for name, rows in sorted(row_sets.items(), key=lambda item: len(item[1])):

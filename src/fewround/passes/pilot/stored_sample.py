@@ -23,9 +23,9 @@ from fewround.passes.pilot.stored_rows import (
     HEAD_INTERVAL,
     HEADS,
     TAILS,
-    Head,
     Mask,
-    Tail,
+    StoredHead,
+    StoredTail,
     choose_tail_weight,
     get_column_name,
     get_entry_keys,
@@ -84,26 +84,26 @@ class ThinnedPart:
         self._part, self.design, family = part, design, get_family(design.specification)
         self._model_key = compute_key(restrict_column_types(design.roles), family.name).hex()
         self._key, required_names = self._model_key, set(names)
-        self.heads = part.load_value(HEADS + self._key, list[Head])
+        self.heads = part.load_value(HEADS + self._key, list[StoredHead])
         # New entries keep the stored columns, so that alternating formulas do not replace them.
         self.names = sorted(required_names.union(*(head.columns for head in self.heads or ())))
         if self.heads is None:
-            self._key, self.heads = "", part.load_value(HEADS, list[Head])
+            self._key, self.heads = "", part.load_value(HEADS, list[StoredHead])
             if self.heads and not has_events(self.heads[0].sparse_names, design):
                 self.heads = None
         if not all(head.columns.keys() >= required_names for head in self.heads or ()):
             self.heads = None
 
-    def load_heads(self, pooled_row_count: int) -> list[Head]:
+    def load_heads(self, pooled_row_count: int) -> list[StoredHead]:
         if self.heads is not None:
             return self.heads
         return [head for head, _ in self._read_rows(self._choose_weight(pooled_row_count))]
 
-    def load_rows(self, share: float) -> list[tuple[Head, Tail]]:
+    def load_rows(self, share: float) -> list[tuple[StoredHead, StoredTail]]:
         """Return rows whose score is about as accurate as that of `share` of the rows."""
         weight = max(1 / share, 2.0)
         if self.heads is not None:
-            tails = self._part.load_value(TAILS + self._key, list[Tail])
+            tails = self._part.load_value(TAILS + self._key, list[StoredTail])
             pairs = list(zip(self.heads, tails or (), strict=False))
             # The variance of the score is proportional to the weight less 1.
             if len(pairs) == len(self.heads) and all(
@@ -122,10 +122,12 @@ class ThinnedPart:
         has_boundary = get_family(self.design.specification).lower_boundary is not None
         return choose_tail_weight(row_count, has_boundary)
 
-    def _read_rows(self, weight: float) -> list[tuple[Head, Tail]]:
+    def _read_rows(self, weight: float) -> list[tuple[StoredHead, StoredTail]]:
         return self._thin_batches(self._part.rows.iterate_batches(self.names, True), weight)
 
-    def _thin_batches(self, batches: Iterable[Batch], weight: float) -> list[tuple[Head, Tail]]:
+    def _thin_batches(
+        self, batches: Iterable[Batch], weight: float
+    ) -> list[tuple[StoredHead, StoredTail]]:
         role_names = ColumnPlan(self.design.roles, ()).value_names
         pairs = [
             thin_batch(batch, weight, role_names, [events])
@@ -169,7 +171,9 @@ def iterate_stored_rows(
                         yield select_rows(rows, indices), weight
 
 
-def _select_masks(head: Head, design: Design, rows: EncodedBatch, mask: Mask) -> tuple[Mask, Mask]:
+def _select_masks(
+    head: StoredHead, design: Design, rows: EncodedBatch, mask: Mask
+) -> tuple[Mask, Mask]:
     """Return which of the head's selected `rows` are whole, and their entries of `mask`."""
     is_whole = head.is_whole
     if rows.row_count < len(mask):

@@ -24,8 +24,8 @@ from fewround.protocol.rows import Column
 
 _RUN_COUNT = 4  # each in its own part of a batch
 _PART_SEGMENT_COUNT = SEGMENT_COUNT // _RUN_COUNT
-_PROBE_COUNT, _PROBE_ROW_COUNT = 32, 128
-# Of the variance of the probes' means over that of independent rows. Chance rarely exceeds it.
+_WINDOW_COUNT, _WINDOW_ROW_COUNT = 32, 128
+# Of the variance of the windows' means over that of independent rows. Chance rarely exceeds it.
 _VARIANCE_RATIO_LIMIT = 3.0
 # For the response, whose events are whole, and for exposures, offsets and weights, which cause a
 # small part of the variance of a row's score.
@@ -89,13 +89,13 @@ def _test_input(batch: EncodedBatch, index: int) -> bool:
 
 def has_similar_neighbors(column: Column, is_role: bool) -> bool:
     """Return whether a run would be worth far fewer rows, as in sorted files and policy-months."""
-    stride = len(column.values) // _PROBE_COUNT
-    if stride < 2 * _PROBE_ROW_COUNT:
+    stride = len(column.values) // _WINDOW_COUNT
+    if stride < 2 * _WINDOW_ROW_COUNT:
         return True
-    rows = column.values[: stride * _PROBE_COUNT].reshape(-1, stride)[:, :_PROBE_ROW_COUNT]
-    probes = np.subtract(rows, rows[0, 0], dtype=np.float64)  # exactly zero for a constant column
-    sums = probes.sum(axis=1)
-    centering = sums.sum() ** 2 / probes.size
-    between = (sums @ sums / _PROBE_ROW_COUNT - centering) / _PROBE_COUNT
-    variance = (np.vdot(probes, probes) - centering) / probes.size
+    rows = column.values[: stride * _WINDOW_COUNT].reshape(-1, stride)[:, :_WINDOW_ROW_COUNT]
+    windows = np.subtract(rows, rows[0, 0], dtype=np.float64)  # exactly zero for a constant column
+    sums = windows.sum(axis=1)
+    centering = sums.sum() ** 2 / windows.size
+    between = (sums @ sums / _WINDOW_ROW_COUNT - centering) / _WINDOW_COUNT
+    variance = (np.vdot(windows, windows) - centering) / windows.size
     return bool(between > (_ROLE_RATIO_LIMIT if is_role else _VARIANCE_RATIO_LIMIT) * variance)

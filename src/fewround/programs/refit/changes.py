@@ -27,7 +27,7 @@ from fewround.protocol.limits import (
     compute_delivery_ratio,
     create_limit,
 )
-from fewround.protocol.results import FitResult, LevelChange, RefitChanges, Shift, TermChange
+from fewround.protocol.results import FitResult, LevelChange, RefitChanges, Shift, TermEffectChange
 from fewround.protocol.saved_fits import SavedFit
 
 SHIFT_COUNT = 10
@@ -177,11 +177,11 @@ def _add_terms(model: FittedModel, names: Sequence[str]) -> FittedModel:
 
 def _list_term_changes(
     names: Sequence[str], sums: ChangeSums, scale: float, rms_change: float
-) -> list[TermChange]:
+) -> list[TermEffectChange]:
     variances = sums.term_squares / sums.weight - (sums.term_sums / sums.weight) ** 2
     changes = np.sqrt(np.maximum(variances, 0.0)) / scale
     return [
-        TermChange(term=names[index], change=float(changes[index]))
+        TermEffectChange(term=names[index], change=float(changes[index]))
         for index in np.argsort(-changes, kind="stable")[:_LISTED_TERM_COUNT]
         if changes[index] >= _LISTED_TERM_SHARE * rms_change
     ]
