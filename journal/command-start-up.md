@@ -163,3 +163,9 @@ The margin did not hold. These are the differences of `fit --formula` at 9b9c22c
 The ratio is 0.56 to 0.58, as before, so the cause is the machines' speed and no new import. But the target is absolute,
 and is missed. `Client.fit` of the tiny job also rose from 42 to 50 ms on the second machine, which is not profiled.
 The largest remaining imports are msgspec with `uuid` and `decimal` (13 ms), `socket` (6) and the result types (7).
+
+## A library for the request
+
+`Endpoint` formats the request line and five headers itself. The two libraries that would do so exceed the limit
+by their imports alone. After `json`, `argparse`, `socket` and `typing`, the best of 15 runs on a busy machine was
+47 ms for `http.client`, 29 for h11 and 1.5 for httptools. All other imports of a fit, with the interpreter's, took 31.

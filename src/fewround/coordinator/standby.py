@@ -83,7 +83,7 @@ class StandbyPlans:
 
 
 class DatasetCaches:
-    """They outlive leaderships, except that a leadership takes `plans`."""
+    """The caches that persist across leaderships. Only `plans` moves to the next leadership."""
 
     def __init__(self, state_directory: Path, connections: Mapping[str, WorkerConnection]) -> None:
         self.queries = WorkerQueries(connections)

@@ -162,7 +162,7 @@ class BlockReader:
         return self._parent if self._parent and self._hashed_types is None else self
 
     def _keep_columns(self, dataset: str, rows: RowsKey, columns: dict[str, Column]) -> None:
-        """Spare the next job from decoding what a commit has decoded, if the cache has space."""
+        """Put the `columns` that a commit has decoded into the cache's free space."""
         used_names = self._used_names.get(dataset)
         kept = {
             name: column

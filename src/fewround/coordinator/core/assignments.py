@@ -1,4 +1,4 @@
-"""A task in progress, as the coordinator knows it."""
+"""The coordinator's record of a task in progress."""
 
 from dataclasses import dataclass, field
 

@@ -95,7 +95,7 @@ class BlockLocations:
         self._removal: _Removal | None = None
 
     def start_leadership(self) -> None:
-        """Forget what refers to the scan ids or the clock of an earlier user."""
+        """Reset the scan ids and `rescanned_at`, which are valid in only one leadership."""
         self._scan_ids.clear()
         self.rescanned_at = 0.0
 

@@ -31,7 +31,7 @@ _SLOW_FACTOR = 2.0
 _SLOW_SLACK_SECONDS = 0.5
 _SAMPLED_RANGE_COUNT = 64  # of a slow task, to count the workers that would share its hedge
 _TRANSFER_SECONDS = 0.03  # of the messages that move rows to another worker
-_MINIMUM_REMAINING_SECONDS = 0.12  # a shorter remainder does not repay `_TRANSFER_SECONDS`
+_MINIMUM_REMAINING_SECONDS = 0.12  # below it, a transfer saves less than `_TRANSFER_SECONDS`
 _MINIMUM_RANGE_ROWS = 100_000  # smaller files are cached in groups, which a transfer would break
 _MAXIMUM_RELEASE_COUNT = 24  # in one tick; each costs the coordinator several messages
 
@@ -80,7 +80,7 @@ class StragglerPolicy:
         )
 
     def needs_hedge(self, entry: Assignment) -> bool:
-        """In a quorum's exchange, a suspect's hedge decodes the rows that the round will need."""
+        """A suspect's task is hedged even after the quorum, to decode its rows for the round."""
         if self._registry.is_suspect(entry.worker):
             return True
         return entry.is_slow and self.covered_row_count < self._quorum_row_count

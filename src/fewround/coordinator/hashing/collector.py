@@ -201,7 +201,7 @@ class HashSampleCollector:
                         await _restore_samples(restored, source, request, state, ())
                 finally:  # a commit that cancels this task continues from here
                     if (index := restored.index).runs:
-                        # That commit must check whether these convert.
+                        # Mistyped blocks stay missing, so that a commit checks their types.
                         mistyped = index.find_blocks(list(restored.mistyped))
                         index = await asyncio.to_thread(index.remove_blocks, mistyped)
                         state = await self._cache.add_samples(dataset, state, index)

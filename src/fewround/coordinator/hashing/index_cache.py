@@ -68,7 +68,7 @@ class SnapshotIndex:
         return self._replace_index(self.index.truncate(maximum_hash))
 
     def follow_snapshot(self, blocks: PackedBlocks[HeldBlock]) -> "SnapshotIndex":
-        """Take time only for the difference from `blocks`, unless there are none yet."""
+        """Update to `blocks`, in time proportional to the difference from `self.blocks`."""
         if blocks is self.blocks:
             return self
         if not self.blocks:
@@ -86,7 +86,7 @@ class SnapshotIndex:
         return replace(state, blocks=blocks, index=index, missing_ids=missing_ids)
 
     def prepare_compaction_search(self) -> "SnapshotIndex":
-        """With few distinct rows, every delivery looks like a compaction until that search."""
+        """Precompute `input_orders` if most rows repeat, since every commit then needs them."""
         index = self.index
         if index.input_orders or not index.runs or not index.has_common_rows():
             return self

@@ -90,7 +90,7 @@ class StoredLevelsRequest(LevelsRequest, frozen=True):
 
 
 def save_committed_batch(batch: Batch, disk_cache: DiskCache, snapshot_row_count: int) -> None:
-    """Store the statistics and the thinned rows that spare the first fit a decode."""
+    """Store the statistics and thinned rows of `batch`, so that the first fit decodes it once."""
     row_bytes = sum(column.values.itemsize for column in batch.columns.values())
     # Small files are merged differently for a fit. The rows of a wide table are slow to load.
     is_large = batch.row_count >= MINIMUM_SEGMENT_ROWS and not batch.merged_ranges

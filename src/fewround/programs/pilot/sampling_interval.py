@@ -92,7 +92,7 @@ class ScorePlan(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class RoundForecast:
-    """Predicts from the summary which steps let a round earn a certificate."""
+    """Predicts from the summary after which steps a round certifies `tolerance`."""
 
     objective: Objective
     summary: Summary
@@ -102,8 +102,8 @@ class RoundForecast:
     def plan_score(self, estimate: FloatArray) -> ScorePlan | None:
         """Return the score that should correct the pilot's `estimate`, with the sample's Hessian.
 
-        There is none if the next round is expected to earn a certificate without that step, or
-        not to earn one even with it.
+        There is none if the next round is expected to certify `tolerance` without that step,
+        or not to certify it even with that step.
         """
         summary, bounds = self.summary, self.objective.bounds
         is_curved = self.objective.family.curvature_rate != 0
@@ -145,9 +145,9 @@ class RoundForecast:
         return self._compute_largest_scale(step) >= 1
 
     def _compute_largest_scale(self, step: FloatArray) -> float:
-        """Estimate the largest multiple of `step` that earns a certificate.
+        """Estimate the largest multiple of `step` at which a round certifies `tolerance`.
 
-        The events' cross products stand for the information.
+        The events' cross products approximate the information.
         """
         bounds, curvature_rate = self.objective.bounds, self.objective.family.curvature_rate
         root = self.summary.event_decomposition.inverse_root

@@ -100,7 +100,7 @@ def _describe_change(
     error: float | None,
     dispersion: float,
 ) -> TermChange:
-    """A model with robust errors does not trust the variance on which the p-value rests."""
+    """Without `has_valid_test`, as with robust errors, the p-value and statistic are None."""
     statistic = change / dispersion if has_valid_test and size and dispersion > 0 else None
     return TermChange(
         term=term,
