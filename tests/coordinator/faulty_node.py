@@ -14,6 +14,7 @@ from pathlib import Path
 
 from fewround.cluster import launcher
 from fewround.cluster.state import LocalNode, load_cluster
+from fewround.coordinator import replica_checks
 from fewround.coordinator.execution import Execution
 from fewround.passes.registry import decode_request
 from fewround.passes.row_hashes import HashRequest
@@ -76,6 +77,10 @@ async def open_socket_unless_blocked(client, url, query):
     return await open_socket(client, url, query)
 
 
+if offset := read_fault("clock_offset_seconds"):
+    time.time = lambda read_clock=time.time: read_clock() + offset
+if interval := read_fault("replica_scan_seconds"):
+    replica_checks._SCAN_INTERVAL_SECONDS = interval
 service._open_socket = open_socket_unless_blocked
 Execution._run_exchange, Session._run_task = record_and_run_exchange, pause_and_run_task
 TaskRunner._compute_aggregate = spin_and_compute

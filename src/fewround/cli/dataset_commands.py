@@ -1,7 +1,8 @@
-"""`fewround dataset create`, `commit`, `show`, `list` and `retire`."""
+"""`fewround dataset create`, `commit`, `show`, `list`, `missing` and `retire`."""
 
 from __future__ import annotations
 
+import sys
 from argparse import ArgumentParser, ArgumentTypeError, Namespace, _ActionsContainer
 from collections import Counter
 
@@ -13,7 +14,7 @@ from fewround.cli.arguments import (
     parse_count,
     parse_row_count,
 )
-from fewround.cli.output import EXIT_REFUSED, print_document, print_notice
+from fewround.cli.output import EXIT_FAILURE, EXIT_REFUSED, print_document, print_json, print_notice
 from fewround.client.errors import CommitRefusedError
 from fewround.client.text import escape_text, format_count, format_time
 
@@ -182,6 +183,32 @@ def run_dataset_retire(arguments: Namespace) -> int:
     return print_description(description, arguments)
 
 
+def add_dataset_missing_arguments(parser: ArgumentParser) -> None:
+    add_dataset_retire_arguments(parser)
+    parser.add_argument(
+        "--holder", help="print only this holder's paths, for rsync --from0 --files-from=-"
+    )
+
+
+def run_dataset_missing(arguments: Namespace) -> int:
+    document = create_client(arguments).find_missing_files(arguments.name, arguments.worker)
+    if arguments.holder is not None:
+        document["files"] = [x for x in document["files"] if x["holder"] == arguments.holder]
+    files = [file for file in document["files"] if file["holder"]]
+    if arguments.json:
+        print_json(document)
+    elif arguments.holder is None or sys.stdout.isatty():
+        lines = (f"{file['holder']}\t{escape_text(file['path'])}\n" for file in files)
+        sys.stdout.buffer.write("".join(lines).encode())
+    else:  # without "./", rsync skips a path that starts with "#" or ";"
+        sys.stdout.buffer.write("".join(f"./{file['path']}\0" for file in files).encode())
+    if omitted_count := document["omitted_count"]:
+        print_notice(f"{omitted_count:,} more files are listed once these are restored.")
+    if lost := [f"{x['path']}  {x['id']}" for x in document["files"] if not x["holder"]]:
+        print_notice("\n".join(format_section("No worker has a copy of", lost)))
+    return EXIT_FAILURE if lost else 0
+
+
 def print_description(description: dict[str, Any], arguments: Namespace) -> int:
     print_document(description, format_description(description), arguments.json)
     return 0
@@ -247,9 +274,16 @@ def format_commit(outcome: dict[str, Any]) -> str:
                 omitted_count=omitted["tombstoned"],
             ),
             *silent,
+            *format_under_replication(outcome),
             conclusion[outcome["status"]],
         ]
     )
+
+
+def format_under_replication(outcome: dict[str, Any]) -> list[str]:
+    block_count = outcome.get("under_replicated_count")  # absent in the results of 0.3.0
+    hint = f"`fewround dataset show {outcome['dataset']}` lists them"
+    return [f"Under-replicated blocks: {block_count:,}; {hint}"] if block_count else []
 
 
 def format_column_types(document: dict[str, Any]) -> list[str]:

@@ -127,6 +127,12 @@ def format_status(status: ClusterStatus) -> str:
         f"Datasets: {', '.join(status.datasets) or 'none'}",
         f"Workers: {', '.join(f'{len(names[state])} {state}' for state in names)}",
         *(f"  {state}: {', '.join(names[state])}" for state in ("late", "missing") if names[state]),
+        *(
+            f"Under-replicated blocks of {name}: "
+            + ("not yet counted" if block_count is None else f"{block_count:,}")
+            for name, block_count in status.under_replicated_counts.items()
+            if block_count != 0
+        ),
         format_count(len(status.jobs), "unfinished job"),
         *(f"  {describe_job(job)}" for job in status.jobs),
     ]

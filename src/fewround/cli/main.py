@@ -35,6 +35,7 @@ COMMANDS = {
     "dataset commit": ("dataset_commands", "Make the next snapshot from the workers' files."),
     "dataset show": ("dataset_commands", "Print a dataset's snapshot and missing files."),
     "dataset list": ("dataset_commands", "List the datasets."),
+    "dataset missing": ("dataset_commands", "Print the files to restore on a worker, for rsync."),
     "dataset retire": ("dataset_commands", "End a worker's membership of a dataset."),
     "block list": ("block_command", "Print the paths and hashes of a directory's files."),
     "block split": ("block_command", "Split a file into pieces that other workers can hold."),

@@ -307,6 +307,11 @@ class Client:
     def list_datasets(self) -> list[str]:
         return list(self._send_request("GET", "/v1/datasets")["datasets"])
 
+    def find_missing_files(self, dataset: str, worker: str) -> Document:
+        """Return the `files` to copy to `worker`, each with its `path` and a `holder`."""
+        path = f"/v1/datasets/{quote_segment(dataset)}/workers/{quote_segment(worker)}/missing"
+        return self._send_request("GET", path)
+
     def retire_worker(self, dataset: str, worker: str) -> Document:
         path = f"/v1/datasets/{quote_segment(dataset)}/workers/{quote_segment(worker)}"
         return self._send_request("DELETE", path)

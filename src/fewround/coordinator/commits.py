@@ -5,6 +5,9 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import Protocol
 
+from msgspec.structs import replace
+
+from fewround.coordinator import metrics
 from fewround.coordinator.datasets import (
     ReplicaCache,
     RowComparison,
@@ -33,6 +36,7 @@ class Leader(Protocol):
     hash_samples: HashSampleCollector
     replicas: ReplicaCache
     commit_locks: defaultdict[str, asyncio.Lock]
+    under_replicated_counts: dict[str, int]
 
     def check_serving(self) -> None: ...
 
@@ -59,6 +63,12 @@ async def run_commit(
                 outcome = await _commit_inventories(
                     leader, name, request, inventories, on_candidate
                 )
+    if outcome.under_replicated_count is not None:
+        leader.under_replicated_counts[name] = outcome.under_replicated_count
+    elif outcome.status == "unchanged":  # a repeated request
+        outcome = replace(outcome, under_replicated_count=leader.under_replicated_counts.get(name))
+    elif outcome.status == "refused" and not request.dry_run:
+        metrics.record_failure(name, "refused_commit")
     leader.broadcast_leader_state()
     if outcome.status == "committed" and outcome.snapshot:
         leader.prepare_snapshot(name, outcome.snapshot)

@@ -19,6 +19,7 @@ from fewround.datasets.outcome import (
     list_next_members,
 )
 from fewround.datasets.replicas import ReplicaIndex
+from fewround.datasets.replication import iterate_under_replicated, list_missing_files
 from fewround.datasets.rules import (
     check_list_omissions,
     check_rollback,
@@ -30,7 +31,13 @@ from fewround.datasets.settled import SettledBlocks
 from fewround.datasets.truncation import truncate_locations
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
-from fewround.protocol.commit import BlockLocation, CommitOutcome, DatasetDescription, Obstacle
+from fewround.protocol.commit import (
+    BlockLocation,
+    CommitOutcome,
+    DatasetDescription,
+    MissingFiles,
+    Obstacle,
+)
 from fewround.protocol.datasets import Inventory, StoreRevision
 from fewround.protocol.schema import format_definition
 from fewround.store.interface import ConflictError, StoreFullError
@@ -153,7 +160,9 @@ async def commit_dataset(
     )
     comparison.record_commit()
     await record_members(repository, name, inventories)
-    return replace(outcome, snapshot=dataset.latest_snapshot)
+    keys = iterate_under_replicated(difference.blocks, replicas)
+    block_count = len(await asyncio.to_thread(list, keys))
+    return replace(outcome, snapshot=dataset.latest_snapshot, under_replicated_count=block_count)
 
 
 async def record_members(
@@ -244,12 +253,25 @@ async def describe_dataset(
     return await asyncio.to_thread(_create_description, blocks, committed_ids, replicas)
 
 
+async def find_missing_files(
+    repository: Repository,
+    name: str,
+    worker: str,
+    inventories: Mapping[str, Inventory],
+    cache: ReplicaCache,
+) -> MissingFiles:
+    dataset = repository.datasets[name]
+    blocks = await repository.load_blocks(dataset)
+    replicas = await cache.index_replicas(dataset, blocks, inventories)
+    settled = await cache.settle_blocks(repository, replicas)
+    return await asyncio.to_thread(list_missing_files, worker, blocks, replicas, settled)
+
+
 def _create_description(
     blocks: PackedBlocks[HeldBlock], committed_ids: Set[str], replicas: ReplicaIndex
 ) -> DatasetDescription:
     dataset = replicas.dataset
     schema = dataset.get_schema(dataset.latest_snapshot) or {}
-    suspects = {*replicas.copies.under_replicated, *replicas.pieces}
     lists = {
         name: truncate_locations()
         for name in ("missing", "under_replicated", "uncommitted", "tombstoned")
@@ -270,9 +292,9 @@ def _create_description(
             add_block("tombstoned" if is_committed else "uncommitted", None, held)
         elif not held:
             add_block("missing", block, None)
-    for key in suspects:
-        if key in blocks and (count := replicas.count_replicas(key)) < dataset.replica_count:
-            add_block("under_replicated" if count else "missing", blocks[key], replicas.blocks[key])
+    for key in iterate_under_replicated(blocks, replicas):
+        name = "under_replicated" if replicas.count_replicas(key) else "missing"
+        add_block(name, blocks[key], replicas.blocks[key])
     return DatasetDescription(
         name=dataset.name,
         worker_count=dataset.worker_count,

@@ -9,10 +9,11 @@ from msgspec import Meta, Struct
 
 from fewround.coordinator import catalog
 from fewround.coordinator.commits import run_commit
-from fewround.coordinator.datasets import describe_dataset
+from fewround.coordinator.datasets import describe_dataset, find_missing_files
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Access, Leader
 from fewround.coordinator.middleware import create_json_response, require_leader
+from fewround.errors import suggest_match
 from fewround.protocol.api import FINAL_STATES, AnySubmission, CommitRequest, DatasetCreation
 from fewround.protocol.results import ManifestForm
 
@@ -36,6 +37,7 @@ def create_client_routes() -> list[web.RouteDef]:
         web.get("/v1/datasets/{name}", require_leader(_get_dataset)),
         web.get("/v1/datasets/{name}/snapshots/latest", require_leader(_get_latest_snapshot)),
         web.post("/v1/datasets/{name}/commits", require_leader(_commit_dataset)),
+        web.get("/v1/datasets/{name}/workers/{worker}/missing", require_leader(_get_missing_files)),
         web.delete("/v1/datasets/{name}/workers/{worker}", require_leader(_retire_worker)),
         web.get("/v1/status", require_leader(_get_status, Access.STATUS)),
         web.post("/v1/store/confirm", require_leader(_confirm_store, Access.STATUS)),
@@ -103,6 +105,17 @@ async def _commit_dataset(request: web.Request, leader: Leader) -> web.Response:
     return create_json_response(await run_commit(leader, name, commit))
 
 
+async def _get_missing_files(request: web.Request, leader: Leader) -> web.Response:
+    name, worker = _get_dataset_name(request, leader), request.match_info["worker"]
+    inventories = await leader.driver.scan_dataset(name)
+    if worker not in (workers := {*leader.repository.datasets[name].members, *inventories}):
+        message = f"Worker {worker!r} is neither a member of dataset {name!r} nor connected."
+        raise ApiError("not_found", message + suggest_match(worker, workers))
+    return create_json_response(
+        await find_missing_files(leader.repository, name, worker, inventories, leader.replicas)
+    )
+
+
 async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
     name = _get_dataset_name(request, leader)
     worker = request.match_info["worker"]
@@ -127,6 +140,11 @@ async def _confirm_store(_: web.Request, leader: Leader) -> web.Response:
 async def _describe_dataset(leader: Leader, name: str) -> web.Response:
     inventories = await leader.driver.scan_dataset(name)
     description = await describe_dataset(leader.repository, name, inventories, leader.replicas)
+    if description.snapshot == leader.repository.datasets[name].latest_snapshot:
+        leader.under_replicated_counts[name] = sum(
+            len(getattr(description, key)) + description.omitted_counts.get(key, 0)
+            for key in ("missing", "under_replicated")
+        )
     return create_json_response(description)
 
 

@@ -40,7 +40,7 @@ from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.job_kinds import embed_fits, get_formula, get_job_kind
-from fewround.protocol.results import ManifestForm, Result
+from fewround.protocol.results import FitResult, ManifestForm, Result
 from fewround.protocol.submission_digests import compute_submission_digest
 from fewround.store.interface import (
     ConflictError,
@@ -311,6 +311,9 @@ class JobService:
             await self._save_final_status(status, stored.content, stored.entries)
             if (saved := self._repository.jobs.get(status.job_id)) and saved.assignment_log:
                 self._assignment_logs[status.dataset] = log_id, stored.head
+                changes = result.changes if isinstance(result, FitResult) else None
+                if changes and changes.exceeds_max_rate_change:
+                    metrics.record_failure(status.dataset, "broken_limit")
 
     async def _commit_delivery(
         self, status: JobStatus, submission: AnySubmission, request: CommitRequest, early: EarlyRun
@@ -416,6 +419,8 @@ class JobService:
             metrics.FINISHED_JOBS.labels(status.status).inc()
             metrics.JOB_SECONDS.observe(time.time() - status.submitted_at)
             code = status.reason.code if status.reason else None
+            if status.status in ("refused", "failed") and code != "commit_refused":
+                metrics.record_failure(status.dataset, f"{status.status}_job")
             logger.info("job_finished", job_id=status.job_id, status=status.status, code=code)
 
 

@@ -85,6 +85,8 @@ class Leader:
         self.hash_samples = caches.hash_samples
         self.replicas = caches.replicas
         self.commit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self.under_replicated_counts: dict[str, int] = {}  # by dataset, at its last count
+        self.admission_count = 0
         self._name = name
         self._connections = connections
         self._revision_file = revision_file
@@ -203,6 +205,11 @@ class Leader:
                 if job.status not in FINAL_STATES
             ],
             datasets=sorted(self.repository.datasets),
+            under_replicated_counts={
+                name: self.under_replicated_counts.get(name)
+                for name, dataset in sorted(self.repository.datasets.items())
+                if dataset.latest_snapshot
+            },
         )
 
     def list_members(self) -> set[str]:
@@ -226,6 +233,7 @@ class Leader:
         self._check_revision(registration.store_revision, f"worker {connection.name}")
         if not self._has_later_revision:
             self._admitted[connection.name] = connection
+            self.admission_count += 1
             self._outdated_workers.add(connection.name)
             self.driver.handle_event(
                 WorkerConnected(

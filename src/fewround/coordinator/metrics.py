@@ -1,9 +1,18 @@
 """The coordinator's Prometheus metrics."""
 
+import collections
+import time
+from collections.abc import Mapping
+from pathlib import Path
+
+import structlog
+from cryptography import x509
 from prometheus_client import Counter, Gauge, Histogram
 
+from fewround.configuration import CoordinatorConfiguration
 from fewround.coordinator.core.row_coverage import Discard
-from fewround.protocol.api import FINAL_STATES
+from fewround.protocol.api import FINAL_STATES, ClusterStatus
+from fewround.store.records import DatasetRecord
 
 _SECONDS_BUCKETS = (0.03, 0.1, 0.3, 1, 3, 10, 30, 100, 300, 1800)
 
@@ -21,9 +30,64 @@ DISCARDED_CONTRIBUTIONS = Counter(
     "fewround_discarded_contributions", "Contributions not counted, by cause", ["cause"]
 )
 WORKER_BYTES = Counter("fewround_worker_bytes", "Bytes of finished jobs' messages")
+UNDER_REPLICATED_BLOCKS = Gauge(
+    "fewround_under_replicated_blocks", "Committed blocks with too few copies or none", ["dataset"]
+)
+SNAPSHOT_AGE = Gauge("fewround_snapshot_age_seconds", "Age of the latest snapshot", ["dataset"])
+FAILURES = Counter("fewround_failures", "Failed commits and jobs", ["dataset", "cause"])
+# Alerts use it, because `increase` misses the first failure of a dataset or of a process.
+FAILURE_AGE = Gauge(
+    "fewround_failure_age_seconds", "Time since the last failure", ["dataset", "cause"]
+)
+CERTIFICATE_REMAINING = Gauge(
+    "fewround_certificate_remaining_seconds", "Time until the first expiry in a file", ["setting"]
+)
+
+logger = structlog.get_logger()
 
 # Prometheus sees no increase in a series that first appears with the value 1.
 for _status in sorted(FINAL_STATES):
     FINISHED_JOBS.labels(_status)
 for _discard in Discard:
     DISCARDED_CONTRIBUTIONS.labels(_discard.value)
+
+
+def record_failure(dataset: str, cause: str) -> None:
+    failure_time = time.monotonic()
+    FAILURES.labels(dataset, cause).inc()
+    FAILURE_AGE.labels(dataset, cause).set_function(lambda: time.monotonic() - failure_time)
+
+
+def record_certificates(configuration: CoordinatorConfiguration) -> None:
+    """Call it at start-up, because a renewed file takes effect only after a restart."""
+    for setting in ("certificate_file", "etcd_certificate_file", "ca_file"):
+        if path := getattr(configuration, setting):
+            _record_expiry(setting, path)
+
+
+def _record_expiry(setting: str, path: str) -> None:
+    try:
+        certificates = x509.load_pem_x509_certificates(Path(path).read_bytes())
+        expiry = min(certificate.not_valid_after_utc.timestamp() for certificate in certificates)
+    except (OSError, ValueError) as error:
+        logger.warning("certificate_unreadable", path=path, error=str(error))
+        expiry = 0.0  # the alert fires
+    CERTIFICATE_REMAINING.labels(setting).set_function(lambda: expiry - time.time())
+
+
+def record_cluster(cluster: ClusterStatus | None, datasets: Mapping[str, DatasetRecord]) -> None:
+    """Set the gauges of a leader. Without `cluster`, reset those of an earlier leadership."""
+    IS_LEADER.set(cluster is not None)
+    workers = collections.Counter[str](x.state for x in (cluster.workers if cluster else ()))
+    jobs = collections.Counter[str](job.status for job in (cluster.jobs if cluster else ()))
+    for state in ("ready", "late", "missing"):
+        WORKERS.labels(state).set(workers[state])
+    for status in ("queued", "running", "delayed"):
+        ACTIVE_JOBS.labels(status).set(jobs[status])
+    UNDER_REPLICATED_BLOCKS.clear()
+    SNAPSHOT_AGE.clear()
+    for name, block_count in cluster.under_replicated_counts.items() if cluster else ():
+        if block_count is not None:
+            UNDER_REPLICATED_BLOCKS.labels(name).set(block_count)
+        snapshot = datasets[name].snapshots[datasets[name].latest_snapshot or ""]
+        SNAPSHOT_AGE.labels(name).set(time.time() - snapshot.summary.committed_at)

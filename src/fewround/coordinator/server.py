@@ -3,7 +3,6 @@
 import asyncio
 import sys
 import tempfile
-from collections import Counter
 from functools import partial
 
 import prometheus_client
@@ -54,6 +53,7 @@ def run_coordinator(configuration: CoordinatorConfiguration) -> None:
 
 async def _serve_requests(configuration: CoordinatorConfiguration) -> None:
     store = open_store(configuration)
+    metrics.record_certificates(configuration)
     application = web.Application(
         middlewares=[convert_errors], client_max_size=MAXIMUM_REQUEST_BYTES
     )
@@ -126,15 +126,9 @@ async def _export_metrics(request: web.Request) -> web.Response:
     coordinator = request.app[COORDINATOR]
     check_token(read_authorization(request), coordinator.configuration.client_tokens, "client")
     try:
-        cluster = coordinator.get_leader(Access.STATUS).describe_cluster()
+        leader = coordinator.get_leader(Access.STATUS)
+        metrics.record_cluster(leader.describe_cluster(), leader.repository.datasets)
     except ApiError:
-        cluster = None
-    metrics.IS_LEADER.set(cluster is not None)
-    workers = Counter[str](worker.state for worker in (cluster.workers if cluster else ()))
-    jobs = Counter[str](job.status for job in (cluster.jobs if cluster else ()))
-    for state in ("ready", "late", "missing"):
-        metrics.WORKERS.labels(state).set(workers[state])
-    for status in ("queued", "running", "delayed"):
-        metrics.ACTIVE_JOBS.labels(status).set(jobs[status])
+        metrics.record_cluster(None, {})
     headers = {"Content-Type": prometheus_client.CONTENT_TYPE_LATEST}
     return web.Response(body=prometheus_client.generate_latest(), headers=headers)

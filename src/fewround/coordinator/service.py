@@ -14,6 +14,7 @@ from fewround.coordinator.connection import WorkerConnection
 from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import RECONNECT_GRACE_SECONDS, Access, Leader
+from fewround.coordinator.replica_checks import check_replicas
 from fewround.coordinator.retention import expire_jobs, write_checkpoints
 from fewround.coordinator.standby import DatasetCaches
 from fewround.node import sleep_before_retry
@@ -166,6 +167,7 @@ class Coordinator:
                 tasks.create_task(self._offer_leadership_while_isolated(leader))
                 tasks.create_task(_log_failure(self._prepare_datasets(leader)))
                 tasks.create_task(_log_failure(write_checkpoints(leader)))
+                tasks.create_task(_keep_checking_replicas(leader))
                 if days := self.configuration.retention_days:
                     tasks.create_task(expire_jobs(leader, days))
                 self.leader = leader
@@ -217,6 +219,11 @@ class Coordinator:
             logger.info("worker_disconnected", worker=connection.name)
         if self.leader:
             self.leader.drop_connection(connection)
+
+
+async def _keep_checking_replicas(leader: Leader) -> NoReturn:
+    while True:
+        await _log_failure(check_replicas(leader))
 
 
 async def _log_failure(preparation: Awaitable[None]) -> None:

@@ -182,3 +182,5 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     workers: list[WorkerStatus]
     jobs: list[JobStatus]  # those that are not final
     datasets: list[str]
+    # By dataset with a snapshot, its blocks with too few copies or none. None: not yet counted.
+    under_replicated_counts: dict[str, int | None] = {}

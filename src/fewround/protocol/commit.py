@@ -91,6 +91,7 @@ class CommitOutcome(Struct, frozen=True, kw_only=True):
     uncommitted: list[str] = []  # paths of other files that were left out
     retained: list[str] = []  # paths that `remove` matches, kept because their files exist
     silent_workers: list[str] = []
+    under_replicated_count: int | None = None  # of the latest snapshot's blocks, if it is known
     column_types: dict[str, str] = {}  # of the columns that are new or have another type or order
     omitted_counts: dict[str, int] = {}  # of truncated lists, by name or by kind of change
 
@@ -106,6 +107,19 @@ class UnreadableFile(Struct, frozen=True):
     path: str
     worker: str
     message: str
+
+
+class MissingFile(Struct, frozen=True, gc=False):
+    path: str  # on `holder`
+    id: str  # of the block
+    holder: str | None  # None if no worker that answered has all of the block's rows
+
+
+class MissingFiles(Struct, frozen=True):
+    """The files to copy to one worker, in path order."""
+
+    files: list[MissingFile]
+    omitted_count: int
 
 
 class DatasetDescription(Struct, frozen=True, kw_only=True):

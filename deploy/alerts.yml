@@ -1,0 +1,75 @@
+# Prometheus alert rules for one cluster. Scrape every coordinator; see docs/monitoring.md.
+groups:
+  - name: fewround
+    rules:
+      - alert: FewroundNoLeader
+        expr: absent(fewround_leader == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator serves requests. Read the logs of the coordinators and of etcd.
+
+      - alert: FewroundWorkerMissing
+        expr: sum(fewround_workers{state=~"late|missing"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} workers do not answer. `fewround status` names them."
+
+      - alert: FewroundUnderReplicated
+        expr: max by (dataset) (fewround_under_replicated_blocks) > 0
+        for: 30m # a replaced file counts until its commit
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $value }} blocks have too few copies. `fewround dataset show {{ $labels.dataset }}`
+            lists them.
+
+      - alert: FewroundJobDelayed
+        expr: sum(fewround_active_jobs{status="delayed"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} jobs are delayed. `fewround status` says what each waits for."
+
+      # With min_over_time, these three continue after the coordinator that saw the failure exits.
+      - alert: FewroundCommitRefused
+        expr: >-
+          min by (dataset)
+          (min_over_time(fewround_failure_age_seconds{cause="refused_commit"}[1h])) < 3600
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            A commit was refused. `fewround dataset commit {{ $labels.dataset }} --dry-run`, with
+            that commit's options, prints the causes.
+
+      - alert: FewroundLimitBroken
+        expr: >-
+          min by (dataset)
+          (min_over_time(fewround_failure_age_seconds{cause="broken_limit"}[1h])) < 3600
+        labels: {severity: critical}
+        annotations:
+          summary: A fit or refit of {{ $labels.dataset }} is beyond a limit. Review its result.
+
+      - alert: FewroundJobUnsuccessful
+        expr: >-
+          min by (dataset)
+          (min_over_time(fewround_failure_age_seconds{cause=~"refused_job|failed_job"}[1h])) < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: A job on {{ $labels.dataset }} was refused or failed. See `fewround jobs`.
+
+      # Exclude the datasets that have no daily delivery, as with {dataset!="archive"}.
+      - alert: FewroundSnapshotStale
+        expr: min by (dataset) (fewround_snapshot_age_seconds) > 26 * 3600
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.dataset }} has had no new snapshot for {{ humanizeDuration $value }}."
+
+      - alert: FewroundCertificateExpiring
+        expr: fewround_certificate_remaining_seconds < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The {{ $labels.setting }} of {{ $labels.instance }} expires within 30 days, or is
+            unreadable. Renew it, and restart the coordinator.

@@ -1,0 +1,60 @@
+"""The leader's count of under-replicated blocks between commits, for its status and metrics."""
+
+import asyncio
+import time
+from typing import NoReturn
+
+from fewround.coordinator.core.worker_registry import Liveness
+from fewround.coordinator.leader import Leader
+from fewround.datasets.replication import iterate_incomplete
+
+_POLL_SECONDS = 1.0
+_SCAN_INTERVAL_SECONDS = 300.0  # a disk can lose files while its worker stays connected
+# Indexing the loss of a copy takes 0.1 ms, and so does its return, for which a commit would wait.
+_MAXIMUM_INDEXED_LOSS_COUNT = 2**17
+
+
+async def check_replicas(leader: Leader) -> NoReturn:
+    """Count periodically, and when the workers have changed for two polls and no job is open."""
+    observed: object = None
+    checked: dict[str, tuple[object, float]] = {}  # by dataset: the workers, and the next scan time
+    start_time = time.monotonic()
+    while True:
+        await asyncio.sleep(_POLL_SECONDS)
+        responsive = leader.driver.core.registry.list_workers(Liveness.READY, Liveness.LATE)
+        workers = leader.admission_count, frozenset(responsive)
+        is_quiet, observed = workers == observed and not leader.jobs.active, workers
+        for name in list(leader.repository.datasets):
+            known, scan_time = checked.get(name, (None, start_time + _SCAN_INTERVAL_SECONDS))
+            is_due = (is_quiet and workers != known) or time.monotonic() > scan_time
+            if is_due and leader.is_serving and await _update_count(leader, name):
+                checked[name] = workers, time.monotonic() + _SCAN_INTERVAL_SECONDS
+
+
+async def _update_count(leader: Leader, name: str) -> bool:
+    """Return False if a commit has intervened. No commit waits for this function's scan."""
+    repository, dataset = leader.repository, leader.repository.datasets[name]
+
+    def is_current() -> bool:
+        return repository.datasets[name] is dataset and not leader.commit_locks[name].locked()
+
+    if not (dataset.latest_snapshot and is_current()):
+        return is_current()
+    blocks = await repository.load_blocks(dataset)
+    inventories = await leader.driver.scan_dataset(name)
+    if not is_current():
+        return False
+    file_count = sum(len(inventory.files) for inventory in inventories.values())
+    loss_count = len(blocks) * dataset.replica_count - file_count
+    if loss_count > _MAXIMUM_INDEXED_LOSS_COUNT:
+        block_count = -(-loss_count // dataset.replica_count)  # a lower bound
+    else:
+        replicas = await leader.replicas.index_replicas(dataset, blocks, inventories)
+        if not is_current():
+            return False
+        settled = await leader.replicas.settle_blocks(repository, replicas)
+        keys = iterate_incomplete(blocks, replicas, settled)
+        block_count = len(await asyncio.to_thread(list, keys))
+    if is_current():
+        leader.under_replicated_counts[name] = block_count
+    return is_current()

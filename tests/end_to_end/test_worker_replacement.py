@@ -1,0 +1,111 @@
+"""The steps of docs/monitoring.md that replace a worker, with rsync between local directories."""
+
+import os
+import re
+import shlex
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from fewround import ClientError
+from tests.coordinator.processes import TABLE, check_result, submit_fit
+from tests.end_to_end.portfolio import write_table
+from tests.support.cluster import COMMAND, create_environment, run_cluster
+from tests.support.etcd import find_program
+
+PAGE = Path(__file__).parents[2] / "docs" / "monitoring.md"
+NAMES = ["#a", ";b", "-c", " d e ", "f\ng", "h\ti\r", "j\\k", "[l]*?", "é/m n", "$(o)'\""]
+
+
+def run_documented_steps(cluster, worker, destination):
+    script = re.search(r"```sh\n(.*?)```", PAGE.read_text(), re.S)[1].replace("w7", worker)
+    script = script.replace("$holder:/srv/fewround", f"{cluster.data_root}/$holder")
+    script = script.replace("/srv/fewround/claims", str(destination))
+    functions = f'fewround() {{ {shlex.join(COMMAND)} "$@"; }}\n'
+    functions += f'rsync() {{ {find_program("rsync")} "$@"; }}\n'
+    subprocess.run(
+        ["bash", "-e", "-o", "pipefail", "-c", functions + script],
+        env=create_environment(cluster.configuration_path),
+        check=True,
+    )
+
+
+def read_files(directory):
+    paths = filter(Path.is_file, directory.rglob("*"))
+    return {path.relative_to(directory): path.read_bytes() for path in paths}
+
+
+def assert_is_replicated(cluster):
+    description = cluster.client.get_dataset("claims")
+    assert description["missing"] == description["under_replicated"] == []
+    assert cluster.client.get_status()["under_replicated_counts"] == {"claims": 0}
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """Each of `NAMES` is on w0 and on one other worker."""
+    for index, name in enumerate(NAMES):
+        for worker in ("w0", f"w{1 + index % 2}"):
+            path = tmp_path / "data" / worker / "claims" / f"{name}.parquet"
+            write_table(TABLE[index * 1200 : (index + 1) * 1200], path)
+    with run_cluster(tmp_path / "data", tmp_path / "state", replica_count=2) as running:
+        yield running
+
+
+@pytest.mark.parametrize("is_commit_between", [False, True])
+def test_an_emptied_worker_gets_its_files_back(cluster, is_commit_between):
+    directory = cluster.data_root / "w0" / "claims"
+    expected = read_files(directory)
+    assert cluster.run_command("dataset", "missing", "claims", "w0").stdout == ""
+    cluster.kill("w0")
+    shutil.rmtree(directory)
+    shutil.rmtree(cluster.get_node("w0").state_directory / "hashes")
+    listed = cluster.client.find_missing_files("claims", "w0")["files"]
+    assert {file["path"]: file["holder"] for file in listed} == {
+        f"{name}.parquet": f"w{1 + index % 2}" for index, name in enumerate(NAMES)
+    }
+    assert cluster.run_json("dataset", "missing", "claims", "w0")["files"] == listed
+    assert cluster.client.find_missing_files("claims", "w1")["files"] == []
+    cluster.recover()
+    if is_commit_between:  # the snapshot then no longer has w0 among the holders
+        assert cluster.client.commit_dataset("claims")["under_replicated_count"] == len(NAMES)
+    run_documented_steps(cluster, "w0", directory)
+    assert read_files(directory) == expected
+    assert_is_replicated(cluster)
+    cluster.kill("w1")
+    cluster.kill("w2")
+    check_result(cluster, submit_fit(cluster))
+
+
+def test_a_worker_that_missed_a_correction_of_the_same_size_and_time(cluster):
+    old, new = (cluster.data_root / worker / "claims" / "#a.parquet" for worker in ("w0", "w1"))
+    cluster.kill("w0")
+    new.write_bytes(old.read_bytes().replace(b"parquet-cpp", b"parquet-CPP"))
+    os.utime(new, ns=(0, old.stat().st_mtime_ns))
+    cluster.client.commit_dataset("claims", expect_rows=len(TABLE))
+    cluster.recover()
+    assert cluster.run_command("dataset", "missing", "claims", "w0").stdout == "w1\t#a.parquet\n"
+    run_documented_steps(cluster, "w0", old.parent)
+    assert old.read_bytes() == new.read_bytes()
+    assert_is_replicated(cluster)
+
+
+def test_a_block_is_restored_from_its_pieces(cluster):
+    directory = cluster.data_root / "w1" / "claims"
+    cluster.run_command("block", "split", directory / "#a.parquet", "--dataset-dir", directory)
+    for worker in ("w0", "w1"):
+        (cluster.data_root / worker / "claims" / "#a.parquet").unlink(missing_ok=True)
+    assert len(cluster.client.find_missing_files("claims", "w0")["files"]) == 2
+    run_documented_steps(cluster, "w0", cluster.data_root / "w0" / "claims")
+    assert_is_replicated(cluster)
+
+
+def test_lost_files_and_an_unknown_worker_are_errors(cluster):
+    for worker in ("w0", "w1"):
+        (cluster.data_root / worker / "claims" / "#a.parquet").unlink()
+    process = cluster.run_command("dataset", "missing", "claims", "w0", exit_code=1)
+    assert process.stdout == "" and "No worker has a copy of:\n  #a.parquet" in process.stderr
+    with pytest.raises(ClientError, match="neither a member"):
+        cluster.client.find_missing_files("claims", "w9")
