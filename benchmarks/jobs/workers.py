@@ -83,7 +83,8 @@ class Workers:
         return [item for process in self.processes for item in (process, *process.children())]
 
     def measure_cpu_seconds(self):
-        return sum(sum(process.cpu_times()[:2]) for process in self._list_processes())
+        """Read each process's CPU-time clock, since /proc rounds to 10 ms."""
+        return sum(time.clock_gettime(~item.pid << 3 | 2) for item in self._list_processes())
 
     def measure_read_bytes(self):
         """Return the bytes that system calls have read from files, cached or not."""

@@ -4,6 +4,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from fewround.passes.pilot.sampling import Sampler
 from fewround.passes.pilot.settings import Settings
 from fewround.passes.row_cache import RowCache
 from fewround.passes.shared_cache import SharedCache
@@ -81,3 +82,11 @@ def test_new_formula_on_sampled_inputs_reads_no_column(frame, fields):
     assert load_sample(frame, shared, FORMULA, fields)[1] >= {"a", "b", "x", "y"}
     for formula in ("y ~ x + C(b, Treatment(reference=2)) + C(a)", "y ~ C(a) * C(b)", "y ~ x"):
         assert not load_sample(frame, shared, formula, fields)[1]
+
+
+def test_joined_sample_is_found_without_visiting_a_batch(frame, monkeypatch):
+    shared, formula = SharedCache(), "y ~ C(b, Treatment(reference=2)) + C(a)"
+    expected = load_sample(frame, None, formula, {})[0]
+    load_sample(frame, shared, FORMULA, {})
+    monkeypatch.delattr(Sampler, "add_batch")
+    assert load_sample(frame, shared, formula, {})[0] == expected

@@ -155,14 +155,18 @@ class RowCache:
     ) -> Sample:
         """Without `add_batch`, only the batches whose sample the shared cache lacks are read."""
         shared = self._shared
-        sampler = Sampler(design, sampling, source.row_count, shared)
         if shared is None or add_batch:
+            sampler = Sampler(design, sampling, source.row_count, shared)
             for seed, encoded in self.iterate_encoded_batches(source, design):
                 if add_batch:
                     add_batch(encoded)
                 sampler.add_batch(encoded, seed)
             return sampler.create_sample()
         roles_key = compute_key(restrict_column_types(design.roles))
+        task_key = compute_key(roles_key, cast(BlockSource, source).ranges)
+        sampler = Sampler(design, sampling, source.row_count, shared, task_key)
+        if sample := sampler.find_sample():
+            return sample
         encoder = Encoder(design, checks_values=False)
         parts = (batch.list_ranges() for batch in source.iterate_batches([], True))
         for ranges, next_ranges in pairwise(chain(parts, [[]])):

@@ -6,7 +6,7 @@ The sample only selects the starting point of the rounds, so it never affects th
 import math
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from typing import Any, AnyStr
+from typing import Any, AnyStr, NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -124,15 +124,32 @@ class _Part:
     arrays: dict[bytes, NDArray[Any]]  # by input
 
 
+_JoinedArrays = tuple[NDArray[Any], ...]  # the values in each subsample
+
+
+class _JoinedRows(NamedTuple):
+    """The drawn rows of all batches."""
+
+    key: bytes  # of the joined values of each input
+    row_count: int  # of `Sample`
+    intervals: _JoinedArrays
+    segments: _JoinedArrays
+
+
 class Sampler:
     """Draws the sample of a task that has `row_count` rows before `where` selects any.
 
     Each batch's drawn rows, and each input's values in them, are separate entries of `cache`.
-    So are the joined values of each input, unless the sample is large.
+    So are the joined rows and values, unless the sample is large. `task_key` identifies the rows.
     """
 
     def __init__(
-        self, design: Design, sampling: Sampling, row_count: int, cache: SharedCache | None = None
+        self,
+        design: Design,
+        sampling: Sampling,
+        row_count: int,
+        cache: SharedCache | None = None,
+        task_key: bytes = b"",
     ) -> None:
         self.minimum_interval = compute_minimum_interval(design, sampling, row_count)
         interval = min(sampling.interval, row_count // sampling.minimum_row_count)
@@ -151,6 +168,30 @@ class Sampler:
         self._subsample_count = sampling.subsample_count
         self._row_count = 0
         self._parts: list[_Part] = []
+        self._rare_keys: set[bytes] = set()  # of the factors that have rare rows in any batch
+        self._draw_key = task_key and compute_key(
+            task_key,
+            sampling,
+            self.minimum_interval,
+            self._inputs.response_key,
+            self._family.name,
+            [(self._inputs.variable_keys[tail.variable_index], tail[1:]) for tail in self._tails],
+        )
+
+    def find_sample(self) -> Sample | None:
+        """Return what `create_sample` would after all batches, if the cache has it joined.
+
+        The drawn rows depend only on those factors that have rare rows.
+        """
+        cache = self._cache
+        has_rare_rows = {x: cache.get_value((self._draw_key, x)) for x in self._inputs.factor_keys}
+        if None in has_rare_rows.values():
+            return None
+        rare_keys = frozenset(filter(has_rare_rows.get, has_rare_rows))
+        if (rows := cache.get_value((self._draw_key, rare_keys))) is None:
+            return None
+        columns = [cache.get_value((rows.key, key)) for key, _ in self._inputs.gathers]
+        return None if any(x is None for x in columns) else self._assemble_sample(rows, columns)
 
     def add_cached_batches(self, seeds: Iterable[int]) -> bool:
         """Return False, and add nothing, unless the cache has all that these batches need."""
@@ -225,15 +266,23 @@ class Sampler:
             joined[key] = self._join_parts(part.arrays.pop(key) for part in parts)
         columns: list[Any] = [joined[key] for key, _ in self._inputs.gathers]
         byte_count = sum(array.nbytes for arrays in columns for array in arrays)
-        for key in missing if byte_count <= _JOINED_CACHE_SHARE * self._cache.capacity else ():
-            self._cache.put_value((rows_key, key), joined[key])
-        columns.append(self._join_parts(part.rows.intervals for part in parts))
-        columns.append(self._join_parts(part.segments for part in parts))
-        subsamples = map(self._create_subsample, zip(*columns, strict=True))
-        return Sample(list(subsamples), self._row_count)
+        intervals = self._join_parts(part.rows.intervals for part in parts)
+        segments = self._join_parts(part.segments for part in parts)
+        rows = _JoinedRows(rows_key, self._row_count, intervals, segments)
+        if self._draw_key and byte_count <= _JOINED_CACHE_SHARE * self._cache.capacity:
+            for key in missing:
+                self._cache.put_value((rows_key, key), joined[key])
+            for key in self._inputs.factor_keys:
+                self._cache.put_value((self._draw_key, key), key in self._rare_keys)
+            self._cache.put_value((self._draw_key, frozenset(self._rare_keys)), rows)
+        return self._assemble_sample(rows, columns)
 
-    def _join_parts(self, arrays: Iterable[NDArray[Any]]) -> tuple[NDArray[Any], ...]:
-        """Return the values in each subsample. `arrays` has those of each part."""
+    def _assemble_sample(self, rows: _JoinedRows, columns: Sequence[Any]) -> Sample:
+        arrays = zip(*columns, rows.intervals, rows.segments, strict=True)
+        return Sample(list(map(self._create_subsample, arrays)), rows.row_count)
+
+    def _join_parts(self, arrays: Iterable[NDArray[Any]]) -> _JoinedArrays:
+        """`arrays` has the values of each part."""
         pairs = [
             (x, part.rows.subsample_starts) for x, part in zip(arrays, self._parts, strict=True)
         ]
@@ -258,6 +307,7 @@ class Sampler:
             rows_by_factor[factor_key] = values.load_value(
                 (factor_key, interval), _find_rare_factor_rows, index, level_count, interval
             )
+        self._rare_keys.update(key for key, rows in rows_by_factor.items() if len(rows))
         factor_keys = choose_rare_factors(rows_by_factor, row_count, interval)
         return {key: rows_by_factor[key] for key in factor_keys}
 
