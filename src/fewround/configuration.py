@@ -1,6 +1,7 @@
 """Settings of the client, a coordinator and a worker."""
 
-from typing import Annotated, Literal
+import re
+from typing import Annotated, Literal, get_args
 
 from msgspec import Meta, Struct
 
@@ -9,6 +10,21 @@ from fewround.addresses import is_loopback, parse_url
 Name = Annotated[str, Meta(min_length=1, max_length=255)]
 Token = Annotated[str, Meta(pattern=r"\A[!-~]+\Z")]  # printable ASCII, as in an HTTP header
 Tokens = Annotated[list[Token], Meta(min_length=1)]
+Role = Literal["read", "submit", "administer"]  # each includes the earlier ones
+ROLES: tuple[Role, ...] = get_args(Role)
+
+
+class NamedToken(Struct, frozen=True, forbid_unknown_fields=True):
+    name: str  # during a renewal, several tokens have one name
+    role: Role
+    token: Token
+
+    def __post_init__(self) -> None:
+        if not re.fullmatch(r"[a-z0-9][a-z0-9_.@-]{0,63}", self.name):
+            raise ValueError(
+                "a token's name must be at most 64 lowercase letters, digits, '_', '.', '@' and "
+                "'-', and begin with a letter or digit"
+            )
 
 
 class Node(Struct, frozen=True):
@@ -35,6 +51,7 @@ class CoordinatorConfiguration(Struct, frozen=True, kw_only=True, forbid_unknown
     state_directory: str
     client_tokens: Tokens  # several tokens are valid during a renewal
     worker_tokens: Tokens
+    named_tokens: list[NamedToken] = []  # of clients; those of `client_tokens` may administer
     etcd_endpoints: list[str] = []  # empty selects the SQLite store in `state_directory`
     ca_file: str | None = None
     certificate_file: str | None = None
@@ -58,6 +75,14 @@ class CoordinatorConfiguration(Struct, frozen=True, kw_only=True, forbid_unknown
             )
         if set(self.client_tokens) & set(self.worker_tokens):
             raise ValueError("client_tokens and worker_tokens must have no token in common")
+        tokens = {*self.client_tokens, *self.worker_tokens}
+        roles: dict[str, Role] = {}
+        for named in self.named_tokens:
+            if named.token in tokens:
+                raise ValueError(f"named_tokens: the token of {named.name!r} has another entry")
+            if roles.setdefault(named.name, named.role) != named.role:
+                raise ValueError(f"named_tokens: {named.name!r} has two roles")
+            tokens.add(named.token)
         for url in self.etcd_endpoints:
             parse_url(url)
 

@@ -1,6 +1,7 @@
 """Jobs expire only after a retention period that the operator has set."""
 
 import asyncio
+import json
 import time
 
 from msgspec.structs import replace
@@ -44,5 +45,8 @@ def test_expired_job_leaves_its_snapshot_and_a_usable_result(tmp_path):
                 refit = cluster.client.refit(fit)
             finally:
                 coordinator.terminate()
+            lines = map(json.loads, coordinator.stderr)
+            expired = [x["job_id"] for x in lines if x["event"] == "job_expired" and x["audit"]]
+        assert fit.job_id in expired
         assert refit.result.manifest.snapshot == fit.result.manifest.snapshot
         assert refit.verify() == []

@@ -16,7 +16,7 @@ from fewround.cli.arguments import (
 )
 from fewround.cli.output import EXIT_FAILURE, EXIT_REFUSED, print_document, print_json, print_notice
 from fewround.client.errors import CommitRefusedError
-from fewround.client.text import escape_text, format_count, format_time
+from fewround.client.text import escape_text, format_count, format_submitter, format_time
 
 if TYPE_CHECKING:
     from typing import Any
@@ -330,4 +330,5 @@ def format_description(description: dict[str, Any]) -> str:
 
 
 def format_snapshot(snapshot: dict[str, Any]) -> str:
-    return f"{snapshot['id']}  {format_time(snapshot['committed_at'])}  {format_size(snapshot)}"
+    text = f"{snapshot['id']}  {format_time(snapshot['committed_at'])}  {format_size(snapshot)}"
+    return text + format_submitter(snapshot.get("submitter"))

@@ -9,10 +9,12 @@ from fewround.cli.output import print_document
 from fewround.cluster import deployment
 from fewround.cluster.certificates import get_expiry
 from fewround.cluster.deployment import Server
+from fewround.configuration import ROLES
 
 COORDINATOR_PORTS = (7420,)
 ETCD_PORTS = (2379, 2380)
 _ADDRESS_PATTERN = r"(?:\[([0-9a-f]*:[0-9a-f:]+)\]|([\w-]+(?:\.[\w-]+)*))((?::[0-9]{1,5})*)"
+_RESTART_COORDINATORS = "Copy the coordinators' directories and restart them one at a time."
 
 # Each option that changes an existing deployment, with its function, its help and the next step.
 RENEWALS = {
@@ -24,13 +26,13 @@ RENEWALS = {
     "--renew-tokens": (
         deployment.renew_tokens,
         "add new tokens; the old ones stay valid",
-        "Copy the coordinators' directories and restart them one at a time. Then update the "
-        "workers and clients, and finish with --revoke-old-tokens.",
+        f"{_RESTART_COORDINATORS} Then update the workers and clients, and finish with "
+        "--revoke-old-tokens.",
     ),
     "--revoke-old-tokens": (
         deployment.revoke_old_tokens,
         "keep only the newest tokens",
-        "Copy the coordinators' directories and restart them one at a time.",
+        _RESTART_COORDINATORS,
     ),
 }
 
@@ -48,6 +50,9 @@ def add_init_arguments(parser: ArgumentParser) -> None:
         action.add_argument(
             option, dest="renewal", action="store_const", const=option, help=description
         )
+    action.add_argument("--issue-token", metavar="NAME", help="write DIR/client-NAME; needs --role")
+    action.add_argument("--revoke-token", metavar="NAME", help="remove a named token")
+    parser.add_argument("--role", choices=ROLES, help="each includes the earlier ones")
     parser.add_argument(
         "--etcd",
         action="append",
@@ -58,24 +63,37 @@ def add_init_arguments(parser: ArgumentParser) -> None:
 
 def run_init(arguments: Namespace) -> int:
     root = arguments.directory
-    if arguments.renewal is None:
+    if (arguments.issue_token is None) != (arguments.role is None):
+        raise UsageError("--issue-token and --role must be used together")
+    next_step = _RESTART_COORDINATORS
+    if arguments.coordinator:
         deployment.create_deployment(root, *parse_servers(arguments.coordinator, arguments.etcd))
         next_step = "Copy each directory to its machines, and keep `authority` on this one."
     elif arguments.etcd is not None:
-        raise UsageError(f"--etcd cannot be combined with {arguments.renewal}")
+        raise UsageError("--etcd can be combined only with --coordinator")
+    elif arguments.issue_token is not None:
+        try:
+            deployment.issue_token(root, arguments.issue_token, arguments.role)
+        except ValueError as error:
+            raise UsageError(f"--issue-token: {error}") from error
+    elif arguments.revoke_token is not None:
+        deployment.revoke_token(root, arguments.revoke_token)
     else:
         renew, _, next_step = RENEWALS[arguments.renewal]
         renew(root)
-    servers = deployment.load_deployment(root).servers
+    record = deployment.load_deployment(root)
+    servers, named_tokens = record.servers, dict(sorted(record.current_named_tokens.items()))
     expiry = min(get_expiry((root / s.name / "certificate.pem").read_bytes()) for s in servers)
     targets = {server.name: server.host for server in servers}
-    targets |= {"worker": "every worker", "cluster.json": "clients", "ca.pem": "clients"}
+    targets |= {"worker": "every worker", "cluster.json": "administrators", "ca.pem": "clients"}
+    targets |= {directory: f"{x.name} (role {x.role})" for directory, x in named_tokens.items()}
     lines = [f"{root / name}  for {target}" for name, target in targets.items()]
     lines += [f"The certificates expire on {expiry:%Y-%m-%d}.", next_step]
     document = {
         "config": str(root / "cluster.json"),
         "servers": {server.name: server.list_urls()[0] for server in servers},
         "certificates_expire_at": expiry.timestamp(),
+        "token_roles": {named.name: named.role for named in named_tokens.values()},
     }
     print_document(document, "\n".join(lines), arguments.json)
     return 0

@@ -20,7 +20,7 @@ from fewround.cli.output import (
 )
 from fewround.cli.progress import describe_progress, wait_with_progress
 from fewround.cli.results import print_result
-from fewround.client.text import format_count, format_table, format_time
+from fewround.client.text import format_count, format_submitter, format_table, format_time
 from fewround.protocol.api import FINAL_STATES, ClusterStatus, JobStatus
 
 FORMULA_WIDTH = 60
@@ -95,11 +95,11 @@ def run_status(arguments: Namespace) -> int:
 def describe_job(job: JobStatus) -> str:
     reason = job.reason
     cause = f" ({reason.code}: {reason.message})" if reason else ""
-    return f"Job {job.job_id} is {describe_progress(job)}{cause}"
+    return f"Job {job.job_id}{format_submitter(job.submitter)} is {describe_progress(job)}{cause}"
 
 
 def format_jobs(jobs: list[JobStatus]) -> str:
-    header = ["Job", "Kind", "Dataset", "Status", "Submitted", "Seconds", "Formula"]
+    header = ["Job", "Kind", "Dataset", "Status", "Submitted", "By", "Seconds", "Formula"]
     return format_table(header, map(format_job_row, jobs), len(header)) if jobs else "No jobs"
 
 
@@ -112,6 +112,7 @@ def format_job_row(job: JobStatus) -> list[str]:
         job.dataset,
         job.status + (f" ({job.reason.code})" if job.reason else ""),
         format_time(job.submitted_at),
+        job.submitter or "-",
         "" if finished_at is None else f"{finished_at - job.submitted_at:.2f}",
         formula if len(formula) <= FORMULA_WIDTH else formula[: FORMULA_WIDTH - 3] + "...",
     ]

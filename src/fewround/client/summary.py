@@ -1,7 +1,7 @@
 """The text form of a complete fit."""
 
 from fewround.client.refit_text import format_changes, format_reads
-from fewround.client.text import escape_text, format_columns, format_count
+from fewround.client.text import escape_text, format_columns, format_count, format_submitter
 from fewround.protocol.results import (
     CrossValidation,
     FitResult,
@@ -80,7 +80,8 @@ def format_statistics(fit: FitResult) -> str:
             f"dispersion {fit.dispersion:.6g}{criterion}",
             format_checks(fit),
             *map(escape_text, describe_inference(fit)),
-            f"Job {fit.job_id} took {format_count(len(manifest.rounds), 'round')} and "
+            f"Job {fit.job_id}{format_submitter(manifest.submitter)} took "
+            f"{format_count(len(manifest.rounds), 'round')} and "
             f"{manifest.finished_at - manifest.submitted_at:.2f} s; each coefficient is "
             f"within {drift_bound:.2g} {get_drift_unit(fit)} of the pooled fit",
         ]

@@ -52,5 +52,10 @@ def format_time(unix_seconds: float) -> str:
     return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(unix_seconds))
 
 
+def format_submitter(submitter: str | None) -> str:
+    """Return a suffix for the id of a job or a snapshot. An unnamed token has none."""
+    return f" (submitted by {escape_text(submitter)})" if submitter else ""
+
+
 def format_value(value: float | None, style: str) -> str:
     return "" if value is None else format(value, style)

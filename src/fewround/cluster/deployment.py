@@ -1,14 +1,15 @@
 """The files of a deployment on many machines: one directory to copy to each kind of node."""
 
-import json
 import re
 import secrets
-from collections.abc import Callable
+from collections.abc import Mapping
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from fewround.addresses import format_authority, is_loopback
 from fewround.cluster import certificates
@@ -16,11 +17,13 @@ from fewround.cluster.etcd import EtcdMember, TlsFiles, create_etcd_settings
 from fewround.cluster.formats import (
     format_json,
     format_toml,
+    format_toml_value,
     write_missing_file,
     write_private_file,
     write_sketch_key,
 )
 from fewround.cluster.state import ClusterError
+from fewround.configuration import NamedToken, Role
 
 STATE_ROOT = "/var/lib/fewround"
 DATA_DIRECTORY = "/srv/fewround"
@@ -50,6 +53,12 @@ class Deployment(Struct, frozen=True):
     etcd_members: list[Server]
     client_tokens: list[str]
     worker_tokens: list[str]
+    named_tokens: list[NamedToken] = []
+
+    @property
+    def current_named_tokens(self) -> dict[str, NamedToken]:
+        """The first token of each name, by the directory of its client files."""
+        return {format_client_directory(x.name): x for x in reversed(self.named_tokens)}
 
     @property
     def servers(self) -> list[Server]:
@@ -58,6 +67,10 @@ class Deployment(Struct, frozen=True):
     @property
     def coordinator_urls(self) -> list[str]:
         return [server.list_urls()[0] for server in self.coordinators]
+
+
+def format_client_directory(token_name: str) -> str:
+    return f"client-{token_name}"
 
 
 def create_deployment(root: Path, coordinators: list[Server], etcd_members: list[Server]) -> None:
@@ -95,7 +108,8 @@ def write_certificates(root: Path, deployment: Deployment) -> None:
     if not (root / "ca.pem").exists():
         key = write_missing_file(root / AUTHORITY_KEY, certificates.create_key)
         write_missing_file(root / "ca.pem", partial(certificates.create_authority_certificate, key))
-    for name in ["worker", *(server.name for server in deployment.servers)]:
+    server_names = [server.name for server in deployment.servers]
+    for name in ["worker", *server_names, *deployment.current_named_tokens]:
         write_missing_file(root / name / "ca.pem", (root / "ca.pem").read_bytes)
     for server in deployment.servers:
         path = root / server.name / "certificate.pem"
@@ -117,6 +131,8 @@ def create_configuration_files(deployment: Deployment) -> dict[str, bytes]:
         "state_directory": f"{STATE_ROOT}/worker",
     }
     files = {"cluster.json": format_json(client), "worker/worker.toml": format_toml(worker)}
+    for directory, named in deployment.current_named_tokens.items():
+        files[f"{directory}/cluster.json"] = format_json(connection | {"token": named.token})
     for server in deployment.coordinators:
         files[f"{server.name}/coordinator.toml"] = format_coordinator_file(deployment, server)
     for server in deployment.etcd_members:
@@ -133,6 +149,7 @@ def format_coordinator_file(deployment: Deployment, server: Server) -> bytes:
             "state_directory": f"{STATE_ROOT}/coordinator",
             "client_tokens": deployment.client_tokens,
             "worker_tokens": deployment.worker_tokens,
+            "named_tokens": deployment.named_tokens or None,
             "etcd_endpoints": [member.list_urls()[0] for member in deployment.etcd_members],
             "ca_file": "ca.pem",
             "certificate_file": "certificate.pem",
@@ -165,35 +182,91 @@ def renew_certificates(root: Path) -> None:
 
 def renew_tokens(root: Path) -> None:
     """Coordinators accept the earlier tokens too, until `revoke_old_tokens`."""
-    update_tokens(root, lambda tokens: [secrets.token_hex(32), *tokens])
+    previous = load_deployment(root)
+    renewed = [
+        replace(x, token=secrets.token_hex(32)) for x in previous.current_named_tokens.values()
+    ]
+    update_tokens(
+        root,
+        client_tokens=[secrets.token_hex(32), *previous.client_tokens],
+        worker_tokens=[secrets.token_hex(32), *previous.worker_tokens],
+        named_tokens=renewed + previous.named_tokens,
+    )
 
 
 def revoke_old_tokens(root: Path) -> None:
-    update_tokens(root, lambda tokens: tokens[:1])
-
-
-def update_tokens(root: Path, update: Callable[[list[str]], list[str]]) -> None:
-    """Change the tokens in every file, and keep the operator's other edits."""
     previous = load_deployment(root)
-    clients, workers = update(previous.client_tokens), update(previous.worker_tokens)
-    changes: dict[str, dict[str, object]] = {
-        f"{server.name}/coordinator.toml": {"client_tokens": clients, "worker_tokens": workers}
-        for server in previous.coordinators
+    update_tokens(
+        root,
+        client_tokens=previous.client_tokens[:1],
+        worker_tokens=previous.worker_tokens[:1],
+        named_tokens=list(previous.current_named_tokens.values()),
+    )
+
+
+def issue_token(root: Path, name: str, role: Role) -> None:
+    """Raise `ValueError` if `name` is invalid."""
+    issued = NamedToken(name, role, secrets.token_hex(32))
+    tokens = load_deployment(root).named_tokens
+    if any(named.name == name for named in tokens):
+        raise ClusterError(f"token {name!r} exists; to replace it, use --revoke-token first")
+    update_tokens(root, named_tokens=[*tokens, issued])
+    authority_path = root / format_client_directory(name) / "ca.pem"
+    write_private_file(authority_path, (root / "ca.pem").read_bytes())
+
+
+def revoke_token(root: Path, name: str) -> None:
+    """Remove every token with `name`, and its client files."""
+    tokens = load_deployment(root).named_tokens
+    if not any(named.name == name for named in tokens):
+        names = ", ".join(sorted({named.name for named in tokens})) or "none"
+        raise ClusterError(f"no token has the name {name!r}; the names are: {names}")
+    update_tokens(root, named_tokens=[named for named in tokens if named.name != name])
+    directory = root / format_client_directory(name)
+    for file_name in ("cluster.json", "ca.pem"):
+        (directory / file_name).unlink(missing_ok=True)
+    with suppress(OSError):  # it is missing, or has other files
+        directory.rmdir()
+
+
+def update_tokens(root: Path, **tokens: list[str] | list[NamedToken]) -> None:
+    """Set the lists of `Deployment` in `tokens` in every file, and keep the operator's other edits.
+
+    The record is written last, so an interrupted command can be repeated.
+    """
+    previous = load_deployment(root)
+    deployment = replace(previous, **tokens)
+    contents: dict[str, str] = {}
+    if not (previous.named_tokens or deployment.named_tokens):
+        del tokens["named_tokens"]
+    for server in deployment.coordinators:
+        path = f"{server.name}/coordinator.toml"
+        text = (root / path).read_text()
+        if "named_tokens" in tokens and not re.search(r"^[^#\n]*named_tokens", text, re.MULTILINE):
+            text = f"named_tokens = []\n{text}"
+        contents[path] = replace_values(root / path, text, tokens)
+    current_tokens = {
+        f"{directory}/cluster.json": named.token
+        for directory, named in deployment.current_named_tokens.items()
     }
-    changes |= {"worker/worker.toml": {"token": workers[0]}, "cluster.json": {"token": clients[0]}}
-    contents = {path: replace_values(root / path, values) for path, values in changes.items()}
-    deployment = msgspec.structs.replace(previous, client_tokens=clients, worker_tokens=workers)
+    current_tokens["worker/worker.toml"] = deployment.worker_tokens[0]
+    current_tokens["cluster.json"] = deployment.client_tokens[0]
+    defaults = create_configuration_files(deployment)
+    for path, token in current_tokens.items():
+        is_new = path.startswith(format_client_directory("")) and not (root / path).exists()
+        text = defaults[path].decode() if is_new else (root / path).read_text()
+        contents[path] = replace_values(root / path, text, {"token": token})
+    for path, text in contents.items():
+        (root / path).parent.mkdir(mode=0o700, exist_ok=True)
+        write_private_file(root / path, text.encode())
     write_private_file(root / RECORD, format_json(deployment))
-    for path, content in contents.items():
-        write_private_file(root / path, content.encode())
 
 
-def replace_values(path: Path, values: dict[str, object]) -> str:
-    """Return the text of a TOML or JSON file with new strings or lists at some keys."""
-    text = path.read_text()
+def replace_values(path: Path, text: str, values: Mapping[str, object]) -> str:
+    """Return `text`, of the TOML or JSON file `path`, with new strings or lists at some keys."""
     for key, value in values.items():
         pattern = rf'(^{key}\s*=\s*|"{key}"\s*:\s*)(\[[^]]*]|"[^"]*")'
-        text, count = re.subn(pattern, rf"\g<1>{json.dumps(value)}", text, flags=re.MULTILINE)
+        text, count = re.subn(pattern, rf"\g<1>{format_toml_value(value)}", text, flags=re.M)
         if count != 1:
             raise ClusterError(f"{path} must set {key} exactly once; no file was changed")
     return text

@@ -15,12 +15,22 @@ def format_json(settings: object) -> bytes:
 
 
 def format_toml(settings: Mapping[str, object]) -> bytes:
-    """Strings, integers and lists of them are written alike in JSON and TOML. None is omitted."""
+    """A key whose value is None is omitted."""
     return "".join(
-        f"{key} = {json.dumps(value, ensure_ascii=False)}\n"
+        f"{key} = {format_toml_value(value)}\n"
         for key, value in settings.items()
         if value is not None
     ).encode()
+
+
+def format_toml_value(value: object) -> str:
+    """A struct becomes an inline table. Strings, numbers and lists are written as in JSON."""
+    if isinstance(value, msgspec.Struct):
+        fields = msgspec.structs.asdict(value).items()
+        return "{" + ", ".join(f"{key} = {format_toml_value(x)}" for key, x in fields) + "}"
+    if isinstance(value, list):
+        return f"[{', '.join(map(format_toml_value, value))}]"
+    return json.dumps(value, ensure_ascii=False)
 
 
 def write_private_file(path: Path, content: bytes) -> None:

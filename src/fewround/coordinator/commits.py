@@ -3,11 +3,13 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Callable
+from functools import partial
 from typing import Protocol
 
 from msgspec.structs import replace
 
 from fewround.coordinator import metrics
+from fewround.coordinator.access.audit import audit_logger
 from fewround.coordinator.datasets import (
     ReplicaCache,
     RowComparison,
@@ -46,29 +48,42 @@ class Leader(Protocol):
 
 
 async def run_commit(
-    leader: Leader, name: str, request: CommitRequest, on_candidate: OnCandidate = lambda _: None
+    leader: Leader,
+    name: str,
+    request: CommitRequest,
+    submitter: str | None,
+    on_candidate: OnCandidate = lambda _: None,
 ) -> CommitOutcome:
     """Wait for briefly silent workers only if the commit would be refused without them.
 
     `on_candidate` gets the snapshot that the commit would make, whenever new files are being read.
     """
+    commit_inventories = partial(
+        _commit_inventories, leader, name, request, submitter, on_candidate
+    )
     async with leader.commit_locks[name]:
         # The leadership may have ended during the wait for `commit_locks`.
         await leader.repository.confirm_leadership()
         inventories = await leader.driver.scan_dataset(name)
-        outcome = await _commit_inventories(leader, name, request, inventories, on_candidate)
+        outcome = await commit_inventories(inventories)
         if outcome.status == "refused" and (absent := _list_absent(leader, name, inventories)):
             inventories = await leader.driver.scan_dataset(name, absent.union(inventories))
             if not absent.isdisjoint(inventories):
-                outcome = await _commit_inventories(
-                    leader, name, request, inventories, on_candidate
-                )
+                outcome = await commit_inventories(inventories)
     if outcome.under_replicated_count is not None:
         leader.under_replicated_counts[name] = outcome.under_replicated_count
     elif outcome.status == "unchanged":  # a repeated request
         outcome = replace(outcome, under_replicated_count=leader.under_replicated_counts.get(name))
     elif outcome.status == "refused" and not request.dry_run:
         metrics.record_failure(name, "refused_commit")
+    if outcome.status != "committed" and not request.dry_run:  # the repository logs a snapshot
+        audit_logger.info(
+            f"commit_{outcome.status}",
+            submitter=submitter,
+            dataset=name,
+            snapshot=outcome.snapshot,
+            codes=sorted({obstacle.code for obstacle in outcome.obstacles}),
+        )
     leader.broadcast_leader_state()
     if outcome.status == "committed" and outcome.snapshot:
         leader.prepare_snapshot(name, outcome.snapshot)
@@ -94,8 +109,9 @@ async def _commit_inventories(
     leader: Leader,
     name: str,
     request: CommitRequest,
-    inventories: dict[str, Inventory],
+    submitter: str | None,
     on_candidate: OnCandidate,
+    inventories: dict[str, Inventory],
 ) -> CommitOutcome:
     leader.check_serving()  # a worker that connected during the scan may know a later store
 
@@ -116,5 +132,5 @@ async def _commit_inventories(
     absent = locations.inventories.keys() - inventories.keys() - locations.retired_workers
     await record_members(leader.repository, name, {w: locations.inventories[w] for w in absent})
     return await commit_dataset(
-        leader.repository, name, request, inventories, compare_rows, leader.replicas
+        leader.repository, name, request, inventories, compare_rows, leader.replicas, submitter
     )

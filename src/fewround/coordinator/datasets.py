@@ -106,6 +106,7 @@ async def commit_dataset(
     inventories: Mapping[str, Inventory],
     compare_rows: CompareRows | None = None,
     cache: ReplicaCache | None = None,
+    submitter: str | None = None,
 ) -> CommitOutcome:
     """Commit what the workers in `inventories` hold. Members that it lacks are silent.
 
@@ -157,6 +158,7 @@ async def commit_dataset(
         idempotency_key=request.idempotency_key,
         request_digest=_compute_request_digest(request),
         schema=change.schema if change.is_changed and outcome.status == "committed" else None,
+        submitter=submitter,
     )
     comparison.record_commit()
     await record_members(repository, name, inventories)

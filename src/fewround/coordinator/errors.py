@@ -3,6 +3,7 @@
 _STATUS_CODES = {
     "invalid_request": 400,
     "unauthorized": 401,
+    "forbidden": 403,
     "not_found": 404,
     "conflict": 409,
     "incompatible_protocol": 426,

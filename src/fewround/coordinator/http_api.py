@@ -8,11 +8,12 @@ from aiohttp import web
 from msgspec import Meta, Struct
 
 from fewround.coordinator import catalog
+from fewround.coordinator.access.audit import audit_logger
 from fewround.coordinator.commits import run_commit
 from fewround.coordinator.datasets import describe_dataset, find_missing_files
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Access, Leader
-from fewround.coordinator.middleware import create_json_response, require_leader
+from fewround.coordinator.middleware import create_json_response, get_submitter, require_leader
 from fewround.errors import suggest_match
 from fewround.protocol.api import FINAL_STATES, AnySubmission, CommitRequest, DatasetCreation
 from fewround.protocol.results import ManifestForm
@@ -47,7 +48,7 @@ def create_client_routes() -> list[web.RouteDef]:
 async def _submit_job(request: web.Request, leader: Leader) -> web.Response:
     defaults = {"kind": "fit", "client": request.remote or ""}
     submission: AnySubmission = await _read_body(request, AnySubmission, defaults)
-    return create_json_response(await leader.jobs.submit_job(submission))
+    return create_json_response(await leader.jobs.submit_job(submission, get_submitter(request)))
 
 
 async def _list_jobs(request: web.Request, leader: Leader) -> web.Response:
@@ -69,11 +70,12 @@ async def _get_result(request: web.Request, leader: Leader) -> web.Response:
 
 
 async def _cancel_job(request: web.Request, leader: Leader) -> web.Response:
-    return create_json_response(await leader.jobs.cancel_job(request.match_info["job_id"]))
+    job_id = request.match_info["job_id"]
+    return create_json_response(await leader.jobs.cancel_job(job_id, get_submitter(request)))
 
 
 async def _delete_job(request: web.Request, leader: Leader) -> web.Response:
-    await leader.jobs.delete_job(request.match_info["job_id"])
+    await leader.jobs.delete_job(request.match_info["job_id"], get_submitter(request))
     return create_json_response({})
 
 
@@ -83,6 +85,7 @@ async def _create_dataset(request: web.Request, leader: Leader) -> web.Response:
         leader.check_serving()
     creation: DatasetCreation = await _read_body(request, DatasetCreation, {})
     await leader.repository.create_dataset(creation)
+    _log_action(request, "dataset_created", dataset=creation.name)
     return await _describe_dataset(leader, creation.name)
 
 
@@ -102,7 +105,7 @@ async def _get_latest_snapshot(request: web.Request, leader: Leader) -> web.Resp
 async def _commit_dataset(request: web.Request, leader: Leader) -> web.Response:
     name = _get_dataset_name(request, leader)
     commit: CommitRequest = await _read_body(request, CommitRequest, {})
-    return create_json_response(await run_commit(leader, name, commit))
+    return create_json_response(await run_commit(leader, name, commit, get_submitter(request).name))
 
 
 async def _get_missing_files(request: web.Request, leader: Leader) -> web.Response:
@@ -123,6 +126,7 @@ async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
         async with leader.commit_locks[name]:
             await leader.repository.retire_worker(name, worker)
             leader.driver.core.get_locations(name).retired_workers.add(worker)
+            _log_action(request, "worker_retired", dataset=name, worker=worker)
     except KeyError as error:
         raise ApiError("not_found", error.args[0]) from None
     return await _describe_dataset(leader, name)
@@ -132,8 +136,9 @@ async def _get_status(_: web.Request, leader: Leader) -> web.Response:
     return create_json_response(leader.describe_cluster())
 
 
-async def _confirm_store(_: web.Request, leader: Leader) -> web.Response:
+async def _confirm_store(request: web.Request, leader: Leader) -> web.Response:
     leader.confirm_store()
+    _log_action(request, "store_confirmed")
     return create_json_response(leader.describe_cluster())
 
 
@@ -146,6 +151,10 @@ async def _describe_dataset(leader: Leader, name: str) -> web.Response:
             for key in ("missing", "under_replicated")
         )
     return create_json_response(description)
+
+
+def _log_action(request: web.Request, event: str, **fields: str) -> None:
+    audit_logger.info(event, submitter=get_submitter(request).name, **fields)
 
 
 def _get_dataset_name(request: web.Request, leader: Leader) -> str:

@@ -14,6 +14,8 @@ import structlog
 from msgspec.structs import replace
 
 from fewround.coordinator import catalog, metrics
+from fewround.coordinator.access.audit import audit_logger
+from fewround.coordinator.access.tokens import UNNAMED_SUBMITTER, Submitter
 from fewround.coordinator.commits import OnCandidate
 from fewround.coordinator.core.events import JobOpened, LatestCommit
 from fewround.coordinator.documents import abbreviate_status, encode_unsuccessful_job
@@ -62,7 +64,7 @@ logger = structlog.get_logger()
 
 _Value = TypeVar("_Value")
 CreateTask = Callable[[Coroutine[Any, Any, None]], asyncio.Task[None]]
-RunCommit = Callable[[str, CommitRequest, OnCandidate], Awaitable[CommitOutcome]]
+RunCommit = Callable[[str, CommitRequest, str | None, OnCandidate], Awaitable[CommitOutcome]]
 
 
 @dataclass(slots=True)
@@ -114,7 +116,7 @@ class JobService:
         jobs = sorted(
             repository.jobs.values(), key=lambda job: job.status not in _UNSUCCESSFUL_STATES
         )
-        self._job_ids_by_key = {job.idempotency_key: job.job_id for job in jobs}
+        self._job_ids_by_key = {_get_scoped_key(job): job.job_id for job in jobs}
 
     def resume_jobs(self) -> None:
         """Each job keeps its age, and its position among those of its priority and kind."""
@@ -129,7 +131,11 @@ class JobService:
         for queue in queues.values():
             self._create_task(self._resume_in_order(queue))
 
-    async def submit_job(self, submission: AnySubmission) -> JobStatus:
+    async def submit_job(
+        self, submission: AnySubmission, submitter: Submitter = UNNAMED_SUBMITTER
+    ) -> JobStatus:
+        if _get_commit(submission):
+            submitter.check_role("administer", "A job that commits")
         async with self._submission_lock:
             dataset = catalog.get_dataset(self._repository, submission.dataset)
             snapshot_id = catalog.resolve_snapshot(dataset, submission.snapshot)
@@ -137,7 +143,7 @@ class JobService:
                 # Like a delayed commit request, a resumed job must not undo a later commit.
                 commit = replace(commit, parent=commit.parent or snapshot_id or "none")
                 submission, snapshot_id = replace(submission, commit=commit), ""
-            status = _create_status(submission, snapshot_id)
+            status = _create_status(submission, snapshot_id, submitter)
             if earlier := self._find_equivalent_job(status):
                 return self.get_status(earlier.job_id)
             fits = await catalog.load_fits(self._repository, submission)
@@ -151,8 +157,8 @@ class JobService:
                     "of them, or cancel some.",
                 )
             await self._repository.save_job(status, submission)
-            self._job_ids_by_key[status.idempotency_key] = status.job_id
-            logger.info("job_accepted", job_id=status.job_id, dataset=status.dataset)
+            self._job_ids_by_key[_get_scoped_key(status)] = status.job_id
+            _log_job_event("job_accepted", status, submitter.name)
             self._start_job(status, submission)
             return status
 
@@ -189,19 +195,23 @@ class JobService:
                 self._repository, status, stored, manifest, self._block_lists
             )
 
-    async def cancel_job(self, job_id: str) -> JobStatus:
+    async def cancel_job(self, job_id: str, submitter: Submitter = UNNAMED_SUBMITTER) -> JobStatus:
         """Cancel the job unless it is final, and return its status."""
         status = catalog.get_job(self._repository, job_id)
+        if (status.submitter, status.submitter_role) != submitter:
+            submitter.check_role("administer", "Cancelling the job of another submitter")
         if status.status in FINAL_STATES:  # a write could follow a deletion, and undo it
             return status
         status = replace(status, status="cancelled")
-        await self._save_final_status(status, encode_unsuccessful_job(status))
+        await self._save_final_status(status, encode_unsuccessful_job(status), canceller=submitter)
         is_cancelled = self._repository.jobs.get(job_id, status).status == "cancelled"
         if is_cancelled and (job := self.active.get(job_id)):
             job.task.cancel()
         return self.get_status(job_id)
 
-    async def delete_job(self, job_id: str) -> None:
+    async def delete_job(
+        self, job_id: str, submitter: Submitter = UNNAMED_SUBMITTER, event: str = "job_deleted"
+    ) -> None:
         status = catalog.get_job(self._repository, job_id)
         if status.status not in FINAL_STATES:
             raise ApiError("conflict", f"Job {job_id} has not finished. Cancel it first.")
@@ -212,8 +222,9 @@ class JobService:
                 del self._assignment_logs[status.dataset]  # the log is deleted with the job
             with suppress(KeyError):  # a concurrent request deleted it
                 await self._repository.delete_job(job_id)
-        if self._job_ids_by_key.get(status.idempotency_key) == job_id:
-            del self._job_ids_by_key[status.idempotency_key]
+                _log_job_event(event, status, submitter.name, job_submitter=status.submitter)
+        if self._job_ids_by_key.get(_get_scoped_key(status)) == job_id:
+            del self._job_ids_by_key[_get_scoped_key(status)]
 
     def begin_assignment_log(self, dataset: str, head: LogHead) -> None:
         """`head` is a result of `prepare_log`. It is ignored if a job has begun a log."""
@@ -232,8 +243,8 @@ class JobService:
 
     def _find_equivalent_job(self, status: JobStatus) -> JobStatus | None:
         """Return the earlier job with the same idempotency key, unless it must run again."""
-        key = status.idempotency_key
-        earlier = self._repository.jobs.get(self._job_ids_by_key.get(key, "")) if key else None
+        key, earlier_id = status.idempotency_key, self._job_ids_by_key.get(_get_scoped_key(status))
+        earlier = self._repository.jobs.get(earlier_id) if key and earlier_id else None
         if earlier is None or earlier.status in ("cancelled", "failed"):
             return None
         is_same_request = earlier.submission_digest == status.submission_digest
@@ -279,7 +290,8 @@ class JobService:
                 snapshot = await self._load_snapshot(status)
                 result = await self._execute_job(status, submission, snapshot)
             assert job.execution
-            result = replace(result, commit=job.commit)
+            manifest = replace(result.manifest, submitter=status.submitter)
+            result = replace(result, commit=job.commit, manifest=manifest)
             return await _retry_while_full(
                 job, partial(self._save_result, status, job.execution, result)
             )
@@ -328,7 +340,9 @@ class JobService:
             request = replace(request, parent=None)
         job.is_committing = True
         try:
-            job.commit = outcome = await self._run_commit(status.dataset, request, early.start_job)
+            job.commit = outcome = await self._run_commit(
+                status.dataset, request, status.submitter, early.start_job
+            )
         finally:
             job.is_committing = False
         if outcome.obstacles:
@@ -410,7 +424,11 @@ class JobService:
         return _SetDifference(committed_ids, {x.id for x in added if not snapshot.has_block(x.id)})
 
     async def _save_final_status(
-        self, status: JobStatus, content: bytes, assignments: dict[int, bytes] | None = None
+        self,
+        status: JobStatus,
+        content: bytes,
+        assignments: dict[int, bytes] | None = None,
+        canceller: Submitter | None = None,
     ) -> None:
         status = replace(abbreviate_status(status), finished_at=time.time())
         with suppress(ConflictError):  # the first final status is kept
@@ -421,7 +439,8 @@ class JobService:
             code = status.reason.code if status.reason else None
             if status.status in ("refused", "failed") and code != "commit_refused":
                 metrics.record_failure(status.dataset, f"{status.status}_job")
-            logger.info("job_finished", job_id=status.job_id, status=status.status, code=code)
+            submitter = canceller.name if canceller else status.submitter
+            _log_job_event("job_finished", status, submitter, code=code)
 
 
 async def _retry_while_full(job: _ActiveJob, save: Callable[[], Awaitable[_Value]]) -> _Value:
@@ -439,7 +458,17 @@ def _get_commit(submission: AnySubmission) -> CommitRequest | None:
     return submission.commit if isinstance(submission, RefitSubmission) else None
 
 
-def _create_status(submission: AnySubmission, snapshot_id: str) -> JobStatus:
+def _get_scoped_key(job: JobStatus) -> tuple[str | None, str | None]:
+    """Administrators share their idempotency keys, so that one can repeat another's night."""
+    return None if job.submitter_role == "administer" else job.submitter, job.idempotency_key
+
+
+def _log_job_event(event: str, job: JobStatus, submitter: str | None, **fields: object) -> None:
+    fields |= {name: getattr(job, name) for name in ("job_id", "kind", "dataset", "status")}
+    audit_logger.info(event, submitter=submitter, **fields)
+
+
+def _create_status(submission: AnySubmission, snapshot_id: str, submitter: Submitter) -> JobStatus:
     return JobStatus(
         job_id=secrets.token_hex(8),
         kind=get_job_kind(submission).name,
@@ -447,6 +476,8 @@ def _create_status(submission: AnySubmission, snapshot_id: str) -> JobStatus:
         snapshot=snapshot_id,
         status="queued",
         submitted_at=time.time(),
+        submitter=submitter.name,
+        submitter_role=submitter.role,
         priority=submission.priority,
         idempotency_key=submission.idempotency_key,
         submission_digest=compute_submission_digest(submission),

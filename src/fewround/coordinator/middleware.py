@@ -1,8 +1,7 @@
-"""What every HTTP request passes through: authentication, error mapping and fencing."""
+"""What every HTTP request passes through: authorization, error mapping and fencing."""
 
 import asyncio
-import hmac
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any
 
 import msgspec
@@ -10,6 +9,12 @@ import structlog
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from fewround.coordinator.access.tokens import (
+    READ_METHODS,
+    Submitter,
+    authenticate_client,
+    get_required_role,
+)
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Access, Leader
 from fewround.coordinator.service import Coordinator
@@ -17,6 +22,7 @@ from fewround.coordinator.worker_socket import read_authorization
 from fewround.store.interface import ConflictError, StoreError, StoreFormatError, StoreFullError
 
 COORDINATOR = web.AppKey("coordinator", Coordinator)
+_SUBMITTER = web.RequestKey("submitter", Submitter)
 
 _RESPONSE_CHUNK_BYTES = 2**22  # one write is encrypted without a pause for other tasks
 _STORE_ERROR_CODES: dict[type[Exception], str] = {
@@ -49,9 +55,27 @@ def encode_error(error: ApiError) -> bytes:
     return msgspec.json.encode({"error": {"code": error.code, "message": str(error)}})
 
 
-def check_token(presented: bytes, tokens: Sequence[str], role: str) -> None:
-    if not any(hmac.compare_digest(presented, f"Bearer {token}".encode()) for token in tokens):
-        raise ApiError("unauthorized", f"The request does not have a valid {role} token.")
+def get_submitter(request: web.Request) -> Submitter:
+    return request[_SUBMITTER]
+
+
+@web.middleware
+async def authorize_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Check the client's token and role before `handler` reads the body, on every route."""
+    resource = request.match_info.route.resource  # None if `handler` answers 404 or 405
+    if resource and (role := get_required_role(request.method, resource.canonical)):
+        coordinator = request.app[COORDINATOR]
+        try:
+            submitter = authenticate_client(read_authorization(request), coordinator.configuration)
+        except ApiError:
+            route = f"{request.method} {resource.canonical}"  # the path could contain a token
+            coordinator.rejections.log_rejection(
+                "client_token_rejected", None, address=request.remote, route=route
+            )
+            raise
+        request[_SUBMITTER] = submitter
+        submitter.check_role(role, f"{request.method} {request.path}")
+    return await handler(request)
 
 
 def require_leader(handler: LeaderHandler, access: Access = Access.CURRENT) -> Handler:
@@ -59,7 +83,6 @@ def require_leader(handler: LeaderHandler, access: Access = Access.CURRENT) -> H
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
         coordinator = request.app[COORDINATOR]
-        check_token(read_authorization(request), coordinator.configuration.client_tokens, "client")
         await request.read()  # a slow upload must not outlast the leadership that is chosen next
         leader = coordinator.get_leader(access)
         try:
@@ -73,7 +96,7 @@ def require_leader(handler: LeaderHandler, access: Access = Access.CURRENT) -> H
 
 @web.middleware
 async def convert_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """Give every error the same JSON form."""
+    """Give every error the same JSON form, and log each client error of a request to write."""
     try:
         return await handler(request)
     except ApiError as error:
@@ -87,4 +110,12 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
     except Exception as error:
         logger.exception("request_failed", path=request.path)
         failure = ApiError("internal_error", f"Internal error: {error!r}")
+    if _SUBMITTER in request and request.method not in READ_METHODS and failure.status_code < 500:
+        request.app[COORDINATOR].rejections.log_rejection(
+            "request_refused",
+            get_submitter(request).name,
+            address=request.remote,
+            request=f"{request.method} {request.path}",
+            code=failure.code,
+        )
     return create_json_response(encode_error(failure), failure.status_code)

@@ -28,8 +28,7 @@ async def expire_jobs(leader: Leader, retention_days: float) -> NoReturn:
         for job_id in [job.job_id for job in jobs if job.finished_at and job.finished_at < cutoff]:
             with suppress(ApiError):  # the store is not confirmed, or a client deleted the job
                 leader.check_serving()
-                await leader.jobs.delete_job(job_id)
-                logger.info("job_expired", job_id=job_id)
+                await leader.jobs.delete_job(job_id, event="job_expired")
 
 
 async def write_checkpoints(leader: Leader) -> NoReturn:

@@ -10,13 +10,14 @@ from aiohttp import web
 
 from fewround.configuration import CoordinatorConfiguration
 from fewround.coordinator import metrics
+from fewround.coordinator.access.tokens import authenticate_worker
 from fewround.coordinator.connection import DirectConnection
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.http_api import create_client_routes
 from fewround.coordinator.leader import Access
 from fewround.coordinator.middleware import (
     COORDINATOR,
-    check_token,
+    authorize_request,
     convert_errors,
     create_json_response,
     encode_error,
@@ -28,7 +29,6 @@ from fewround.coordinator.worker_socket import (
     Credentials,
     Rejection,
     WorkerSocket,
-    read_authorization,
     start_runner,
 )
 from fewround.limits import MAXIMUM_REQUEST_BYTES
@@ -51,13 +51,10 @@ def run_coordinator(configuration: CoordinatorConfiguration) -> None:
     run_node(configuration.name, _serve_requests(configuration))
 
 
-async def _serve_requests(configuration: CoordinatorConfiguration) -> None:
-    store = open_store(configuration)
-    metrics.record_certificates(configuration)
+def create_application() -> web.Application:
     application = web.Application(
-        middlewares=[convert_errors], client_max_size=MAXIMUM_REQUEST_BYTES
+        middlewares=[convert_errors, authorize_request], client_max_size=MAXIMUM_REQUEST_BYTES
     )
-    coordinator = application[COORDINATOR] = Coordinator(configuration, store)
     application.add_routes(
         [
             *create_client_routes(),
@@ -68,6 +65,13 @@ async def _serve_requests(configuration: CoordinatorConfiguration) -> None:
             web.get("/metrics", _export_metrics),
         ]
     )
+    return application
+
+
+async def _serve_requests(configuration: CoordinatorConfiguration) -> None:
+    store, application = open_store(configuration), create_application()
+    metrics.record_certificates(configuration)
+    coordinator = application[COORDINATOR] = Coordinator(configuration, store)
     runner = await start_runner(application)
     collection = asyncio.create_task(collect_garbage_while_idle(coordinator.is_idle))
     try:
@@ -75,6 +79,7 @@ async def _serve_requests(configuration: CoordinatorConfiguration) -> None:
             await coordinator.run()
     finally:
         collection.cancel()
+        coordinator.rejections.end_interval()
         await store.close()
         coordinator.close_connections()
         await runner.cleanup()
@@ -93,12 +98,16 @@ def _check_worker(coordinator: Coordinator, credentials: Credentials) -> Rejecti
     try:
         _validate_credentials(coordinator, credentials)
     except ApiError as error:
+        if error.code == "unauthorized":
+            coordinator.rejections.log_rejection(
+                "worker_token_rejected", None, address=credentials.address, worker=credentials.name
+            )
         return Rejection(error.status_code, encode_error(error))
     return None
 
 
 def _validate_credentials(coordinator: Coordinator, credentials: Credentials) -> None:
-    check_token(credentials.authorization, coordinator.configuration.worker_tokens, "worker")
+    authenticate_worker(credentials.authorization, coordinator.configuration)
     protocol = credentials.protocol or None
     if protocol != PROTOCOL_VERSION:
         raise ApiError(
@@ -124,7 +133,6 @@ async def _check_readiness(request: web.Request) -> web.Response:
 
 async def _export_metrics(request: web.Request) -> web.Response:
     coordinator = request.app[COORDINATOR]
-    check_token(read_authorization(request), coordinator.configuration.client_tokens, "client")
     try:
         leader = coordinator.get_leader(Access.STATUS)
         metrics.record_cluster(leader.describe_cluster(), leader.repository.datasets)

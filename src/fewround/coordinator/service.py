@@ -10,6 +10,7 @@ from typing import NoReturn
 import structlog
 
 from fewround.configuration import CoordinatorConfiguration
+from fewround.coordinator.access.audit import RejectionLog
 from fewround.coordinator.connection import WorkerConnection
 from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from fewround.coordinator.errors import ApiError
@@ -47,6 +48,7 @@ class Coordinator:
     def __init__(self, configuration: CoordinatorConfiguration, store: Store) -> None:
         self.configuration = configuration
         self.leader: Leader | None = None
+        self.rejections = RejectionLog()
         self._store = store
         self._revision_file = RevisionFile(Path(configuration.state_directory, REVISION_FILE_NAME))
         self._connections: dict[str, WorkerConnection] = {}

@@ -1,6 +1,7 @@
 """The server's end of a worker's WebSocket, in a coordinator or in one of its relays."""
 
 import asyncio
+import logging
 import socket
 import ssl
 import struct
@@ -9,6 +10,8 @@ from contextlib import suppress
 
 import structlog
 from aiohttp import WSMsgType, web
+from aiohttp.http_exceptions import HttpProcessingError
+from aiohttp.log import server_logger
 from msgspec import Struct
 
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
@@ -28,6 +31,7 @@ class Credentials(Struct, frozen=True):
     protocol: str
     name: str
     instance_id: str  # differs between processes that use one name
+    address: str = ""  # of the peer
 
 
 class Rejection(Struct, frozen=True):
@@ -41,9 +45,11 @@ class WorkerSocket:
     """Sending never blocks, so a paused worker cannot delay the others."""
 
     def __init__(self, request: web.Request) -> None:
+        protocol, name, instance_id = (
+            request.query.get(key, "") for key in ("protocol", "name", "instance")
+        )
         self.credentials = Credentials(
-            read_authorization(request),
-            *(request.query.get(key, "") for key in ("protocol", "name", "instance")),
+            read_authorization(request), protocol, name, instance_id, request.remote or ""
         )
         self.response = web.WebSocketResponse(
             heartbeat=PING_SECONDS, max_msg_size=MAXIMUM_MESSAGE_BYTES, compress=False
@@ -97,6 +103,7 @@ def read_authorization(request: web.Request) -> bytes:
 
 
 async def start_runner(application: web.Application) -> web.AppRunner:
+    server_logger.addFilter(_is_loggable)
     runner = web.AppRunner(
         application,
         access_log=None,
@@ -115,6 +122,11 @@ async def serve_socket(
     assert server is not None
     with suppress(OSError):  # the transport has closed the socket
         await asyncio.get_running_loop().connect_accepted_socket(server, accepted, ssl=context)
+
+
+def _is_loggable(record: logging.LogRecord) -> bool:
+    """The error of a malformed request quotes its header, which may have a token."""
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
 
 
 def _create_frame_header(length: int) -> bytes:

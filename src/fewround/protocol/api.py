@@ -139,6 +139,8 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     snapshot: str  # empty until the job's own commit has made it
     status: JobState
     submitted_at: float  # Unix seconds
+    submitter: str | None = None  # the name of the submission's token, if it has one
+    submitter_role: str = "administer"
     finished_at: float | None = None
     formula: str | None = None
     priority: int = 0

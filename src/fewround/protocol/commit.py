@@ -101,6 +101,7 @@ class SnapshotSummary(Struct, frozen=True, gc=False):
     committed_at: float  # Unix seconds
     block_count: int
     row_count: int
+    submitter: str | None = None  # the name of the commit's token, if it has one
 
 
 class UnreadableFile(Struct, frozen=True):

@@ -110,6 +110,7 @@ class Manifest(Record, kw_only=True):
     snapshot_digest: Digest | None = None
     snapshot_block_count: Count | None = None
     blocks: list[ManifestBlock] = []
+    submitter: str | None = None  # the name of the submission's token, if it has one
     excluded_row_count: Count | None = None
     column_digests: dict[str, str] = {}  # of a data frame: the content of each column that was read
 

@@ -49,6 +49,7 @@ def create_entry(
     idempotency_key: str | None = None,
     request_digest: str = "",
     schema: Schema | None = None,
+    submitter: str | None = None,
 ) -> LogEntry:
     """Return the entry that turns `previous` into `blocks`. `schema` is given if it changes."""
     previous, blocks = pack_blocks(previous), pack_blocks(blocks)
@@ -83,7 +84,7 @@ def create_entry(
         return LogEntry(dataset, changes, new_identities, None)
 
     snapshot_id = compute_snapshot_id(dataset, blocks, schema)
-    summary = SnapshotSummary(snapshot_id, committed_at, len(blocks), blocks.row_count)
+    summary = SnapshotSummary(snapshot_id, committed_at, len(blocks), blocks.row_count, submitter)
     snapshot = SnapshotRecord(
         summary, dataset.checkpoint_sequence, sequence, idempotency_key, request_digest, schema
     )

@@ -8,6 +8,7 @@ from functools import partial, wraps
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 import msgspec
+import structlog
 from msgspec.structs import asdict, replace
 
 from fewround.errors import suggest_match
@@ -49,6 +50,8 @@ from fewround.store.records import (
 _CACHED_ASSIGNMENT_BYTES = 2**20
 _CACHED_SNAPSHOT_COUNT = 8
 _CACHED_BLOCK_COUNT = 2**21  # of snapshots that were replayed, and so may share no memory
+
+audit_logger = structlog.get_logger(audit=True)
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -266,6 +269,7 @@ class Repository:
         idempotency_key: str | None = None,
         request_digest: str = "",
         schema: Schema | None = None,
+        submitter: str | None = None,
     ) -> DatasetRecord:
         """Advance the dataset from `expected`, or raise `ConflictError` if it has changed.
 
@@ -300,10 +304,19 @@ class Repository:
             idempotency_key,
             request_digest,
             schema,
+            submitter,
         )
         commits = commits if entry.snapshot is None else {}
         committed_ids = await asyncio.to_thread(committed_ids.merge_new, entry.new_identities)
         await self._save_entry(entry, blocks, commits)
+        if entry.snapshot:  # logged here, because a cancelled job does not wait for this write
+            audit_logger.info(
+                "snapshot_committed",
+                submitter=submitter,
+                dataset=name,
+                snapshot=entry.dataset.latest_snapshot,
+                row_count=blocks.row_count,
+            )
         if expected.latest_snapshot:  # a refit compares the new snapshot with it
             self._cache_snapshot(expected, expected.latest_snapshot, previous)
         self._committed_ids[name] = committed_ids

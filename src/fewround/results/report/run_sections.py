@@ -100,6 +100,7 @@ def describe_manifest(fit: FitResult, is_verified: bool) -> Section:
     }
     run = {
         "Submitted": format_time(manifest.submitted_at),
+        **({"Submitter": manifest.submitter} if manifest.submitter else {}),
         "Duration": f"{manifest.finished_at - manifest.submitted_at:.2f} s",
         "Drift bound": f"{format_bound(diagnostics.drift_bound)} {get_drift_unit(fit)}",
         "Tolerance": f"{diagnostics.tolerance:g} {get_drift_unit(fit)}",

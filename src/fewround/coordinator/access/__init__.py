@@ -1,0 +1,1 @@
+"""Who may send which request, and the log of who did."""
