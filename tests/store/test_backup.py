@@ -67,7 +67,8 @@ async def test_backup_moves_between_stores(tmp_path, empty_etcd, etcd_role, caps
     )
     backup = tmp_path / "backup.zip"
     store_revision = await create_backup(source, backup)
-    assert json.loads(capsys.readouterr().out) == {"dataset_count": 1, "job_count": 2}
+    output = capsys.readouterr().out  # after the audit line of the commit in `create_backup`
+    assert json.loads(output[output.index("{") :]) == {"dataset_count": 1, "job_count": 2}
     assert backup.stat().st_mode & 0o777 == 0o600
     assert await target.run_command("restore", backup) == 0
     async with target.open_repository() as repository:
