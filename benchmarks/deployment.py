@@ -15,6 +15,7 @@ from pathlib import Path
 
 from support import (
     DRIFT_LIMIT,
+    STANDARD_ERROR_LIMIT,
     Cluster,
     create_unseen_formula,
     describe_exchanges,
@@ -69,6 +70,19 @@ def time_fits(cluster, truth, arguments):
     print(f"{arguments.label}: {describe_seconds(all_seconds)}")
 
 
+def has_equal_precision(document, reference):
+    """Standard errors are comparable only between fits with the same reference levels."""
+    errors, expected = (
+        {row["name"]: row["standard_error"] for row in x["coefficients"]}
+        for x in (document, reference)
+    )
+    if (document["row_count"], len(errors)) != (reference["row_count"], len(expected)):
+        return False
+    return errors.keys() != expected.keys() or all(
+        abs(errors[name] / expected[name] - 1) <= STANDARD_ERROR_LIMIT for name in errors
+    )
+
+
 def check_fits(cluster, truth, arguments):
     paths_by_snapshot = defaultdict(list)
     for path in sorted(arguments.results.glob("*.json"), key=lambda path: path.stat().st_mtime):
@@ -84,6 +98,8 @@ def check_fits(cluster, truth, arguments):
         document = json.loads(path.read_text())
         if problems := Fit(document).verify():
             raise AssertionError(f"{path}: {problems}")
+        if not has_equal_precision(document, reference):
+            raise AssertionError(f"{path}: its counts or standard errors are not {paths[0]}'s")
         shifts += [
             abs(row["shift"]) for row in Fit(reference).compare(Fit(document))["coefficients"]
         ]

@@ -82,13 +82,16 @@ def test_every_night_finds_the_repeats_of_the_full_comparison(delivery, seed):
         files, dropped = draw_night(generator, fresh, kept)
         new = {f"{night % 3}/{night:02}-{number}": rows for number, rows in enumerate(files)}
         kept = {name: rows for name, rows in kept.items() if name not in dropped}
-        if seed % 2 and index.runs:  # as in idle time, when the dropped blocks were not known
-            index = dataclasses.replace(index, input_orders=index.order_inputs(blocks))
         comparison = create_comparison(index, statistics, kept, new, dropped, seed, kind)
         expected, added = compare_all_files(
             comparison.blocks, expected_index, new, seed, kind, has_key
         )
         assert find_repeats(comparison, has_key) == expected
+        if index.runs:  # as in idle time, when the dropped blocks were not known
+            ordered = dataclasses.replace(index, input_orders=index.order_inputs(blocks))
+            prepared = create_comparison(ordered, statistics, kept, new, dropped, seed, kind)
+            assert find_repeats(prepared, has_key) == expected
+            index = ordered if seed % 2 else index
 
         blocks = comparison.blocks
         kept |= new  # as with --allow-repeats, so that later nights have repeats in the index

@@ -8,7 +8,7 @@ from fewround.coordinator.core.job import JobRun
 from fewround.coordinator.core.row_coverage import RowCoverage
 from tests.simulation import faults, promises
 from tests.simulation.promises import PromiseViolationError
-from tests.simulation.world import Store, run_schedule
+from tests.simulation.world import Store, World, run_schedule
 
 SEEDS = range(1, 400)
 
@@ -25,9 +25,18 @@ def test_promises_hold_when_plans_and_hedges_take_several_ticks(monkeypatch):
     assert all(statistics[name] for name in ("complete", "overlap", "uncommitted"))
 
 
+class WorldWithoutRefusals(World):
+    def create_job(self, job_id):
+        return replace(super().create_job(job_id), committed_ids=None, delay_timeout=1800)
+
+
 def test_promises_hold_with_a_thousand_workers():
-    """A schedule may rightly refuse all of its jobs, for an uncommitted file."""
-    assert any(run_schedule(seed)["complete"] for seed in (0, 1000, 2000))
+    """The schedule may refuse its jobs for a true cause. Without such a cause, all complete."""
+    run_schedule(0)
+    world = WorldWithoutRefusals(0, 1000)
+    statistics = world.run()
+    assert [status for status, _ in world.store.results.values()] == ["complete"] * 2
+    assert all(statistics[fault.__name__] for fault in faults.FAULTS)
 
 
 def ignore_epoch(coverage, token):

@@ -66,6 +66,7 @@ def test_compressed_form_has_the_sums_and_the_sample_of_its_rows():
         Driver(block, [block]).run_program(bind_objective(design, block.totals, sampling))[1]
         for block in blocks
     )
+    assert blocks[1].totals == blocks[0].totals
     assert actual.covered_share == expected.covered_share == 1
     assert actual.class_grams[0] == pytest.approx(expected.class_grams[0], abs=1e-6)
     assert actual.weight_total == pytest.approx(expected.weight_total, rel=0.03)
