@@ -2,14 +2,14 @@
 
 import argparse
 import json
-import os
 import sys
 from pathlib import Path
 
 from threadpoolctl import threadpool_limits
 
-from tests.history import data, runs
+from tests.history import data, remote_deliveries, runs
 from tests.history.checker import find_violations, summarize_history
+from tests.history.clients import HttpClient
 from tests.history.history import History
 from tests.history.recorder import read_events
 
@@ -20,27 +20,33 @@ def parse_arguments():
     parser = argparse.ArgumentParser(prog="python -m tests.history", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="start a local cluster, inject faults and check")
-    generate = commands.add_parser("generate", help="write the workers' files for observe")
+    deliver = commands.add_parser("deliver", help="write one worker's files during observe")
     observe = commands.add_parser("observe", help="check a deployment under external faults")
     check = commands.add_parser("check", help="check a recorded history again")
     run.add_argument("--coordinators", type=int, choices=(1, 3), default=3)
     run.add_argument("--identity", choices=data.IDENTITIES, default="none", help="of the rows")
-    run.add_argument("--blocks", type=int, help="initial files (default: 3 for each worker)")
-    run.add_argument("--small-limits", action="store_true", help="use relays and divided tasks")
+    hooks = run.add_mutually_exclusive_group()
+    hooks.add_argument("--cache-bytes", type=int, help="of each worker; adds interrupted writes")
+    hooks.add_argument("--small-limits", action="store_true", help="use relays and divided tasks")
     run.add_argument("--nightly", action="store_true", help="add a partitioned, typed dataset")
     run.add_argument("--upgrade-from", metavar="PYTHON", help="interpreter of an earlier release")
     run.add_argument("--pause-factor", type=float, default=1, help="scales pauses of the producer")
-    generate.add_argument("data_root", type=Path, help="receives worker-INDEX/history/")
-    generate.add_argument("--worker-index", type=int, help="write only this share (from 0)")
-    observe.add_argument("--config", type=Path, required=True, help="the client's cluster.json")
+    deliver.add_argument("data_directory", type=Path, help="of the worker; receives history/")
+    deliver.add_argument("--worker-index", type=int, required=True, help="from 0")
+    deliver.add_argument("--period", type=float, default=5, help="seconds between deliveries")
+    for command in (deliver, observe):
+        command.add_argument("--config", type=Path, required=True, help="a client's cluster.json")
+        command.add_argument("--deliveries", type=int, default=0, help="after the initial files")
     check.add_argument("output", type=Path, help="the output directory of run or observe")
-    for command in (run, generate, observe):
+    for command in (run, deliver, observe):
         command.add_argument("--workers", type=int, default=4, help="at least 2")
         command.add_argument("--block-rows", type=int, default=400_000, help="mean rows per file")
+        command.add_argument("--blocks", type=int, help="initial files (default: 3 per worker)")
+        command.add_argument("--layout", choices=data.MONTH_COUNTS, default="independent")
+        command.add_argument("--seed", type=int, default=0)
     for command in (run, observe):
         command.add_argument("--seconds", type=float, default=60)
         command.add_argument("--job-clients", type=int, help="that submit jobs (default: 9)")
-        command.add_argument("--seed", type=int, default=0)
         command.add_argument("--output", type=Path, required=True, help="a new directory")
     return parser.parse_args()
 
@@ -67,11 +73,19 @@ def main():
     if arguments.command == "check":
         return report_history(read_events(arguments.output / runs.HISTORY_NAME), arguments.output)
     size = {"worker_count": arguments.workers, "base_row_count": arguments.block_rows}
-    if arguments.command == "generate":
-        for index in range(arguments.workers):
-            if arguments.worker_index in (None, index):
-                data.write_share(arguments.data_root, index, **size)
-        os.sync()
+    size |= {"block_count": arguments.blocks, "month_count": data.MONTH_COUNTS[arguments.layout]}
+    if arguments.command != "run":
+        blocks = data.list_initial_blocks(**size)
+        versions = remote_deliveries.list_versions(blocks, arguments.seed, arguments.deliveries)
+    if arguments.command == "deliver":
+        remote_deliveries.run_deliveries(
+            HttpClient("deliver", arguments.config),
+            arguments.data_directory,
+            versions,
+            arguments.worker_index,
+            arguments.workers,
+            arguments.period,
+        )
         return 0
     schedule = {"seed": arguments.seed, "seconds": arguments.seconds}
     schedule["job_client_count"] = arguments.job_clients
@@ -80,7 +94,7 @@ def main():
             arguments.output,
             coordinator_count=arguments.coordinators,
             identity=arguments.identity,
-            block_count=arguments.blocks,
+            cache_bytes=arguments.cache_bytes,
             has_small_limits=arguments.small_limits,
             previous_interpreter=arguments.upgrade_from,
             has_nightly_dataset=arguments.nightly,
@@ -89,7 +103,13 @@ def main():
             **size,
         )
     else:
-        events = runs.observe_deployment(arguments.output, arguments.config, **schedule, **size)
+        events = runs.observe_deployment(
+            arguments.output,
+            arguments.config,
+            worker_count=arguments.workers,
+            versions=versions,
+            **schedule,
+        )
     return report_history(events, arguments.output)
 
 

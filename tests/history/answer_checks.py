@@ -4,7 +4,13 @@ from collections import defaultdict
 
 from fewround import ClientError, Fit
 from tests.history.history import covers_rows, create_blocks
-from tests.history.oracle import MODELS_BY_FORMULA, compute_null_deviance, fit_pooled
+from tests.history.oracle import (
+    MODELS_BY_FORMULA,
+    compute_log_likelihood,
+    compute_null_deviance,
+    compute_totals,
+    fit_pooled,
+)
 
 ORACLE_PRECISION = 1e-7  # standard errors
 # These exchanges only select the starting point.
@@ -69,6 +75,30 @@ def check_pooled_fit(history):
         )
         if not abs(result["null_deviance"] - null_deviance) <= 1e-7 * null_deviance:
             yield f"Job {job.id}: null_deviance {result['null_deviance']}, expected {null_deviance}"
+
+
+def check_row_totals(history):
+    """No total of a result lacks the rows that an exchange of `QUORUMS` has omitted."""
+    for job, descriptions in history.list_fits():
+        result, blocks = job.result, create_blocks(descriptions)
+        model = MODELS_BY_FORMULA.get(job.submission["model"]["formula"])
+        if not model or "observation_count" not in result:  # 0.2.0 lacks these fields
+            continue
+        pooled = fit_pooled(model, blocks)
+        if not has_expected_names(result, pooled):
+            continue
+        actual, expected = compute_totals(model, result["coefficients"], blocks)
+        references = {
+            "observation_count": (pooled.row_count, 0),
+            "residual_degrees_of_freedom": (pooled.row_count - len(pooled.estimates), 0),
+            "actual_over_expected": (actual / expected, 1e-4),
+        }
+        if model.family in ("poisson", "binomial"):
+            precision = result["log_likelihood_error"] + 1e-9 * pooled.deviance
+            references["log_likelihood"] = compute_log_likelihood(model, blocks), precision
+        for name, (reference, precision) in references.items():
+            if not abs(result[name] - reference) <= precision:
+                yield f"Job {job.id}: {name} is {result[name]}, expected {reference}"
 
 
 def check_manifest(history):
@@ -167,8 +197,9 @@ def check_verification(history):
         yield from (f"Job {job.id}: {problem}" for problem in problems)
 
 
+ORACLE_CHECKS = [check_pooled_fit, check_row_totals]  # of the main dataset's rows
 CHECKS = [
-    check_pooled_fit,
+    *ORACLE_CHECKS,
     check_manifest,
     check_exactly_once,
     check_current_contributions,

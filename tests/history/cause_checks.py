@@ -87,6 +87,17 @@ def list_reinstated_paths(history, job, snapshot):
     }
 
 
+def list_unobserved_changes(history, job, snapshot):
+    """Without a record of the disks, any delivery that has begun may be on some of them."""
+    ids = {block["id"] for block in history.get_descriptions(snapshot)}
+    return {
+        block["path"]
+        for delivery in ([] if history.list_workers() else history.deliveries)
+        for block in delivery["blocks"]
+        if delivery["start"] < job.finished_at and block["id"] not in ids
+    }
+
+
 def has_damaged_or_changing_copy(history, job, path):
     """A file that is being overwritten is damaged until the write ends."""
     for worker in history.list_workers():
@@ -145,8 +156,9 @@ def explain_false_block_refusal(history, job, snapshot, paths):
     for path in paths:
         if has_whole_block(held_rows, blocks[path]):
             return f"{path} had a reachable holder throughout"
+    changed_paths = list_unobserved_changes(history, job, snapshot)
     if job.final_body["reason"]["code"] == "unreadable_block" and not any(
-        has_damaged_or_changing_copy(history, job, path) for path in paths
+        path in changed_paths or has_damaged_or_changing_copy(history, job, path) for path in paths
     ):
         return "no worker had a damaged copy"
     return None
@@ -164,6 +176,7 @@ def explain_false_uncommitted_refusal(history, job, snapshot, paths):
     for worker in history.list_workers():
         uncommitted_paths |= list_redelivered_paths(history, job, snapshot, worker)
     uncommitted_paths |= list_reinstated_paths(history, job, snapshot)
+    uncommitted_paths |= list_unobserved_changes(history, job, snapshot)
     if not paths or not set(paths) <= uncommitted_paths:
         return f"the uncommitted paths were {sorted(uncommitted_paths)}"
     return None

@@ -3,27 +3,45 @@
 import contextlib
 import json
 import os
+import re
 import sys
 import time
+from collections import Counter
 from pathlib import Path
 
 import psutil
 
+from fewround.cluster.launcher import PROCESS_BYTES
 from tests.history.clients import run_command
 from tests.history.data import REPLICA_COUNT
 
 SMALL_LIMITS_DIRECTORY = Path(__file__).parent / "small_limits"
+CACHE_HOOKS_DIRECTORY = Path(__file__).parent / "cache_hooks"
 
 
 class LocalCluster:
-    """`interpreter` selects the release of the nodes that start next."""
+    """`interpreter` selects the release of the nodes that start next.
 
-    def __init__(self, data_root, state_directory, coordinator_count, has_small_limits=False):
+    `cache_bytes` is the size of each worker's column cache, and selects `cache_hooks`.
+    """
+
+    def __init__(
+        self,
+        data_root,
+        state_directory,
+        coordinator_count,
+        has_small_limits=False,
+        cache_bytes=None,
+    ):
         self.data_root, self.state_directory = data_root, state_directory
         self.coordinator_count, self.has_small_limits = coordinator_count, has_small_limits
         self.configuration_path = state_directory / "cluster.json"
         self.store_directory = state_directory / (
             "etcd" if coordinator_count > 1 else "coordinator"
+        )
+        self.cache_bytes, self.trigger_directory = (
+            cache_bytes,
+            state_directory.with_name("triggers"),
         )
         self.interpreter = sys.executable
         self.processes = {}
@@ -33,9 +51,16 @@ class LocalCluster:
         environment = dict(os.environ)
         if self.interpreter != sys.executable:
             environment.pop("PYTHONPATH", None)
-        elif self.has_small_limits:
-            paths = [str(SMALL_LIMITS_DIRECTORY), environment.get("PYTHONPATH")]
+        elif self.has_small_limits or self.cache_bytes:
+            directory = SMALL_LIMITS_DIRECTORY if self.has_small_limits else CACHE_HOOKS_DIRECTORY
+            paths = [str(directory), environment.get("PYTHONPATH")]
             environment["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
+        if self.cache_bytes:
+            self.trigger_directory.mkdir(exist_ok=True)
+            share_bytes = min(4 * self.cache_bytes, self.cache_bytes + PROCESS_BYTES)
+            worker_count = len(list(self.data_root.iterdir()))
+            environment["HISTORY_CACHE_BYTES"] = str(share_bytes * worker_count)
+            environment["HISTORY_TRIGGER_DIRECTORY"] = str(self.trigger_directory.absolute())
         arguments = ("cluster", *arguments, "--state-dir", self.state_directory)
         return run_command(*arguments, interpreter=self.interpreter, environment=environment)
 
@@ -83,6 +108,8 @@ class LocalCluster:
                         raise TimeoutError(f"Process {process.pid} outlived the kill of {names}")
                     time.sleep(0.01)
 
-    def count_log_lines(self, text):
+    def count_log_events(self, names):
+        """Count each of `names`, and each event of `cache_hooks`."""
         paths = (self.state_directory / "logs").glob("*/*.log")
-        return sum(path.read_bytes().count(text.encode()) for path in paths)
+        text = "".join(path.read_text(errors="replace") for path in paths)
+        return Counter(re.findall("|".join([*names, r"(?<=cache_event=)[a-z_]+(?=\n)"]), text))

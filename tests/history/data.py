@@ -14,6 +14,7 @@ REPLICA_COUNT = 2
 IDENTIFIER = "policy_id"
 # Files have no identifier, so that most rows repeat; an identifier; or one that is the key.
 IDENTITIES = ("none", "column", "key")
+MONTH_COUNTS = {"independent": 1, "policy-months": 12}  # by layout
 GRID = {
     "region": np.array(["A", "B", "C", "D", "E", "F"]),
     "power": np.arange(4, 8, dtype=np.int16),
@@ -29,6 +30,7 @@ class RowRange:
     """Rows `start` to `stop` of the `row_count` that `index` and `version` generate.
 
     Each round of late claims changes one row in twenty, and each correction adds one claim.
+    A policy has `month_count` adjacent rows, which differ only in exposure and claims on the grid.
     """
 
     index: int
@@ -37,6 +39,7 @@ class RowRange:
     stop: int
     version: int = 0
     late_claim_rounds: int = 0
+    month_count: int = 1
     corrected_rows: tuple = ()
 
 
@@ -93,9 +96,10 @@ class Block:
         return replace(self, name_version=self.name_version + 1)
 
 
-def create_block(index, base_row_count, identity="none"):
+def create_block(index, base_row_count, identity="none", month_count=1):
     row_count = base_row_count * (2 + index * 3 % 5) // 4 + index
-    return Block(index, (RowRange(index, row_count, 0, row_count),), identity != "none")
+    rows = RowRange(index, row_count, 0, row_count, month_count=month_count)
+    return Block(index, (rows,), identity != "none")
 
 
 def split_ranges(ranges, row_count):
@@ -119,17 +123,29 @@ def exchange_rows(first, second, row_count):
     )
 
 
+def copy_first_months(rows, values):
+    return values[:: rows.month_count].repeat(rows.month_count)[: len(values)]
+
+
+def generate_age_fractions(rows):
+    """Return one fraction of a year for each policy, and one for each row."""
+    fractions = np.random.default_rng([rows.index, rows.version, 1]).random((2, rows.row_count))
+    fractions[0] = copy_first_months(rows, fractions[0])
+    return fractions[:, rows.start : rows.stop]
+
+
 def generate_range_codes(rows):
     """Return each column's grid indices. Every version has its own claim frequencies."""
     generator = np.random.default_rng([rows.index, rows.version])
     region, power, age, exposure = (
         generator.integers(size, size=rows.row_count) for size in GRID_SHAPE[:-1]
     )
+    region, power, age = (copy_first_months(rows, codes) for codes in (region, power, age))
     region_effects = generator.normal(scale=0.25, size=GRID_SHAPE[0])
     # The slope alternates by index and version, so that no block's is close to the pooled one.
     power_slope = 0.1 + 0.1 * (-1) ** (rows.index + rows.version)
     rate = np.exp(-1 + region_effects[region] + power_slope * power - 0.04 * age)
-    claims = generator.poisson(rate * GRID["exposure"][exposure])
+    claims = generator.poisson(rate * GRID["exposure"][exposure] / rows.month_count**0.5)
     for offset in range(rows.late_claim_rounds):
         claims[offset % 20 :: 20] += 1
     for index in rows.corrected_rows:
@@ -153,6 +169,9 @@ def count_rows(block):
 def encode_block(block):
     codes = zip(GRID.items(), generate_codes(block), strict=True)
     table = pa.table({name: pa.array(values).take(code) for (name, values), code in codes})
+    if block.ranges[0].month_count > 1:  # `floor` maps both columns to the grid
+        ages = table["age"].to_numpy() + np.hstack(list(map(generate_age_fractions, block.ranges)))
+        table = table.append_column("start_age", [ages[0]]).append_column("exact_age", [ages[1]])
     if block.has_identifier:
         identifiers = [x.index * 10**9 + np.arange(x.start, x.stop) for x in block.ranges]
         table = table.append_column(IDENTIFIER, pa.array(np.concatenate(identifiers)))
@@ -168,9 +187,13 @@ def encode_block(block):
     return output.getvalue().to_pybytes()
 
 
-def list_initial_blocks(worker_count, base_row_count, identity="none", block_count=None):
+def list_initial_blocks(
+    worker_count, base_row_count, identity="none", block_count=None, month_count=1
+):
     block_count = block_count or BLOCKS_PER_WORKER * worker_count
-    return [create_block(index, base_row_count, identity) for index in range(block_count)]
+    return [
+        create_block(index, base_row_count, identity, month_count) for index in range(block_count)
+    ]
 
 
 def get_worker_name(worker_index):
@@ -183,15 +206,10 @@ def get_holders(block, worker_count):
     return [get_worker_name((block.index + offset) % worker_count) for offset in (0, distance)]
 
 
-def write_atomically(path, content):
+def write_atomically(path, content, sync_file=None):
     path.parent.mkdir(parents=True, exist_ok=True)
     temporary_path = path.with_name(f".{path.name}")
     temporary_path.write_bytes(content)
+    if sync_file:
+        sync_file(temporary_path)
     temporary_path.replace(path)
-
-
-def write_share(data_root, worker_index, worker_count, base_row_count):
-    worker = get_worker_name(worker_index)
-    for block in list_initial_blocks(worker_count, base_row_count):
-        if worker in get_holders(block, worker_count):
-            write_atomically(data_root / worker / DATASET / block.path, encode_block(block))

@@ -72,7 +72,7 @@ class Producer:
             event["kind"] = deliver.__name__.removeprefix("deliver_")
             leftovers = deliver(blocks)
             event["finished_at"] = self.workload.recorder.get_time()
-            while not self.commit_statement():
+            while not self.commit_statement(len(self.disks.versions)):
                 for block in leftovers:
                     self.disks.delete_block(block)
                 time.sleep(0.2)
@@ -86,6 +86,9 @@ class Producer:
         if paths := [block.path for block in new_blocks if self.was_delivered(block)]:
             self.statements = [{"files": {x.path: x.id for x in blocks}, "reinstate": paths}]
         self.disks.versions.append(blocks)
+        self.publish_statements()
+
+    def publish_statements(self):
         self.workload.commit_requests.append(
             [
                 {"parent": self.workload.snapshots[-1], "idempotency_key": uuid.uuid4().hex} | entry
@@ -93,13 +96,13 @@ class Producer:
             ]
         )
 
-    def commit_statement(self):
+    def commit_statement(self, version_count):
         """Return whether a commit with one of the sufficient sets of options is accepted."""
         client, index = self.generator.choice(self.clients), self.draw_index(self.statements)
         request = self.statements[index]
         if client is self.clients[0]:  # the others add the parent and the key themselves
             request = self.workload.commit_requests[-1][index]
-        is_joint = self.workload.is_current_release and len(self.disks.versions) % 2 == 1
+        is_joint = self.workload.is_current_release and version_count % 2 == 1
         if is_joint and (refit := self.create_nightly_refit()):
             options = self.statements[index] | {"parent": self.workload.snapshots[-1]}
             outcome = self.workload.commit_and_refit(client, refit, options)
@@ -122,7 +125,8 @@ class Producer:
 
     def create_block(self):
         self.next_index += 1
-        return data.create_block(self.next_index, self.base_row_count, self.identity)
+        month_count = self.disks.versions[0][0].ranges[0].month_count
+        return data.create_block(self.next_index, self.base_row_count, self.identity, month_count)
 
     def write_replicas(self, block, file):
         for worker in self.disks.get_holders(block):

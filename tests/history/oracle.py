@@ -4,7 +4,7 @@ import functools
 from dataclasses import dataclass, replace
 
 import numpy as np
-from scipy.special import expit, xlogy
+from scipy.special import expit, gammaln, xlogy
 
 from tests.history.data import GRID, count_rows
 
@@ -74,13 +74,28 @@ MODELS = [
         | {"power": POWER},
     ),
 ]
-MODELS_BY_FORMULA = {model.specification["formula"]: model for model in MODELS}
+# The months of a policy are equal in `start_age`, and no rows are in `exact_age`. Each model has
+# its own roles, so that it gets its own layouts.
+POLICY_MONTH_MODELS = [
+    Model(
+        {"formula": "claims ~ C(region) + C(power) + floor(start_age)", "exposure": "exposure"},
+        CLAIMS,
+        REGION_INDICATORS | POWER_INDICATORS | {"floor(start_age)": AGE},
+    ),
+    Model(
+        {"formula": "claims ~ C(power) + C(region) + floor(exact_age)", "weights": "exposure"},
+        CLAIMS,
+        REGION_INDICATORS | POWER_INDICATORS | {"floor(exact_age)": AGE},
+    ),
+]
+MODELS_BY_FORMULA = {x.specification["formula"]: x for x in MODELS + POLICY_MONTH_MODELS}
 
 # Formulas without a pooled estimate on any snapshot, and the code that must refuse each.
 REFUSAL_CODES = {
     "claims ~ age + power + I(age + power)": "aliasing",
     "claims ~ power + C(age == 18)": "separation",
     "claims ~ power + C(claims == 0 and age == 18)": "invalid_model",
+    "claims ~ age + I(age + power / 100000)": "ill_conditioned",
     "claims ~ age + absent_column": "invalid_model",
     "claims ~ log(age - 18)": "invalid_value",
 }
@@ -147,6 +162,16 @@ def compute_totals(model, coefficients, blocks):
     predictor = sum(row["estimate"] * columns[row["name"]] for row in coefficients)
     offset = np.log(EXPOSURE) if "exposure" in model.specification else 0
     return weights @ model.response, weights @ FAMILIES[model.family][0](predictor + offset)
+
+
+def compute_log_likelihood(model, blocks):
+    """Return the pooled fit's, for a Poisson or binomial model."""
+    counts = sum(count_rows(block) for block in blocks) * model.selection
+    weights = counts * (EXPOSURE if "weights" in model.specification else 1)
+    response = model.response
+    saturated = xlogy(response, response) - response - gammaln(response + 1)
+    saturated_total = weights @ saturated if model.family == "poisson" else 0
+    return saturated_total - fit_pooled(model, blocks).deviance / 2
 
 
 @functools.cache

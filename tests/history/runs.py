@@ -6,6 +6,7 @@ import sys
 import time
 
 from tests.history import data
+from tests.history.cache_faults import CacheFaultInjector
 from tests.history.clients import HttpClient, PythonClient
 from tests.history.cluster import LocalCluster
 from tests.history.commit_checks import PRODUCER_PREFIX
@@ -15,7 +16,9 @@ from tests.history.faults import FaultInjector
 from tests.history.nightly import tables
 from tests.history.nightly.faults import NightlyFaultInjector
 from tests.history.nightly.producer import NightlyProducer
+from tests.history.oracle import MODELS, POLICY_MONTH_MODELS
 from tests.history.recorder import Recorder, read_events
+from tests.history.remote_deliveries import RemoteProducer
 from tests.history.workload import RECOVERY_TIMEOUT, Workload
 
 HISTORY_NAME = "history.jsonl"
@@ -23,6 +26,7 @@ MINIMUM_FIT_COUNT = 20
 LOG_EVENTS = (
     *("ranges_released", "relay_ended", "relay_unresponsive"),
     *("child_ended", "child_unresponsive", "Traceback"),
+    *("layout_built", "layout_rejected", "sums_not_stored"),
 )
 
 
@@ -47,6 +51,10 @@ def commit_initial_blocks(workload, blocks):
         workload.commit_blocks(workload.client, event, blocks)
 
 
+def list_models(blocks):
+    return MODELS + POLICY_MONTH_MODELS * 2 * (blocks[0].ranges[0].month_count > 1)
+
+
 def create_nightly_producer(recorder, cluster, worker_count, seed, identity):
     """Commit and fit the first snapshot of the nightly dataset."""
     recorder, path = recorder.create_view(tables.DATASET), cluster.configuration_path
@@ -61,7 +69,7 @@ def create_nightly_producer(recorder, cluster, worker_count, seed, identity):
     return producer
 
 
-def inject_faults(injector, workload, seconds, nightly_injector=None):
+def inject_faults(injector, workload, seconds, other_injectors):
     """Run episodes for `seconds`, or on a slow machine until MINIMUM_FIT_COUNT fits complete.
 
     A short run draws only a few faults, so those of the leader always come first.
@@ -72,9 +80,8 @@ def inject_faults(injector, workload, seconds, nightly_injector=None):
     while time.monotonic() < deadline or len(workload.complete_job_ids) < MINIMUM_FIT_COUNT:
         if time.monotonic() > deadline + RECOVERY_TIMEOUT:
             raise TimeoutError(f"Fewer than {MINIMUM_FIT_COUNT} fits were completed")
-        injector.run_episode(injector.draw_faults())
-        if nightly_injector:
-            nightly_injector.run_episode(nightly_injector.draw_faults())
+        for each in (injector, *other_injectors):
+            each.run_episode(each.draw_faults())
 
 
 def run_before_upgrade(injector, workload, seconds):
@@ -112,6 +119,8 @@ def run_local(
     has_small_limits=False,
     previous_interpreter=None,
     has_nightly_dataset=False,
+    month_count=1,
+    cache_bytes=None,
 ):
     """Inject faults for `seconds`, heal them, kill and restart all nodes, and read everything.
 
@@ -119,7 +128,7 @@ def run_local(
     """
     data_root = output_directory / "data"
     cluster = LocalCluster(
-        data_root, output_directory / "state", coordinator_count, has_small_limits
+        data_root, output_directory / "state", coordinator_count, has_small_limits, cache_bytes
     )
     cluster.interpreter = previous_interpreter or sys.executable
     with open_recorder(output_directory) as recorder, contextlib.ExitStack() as cleanup:
@@ -127,10 +136,13 @@ def run_local(
             (data_root / data.get_worker_name(index)).mkdir(parents=True)
         cleanup.callback(cluster.stop_nodes)
         cluster.start_nodes()
-        blocks = data.list_initial_blocks(worker_count, base_row_count, identity, block_count)
+        blocks = data.list_initial_blocks(
+            worker_count, base_row_count, identity, block_count, month_count
+        )
         disks = Disks(recorder, data_root, worker_count, blocks)
         path = cluster.configuration_path
         workload = Workload(recorder, path, seed, delay_timeout=3)
+        workload.models = list_models(blocks)
         cleanup.callback(workload.abort_clients)
         injector = FaultInjector(recorder, cluster, disks, seed)
         settings = {"key_columns": [data.IDENTIFIER]} if identity == "key" else {}
@@ -141,11 +153,13 @@ def run_local(
             run_before_upgrade(injector, workload, seconds=9)
             workload.is_current_release = True
             create_dataset(workload, worker_count, **settings)
-        nightly = nightly_injector = None
+        nightly, other_injectors = None, []
+        if cache_bytes:
+            other_injectors.append(CacheFaultInjector(recorder, cluster, disks, workload, seed))
         if has_nightly_dataset:
             nightly = create_nightly_producer(recorder, cluster, worker_count, seed, identity)
             cleanup.callback(nightly.workload.abort_clients)
-            nightly_injector = NightlyFaultInjector(recorder, cluster, nightly, seed)
+            other_injectors.append(NightlyFaultInjector(recorder, cluster, nightly, seed))
             nightly.start_clients()
         workload.start_clients(job_client_count)
         clients = [HttpClient(PRODUCER_PREFIX, path), PythonClient(f"{PRODUCER_PREFIX}-1", path)]
@@ -154,7 +168,7 @@ def run_local(
             workload, disks, clients, generator, base_row_count, identity, pause_factor
         )
         workload.repeat_step("producer", producer.run_next_delivery)
-        inject_faults(injector, workload, seconds, nightly_injector)
+        inject_faults(injector, workload, seconds, other_injectors)
         if nightly:
             nightly.workload.stop_clients()
         workload.stop_clients()
@@ -166,8 +180,7 @@ def run_local(
         workload.read_final_state()
         if nightly:
             nightly.workload.read_jobs_and_snapshots()
-        counts = {text: cluster.count_log_lines(text) for text in LOG_EVENTS}
-        with recorder.record_event("log", counts=counts):
+        with recorder.record_event("log", counts=cluster.count_log_events(LOG_EVENTS)):
             pass
     return read_events(recorder.path)
 
@@ -178,17 +191,24 @@ def observe_deployment(
     seed,
     seconds,
     worker_count,
-    base_row_count,
+    versions,
     job_client_count,
 ):
-    """Run the clients for `seconds` against workers that serve the files of `generate`."""
+    """Run the clients for `seconds`, and until the `versions` of `deliver` are committed."""
     with open_recorder(output_directory) as recorder:
         workload = Workload(recorder, configuration_path, seed, delay_timeout=20)
+        workload.models = list_models(versions[0][1])
         create_dataset(workload, worker_count)
-        commit_initial_blocks(workload, data.list_initial_blocks(worker_count, base_row_count))
+        client = HttpClient(PRODUCER_PREFIX, configuration_path)
+        producer = RemoteProducer(workload, client, random.Random(f"{seed}/producer"))
+        producer.commit_version(*versions[0])
         print(f"Clients start at {time.time():.0f} and run for {seconds} s", flush=True)
         workload.start_clients(job_client_count)
-        time.sleep(seconds)
+        end_time = time.monotonic() + seconds
+        for kind, blocks in versions[1:]:
+            workload.deadline = max(end_time, time.monotonic()) + RECOVERY_TIMEOUT
+            producer.commit_version(kind, blocks)
+        time.sleep(max(end_time - time.monotonic(), 0))
         workload.stop_clients()
         workload.read_final_state()
     return read_events(recorder.path)

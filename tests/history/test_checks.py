@@ -236,6 +236,12 @@ EDITS = {
         "row_count": lambda e: add_to(e.result, "row_count", 1),
         "missing_coefficient": lambda e: e.result["coefficients"].pop(),
     },
+    "check_row_totals": {
+        "observation_count": lambda e: add_to(e.result, "observation_count", -1),
+        "degrees_of_freedom": lambda e: add_to(e.result, "residual_degrees_of_freedom", -1),
+        "actual_over_expected": lambda e: scale_by(e.result, "actual_over_expected", 1.0003),
+        "log_likelihood": lambda e: add_to(e.result, "log_likelihood", 1),
+    },
     "check_manifest": {
         "other_block": lambda e: e.manifest["blocks"][0].update(id="0" * 32),
         "no_pilot": lambda e: e.manifest.pop("pilot"),
@@ -250,6 +256,7 @@ EDITS = {
         "overlap_and_gap": overlap_ranges,
         "round_row_count": lambda e: add_to(e.manifest["rounds"][0], "row_count", -1),
         "pilot_below_quorum": lambda e: scale_by(e.get_exchange("pilot"), "row_count", 0.74),
+        "summary_below_quorum": lambda e: scale_by(e.get_exchange("summary"), "row_count", 0.74),
         "levels_row_count": lambda e: add_to(e.get_exchange("levels"), "row_count", -1),
     },
     "check_current_contributions": {

@@ -29,15 +29,20 @@ def damage_files(directory, generator):
                 path.write_bytes(neighbour.read_bytes())
 
 
+def tear_file(path, generator, keeps_size):
+    byte_count = path.stat().st_size
+    os.truncate(path, generator.choice([0, generator.randint(0, byte_count)]))
+    if keeps_size:
+        os.truncate(path, byte_count)
+
+
 def lose_recent_writes(directory, generator):
     """Leave each recent file as a power loss may: whole, absent, short, or ending in zeros."""
     for path in list_files(directory):
         status, kind = path.stat(), generator.randrange(4)
         if kind and time.time() - status.st_mtime < WRITEBACK_SECONDS:
-            os.truncate(path, generator.choice([0, generator.randint(0, status.st_size)]))
-            if kind == 1:
-                os.truncate(path, status.st_size)
-            elif kind == 2:
+            tear_file(path, generator, keeps_size=kind == 1)
+            if kind == 2:
                 path.unlink()
 
 

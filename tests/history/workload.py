@@ -36,7 +36,9 @@ class Workload:
         self.results_directory = recorder.path.with_name("results")
         self.results_directory.mkdir(exist_ok=True)
         self.saved_fits = defaultdict(list)  # (job id, submission) by formula, oldest first
+        self.models = MODELS
         self.refit_share = 0.5
+        self.is_paused = False
         self.is_current_release = True  # earlier ones lack compact manifests and `refit --commit`
         self.snapshots = []
         self.commit_requests = []  # for each delivery, the requests that state its result
@@ -91,7 +93,7 @@ class Workload:
 
     def draw_refit(self, generator):
         """Most continue from a recent refit, whose sums the workers may have stored."""
-        model = generator.choice(MODELS + [x for x in MODELS if x.family == "poisson"])
+        model = generator.choice(self.models + [x for x in self.models if x.family == "poisson"])
         saved_fits = self.saved_fits[model.specification["formula"]]
         refits = [(job_id, submission) for job_id, submission in saved_fits if "fit" in submission]
         candidates = generator.choice([saved_fits, refits[-1:], refits[-3:], refits[-3:]])
@@ -107,10 +109,21 @@ class Workload:
             "priority": generator.choice([0, 0, 0, 1]),
         }
 
+    @contextlib.contextmanager
+    def pause_jobs(self):
+        """Keep the job clients from submitting, so that the workers become idle."""
+        self.is_paused = True
+        try:
+            yield True
+        finally:
+            self.is_paused = False
+
     def draw_submission(self, generator):
+        while self.is_paused:
+            time.sleep(0.05)
         if generator.random() < self.refit_share and (refit := self.draw_refit(generator)):
             return refit
-        model = generator.choice(MODELS).specification
+        model = generator.choice(self.models).specification
         if generator.random() < 0.06:
             formula = generator.choice(list(REFUSAL_CODES))
             model = {"formula": formula, "where": REFUSAL_FILTERS.get(formula)}
@@ -267,7 +280,7 @@ class Workload:
 
     def read_final_state(self):
         """Fit and refit each model once more, then read every job and snapshot of this run."""
-        for model in MODELS:
+        for model in self.models:
             self.run_final_job(self.create_submission(model.specification))
         self.refit_models()
         self.read_jobs_and_snapshots()

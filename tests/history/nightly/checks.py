@@ -12,7 +12,7 @@ from tests.history.refit_checks import TOTAL_PRECISION, list_refits
 
 # The main dataset's checks that do not depend on its rows or on its job clients.
 SHARED_CHECKS = [
-    *(check for check in answer_checks.CHECKS if check is not answer_checks.check_pooled_fit),
+    *(x for x in answer_checks.CHECKS if x not in answer_checks.ORACLE_CHECKS),
     *(x for x in consistency_checks.CHECKS if x is not consistency_checks.check_old_store),
     *commit_checks.CHECKS,
     cause_checks.check_errors,

@@ -127,11 +127,11 @@ class NightlyProducer(Producer):
                 self.generator.choice(self.retry_clients), "commit_dataset", **request
             )
 
-    def commit_statement(self):
+    def commit_statement(self, version_count):
         self.retry_unchanged_commit()  # with the next night's files on the disks
         self.is_committing.set()
         try:
-            return super().commit_statement()
+            return super().commit_statement(version_count)
         finally:
             self.is_committing.clear()
 

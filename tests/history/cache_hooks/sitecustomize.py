@@ -1,0 +1,93 @@
+"""With this directory on PYTHONPATH, local nodes log their use of caches, and can stop at a write.
+
+`HISTORY_CACHE_BYTES` replaces the memory that `cluster up` divides among the column caches. No
+threshold of the product changes.
+
+If the file `KIND` exists in `HISTORY_TRIGGER_DIRECTORY`, the next process that writes a cache file
+of that kind replaces it by `KIND.stopped`, which has the written path, and pauses itself.
+"""
+
+import contextlib
+import os
+import signal
+import sys
+from pathlib import Path
+
+NODE_MODULES = {"fewround.cluster.launcher", "fewround.worker.child"}
+
+
+def classify_file(path, key):
+    path = Path(path)
+    if "hash-indexes" in path.parts:
+        return "hash_index"
+    if path.parent.name == "samples":
+        return "hash_sample"
+    if path.parent.parent.name == "sums":
+        return "sums" if path.name.startswith("0-") else "subtotal"
+    if path.parent.name != "disk-cache":
+        return None
+    if path.name.endswith("-temporary"):
+        return "layout"
+    return "sample" if " heads " in key or " tails " in key else "columns"
+
+
+def log_event(name):
+    with contextlib.suppress(OSError):  # the disk may be full
+        os.write(1, f"cache_event={name}\n".encode())
+
+
+def pause_if_triggered(kind, path):
+    trigger = Path(os.environ["HISTORY_TRIGGER_DIRECTORY"], kind)
+    with contextlib.suppress(OSError):
+        taken = trigger.rename(trigger.with_suffix(".taken"))
+        taken.write_text(str(path))
+        taken.rename(trigger.with_suffix(".stopped"))
+        os.kill(os.getpid(), signal.SIGSTOP)
+
+
+def observe_cache_files():
+    """This precedes the imports of all modules that use the two functions."""
+    from fewround import cache_files
+
+    read_cache_file, write_cache_file = cache_files.read_cache_file, cache_files.write_cache_file
+
+    def read_and_log(path, key, *arguments):
+        payload = read_cache_file(path, key, *arguments)
+        if (kind := classify_file(path, key)) and (payload is not None or Path(path).exists()):
+            log_event(f"{kind}_{'damaged' if payload is None else 'loaded'}")
+        return payload
+
+    def write_and_log(path, key, *arguments):
+        is_written = write_cache_file(path, key, *arguments)
+        if kind := classify_file(path, key):
+            log_event(f"{kind}_{'written' if is_written else 'not_written'}")
+            if is_written:
+                pause_if_triggered(kind, path)
+        return is_written
+
+    cache_files.read_cache_file, cache_files.write_cache_file = read_and_log, write_and_log
+
+
+def observe_layouts():
+    from fewround.passes.layouts.parts import SOURCE, PartEncoder
+
+    encode_part = PartEncoder.encode_part
+
+    def encode_and_log(encoder, part):
+        rows = "merged_rows" if part.roles[SOURCE] is None else "unmerged_rows"
+        log_event(f"{rows}{'_in_cells' if part.cells else ''}_summed")
+        return encode_part(encoder, part)
+
+    PartEncoder.encode_part = encode_and_log
+
+
+def limit_column_cache():
+    from fewround.storage import cache
+
+    cache.compute_default_capacity = lambda: int(os.environ["HISTORY_CACHE_BYTES"])
+
+
+if NODE_MODULES & set(sys.orig_argv):
+    observe_cache_files()
+    observe_layouts()
+    limit_column_cache()
