@@ -146,13 +146,12 @@ def test_unreadable_path_is_a_problem_until_it_is_readable(data, monkeypatch, fu
     assert list(data.scan_files()) == ["b/a"]
 
 
-@pytest.mark.parametrize("table", [".", "nested"])
 @pytest.mark.parametrize(
-    ("marker", "name"),
+    ("table", "marker", "name"),
     [
-        ("_delta_log/0.json", "Delta"),
-        ("metadata/v1.metadata.json", "Iceberg"),
-        (".hoodie/a", "Hudi"),
+        ("nested", "_delta_log/0.json", "Delta"),
+        *[(table, "metadata/v1.metadata.json", "Iceberg") for table in (".", "nested")],
+        *[(table, ".hoodie/a", "Hudi") for table in (".", "nested")],
     ],
 )
 def test_table_formats_are_refused_by_name(data, table, marker, name):

@@ -37,7 +37,8 @@ class HeldCopies:
 
     An entry of `whole` equals that of the latest snapshot unless something has happened to the
     block, so the difference of the two maps has nearly all that a commit must examine. `whole`
-    takes no memory for the entries that `latest` has too.
+    takes no memory for the entries that `latest` has too. A Delta table's files count only while
+    they are live, but `files` has all.
     """
 
     def __init__(
@@ -117,7 +118,7 @@ class HeldCopies:
         )
         for worker, path in locations:
             file = find_file(self.files.get(worker, ()), path)
-            if file and file.block_id == block.id and not file.piece:
+            if file and file.block_id == block.id and _is_whole_copy(file):
                 yield worker, file
 
     def _remove_files(
@@ -210,14 +211,19 @@ def get_file_identity(file: FileEntry) -> str:
 
 def _find_whole_files(tables: Iterable[Sequence[FileEntry]], path: str) -> list[str]:
     files = (find_file(table, path) for table in tables)
-    return [get_file_identity(file) for file in files if file and not file.piece]
+    return [get_file_identity(file) for file in files if file and _is_whole_copy(file)]
+
+
+def _is_whole_copy(file: FileEntry) -> bool:
+    return not file.piece and file.is_live is not False
 
 
 def _iterate_changes(
     known: Mapping[str, Sequence[FileEntry]], files: Mapping[str, Sequence[FileEntry]]
 ) -> Iterator[_Change]:
     for worker in sorted(files.keys() | known.keys()):
-        removed, added = map(list, compare_files(known.get(worker, ()), files.get(worker, ())))
+        changes = compare_files(known.get(worker, ()), files.get(worker, ()))
+        removed, added = ([x for x in group if x.is_live is not False] for group in changes)
         if removed:  # a new status change time or schema index alone changes no block
             kept = set(map(_get_content, removed)).intersection(map(_get_content, added))
             removed = [file for file in removed if _get_content(file) not in kept]

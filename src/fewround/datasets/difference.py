@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field, replace
 from fnmatch import fnmatchcase
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import chain
 
 import msgspec
@@ -208,7 +208,49 @@ def compute_difference(
 
     `settled` only saves time, and must be that of the other arguments.
     """
-    latest = pack_blocks(latest)
+    compare_blocks = partial(_compare_blocks, dataset, pack_blocks(latest), committed_ids, request)
+    difference = compare_blocks(replicas, settled)
+    if rewritten := _find_rewritten_tombstones(difference):
+        candidate = compare_blocks(replicas, None, rewritten)
+        if candidate.is_result_stated:
+            return candidate
+    return difference
+
+
+def _find_rewritten_tombstones(difference: Difference) -> set[str]:
+    """Return the tombstones that a Delta table has added again, if the stated result is not met.
+
+    A delete that undoes a merge can write the bytes of an earlier file. Unlike the files of a
+    restore or of an old disk, such a file is newer in the log than all that leave the snapshot.
+    """
+    request, replicas = difference.request, difference.replicas
+    has_statement = request.expect_rows is not None or request.files is not None
+    if not (has_statement and difference.tombstones) or difference.is_result_stated:
+        return set()
+    dropped_times = (difference.previous[key].modified_at for key in difference.dropped)
+    latest_time = max(dropped_times, default=-math.inf)
+    return {
+        key
+        for key in difference.tombstones
+        if all(
+            file.is_live
+            and file.modified_at > latest_time
+            and file.changed_at > get_commit_time(difference.dataset, worker)
+            for worker, file in replicas.iterate_files(key)
+        )
+    }
+
+
+def _compare_blocks(
+    dataset: DatasetRecord,
+    latest: PackedBlocks[HeldBlock],
+    committed_ids: Set[str],
+    request: CommitRequest,
+    replicas: ReplicaIndex,
+    settled: SettledBlocks | None,
+    rewritten: Set[str] = frozenset(),
+) -> Difference:
+    """Treat the tombstones of `rewritten` as if --reinstate matched them."""
     if not settled or request.reinstate or (request.files is not None and not request.incremental):
         settled = SettledBlocks(replicas.whole, latest.entries)
     changed = find_changed_identities(latest, request, replicas, settled)
@@ -220,10 +262,12 @@ def compute_difference(
         else set()
     )
     reinstated = {
-        key for key in once_committed if match_globs(request.reinstate, replicas.list_names(key))
+        key
+        for key in once_committed
+        if key in rewritten or match_globs(request.reinstate, replicas.list_names(key))
     }
     tombstones = once_committed - reinstated
-    partial = {key for key in replicas.pieces if not replicas.count_replicas(key)}
+    partly_held = {key for key in replicas.pieces if not replicas.count_replicas(key)}
     difference = Difference(
         dataset=dataset,
         request=request,
@@ -234,8 +278,8 @@ def compute_difference(
         held=held,
         reinstated=reinstated,
         tombstones=tombstones,
-        partial=partial,
-        selected=_subtract_keys(held, tombstones | partial),
+        partial=partly_held,
+        selected=_subtract_keys(held, tombstones | partly_held),
         files=None,
     )
     if request.files is None:

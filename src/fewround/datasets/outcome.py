@@ -77,7 +77,7 @@ def list_next_members(difference: Difference) -> set[str]:
     members, blocks = set(difference.dataset.members), difference.blocks
     return members | {
         worker
-        for worker in difference.replicas.workers_with_files - members
+        for worker in difference.replicas.workers - members
         if any(get_file_identity(x) in blocks for x in difference.replicas.copies.files[worker])
     }
 

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Set
+from functools import cached_property
 
 from msgspec.structs import replace
 
@@ -27,7 +28,6 @@ class ReplicaIndex:
         self.dataset, self.inventories = dataset, inventories
         self.has_local_paths = dataset.worker_local_paths
         self.workers = {worker for worker in inventories if not inventories[worker].stall_reason}
-        self.workers_with_files = {worker for worker in inventories if inventories[worker].files}
         self.silent_workers = sorted(set(dataset.members) - self.workers)
         self.unreadable = [
             UnreadableFile(problem.path, worker, problem.message)
@@ -43,6 +43,14 @@ class ReplicaIndex:
         self.blocks = self.whole.apply_changes(  # blocks with any copy, even a partial one
             (identity, self._merge_pieces(identity)) for identity in self.pieces
         )
+
+    @cached_property
+    def workers_with_files(self) -> set[str]:
+        return {
+            worker
+            for worker, inventory in self.inventories.items()
+            if any(file.is_live is not False for file in inventory.files)
+        }
 
     def count_replicas(self, identity: str) -> int:
         """Return the number of workers that hold the block's least replicated row."""

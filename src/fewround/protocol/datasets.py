@@ -37,10 +37,13 @@ class FileEntry(Struct, frozen=True, array_like=True, gc=False):
     piece: Piece | None = None
     modified_at: float = 0.0  # modification time in Unix seconds, which a copy may preserve
     schema_index: Annotated[int, Meta(ge=0)] = 0  # in `Inventory.schemas`
+    # Whether the latest version of its Delta table has the file; None if it is in no table.
+    # With False, it serves the snapshots that have its block, and no commit counts it.
+    is_live: bool | None = None
 
 
 class FileProblem(Struct, frozen=True, array_like=True):
-    """A file or directory that cannot be served, such as a truncated file or a Delta table."""
+    """A file or directory that cannot be served, such as a truncated file or a Hudi table."""
 
     path: str
     message: str

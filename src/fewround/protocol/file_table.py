@@ -42,6 +42,7 @@ class _Columns(Struct, array_like=True, gc=False):
     pieces: list[Piece | None]
     modification_times: list[float]
     schema_indices: list[int]
+    live_flags: list[bool | None]
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -135,6 +136,13 @@ def find_file(files: Sequence[FileEntry], path: str) -> FileEntry | None:
         return _find_in_chunk(files._chunks[files._find_chunk(path)], path)
     index = bisect_left(files, path, key=_get_path)
     return files[index] if index < len(files) and files[index].path == path else None
+
+
+def list_changed_files(files: Sequence[FileEntry], time: float) -> list[FileEntry]:
+    """Return the files whose `changed_at` is after `time`."""
+    if isinstance(files, FileTable):
+        return files.list_changed_files(time) if files.latest_change_time > time else []
+    return [file for file in files if file.changed_at > time]
 
 
 def compare_files(previous: Sequence[FileEntry], files: Sequence[FileEntry]) -> FileChanges:

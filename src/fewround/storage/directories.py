@@ -9,10 +9,11 @@ from pathlib import Path
 
 from fewround.protocol.datasets import FileProblem
 from fewround.storage.checksums import Signature, get_signature
+from fewround.storage.delta_log import LOG_DIRECTORY, DeltaLog
 from fewround.storage.job_markers import classify_job_files
 
 _TABLE_MARKERS = {
-    "_delta_log": "a Delta",
+    LOG_DIRECTORY: "a Delta",
     ".hoodie": "a Hudi",
     "_spark_metadata": "a Spark streaming",
 }
@@ -42,11 +43,14 @@ class Listing:
 
 
 def list_files(
-    root: Path, on_progress: Callable[[], None], signatures: Mapping[str, Signature | None]
+    root: Path,
+    on_progress: Callable[[], None],
+    signatures: Mapping[str, Signature | None],
+    log: DeltaLog | None = None,
 ) -> Listing:
     """List the files under `root`, following links. A `root` that does not exist has none.
 
-    A file is unchanged if it has its signature in `signatures`.
+    A file is unchanged if it has its signature in `signatures`. `log` is that of `root`.
     """
     listing = Listing()
     pending: list[tuple[str, frozenset[tuple[int, int]]]] = [(".", frozenset())]
@@ -73,7 +77,8 @@ def list_files(
                 continue
             child_ancestors = _extend_ancestors(ancestors, status)
             prefix = f"{path}/" if ancestors else ""
-            visible_names, temporary_names = _list_directory(Path(full_path))
+            is_table_root = log is not None and not ancestors
+            visible_names, temporary_names = _list_directory(Path(full_path), is_table_root)
             for name in visible_names:  # most paths of a rescan end in this short loop
                 on_progress()
                 child = prefix + name
@@ -95,6 +100,30 @@ def list_files(
         except ValueError as error:
             message = str(error)
         listing.problems.append(FileProblem(path, message, changed_at))
+    return _select_table_files(root, listing, signatures, log) if log else listing
+
+
+def _select_table_files(
+    root: Path, found: Listing, signatures: Mapping[str, Signature | None], log: DeltaLog
+) -> Listing:
+    """Add the live files that the walk has skipped. Only those and `root` can be problems."""
+    problems = [problem for problem in found.problems if problem.path == "."]
+    if log.problem and not problems:
+        problems.append(FileProblem(".", log.problem, log.changed_at))
+    listing = Listing(found.files, found.unchanged_paths, problems)
+    for path in sorted(log.live_files.keys() - found.files.keys() - set(found.unchanged_paths)):
+        try:
+            status = (root / path).stat()
+        except FileNotFoundError:
+            message = "The Delta log lists it, but it does not exist. Finish the table's copy."
+            problems.append(FileProblem(path, message, log.changed_at))
+        except OSError as error:
+            problems.append(FileProblem(path, describe_read_error(error), log.changed_at))
+        else:
+            if signatures.get(path) == get_signature(status):
+                listing.unchanged_paths.append(path)
+            else:
+                listing.files[path] = status
     return listing
 
 
@@ -126,11 +155,11 @@ def _escape_path(path: str) -> str:
     return os.fsencode(path).decode(errors="backslashreplace")
 
 
-def _list_directory(directory: Path) -> tuple[list[str], set[str]]:
+def _list_directory(directory: Path, is_table_root: bool) -> tuple[list[str], set[str]]:
     """Return the names that may have the dataset's rows, and those of unfinished writes."""
     names = os.listdir(directory)  # noqa: PTH208
-    if table_format := _detect_table_format(directory, names.__contains__):
-        raise ValueError(_describe_table(f"{table_format} table"))
+    if not is_table_root and (table_format := _detect_table_format(directory, names.__contains__)):
+        raise ValueError(_describe_table(table_format))
     hidden = {name for name in names if name.startswith(("_", "."))}
     if not hidden:
         return names, set()
@@ -164,13 +193,16 @@ def _check_link_target(path: Path, table_formats: dict[Path, str | None]) -> Non
             )
         if table_format := table_formats[directory]:
             location = _escape_path(str(directory))
-            raise ValueError(_describe_table(f"part of {table_format} table in {location}"))
+            raise ValueError(_describe_table(table_format, f" in {location}"))
 
 
-def _describe_table(description: str) -> str:
+def _describe_table(table_format: str, location: str = "") -> str:
+    """`location` is empty if the path is the table's own directory."""
+    is_delta = table_format == _TABLE_MARKERS[LOG_DIRECTORY]
     return (
-        f"It is {description}, whose files include deleted or uncommitted rows. "
-        "Export the table's current rows as plain Parquet files."
+        f"It is {'part of ' * bool(location)}{table_format} table{location}, whose files include "
+        "deleted or uncommitted rows. Export the table's current rows as plain Parquet files"
+        f"{', or make the whole table the directory of a dataset' * is_delta}."
     )
 
 

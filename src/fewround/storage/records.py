@@ -82,14 +82,17 @@ def is_timestamp_recent(status: os.stat_result) -> bool:
 
 
 def inspect_file(
-    directory: Path, path: str, on_progress: Callable[[], None] = lambda: None
+    directory: Path,
+    path: str,
+    on_progress: Callable[[], None] = lambda: None,
+    get_partitions: Callable[[str], Partitions] = parse_partitions,
 ) -> BlockFile:
     """Hash the file at `directory / path` and read its footer.
 
     Raises `ValueError` if the content is at fault, and `OSError` or `FileChangedError` if the
     same file may be readable later.
     """
-    partitions = parse_partitions(path)
+    partitions = get_partitions(path)
     with open_regular_file(directory / path) as descriptor:
         status = os.fstat(descriptor)
         _check_magic(descriptor, status.st_size)

@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -17,11 +18,13 @@ from fewround.protocol.datasets import FileEntry, FileProblem, Inventory
 from fewround.protocol.schema import DatasetName
 from fewround.resources import count_usable_cores
 from fewround.storage.checksums import FileChangedError, Signature, get_signature
+from fewround.storage.delta_log import DeltaLog, read_delta_log
 from fewround.storage.directories import Listing, describe_read_error, list_files
+from fewround.storage.partitions import Partitions, parse_partitions
 from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recent
 
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
-_RECORD_FORMAT = "records 4"  # must change with `_Record` and `BlockFile`
+_RECORD_FORMAT = "records 5"  # must change with `_Record` and `BlockFile`
 
 
 class _Record(Struct, frozen=True, array_like=True, gc=False):
@@ -32,6 +35,7 @@ class _Record(Struct, frozen=True, array_like=True, gc=False):
     problem: str = ""
     changed_at: float = 0.0
     modified_at: float = 0.0
+    is_live: bool | None = None  # as in `FileEntry`
 
 
 @dataclass(slots=True)
@@ -41,6 +45,7 @@ class _DatasetState:
     signatures: dict[str, Signature | None] = field(default_factory=dict)  # of `records`
     is_outdated: bool = True  # whether `records` have changed since `inventory` was made
     listing: Listing = field(default_factory=Listing)  # the last one, without its files
+    log: DeltaLog | None = None  # of the last scan
     inventory: Inventory = field(default_factory=Inventory)
     files_by_block: dict[str, list[BlockFile]] = field(default_factory=dict)
     # By block identity and checksums, which tell the pieces of a block apart.
@@ -78,20 +83,34 @@ class Scanner:
             if previous is None:
                 previous = self._load_records(dataset)
                 signatures = {path: record.signature for path, record in previous.items()}
-            listing = list_files(directory, state.record_step, signatures)
+            log = read_delta_log(directory, state.log)  # first, so that its files exist in the walk
+            if is_log_changed := log is not state.log or state.records is None:
+                signatures = {
+                    path: signature
+                    for path, signature in signatures.items()
+                    if _is_record_valid(path, previous[path], log)
+                }
+            listing = list_files(directory, state.record_step, signatures, log)
             others = Listing(problems=listing.problems, temporary_paths=listing.temporary_paths)
             has_same_files = not listing.files and len(listing.unchanged_paths) == len(previous)
-            if has_same_files and others == state.listing and not state.is_outdated:
+            if (
+                has_same_files
+                and others == state.listing
+                and not (state.is_outdated or is_log_changed)
+            ):
                 return state.inventory
             records = {path: previous[path] for path in listing.unchanged_paths}
-            records |= _create_records(directory, listing.files, state.record_step)
+            get_partitions = partial(_get_partitions, log, previous) if log else parse_partitions
+            records |= _create_records(directory, listing.files, state.record_step, get_partitions)
+            if log:
+                _apply_log(records, previous, log)
             if state.decoding_problems:
                 _apply_decoding_problems(records, state.decoding_problems)
             if records != previous:
                 self._save_records(dataset, records)
             inventory = _create_inventory(records, listing, state.inventory.schemas)
             state.set_records(records)
-            state.listing, state.is_outdated = others, False
+            state.listing, state.log, state.is_outdated = others, log, False
             if inventory != state.inventory:
                 state.inventory = inventory
                 self.generation += 1
@@ -111,6 +130,12 @@ class Scanner:
         return [
             file for state in states for group in state.files_by_block.values() for file in group
         ]
+
+    def list_current_files(self) -> list[BlockFile]:
+        """Return those of `list_files` that a new snapshot can have."""
+        tables = [state.records or {} for state in list(self._states.values())]
+        records = (record for table in tables for record in table.values())
+        return [record.file for record in records if record.file and record.is_live is not False]
 
     def invalidate_file(self, dataset: str, file: BlockFile, problem: str | None = None) -> None:
         """Have the next scan hash `file` again, and report `problem` if its bytes are the same."""
@@ -144,9 +169,15 @@ class Scanner:
 
 
 def scan_directory(directory: Path) -> Inventory:
-    """Return what a worker would report of `directory`. No state is read or saved."""
-    listing = list_files(directory, lambda: None, {})
-    return _create_inventory(_create_records(directory, listing.files, lambda: None), listing)
+    """Return what a commit would see of `directory`. No state is read or saved."""
+    log = read_delta_log(directory)
+    listing = list_files(directory, lambda: None, {}, log)
+    files = {path: x for path, x in listing.files.items() if not log or path in log.live_files}
+    get_partitions = log.get_partitions if log else parse_partitions
+    records = _create_records(directory, files, lambda: None, get_partitions)
+    if log:
+        _apply_log(records, {}, log)
+    return _create_inventory(records, listing)
 
 
 def _is_dataset_name(name: str) -> bool:
@@ -157,18 +188,66 @@ def _is_dataset_name(name: str) -> bool:
     return True
 
 
+def _is_record_valid(path: str, record: _Record, log: DeltaLog | None) -> bool:
+    """Return False if an unchanged file must be inspected again, because the log has changed."""
+    if log is None:
+        return record.is_live is None
+    live_file = log.live_files.get(path)
+    return not live_file or (
+        record.file is not None
+        and (record.file.partitions, record.file.size) == (live_file.partitions, live_file.size)
+    )
+
+
+def _get_partitions(log: DeltaLog, previous: dict[str, _Record], path: str) -> Partitions:
+    """A removed file keeps the values that it had, which its directories may not show."""
+    if path not in log.live_files and (record := previous.get(path)) and record.file:
+        return record.file.partitions
+    return log.get_partitions(path)
+
+
+def _apply_log(records: dict[str, _Record], previous: dict[str, _Record], log: DeltaLog) -> None:
+    """Set `is_live`. A file that enters or leaves the table changes when the log does."""
+    for path, record in records.items():
+        live_file, file = log.live_files.get(path), record.file
+        if record.is_live is (live_file is not None):
+            continue
+        if live_file is None:
+            known = previous.get(path, _Record(None))
+            changed_at = known.changed_at if known.is_live is False else 0.0
+            changed_at = log.changed_at if known.is_live else changed_at
+            records[path] = replace(record, is_live=False, changed_at=changed_at)
+            continue
+        if file and file.size != live_file.size:
+            problem = (
+                f"It has {file.size:,} bytes, but the Delta log lists {live_file.size:,}. "
+                "Restore it."
+            )
+            record = replace(record, file=None, problem=problem)
+        elif file:
+            schema = log.apply_partition_types(file.schema)
+            record = replace(record, file=replace(file, schema=schema))
+        changed_at = max(record.changed_at, log.changed_at)
+        records[path] = replace(
+            record, is_live=True, changed_at=changed_at, modified_at=live_file.modified_at
+        )
+
+
 def _create_records(
-    directory: Path, changed: dict[str, os.stat_result], on_progress: Callable[[], None]
+    directory: Path,
+    changed: dict[str, os.stat_result],
+    on_progress: Callable[[], None],
+    get_partitions: Callable[[str], Partitions],
 ) -> dict[str, _Record]:
-    records = {}
+    records, create_record = {}, partial(_create_record, directory, on_progress, get_partitions)
     with ThreadPoolExecutor(count_usable_cores()) as executor:
         futures = {
-            path: executor.submit(_create_record, directory, path, status, on_progress)
+            path: executor.submit(create_record, path, status)
             for path, status in changed.items()
             if status.st_size >= _MINIMUM_THREADED_BYTES
         }
         for path in changed.keys() - futures.keys():
-            records[path] = _create_record(directory, path, changed[path], on_progress)
+            records[path] = create_record(path, changed[path])
     return records | {path: future.result() for path, future in futures.items()}
 
 
@@ -181,13 +260,17 @@ def _apply_decoding_problems(
 
 
 def _create_record(
-    directory: Path, path: str, status: os.stat_result, on_progress: Callable[[], None]
+    directory: Path,
+    on_progress: Callable[[], None],
+    get_partitions: Callable[[str], Partitions],
+    path: str,
+    status: os.stat_result,
 ) -> _Record:
     on_progress()
     signature = None if is_timestamp_recent(status) else get_signature(status)
     file, problem = None, ""
     try:
-        file = inspect_file(directory, path, on_progress)
+        file = inspect_file(directory, path, on_progress, get_partitions)
     except FileChangedError:
         signature, problem = None, "It is being written. Wait until the delivery is complete."
     except OSError as error:
@@ -216,8 +299,9 @@ def _create_inventory(
     for path in sorted(records):
         record = records[path]
         if (file := record.file) is None:
-            is_invalid = record.signature is not None
-            problems.append(FileProblem(path, record.problem, record.changed_at, is_invalid))
+            if record.is_live is not False:
+                is_invalid = record.signature is not None
+                problems.append(FileProblem(path, record.problem, record.changed_at, is_invalid))
         else:
             row_count = file.stop - file.start
             entries.append(
@@ -229,6 +313,7 @@ def _create_inventory(
                     file.piece,
                     record.modified_at,
                     schema_indices[file.schema],
+                    record.is_live,
                 )
             )
     problems.sort(key=lambda problem: problem.path)

@@ -15,6 +15,8 @@ from fewround.files import sync_directory
 from fewround.protocol.datasets import Piece
 from fewround.storage.checksums import FileChangedError, VerifiedFile, open_regular_file
 from fewround.storage.decoder import ArrowCursor
+from fewround.storage.delta_log import read_delta_log
+from fewround.storage.partitions import parse_partitions
 from fewround.storage.pieces import LABEL_KEY, PieceLabel, write_checksum
 from fewround.storage.records import BlockFile, inspect_file, open_arrow_reader, read_footer
 
@@ -44,7 +46,11 @@ def split_block(
     try:
         if not file.is_relative_to(root):
             raise ValueError(f"it is not in the dataset directory {root}")
-        source = inspect_file(root, file.relative_to(root).as_posix())
+        log, path = read_delta_log(root), file.relative_to(root).as_posix()
+        if log and log.problem:
+            raise ValueError(f"{root}: {log.problem}")
+        get_partitions = log.get_partitions if log else parse_partitions
+        source = inspect_file(root, path, get_partitions=get_partitions)
         row_count = source.stop - source.start
         if not 1 <= piece_count <= row_count:
             raise ValueError(f"it has {row_count} rows, which cannot fill {piece_count} pieces")

@@ -77,7 +77,7 @@ class InventoryService:
 
     def reserve_memory(self, timeout: float) -> asyncio.Task[object]:
         """Fault in the scanned files' cache memory. The returned task waits up to `timeout` s."""
-        byte_count = estimate_decoded_bytes(self._scanner.list_files())
+        byte_count = estimate_decoded_bytes(self._scanner.list_current_files())
         work = partial(self._queue.engine.reserve_memory, byte_count)
         reservation = self._queue.submit_work("reservation", work, is_concurrent=True)
         return asyncio.create_task(asyncio.wait([reservation], timeout=timeout))

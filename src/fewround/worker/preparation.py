@@ -149,7 +149,7 @@ class Preparation:
         return True
 
     def _list_other_ranges(self, dataset: str, own_ranges: Sequence[RowRange]) -> list[RowRange]:
-        block_ids = {file.block_id for file in self._scanner.list_files()}
+        block_ids = {file.block_id for file in self._scanner.list_current_files()}
         files = [file for key in block_ids for file in self._scanner.find_files(dataset, key)]
         files.sort(key=lambda file: file.path)
         ranges = split_ranges(dict.fromkeys((x.block_id, x.start, x.stop) for x in files))

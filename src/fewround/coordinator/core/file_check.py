@@ -6,7 +6,8 @@ from itertools import islice
 
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.work_budget import FILES_PER_BLOCK, Work, WorkBudget
-from fewround.protocol.datasets import Inventory, Snapshot
+from fewround.protocol.datasets import FileEntry, Inventory, Snapshot
+from fewround.protocol.file_table import list_changed_files
 
 # A search for one path reads the snapshot's table as text, about 50 times faster than decoding it.
 _MAXIMUM_PATH_SEARCH_COUNT = 32
@@ -54,23 +55,32 @@ class FileCheck:
         """Find the files that no commit has seen, and two kinds of file at a new path.
 
         Those are a tombstoned file that arrived after `committed_time`, and an unreadable file. At
-        a committed path, that is a damaged copy, which another holder can replace.
+        a committed path, that is a damaged copy, which another holder can replace. Also find
+        the snapshot's files that a Delta table has removed after `committed_time`.
         """
         if inventory is self._locations.inventories[worker]:
             files, examined_count = self._locations.list_other_files(worker, self._snapshot)
         else:
             files = [x for x in inventory.files if not self._snapshot.has_block(x.block_id)]
             examined_count = len(inventory.files)
-        files = [file for file in files if file.changed_at <= cutoff]
+        files = [file for file in files if file.changed_at <= cutoff and file.is_live is not False]
         paths = {file.path for file in files if file.block_id not in committed_ids}
         suspects = {file.path for file in files if file.changed_at > committed_time}
         suspects.update(x.path for x in inventory.problems if x.changed_at <= cutoff)
+        if not any(problem.path == "." for problem in inventory.problems):  # the log is readable
+            changed = list_changed_files(inventory.files, committed_time)
+            examined_count += len(changed)
+            paths.update(x.path for x in changed if x.changed_at <= cutoff and self._is_removed(x))
         yield examined_count // FILES_PER_BLOCK
         for path in sorted(suspects - paths):
             if not (yield from self._is_committed_path(path)):
                 paths.add(path)
         if paths:
             self.uncommitted_paths[worker] = sorted(paths)
+
+    def _is_removed(self, file: FileEntry) -> bool:
+        block = self._snapshot.get_block(file.block_id) if file.is_live is False else None
+        return block is not None and block.path == file.path
 
     def _is_committed_path(self, path: str) -> Generator[int, None, bool]:
         table, searched = self._snapshot.table, self._searched_paths

@@ -26,7 +26,9 @@ def describe_uncommitted_paths(
             if path in problems:
                 unreadable.append(f"{path} on {worker} ({problems[path].rstrip('.')})")
             else:
-                readable.append(f"{path} on {worker}")
+                file = find_file(inventories[worker].files, path)
+                is_removed = file is not None and file.is_live is False
+                readable.append(f"{'the removal of ' * is_removed}{path} on {worker}")
     message = f"Dataset {snapshot.dataset!r} has files that are not committed"
     if readable:
         message += (

@@ -1,0 +1,226 @@
+"""Delta tables on a real cluster. Each table has a primary worker, and a copy on another."""
+
+import shutil
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pytest
+from deltalake import DeltaTable, write_deltalake
+
+from fewround import CommitRefusedError, RefusalError
+from tests.end_to_end.portfolio import FORMULA, assert_matches_pooled_fit, create_table
+from tests.support.cluster import run_cluster
+
+WORKERS = ("w0", "w1", "w2", "w3")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    root = tmp_path_factory.mktemp("delta")
+    for worker in WORKERS:
+        (root / "data" / worker).mkdir(parents=True)
+    with run_cluster(root / "data", root / "state") as running:
+        yield running
+
+
+def create_policies(seed, row_count=1000):
+    policy_ids = pa.array(seed * 10**6 + np.arange(row_count))
+    return create_table(row_count, seed).append_column("policy_id", policy_ids)
+
+
+def add_claims(rows):
+    return rows.set_column(0, "claims", pc.add(rows["claims"], 1))
+
+
+class ReplicatedTable:
+    """`rows` has the table's expected rows, which are computed without reading it."""
+
+    def __init__(self, cluster, dataset, rows, workers=WORKERS[:2]):
+        self.directory, self.replica = (cluster.data_root / name / dataset for name in workers)
+        self.rows = rows[:0]
+        self.append_rows(rows)
+        self.update_replica()
+
+    def append_rows(self, rows):
+        options = {"partition_by": ["region"], "schema_mode": "merge"}
+        write_deltalake(self.directory, rows, mode="append", **options)
+        self.rows = pa.concat_tables([self.rows, rows], promote_options="default")
+
+    def merge_rows(self, rows):
+        merger = DeltaTable(self.directory).merge(rows, "s.policy_id = t.policy_id", "s", "t")
+        merger.when_matched_update_all().when_not_matched_insert_all().execute()
+        kept = self.rows.filter(~pc.field("policy_id").isin(rows["policy_id"]))
+        self.rows = pa.concat_tables([kept, rows])
+
+    def delete_rows(self, name, value):
+        DeltaTable(self.directory).delete(f"{name} = {value!r}")
+        self.rows = self.rows.filter(pc.field(name) != value)
+
+    def vacuum_files(self):
+        assert DeltaTable(self.directory).vacuum(0, False, enforce_retention_duration=False)
+
+    def update_replica(self, pattern="*"):
+        for path in self.directory.rglob(pattern):
+            target = self.replica / path.relative_to(self.directory)
+            if path.is_file() and not target.exists():
+                target.parent.mkdir(parents=True, exist_ok=True)
+                shutil.copy(path, target)
+        for path in self.replica.rglob("*.parquet"):
+            if not (self.directory / path.relative_to(self.replica)).exists():
+                path.unlink()
+
+
+def create_dataset(cluster, dataset):
+    table = ReplicatedTable(cluster, dataset, create_policies(0, 4000))
+    cluster.client.create_dataset(dataset, worker_count=2, replica_count=2)
+    commit_table(cluster, dataset, table)
+    return table
+
+
+def fit_dataset(cluster, dataset, **options):
+    return cluster.client.fit(dataset, FORMULA, exposure="exposure", **options)
+
+
+def commit_table(cluster, dataset, table, **options):
+    table.update_replica()
+    cluster.client.commit_dataset(dataset, expect_rows=len(table.rows), **options)
+    assert_matches_pooled_fit(fit_dataset(cluster, dataset).document, table.rows)
+
+
+def list_refusal_codes(cluster, dataset, *words):
+    outcome = cluster.run_json("dataset", "commit", dataset, *words, exit_code=3)
+    return {obstacle["code"] for obstacle in outcome["obstacles"]}
+
+
+@pytest.mark.parametrize("key", [["policy_id"], []])
+def test_thirty_nights_equal_dense_fits(cluster, tmp_path, key):
+    dataset, client = f"nights-{len(key)}", cluster.client
+    tables = [
+        ReplicatedTable(cluster, dataset, create_policies(100 + index, 6000), workers)
+        for index, workers in enumerate([WORKERS[:2], WORKERS[2:]])
+    ]
+    client.create_dataset(dataset, worker_count=4, replica_count=2, key=key)
+    client.commit_dataset(dataset, expect_rows=12_000)
+    fit, approved_path = fit_dataset(cluster, dataset), tmp_path / "approved.json"
+    for night in range(1, 31):
+        for index, table in enumerate(tables):
+            delivery = create_policies(2 * night + index, 200)
+            if night >= 4 and night % 2 == index:
+                table.merge_rows(pa.concat_tables([add_claims(table.rows[night::97]), delivery]))
+            else:
+                table.append_rows(delivery)
+            if night % 7 == 0:
+                table.delete_rows("age", 18 + night)
+            if night == 15:
+                assert DeltaTable(table.directory).optimize.compact()["numFilesRemoved"]
+                DeltaTable(table.directory).create_checkpoint()
+            if night == 24:
+                table.vacuum_files()
+            table.update_replica()
+        rows = pa.concat_tables(table.rows for table in tables)
+        fit = client.refit(fit, commit=True, expect_rows=len(rows))
+        assert_matches_pooled_fit(fit.document, rows)
+        assert_matches_pooled_fit(fit_dataset(cluster, dataset).document, rows)
+        if night == 3:
+            fit.save(approved_path)
+            approved_paths = {block.path for block in fit.result.manifest.blocks}
+        if night == 18:  # the removed files are identified again without any saved state
+            for worker in WORKERS:
+                cluster.kill(worker)
+                shutil.rmtree(cluster.get_node(worker).state_directory / "hashes")
+            cluster.recover()
+        if night in (3, 5, 15, 18, 23):
+            cluster.run_command("verify", approved_path, "--recompute")
+    assert approved_paths.isdisjoint(block.path for block in fit.result.manifest.blocks)
+    process = cluster.run_command("verify", approved_path, "--recompute", exit_code=3)
+    assert "no worker has them any more" in process.stdout + process.stderr
+
+
+def test_uncommitted_version_refuses_fits_of_the_latest_snapshot(cluster):
+    table = create_dataset(cluster, "forgotten")
+    rows, snapshot = table.rows, cluster.client.get_dataset("forgotten")["snapshot"]
+    table.delete_rows("region", "west")  # it adds no file
+    table.update_replica()
+    with pytest.raises(RefusalError, match="the removal of region=west"):
+        fit_dataset(cluster, "forgotten")
+    assert_matches_pooled_fit(fit_dataset(cluster, "forgotten", snapshot=snapshot).document, rows)
+    assert list_refusal_codes(cluster, "forgotten") == {"missing_blocks"}
+    commit_table(cluster, "forgotten", table)
+
+
+def test_replica_must_have_the_files_and_the_log_of_a_merge(cluster):
+    table = create_dataset(cluster, "lagging")
+    for pattern, code in [("*.parquet", "under_replicated"), ("*.json", "under_replicated")]:
+        table.merge_rows(add_claims(table.rows[::50]))
+        statement = ("--expect-rows", len(table.rows))
+        assert "unexpected_row_count" in list_refusal_codes(cluster, "lagging", *statement)
+        table.update_replica(pattern)
+        assert code in list_refusal_codes(cluster, "lagging", *statement)
+        assert code in list_refusal_codes(cluster, "lagging")
+        commit_table(cluster, "lagging", table)
+
+
+def test_replica_that_returns_with_an_earlier_version_adds_no_rows(cluster):
+    table = create_dataset(cluster, "returning")
+    cluster.kill("w1")
+    table.merge_rows(add_claims(table.rows[::50]))
+    cluster.client.commit_dataset("returning", expect_rows=len(table.rows))
+    cluster.recover()
+    for pattern in ("no file", "*.parquet", "*"):
+        table.update_replica(pattern)
+        assert_matches_pooled_fit(fit_dataset(cluster, "returning").document, table.rows)
+    assert cluster.client.commit_dataset("returning")["status"] == "unchanged"
+
+
+def test_retried_append_is_refused(cluster):
+    table = create_dataset(cluster, "retried")
+    table.append_rows(table.rows[:2000])
+    table.update_replica()
+    with pytest.raises(CommitRefusedError, match="repeat rows"):
+        cluster.client.commit_dataset("retried", expect_rows=len(table.rows))
+
+
+def test_restore_needs_reinstate(cluster):
+    table = create_dataset(cluster, "restored")
+    rows = table.rows
+    table.merge_rows(add_claims(rows[::50]))
+    commit_table(cluster, "restored", table)
+    DeltaTable(table.directory).restore(0)
+    table.rows = rows
+    table.update_replica()
+    with pytest.raises(RefusalError, match="not committed"):
+        fit_dataset(cluster, "restored")
+    assert "omitted_files" in list_refusal_codes(cluster, "restored", "--expect-rows", len(rows))
+    commit_table(cluster, "restored", table, reinstate=["*"])
+
+
+def test_new_files_with_the_bytes_of_earlier_ones_need_no_option(cluster):
+    table = create_dataset(cluster, "rewritten")
+    rows = table.rows
+    table.delete_rows("region", "west")
+    commit_table(cluster, "rewritten", table)
+    table.append_rows(rows.filter(pc.field("region") == "west"))
+    table.update_replica()
+    outcome = cluster.client.commit_dataset("rewritten", expect_rows=len(rows))
+    assert [change["kind"] for change in outcome["changes"]] == ["reinstated"]
+    for table.rows in (add_claims(rows), rows, rows):
+        write_deltalake(table.directory, table.rows, mode="overwrite")
+        commit_table(cluster, "rewritten", table)
+
+
+def test_partition_types_and_new_columns(cluster):
+    rows = create_policies(0, 4000)
+    rows = rows.set_column(1, "region", pc.cast(pc.subtract(rows["band"], 7), pa.string()))
+    table = ReplicatedTable(cluster, "evolved", rows)
+    cluster.client.create_dataset("evolved", worker_count=2, replica_count=2)
+    delivery = create_policies(1).set_column(1, "region", pa.repeat("2", 1000))
+    table.append_rows(delivery.append_column("power", pa.array(np.arange(1000.0))))
+    table.update_replica()
+    listing = cluster.run_json("block", "list", table.directory)
+    cluster.client.commit_dataset("evolved", files=listing["files"])
+    assert cluster.client.get_dataset("evolved")["column_types"]["region"] == "text"
+    fit = cluster.client.fit("evolved", "claims ~ region", exposure="exposure")
+    assert_matches_pooled_fit(fit.document, table.rows, "claims ~ region")
+    with pytest.raises(RefusalError, match="power"):
+        cluster.client.fit("evolved", "claims ~ power")
