@@ -22,8 +22,8 @@ def link_files(dataset, source_directory):
 
 def write_delta_in_place(dataset):
     write_delta_table(dataset.directory)
-    dataset.expect_refusal("a Delta table")
     dataset.expect_refusal("with the row count of its files", "--expect-rows", 80_000)
+    dataset.expect_commit("a Delta table", [generate_policies(2)])
 
 
 def link_delta_partition(dataset):

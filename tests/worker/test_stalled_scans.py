@@ -19,7 +19,7 @@ async def test_stalled_scan_is_reported_until_it_returns(tmp_path, monkeypatch):
     data = DataDirectory(tmp_path)
     data.write_file("a", {"x": [1]})
     is_mounted, list_directory = threading.Event(), directories._list_directory
-    blocking_list = Mock(side_effect=lambda path: is_mounted.wait() and list_directory(path))
+    blocking_list = Mock(side_effect=lambda *x: is_mounted.wait() and list_directory(*x))
     monkeypatch.setattr(directories, "_list_directory", blocking_list)
     monkeypatch.setattr(inventories, "PROGRESS_CHECK_SECONDS", 0.01)
     service = inventories.InventoryService(data.scanner, IdleQueue(AsyncMock()))

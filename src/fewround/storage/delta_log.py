@@ -25,8 +25,7 @@ LOG_DIRECTORY = "_delta_log"
 
 # With these reader features, a live file's usable columns still have the values that it stores.
 _SUPPORTED_FEATURES = {
-    *("timestampNtz", "v2Checkpoint", "vacuumProtocolCheck", "typeWidening"),
-    *("variantType", "variantShredding"),
+    *("timestampNtz", "typeWidening", "v2Checkpoint", "vacuumProtocolCheck", "variantType"),
     *("columnMapping", "deletionVectors"),  # refused only if the table uses them
 }
 _EXTERNAL_PATH = re.compile(r"/|\.\.(/|$)|[A-Za-z][A-Za-z0-9+.-]*:/")
