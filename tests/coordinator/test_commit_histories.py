@@ -11,6 +11,7 @@ from fewround.datasets import difference as difference_module
 from fewround.datasets.copies import HeldCopies
 from fewround.datasets.outcome import compute_change_times, create_outcome, list_next_members
 from fewround.datasets.replicas import ReplicaIndex
+from fewround.datasets.replication import iterate_incomplete
 from fewround.datasets.rules import find_obstacles
 from fewround.datasets.settled import SettledBlocks
 from fewround.protocol.api import CommitRequest
@@ -114,6 +115,10 @@ def test_random_histories_keep_the_invariants(worker_local_paths, globs, monkeyp
             settled = SettledBlocks(*tables_to_settle, settled)
             rebuilt = SettledBlocks(*tables_to_settle)
             assert (settled.entries, settled.tombstones) == (rebuilt.entries, rebuilt.tombstones)
+            replicas = ReplicaIndex(record, inventories, copies)
+            assert sorted(iterate_incomplete(pack_blocks(blocks), replicas, settled)) == sorted(
+                key for key in blocks if replicas.count_replicas(key) < record.replica_count
+            )
             plan = plan_commit(*state, copies, settled)
             with monkeypatch.context() as patch:  # skipping unchanged blocks changes no decision
                 patch.setattr(difference_module, "find_changed_identities", list_all_identities)
