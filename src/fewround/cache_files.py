@@ -1,8 +1,8 @@
 """The file format of all data that can be computed again. See journal/caches.md.
 
 A header of `HEADER_BYTES` has a checksum of the payload and of a `key`, which names everything that
-the payload depends on. A file appears by renaming, so processes can share a directory. Nothing is
-synced: a file that is missing, torn, damaged or written with another `key` is a cache miss.
+the payload depends on. A file appears by renaming, so processes can share a directory. A file that
+is missing, torn, damaged or written with another `key` is a cache miss.
 """
 
 import os
@@ -15,7 +15,7 @@ from typing import TypeVar
 import msgspec
 import xxhash
 
-from fewround.files import TEMPORARY_NAME, replace_file
+from fewround.files import TEMPORARY_NAME, replace_file, write_atomically
 
 HEADER_BYTES = 64  # a payload that is read into aligned memory starts at a cache line
 PRIVATE_DIRECTORY_MODE = 0o700
@@ -46,7 +46,10 @@ def read_cache_file(
 def write_cache_file(
     path: str | Path, key: str, payload: _Bytes | list[_Bytes], mode: int = 0o600
 ) -> bool:
-    """Return whether the file was written. Its directory must exist. A list is concatenated."""
+    """Return whether the file was written. Its directory must exist. A list is concatenated.
+
+    The file is not synced.
+    """
     parts = payload if isinstance(payload, list) else [payload]
     with suppress(OSError):
         replace_file(path, lambda file: file.writelines((_create_header(key, parts), *parts)), mode)
@@ -61,11 +64,16 @@ def load_cached_value(path: Path, key: str, value_type: type[_Value]) -> _Value 
     return None
 
 
-def save_cached_value(path: Path, key: str, value: object) -> None:
+def save_cached_value(path: Path, key: str, value: object, is_synced: bool = True) -> None:
+    """`is_synced` is for a value without which a restart after a power loss would be slow."""
+    payload = msgspec.msgpack.encode(value)
     with suppress(OSError):
         path.parent.mkdir(PRIVATE_DIRECTORY_MODE, parents=True, exist_ok=True)
         remove_abandoned_files(path.parent)
-        write_cache_file(path, key, msgspec.msgpack.encode(value))
+        if is_synced:
+            write_atomically(path, _create_header(key, [payload]) + payload, 0o600)
+        else:
+            write_cache_file(path, key, payload)
 
 
 def remove_abandoned_files(directory: Path) -> None:

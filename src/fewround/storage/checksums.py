@@ -21,7 +21,7 @@ _EXTENT_BYTES = 2**16  # each extent of a file has its own checksum
 _CHECKSUM_BYTES = 8
 _PREFETCH_STEP_BYTES = 2**20  # Linux truncates a request to about the device's largest transfer
 
-Signature = tuple[int, int, int, int, int]
+Signature = tuple[int, int, int, int]
 
 
 class FileChangedError(Exception):
@@ -29,7 +29,8 @@ class FileChangedError(Exception):
 
 
 def get_signature(status: os.stat_result) -> Signature:
-    return (status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
+    """`st_dev` is omitted, because a reboot or a remount can change it for all files."""
+    return (status.st_ino, status.st_mtime_ns, status.st_size, status.st_ctime_ns)
 
 
 @contextmanager

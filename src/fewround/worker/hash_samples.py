@@ -107,8 +107,8 @@ class HashSampleService:
                 for rows, sample in samples.items()
                 if self._scanner.find_files(dataset, rows[0])
             }
-            self._saved[dataset] = _SavedHashSamples(settings, samples)
-            save_cached_value(self._directory / dataset, HASH_FORMAT, self._saved[dataset])
+            saved = self._saved[dataset] = _SavedHashSamples(settings, samples)
+            save_cached_value(self._directory / dataset, HASH_FORMAT, saved, is_synced=False)
 
     def _load_samples(self, dataset: str) -> _SavedHashSamples | None:
         if dataset not in self._saved:
