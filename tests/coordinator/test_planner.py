@@ -8,7 +8,7 @@ from fewround.coordinator.core import planner, work_budget
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.planner import AssignmentPlanner
 from fewround.coordinator.core.work_budget import NEXT_TICK, WorkBudget
-from fewround.coordinator.core.worker_registry import WorkerRegistry
+from fewround.coordinator.core.worker_registry import BRIEF_SILENCE_SECONDS, WorkerRegistry
 from fewround.protocol.datasets import Block, FileEntry, Inventory, Piece, Snapshot
 from fewround.protocol.file_table import FileTable
 from fewround.protocol.messages import ScanReply
@@ -174,6 +174,8 @@ def test_night_and_lost_worker_visit_only_their_own_blocks():
     assert len({second[block.id] for block in blocks[-10:]}) == 10
 
     cluster.registry.remove_worker("w3")
+    assert list_owners(cluster.create_plan(snapshot)) == second
+    cluster.registry.now += 2 * BRIEF_SILENCE_SECONDS
     cluster.registry.speeds.update(w2=1.5, w4=1.5)  # so that they keep the rows
     cluster.create_plan(snapshot)
     lost_count = list(second.values()).count("w3")
@@ -229,6 +231,7 @@ def test_owner_is_lost_during_a_first_plan(monkeypatch, worker, is_connected):
         cluster.report_files(worker, FileTable())
     else:
         cluster.registry.remove_worker(worker)
+        cluster.registry.now += 2 * BRIEF_SILENCE_SECONDS
     owners = list_owners(cluster.create_plan(snapshot))
     assert len(owners) == len(blocks)
     assert worker not in owners.values()

@@ -299,3 +299,72 @@ def test_long_links_are_probed_in_every_tick(round_trip, probe_count):
     cluster.probes.clear()
     cluster.handle_event(events.TimeElapsed(TICK_SECONDS))
     assert len(cluster.probes) == probe_count
+
+
+MANY_WORKERS = [f"w{index}" for index in range(10)]
+
+
+def complete_all_tasks(cluster, job_id="job"):
+    for entry in list(cluster.core.jobs[job_id].exchange.outstanding.values()):
+        if entry.worker not in cluster.paused:
+            cluster.complete_task(entry.worker, entry.task)
+
+
+def get_own_ranges(cluster, job_id):
+    entries = cluster.core.jobs[job_id].exchange.outstanding.values()
+    return {x.worker: set(x.part) for x in entries if not x.part.borrowed_block_ids}
+
+
+@pytest.mark.parametrize("absence", ["disconnected", "warming"])
+def test_brief_absence_changes_no_other_task_and_ends_within_a_job(absence):
+    cluster = Cluster(MANY_WORKERS)
+    cluster.start_exchange("first")
+    expected = get_own_ranges(cluster, "first")
+    if absence == "disconnected":
+        cluster.handle_event(events.WorkerDisconnected("w0"))
+    else:
+        cluster.send("w0", Heartbeat(is_warming_up=True))
+    cluster.start_exchange()
+    assert get_own_ranges(cluster, "job") == {x: expected[x] for x in MANY_WORKERS[1:]}
+    complete_all_tasks(cluster)
+    assert {entry.worker for entry in cluster.outputs.pop().contributions} == set(MANY_WORKERS[1:])
+    if absence == "disconnected":
+        cluster.handle_event(events.WorkerConnected("w0"))
+    cluster.send("w0", Heartbeat())
+    cluster.start_exchange()
+    assert get_own_ranges(cluster, "job") == expected
+
+
+def test_long_absence_gives_the_rows_to_the_replicas():
+    cluster = Cluster(MANY_WORKERS)
+    cluster.start_exchange("first")
+    cluster.handle_event(events.WorkerDisconnected("w0"))
+    cluster.advance_time(16)
+    cluster.start_exchange()
+    assert sum(map(len, get_own_ranges(cluster, "job").values())) == len(BLOCKS)
+
+
+def test_pause_does_not_lower_the_speed_of_a_worker(cluster):
+    cluster.start_exchange()
+    complete_all_tasks(cluster)
+    task = leave_slow_task(cluster)
+    cluster.paused.add("slow")
+    cluster.advance_time(3)
+    reply = Contribution(task.token, task.index, count_rows(task.ranges), 3.2, Aggregate())
+    cluster.send("slow", reply)
+    assert len(cluster.outputs) == 2
+    assert cluster.core.registry.speeds == {"fast": 1.0, "other": 1.0}
+
+
+def test_scan_of_a_returning_worker_delays_a_job_only_once_it_is_overdue(cluster):
+    cluster.start_exchange("first")
+    cluster.handle_event(events.WorkerDisconnected("slow"))
+    cluster.start_exchange(committed_ids={x.id for x in BLOCKS})
+    cluster.advance_time(5)
+    cluster.paused.add("slow")
+    cluster.handle_event(events.WorkerConnected("slow"))
+    cluster.paused.clear()  # it answers probes, but not that scan
+    cluster.advance_time(3.5)
+    assert cluster.core.jobs["job"].delay_reason is None
+    cluster.advance_time(1)
+    assert "slow" in cluster.core.jobs["job"].delay_reason.message

@@ -17,6 +17,7 @@ class Assignment:
     sent_at: float
     is_takeover: bool  # its rows were another worker's when the exchange began
     is_slow: bool = False
+    was_suspect: bool = False  # its times may include a pause of its worker
     is_superseded: bool = False  # its worker is not ready, so its rows have other tasks
     # Tasks that tile `part`. Their replies count only together, so that none invalidates this task.
     hedges: list["Assignment"] = field(default_factory=list)

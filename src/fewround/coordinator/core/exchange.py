@@ -91,17 +91,24 @@ class ExchangeRun:
     def covered_row_count(self) -> int:
         return self._policy.covered_row_count
 
+    @property
+    def has_relieved_workers(self) -> bool:
+        """Whether rows may have left a worker that responds: for its speed, or for a failure."""
+        is_slow = any(entry.is_slow and not entry.was_suspect for entry in self._assignments)
+        return is_slow or self.has_releases or bool(self.failure_messages)
+
     def start_tasks(
         self, parts: Iterable[tuple[str, Part]], new_ranges: Iterable[Sequence[RowRange]]
     ) -> list[Send]:
-        """Give each of `parts` to its worker if that is ready, and schedule the other rows.
+        """Give each of `parts` to its worker if that is plannable, and schedule the other rows.
 
         `new_ranges` has, for each part, its ranges of the request's `new_block_ids`.
         """
+        warm = set(self._registry.list_plannable_workers())
         instructions = [
             self._create_task(worker, part, ranges)
             for (worker, part), ranges in zip(parts, new_ranges, strict=True)
-            if self._is_ready(worker)
+            if worker in warm or (self._job.is_commit and self._is_ready(worker))
         ]
         is_timed = self.coverage.token.exchange_index and self._request.measures_speed
         self._repeated_task_count = len(instructions) if is_timed else 0
@@ -189,6 +196,7 @@ class ExchangeRun:
         instructions = []
         for entry in self.outstanding.values():
             self._registry.check_reply(entry.worker, entry.assigned_at)
+            entry.was_suspect |= self._registry.is_suspect(entry.worker)
             if now - entry.sent_at > RETRANSMISSION_SECONDS:
                 entry.sent_at = now
                 instructions.append(self._send_task(entry))
@@ -224,7 +232,8 @@ class ExchangeRun:
         )
         self._limit_held_sums(message.aggregate)
         self._policy.record_reply(entry.part, message.seconds)
-        if message.index < self._repeated_task_count and message.seconds > _MINIMUM_TIMED_SECONDS:
+        is_timed = message.index < self._repeated_task_count and not entry.was_suspect
+        if is_timed and message.seconds > _MINIMUM_TIMED_SECONDS:
             self.rows_per_second.setdefault(entry.worker, entry.part.row_count / message.seconds)
         if self.unreachable or self._has_overlaps:
             self._scheduled_version = None

@@ -72,5 +72,13 @@ class InventoryScan:
             map(self._registry.is_recently_heard, self._awaited_workers - self.answered)
         )
 
+    def has_overdue_reply(self, timeout: float) -> bool:
+        """Return whether a worker has owed its reply for `timeout` seconds while it was ready."""
+        since = self._registry.now - timeout
+        return any(
+            requested_at < since and self._registry.is_ready_since(worker, since)
+            for worker, requested_at in self.pending.items()
+        )
+
     def is_waiting_for(self, *states: Liveness) -> bool:
         return any(self._registry.get_liveness(worker) in states for worker in self.pending)

@@ -69,7 +69,7 @@ class JobRun:
             name in locations.inventories for name in registry.list_workers(Liveness.READY)
         )
         self._exchange_count = 0
-        self._plan: AssignmentPlan | None = None  # the assignment that closed the previous exchange
+        self._plan: AssignmentPlan | None = None  # of the latest exchange, or what closed it
         self._planning: Work | None = None  # it ends by creating the requested exchange
         self._first_tasks: list[Send] = []
         self._covers_snapshot = True  # of the current exchange
@@ -249,10 +249,16 @@ class JobRun:
                     self._locations,
                     self.exchange.failure_messages,
                 )
-        elif self._registry.now - self._opened_at > SILENT_SECONDS and self._is_waiting_for_scans():
+        elif self.scan.has_overdue_reply(SILENT_SECONDS) and self._is_waiting_for_scans():
             self.delay_reason = describe_pending_scans(self.job.snapshot, list(self.scan.pending))
         else:
             self.delay_reason = None
+
+    def _is_plan_valid(self, exchange: ExchangeRun) -> bool:
+        """A brief absence changes no plan, so the worker has its rows again once it is back."""
+        if not self._plan or self._plan.unassigned_rows or exchange.has_relieved_workers:
+            return False
+        return self._registry.list_owning_workers().issuperset(x for x, _ in self._plan.parts)
 
     def _close_exchange(self, exchange: ExchangeRun) -> list[Instruction]:
         # After a quorum, a responsive worker keeps its rows, which it has cached.
@@ -267,6 +273,7 @@ class JobRun:
         coverage = exchange.coverage
         if self._covers_snapshot:
             self._registry.record_speeds(exchange.rows_per_second)
+        if self._covers_snapshot and not self._is_plan_valid(exchange):
             parts = [(entry.worker, entry.ranges) for entry in accepted] + skipped
             unassigned_rows = coverage.get_uncovered_rows({id(part) for _, part in skipped})
             # Parts merge only after a release, since a worker keeps the pilot's sample by part.

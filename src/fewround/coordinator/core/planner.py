@@ -248,8 +248,8 @@ class AssignmentPlanner:
     def create_plan(
         self, snapshot: Snapshot, locations: BlockLocations
     ) -> Generator[int, None, AssignmentPlan]:
-        """Assign the rows that have a ready holder, in steps between which anything may change."""
-        speeds, list_workers = self._registry.speeds, self._registry.list_plannable_workers
+        """Assign rows to `list_owning_workers`, in steps between which anything may change."""
+        speeds, list_workers = self._registry.speeds, self._registry.list_owning_workers
         saved, block_count = yield from self._update_schedule(snapshot, locations, list_workers)
         self._hashed.pop(snapshot.dataset, None)
         saved.schedule.row_limits = self._registry.row_limits

@@ -66,6 +66,7 @@ class _Link:
 @dataclass(slots=True)
 class _Worker:
     last_message_time: float
+    ready_since: float
     link: _Link = field(default_factory=_Link)
     probed_at: float = 0.0
     unanswered_since: float = math.inf  # the first probe after its last message
@@ -91,7 +92,7 @@ class WorkerRegistry:
 
     def add_worker(self, name: str, cache_row_count: int | None = None) -> None:
         self.row_limits[name] = _OWN_CACHE_SHARE * (cache_row_count or math.inf)
-        self._workers[name] = _Worker(self.now)
+        self._workers[name] = _Worker(self.now, self.now)
         self.version += 1
 
     def remove_worker(self, name: str) -> None:
@@ -102,6 +103,10 @@ class WorkerRegistry:
         """Return None for a worker that is not connected."""
         worker = self._workers.get(name)
         return worker.liveness if worker else None
+
+    def is_ready_since(self, name: str, time: float) -> bool:
+        """Return whether the worker has been `READY` without interruption since `time`."""
+        return self.get_liveness(name) is Liveness.READY and self._workers[name].ready_since <= time
 
     def is_suspect(self, name: str) -> bool:
         """Return whether the worker is not ready, or has let its link's timeout pass.
@@ -129,6 +134,16 @@ class WorkerRegistry:
         ready = self.list_workers(Liveness.READY)
         warm = [name for name in ready if not self._workers[name].is_warming_up]
         return warm if len(ready) - len(warm) <= _MAXIMUM_WARMING_SHARE * len(ready) else ready
+
+    def list_owning_workers(self) -> set[str]:
+        """Return the workers that keep their part of a plan: also a few that may soon be back.
+
+        Replicas borrow the rows of those in separate tasks, so that their own tasks do not change.
+        """
+        plannable = set(self.list_plannable_workers())
+        expected = set(filter(self.is_recently_heard, self.list_known_workers() - plannable))
+        is_few = len(expected) <= _MAXIMUM_WARMING_SHARE * (len(plannable) + len(expected))
+        return plannable | expected if is_few else plannable
 
     def record_heartbeat(self, name: str, heartbeat: Heartbeat) -> None:
         self.record_message(name)
@@ -192,5 +207,5 @@ class WorkerRegistry:
     def _set_liveness(self, worker: _Worker, liveness: Liveness) -> None:
         worker.is_suspect = liveness is not Liveness.READY
         if worker.liveness is not liveness:
-            worker.liveness = liveness
+            worker.liveness, worker.ready_since = liveness, self.now
             self.version += 1
