@@ -90,3 +90,12 @@ def test_joined_sample_is_found_without_visiting_a_batch(frame, monkeypatch):
     load_sample(frame, shared, FORMULA, {})
     monkeypatch.delattr(Sampler, "add_batch")
     assert load_sample(frame, shared, formula, {})[0] == expected
+
+
+def test_joined_samples_evict_no_entry_of_a_batch(frame):
+    shared = SharedCache()
+    load_sample(frame, shared, FORMULA, {})
+    shared.capacity = shared.used_size + shared.joined.used_size
+    for row_count in (20_000, 40_000, 60_000, ROW_COUNT):
+        assert not load_sample(frame, shared, FORMULA, {}, row_count)[1]
+        assert shared.used_size + shared.joined.used_size <= shared.capacity

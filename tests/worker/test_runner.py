@@ -179,3 +179,24 @@ async def test_borrowed_blocks_replace_only_each_other(tmp_path):
     await read_block(1, False)
     task_runner.retain_jobs(set())  # block 4 has gone to another worker
     assert await read_block(5, True) == {0, 1, 5}
+
+
+@run_in_event_loop
+async def test_borrowed_block_replaces_one_that_the_last_job_did_not_use(tmp_path):
+    data, block_ids = write_blocks_beyond_cache(tmp_path, 4)
+    request = encode_value(create_levels_request("y ~ 1"))
+    task_runner = TaskRunner(data.reader)
+
+    async def read_blocks(job_id, indices, borrowed_ids=()):
+        for index in indices:
+            token, ranges = Token(1, job_id, 0, ""), ((block_ids[index], 0, 10_000),)
+            await task_runner.run_task(
+                Task(token, 0, (0, 0), DATASET, ranges, request, None, borrowed_ids)
+            )
+        return {i for i, key in enumerate(block_ids) if (key, 0, 10_000, "y") in data.reader.cache}
+
+    await read_blocks("long", [0, 1, 2])
+    assert await read_blocks("long", [3], block_ids[3:]) == {0, 1, 2}
+    await read_blocks("short", [0, 2])
+    task_runner.retain_jobs({"long"})
+    assert await read_blocks("long", [3], block_ids[3:]) == {0, 2, 3}

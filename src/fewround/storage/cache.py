@@ -20,7 +20,7 @@ CacheKey = tuple[str, int, int, str] | tuple[str, str, str] | tuple[str, Hashabl
 _ENTRY_OVERHEAD_BYTES = 1024  # the Python objects of an entry
 _RECENT_BYTES = 2**27  # one batch of the columns of several models
 _MAXIMUM_REJECTED_KEYS = 200_000
-_WORKING_SET_SECONDS = 600.0  # a borrowed column may evict one that is unused for this long
+_WORKING_SET_SECONDS = 600.0  # a borrowed column may evict any entry that is unused for this long
 _RETENTION_SECONDS = 120.0  # after its last use, for a value that replaces many columns
 _FILL_SHARE = 0.9  # after `replace_columns`, which leaves room for a few more columns
 _WORKING_MEMORY_BYTES = 2**30  # a worker's memory apart from this cache
@@ -41,8 +41,8 @@ class ColumnCache:
     When the cache is full, a column replaces entries of blocks that no active job reads, and then
     only entries that have not been used since that column was last offered. A repeated scan uses
     every entry in between, so the cached share stays; other columns of the same blocks take over
-    in their second pass. Blocks that are *borrowed* from another worker are evicted first, and
-    never displace the worker's own working set. See journal/column-cache.md.
+    in their second pass. Blocks that are *borrowed* from another worker never displace the
+    worker's own working set, and are evicted before it. See journal/column-cache.md.
     """
 
     def __init__(self, capacity_bytes: int) -> None:
@@ -55,6 +55,7 @@ class ColumnCache:
         self._active_block_ids: Set[str] | None = None  # None counts every block as active
         self._borrowed_block_ids: set[str] = set()
         self._inactive_keys: list[CacheKey] | None = None  # evicted from the end; None if outdated
+        self._working_set_start = -math.inf  # a value of `_Entry.use_time`
 
     @property
     def used_bytes(self) -> int:
@@ -66,6 +67,10 @@ class ColumnCache:
     def set_active_blocks(self, block_ids: Set[str]) -> None:
         with self._lock:
             self._active_block_ids, self._inactive_keys = block_ids, None
+
+    def limit_working_set(self, start_time: float) -> None:
+        """Let borrowed columns replace those that are unused since the monotonic `start_time`."""
+        self._working_set_start = start_time
 
     def set_sharing(self, is_shared: bool) -> None:
         """While scans take turns on each batch, also keep the latest rejected columns."""
@@ -169,7 +174,7 @@ class ColumnCache:
             key = self._inactive_keys[-1] if self._inactive_keys else self._entries.list_keys(1)[0]
             entry = self._entries.get_value(key, counts_as_use=False)  # None if it was removed
             if entry and key[0] not in self._borrowed_block_ids:
-                if is_borrowed and time.monotonic() - entry.use_time < _WORKING_SET_SECONDS:
+                if is_borrowed and self._is_in_working_set(key):
                     return False
                 is_retained = time.monotonic() - entry.use_time < entry.retention_seconds
                 if not self._inactive_keys and is_retained:
@@ -187,9 +192,25 @@ class ColumnCache:
     def _list_inactive_keys(self) -> list[CacheKey]:
         if self._active_block_ids is None:
             return []
-        keys = [key for key in self._entries.list_keys() if key[0] not in self._active_block_ids]
-        keys.reverse()
-        return sorted(keys, key=lambda key: key[0] in self._borrowed_block_ids)
+        active_ids, borrowed_ids = self._active_block_ids, self._borrowed_block_ids
+        has_takeover = not borrowed_ids.isdisjoint(active_ids)
+        groups: tuple[list[CacheKey], ...] = [], [], [], []  # in the order of eviction
+        for key in self._entries.list_keys():
+            if key[0] in borrowed_ids:
+                groups[2 if key[0] in active_ids else 0].append(key)
+            elif has_takeover and not self._is_in_working_set(key):
+                groups[1].append(key)
+            elif key[0] not in active_ids:
+                groups[3].append(key)
+        return list(itertools.chain(*groups))[::-1]
+
+    def _is_in_working_set(self, key: CacheKey) -> bool:
+        """A value with a key of its own costs much more than a column, so it counts for longer."""
+        entry = self._entries.get_value(key, counts_as_use=False)
+        start_time = time.monotonic() - _WORKING_SET_SECONDS
+        if len(key) > 2:
+            start_time = max(start_time, self._working_set_start)
+        return entry is not None and entry.use_time > start_time
 
 
 def compute_default_capacity() -> int:

@@ -108,6 +108,8 @@ class TaskRunner:
         self._row_caches: defaultdict[str, dict[tuple[RowRange, ...], RowCache]] = defaultdict(dict)
         self._reserved_entries: dict[str, list[QueueEntry]] = {}  # by job id
         self._block_ids: defaultdict[str, set[str]] = defaultdict(set)  # by job id
+        self._borrowed_ids: defaultdict[str, set[str]] = defaultdict(set)  # by job id
+        self._start_times: dict[str, float] = {}  # by job id, monotonic
         self._scans: dict[str, ScanProgress] = {}  # by job id
         self._datasets: dict[str, str] = {}  # by job id
         self._last_block_ids: dict[str, set[str]] = {}  # by dataset, of the last job that ended
@@ -119,6 +121,8 @@ class TaskRunner:
             del self._scans[job_id]
         for job_id in self._block_ids.keys() - job_ids:
             self._demote_former_blocks(job_id)
+            self._reader.cache.limit_working_set(self._start_times.pop(job_id))
+            del self._borrowed_ids[job_id]
         for job_id in self._reserved_entries.keys() - job_ids:
             self._release_entries(self._reserved_entries.pop(job_id))
 
@@ -190,9 +194,13 @@ class TaskRunner:
         borrowed_ids = set(task.borrowed_block_ids)
         own_ids = {block_id for block_id, _, _ in task.ranges} - borrowed_ids
         self._reader.cache.classify_blocks(own_ids, borrowed_ids)
-        self._block_ids[task.token.job_id] |= own_ids
-        self._datasets[task.token.job_id] = task.dataset
-        self._reader.cache.set_active_blocks(set().union(*self._block_ids.values()))
+        job_id = task.token.job_id
+        self._block_ids[job_id] |= own_ids
+        self._borrowed_ids[job_id] |= borrowed_ids
+        self._datasets[job_id] = task.dataset
+        self._start_times.setdefault(job_id, time.monotonic())
+        active_ids = set[str]().union(*self._block_ids.values(), *self._borrowed_ids.values())
+        self._reader.cache.set_active_blocks(active_ids)
 
     def _demote_former_blocks(self, job_id: str) -> None:
         """Treat as borrowed the blocks that have gone to another worker since the previous job."""

@@ -46,7 +46,6 @@ _RARE_FACTOR_SHARE = 1 / 3
 _RARE_TOTAL_SHARE = 2 / 3
 # Levels are counted in this many runs of adjacent rows, which share a cache line.
 _RUN_COUNT, _RUN_LENGTH = 2048, 4
-_JOINED_CACHE_SHARE = 1 / 3  # of the cache's capacity, for the joined values of one sample
 _NO_INDICES = np.zeros(0, np.uint32)
 
 
@@ -183,7 +182,7 @@ class Sampler:
 
         The drawn rows depend only on those factors that have rare rows.
         """
-        cache = self._cache
+        cache = self._cache.joined
         has_rare_rows = {x: cache.get_value((self._draw_key, x)) for x in self._inputs.factor_keys}
         if None in has_rare_rows.values():
             return None
@@ -260,21 +259,21 @@ class Sampler:
         if not parts:
             return Sample([None] * self._subsample_count, self._row_count)
         rows_key = compute_key([part.key for part in parts])
-        joined = {key: self._cache.get_value((rows_key, key)) for key, _ in self._inputs.gathers}
+        cache = self._cache.joined
+        joined = {key: cache.get_value((rows_key, key)) for key, _ in self._inputs.gathers}
         missing = [key for key, arrays in joined.items() if arrays is None]
         for key in missing:  # popped, so that only one input is in memory twice
             joined[key] = self._join_parts(part.arrays.pop(key) for part in parts)
         columns: list[Any] = [joined[key] for key, _ in self._inputs.gathers]
-        byte_count = sum(array.nbytes for arrays in columns for array in arrays)
         intervals = self._join_parts(part.rows.intervals for part in parts)
         segments = self._join_parts(part.segments for part in parts)
         rows = _JoinedRows(rows_key, self._row_count, intervals, segments)
-        if self._draw_key and byte_count <= _JOINED_CACHE_SHARE * self._cache.capacity:
-            for key in missing:
-                self._cache.put_value((rows_key, key), joined[key])
-            for key in self._inputs.factor_keys:
-                self._cache.put_value((self._draw_key, key), key in self._rare_keys)
-            self._cache.put_value((self._draw_key, frozenset(self._rare_keys)), rows)
+        if draw_key := self._draw_key:
+            self._cache.put_joined_values(
+                *(((rows_key, key), arrays) for key, arrays in joined.items()),
+                *(((draw_key, key), key in self._rare_keys) for key in self._inputs.factor_keys),
+                ((draw_key, frozenset(self._rare_keys)), rows),
+            )
         return self._assemble_sample(rows, columns)
 
     def _assemble_sample(self, rows: _JoinedRows, columns: Sequence[Any]) -> Sample:
