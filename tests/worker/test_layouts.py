@@ -21,7 +21,7 @@ from fewround.worker.idle import IdleQueue
 from fewround.worker.runner import TaskRunner
 from fewround.worker.warm_up import WarmUp
 from tests.support.blocks import DATASET, DataDirectory
-from tests.support.designs import bind_tables
+from tests.support.designs import bind_tables, create_levels_request
 from tests.support.stores import run_in_event_loop
 
 FILE_COUNT, ROW_COUNT = 8, 40_000
@@ -351,4 +351,28 @@ async def test_cells_alone_wait_for_idle_time(tmp_path, monkeypatch):
     assert await site.count_layout_rows(request) == 0
     site.engine._queue.release_entry(job)
     await site.wait_for_builds()
+    assert await site.count_layout_rows(request) == FILE_COUNT * ROW_COUNT
+
+
+@run_in_event_loop
+async def test_restarted_worker_is_warm_once_it_has_its_layout_again(tmp_path, monkeypatch):
+    monkeypatch.setattr("fewround.worker.warm_up._MINIMUM_ROW_COUNT", 1)
+    site = Site(tmp_path, monkeypatch)
+    request = site.create_request()
+
+    def start_worker():
+        site.engine = TaskRunner(BlockReader(site.data.scanner, 2**28))
+        warm_up = WarmUp(IdleQueue(site.engine), site.data.scanner, tmp_path / "warm-up", 2**28)
+        site.service = tasks.TaskService(site.engine, 1, warm_up)
+        return warm_up
+
+    first = start_worker()
+    await site.service.run_task(site.create_task(create_levels_request(FORMULA)))
+    await site.build_layouts(request)
+    first._writer.shutdown()
+    second = start_worker()
+    second.resume()
+    async with asyncio.timeout(60):
+        while second.is_resuming:
+            await asyncio.sleep(0.005)
     assert await site.count_layout_rows(request) == FILE_COUNT * ROW_COUNT

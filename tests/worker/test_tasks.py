@@ -98,7 +98,7 @@ async def test_task_behind_another_job_reports_no_time(site):
 async def test_restarted_worker_decodes_its_rows_without_a_job(site):
     await site.start_worker().run_task(site.create_task())
     await site.wait_for_cached_blocks()
-    await asyncio.get_running_loop().shutdown_default_executor()  # the record is complete
+    site.warm_up._writer.shutdown()  # the record is complete
     site.start_worker()
     await site.wait_for_cached_blocks()
     assert site.reader.list_cached_blocks() == {block_id for block_id, _, _ in site.ranges}

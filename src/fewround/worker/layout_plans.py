@@ -3,7 +3,7 @@
 import math
 import time
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -68,8 +68,10 @@ class _LayoutPlan:
 
 
 class LayoutPlanner:
-    def __init__(self, queue: IdleQueue) -> None:
+    def __init__(self, queue: IdleQueue, on_build: Callable[[str, LayoutRequest], None]) -> None:
+        """`on_build` gets the dataset, and the request with which to `restore_layouts`."""
         self._queue = queue
+        self._on_build = on_build
         self._plans = LruCache[tuple[str, bytes], list[_LayoutPlan]](_MAXIMUM_KEY_COUNT)
         # The time of the next attempt, by dataset, key and the columns that have had no layout.
         self._retry_times = LruCache[tuple[str, bytes, frozenset[str], NameSets], float](
@@ -115,6 +117,11 @@ class LayoutPlanner:
             work = partial(self._build_layouts, *self._pending, is_concurrent)
             delay_seconds = 0.0 if is_concurrent else _DELAY_SECONDS
             self._queue.submit_work(_TOKEN.job_id, work, delay_seconds, is_concurrent)
+
+    async def restore_layouts(self, task: Task, request: LayoutRequest) -> None:
+        """Repeat an earlier process's build, for the rows of `task`."""
+        plan = _LayoutPlan(request.names, request.name_sets, is_unmerged=not request.tries_merging)
+        await self._build_plan(replace(task, token=_TOKEN), request.design, plan, False)
 
     def _schedule_plan(self, task: Task, design: Design, plan: _LayoutPlan) -> None:
         """An unmerged layout is built only in idle time, or the worker would be rated as slow."""
@@ -208,6 +215,8 @@ class LayoutPlanner:
                 row_share=round(plan.row_share, 3),
                 seconds=round(time.monotonic() - start_time, 2),
             )
+        if not plan.is_rejected:
+            self._on_build(task.dataset, replace(request, tries_merging=not plan.is_unmerged))
         interval = _RETRY_INTERVAL_SECONDS if plan.is_rejected else _CHECK_INTERVAL_SECONDS
         plan.next_check_time = time.monotonic() + interval
         if not plan.groups:

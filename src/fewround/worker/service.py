@@ -42,6 +42,7 @@ _MINIMUM_RECONNECT_SECONDS = 0.05
 _PARENT_BYTES = 512 * 2**20
 _CHILD_BYTES = 192 * 2**20
 _LOADING_TIMEOUT_SECONDS = 1.0  # the rest of the memory is filled while the worker serves
+_AWAITED_ROWS_PER_CORE = 25_000_000  # a longer warm-up would leave most of its work for later
 # Attempts during a partition end quickly, so that the next one follows soon after it heals.
 _TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=5)
 
@@ -104,7 +105,8 @@ async def _serve_coordinators(
     warm_up = WarmUp(idle_queue, scanner, warm_up_path, core_count * settings.cache_bytes)
     # A warm-up touches the memory that it needs, so a reservation would only delay it.
     loading = warm_up.resume() or inventories.reserve_memory(_LOADING_TIMEOUT_SECONDS)
-    await asyncio.wait([loading], timeout=_LOADING_TIMEOUT_SECONDS)
+    if warm_up.row_count <= core_count * _AWAITED_ROWS_PER_CORE:
+        await asyncio.wait([loading], timeout=_LOADING_TIMEOUT_SECONDS)
     disk_upkeep = DiskUpkeep(idle_queue, scanner, settings.create_disk_cache())
     disk_upkeep.postpone_work()
 

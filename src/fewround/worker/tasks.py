@@ -26,7 +26,7 @@ from fewround.protocol.messages import (
     count_rows,
 )
 from fewround.worker.engine import Engine
-from fewround.worker.layout_plans import LayoutPlanner, Ranges
+from fewround.worker.layout_plans import Ranges
 from fewround.worker.warm_up import WarmUp
 
 _MINIMUM_STEP_ROWS_PER_CORE = 2_000_000  # a step's fixed cost is about 3% of a round over these
@@ -67,7 +67,7 @@ class TaskService:
         self._on_task = on_task
         self._engine = engine
         self.warm_up = warm_up
-        self._layouts = LayoutPlanner(warm_up.idle_queue)
+        self._layouts = warm_up.layouts
         self._minimum_step_rows = core_count * _MINIMUM_STEP_ROWS_PER_CORE
         self._running: dict[tuple[Token, int], _RunningTask] = {}
         self._accounted_at = 0.0
