@@ -86,9 +86,22 @@ def draw_request(generator, disks, globs=("p",)):
     )
 
 
+def add_listed_hashes(generator, request, disks):
+    """Most paths get the hash of one of their copies, and some that of another file."""
+    files = [file for files in disks.values() for file in files]
+    hashes = {file.path: file.block_id for file in generator.sample(files, len(files))}
+    listed = {
+        path: hashes[path] if generator.random() < 0.8 else generator.choice(files).block_id
+        for path in request.files
+    }
+    return replace(request, files=listed)
+
+
 @pytest.mark.parametrize("worker_local_paths", [False, True])
-@pytest.mark.parametrize("globs", [("p",), ("a:q*", "*r")])
-def test_random_histories_keep_the_invariants(worker_local_paths, globs, monkeypatch):
+@pytest.mark.parametrize(
+    ("globs", "has_hashes"), [(("p",), False), (("a:q*", "*r"), False), (("p",), True)]
+)
+def test_random_histories_keep_the_invariants(worker_local_paths, globs, has_hashes, monkeypatch):
     generator, accepted_count = random.Random(6), 0
     for index in range(250):
         monkeypatch.setattr(copies_module, "_BATCH_SIZE", 3 if index % 7 == 0 else 100)
@@ -108,6 +121,8 @@ def test_random_histories_keep_the_invariants(worker_local_paths, globs, monkeyp
             if index % 2 and request.files is not None:
                 paths = [path for path in request.files if generator.random() < 0.6]
                 request = replace(request, files=dict.fromkeys(paths), incremental=True)
+            if has_hashes and request.files:
+                request = add_listed_hashes(generator, request, disks)
             copies = HeldCopies(record, inventories, copies)
             state = record, blocks, committed_ids, request, inventories
             silent = set(record.members) - inventories.keys()
