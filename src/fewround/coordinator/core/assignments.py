@@ -1,9 +1,16 @@
 """The coordinator's record of a task in progress."""
 
 from dataclasses import dataclass, field
+from enum import Enum, auto
 
 from fewround.coordinator.core.parts import Part
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskProgress
+
+
+class TaskState(Enum):
+    RUNNING = auto()
+    SLOW = auto()  # it may be hedged, and a quorum does not wait for it
+    SUPERSEDED = auto()  # its worker is not ready, so its rows have other tasks
 
 
 @dataclass(slots=True, eq=False)
@@ -16,9 +23,8 @@ class Assignment:
     assigned_at: float
     sent_at: float
     is_takeover: bool  # its rows were another worker's when the exchange began
-    is_slow: bool = False
+    state: TaskState = TaskState.RUNNING
     was_suspect: bool = False  # its times may include a pause of its worker
-    is_superseded: bool = False  # its worker is not ready, so its rows have other tasks
     # Tasks that tile `part`. Their replies count only together, so that none invalidates this task.
     hedges: list["Assignment"] = field(default_factory=list)
     original: "Assignment | None" = None  # of a hedge
@@ -32,7 +38,7 @@ class Assignment:
     @property
     def is_duplicated(self) -> bool:
         """Whether another task has some of its rows."""
-        return bool(self.is_superseded or self.hedges or self.original)
+        return bool(self.state is TaskState.SUPERSEDED or self.hedges or self.original)
 
     def record_progress(self, progress: TaskProgress, now: float) -> None:
         if progress.row_count > (self.progress.row_count if self.progress else 0):

@@ -9,7 +9,7 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from fewround.coordinator.core import work_budget
-from fewround.coordinator.core.assignments import Assignment
+from fewround.coordinator.core.assignments import Assignment, TaskState
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
     AcceptedContribution,
@@ -94,7 +94,7 @@ class ExchangeRun:
     @property
     def has_relieved_workers(self) -> bool:
         """Whether rows may have left a worker that responds: for its speed, or for a failure."""
-        is_slow = any(entry.is_slow and not entry.was_suspect for entry in self._assignments)
+        is_slow = any(x.state is TaskState.SLOW and not x.was_suspect for x in self._assignments)
         return is_slow or self.has_releases or bool(self.failure_messages)
 
     def start_tasks(
@@ -288,7 +288,7 @@ class ExchangeRun:
     def _promote_hedges(self, entry: Assignment) -> None:
         """Make the hedges of `entry` ordinary tasks, and count the replies that they have."""
         self.coverage.dissolve_part(entry.part)
-        entry.is_superseded, self._has_overlaps, self._scheduled_version = True, True, None
+        entry.state, self._has_overlaps, self._scheduled_version = TaskState.SUPERSEDED, True, None
         for hedge in self._remove_hedges(entry):
             hedge.original = None
             if hedge.reply:
@@ -348,12 +348,13 @@ class ExchangeRun:
         for entry in self.outstanding.values():
             if entry.original:
                 continue
-            entry.is_superseded = entry.worker not in ready and (
-                entry.is_superseded or self._reserve_part(entry.part)
-            )
-            self._has_overlaps |= entry.is_superseded
-            if not entry.is_superseded:
-                running_parts[id(entry.part)] = entry.part
+            was_superseded = entry.state is TaskState.SUPERSEDED
+            if entry.worker not in ready and (was_superseded or self._reserve_part(entry.part)):
+                entry.state, self._has_overlaps = TaskState.SUPERSEDED, True
+                continue
+            if was_superseded:
+                entry.state = TaskState.RUNNING
+            running_parts[id(entry.part)] = entry.part
         started_ids = {id(entry.part) for entry in self.outstanding.values()}
         deferred_ids = {
             id(part)

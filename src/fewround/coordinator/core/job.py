@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Set
 
+from fewround.coordinator.core.assignments import TaskState
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
     ExchangeRequested,
@@ -265,7 +266,7 @@ class JobRun:
         skipped = [
             (entry.worker, entry.part)
             for entry in exchange.outstanding.values()
-            if exchange.coverage.has_part(entry.part) and not entry.is_superseded
+            if exchange.coverage.has_part(entry.part) and entry.state is not TaskState.SUPERSEDED
         ]
         cancellations = self.cancel_tasks()
         accepted = sorted(exchange.accepted.values(), key=lambda entry: entry.ranges[0])

@@ -9,7 +9,7 @@ import statistics
 from collections.abc import Collection, Iterable, Iterator, Set
 from itertools import islice
 
-from fewround.coordinator.core.assignments import Assignment
+from fewround.coordinator.core.assignments import Assignment, TaskState
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import ExchangeRequested
 from fewround.coordinator.core.parts import Part
@@ -75,7 +75,9 @@ class StragglerPolicy:
         if self.covered_row_count < self._quorum_row_count:
             return False
         return self._registry.now >= self._deadline or all(
-            entry.is_takeover or entry.is_slow or self._registry.is_suspect(entry.worker)
+            entry.is_takeover
+            or entry.state is TaskState.SLOW
+            or self._registry.is_suspect(entry.worker)
             for entry in outstanding
         )
 
@@ -83,7 +85,7 @@ class StragglerPolicy:
         """A suspect's task is hedged even after the quorum, to decode its rows for the round."""
         if self._registry.is_suspect(entry.worker):
             return True
-        return entry.is_slow and self.covered_row_count < self._quorum_row_count
+        return entry.state is TaskState.SLOW and self.covered_row_count < self._quorum_row_count
 
     def mark_slow_tasks(self, outstanding: Collection[Assignment]) -> None:
         if self._seconds_per_row and self._reply_count >= len(outstanding) > 0:
@@ -98,9 +100,10 @@ class StragglerPolicy:
             # A worker that is known to be slow has fewer rows, and needs as long as the others.
             usual_seconds = seconds_per_row * max(entry.part.row_count, mean_row_count)
             timeout = _SLOW_FACTOR * usual_seconds + _SLOW_SLACK_SECONDS
-            if not entry.is_slow and entry.get_running_seconds(now) > timeout:
+            if entry.state is TaskState.RUNNING and entry.get_running_seconds(now) > timeout:
                 has_quorum_rows = self.covered_row_count >= self._quorum_row_count
-                entry.is_slow = has_quorum_rows or self._is_hedge_faster(entry, seconds_per_row)
+                if has_quorum_rows or self._is_hedge_faster(entry, seconds_per_row):
+                    entry.state = TaskState.SLOW
 
     def choose_releases(
         self, outstanding: Collection[Assignment], busy_workers: Set[str]
