@@ -173,6 +173,17 @@ async def test_changed_file_drops_its_layout(tmp_path, monkeypatch):
 
 
 @run_in_event_loop
+async def test_file_that_changes_before_the_build_costs_no_other_rows(tmp_path, monkeypatch):
+    site = Site(tmp_path, monkeypatch)
+    request = site.create_request()
+    task = site.create_task(request)
+    await site.service.run_task(task)
+    site.data.write_file("0", site.tables[1].slice(1).to_pydict())
+    await site.wait_for_builds()
+    assert await site.count_layout_rows(request, site.ranges[1:]) == 7 * ROW_COUNT
+
+
+@run_in_event_loop
 async def test_steps_keep_groups_whole_and_ranges_can_be_released(tmp_path, monkeypatch):
     monkeypatch.setattr(layout_cache, "_MAXIMUM_PART_BYTES", 11 * ROW_COUNT)
     site = Site(tmp_path, monkeypatch, month_count=4)

@@ -238,10 +238,12 @@ class LayoutPlanner:
             result = LayoutResult(rejected_count=1)
             if isinstance(reply, Contribution):
                 result = unpack_result(reply.aggregate, LayoutResult())
-            plan.is_unmerged |= bool(result.unmerged_count)
-            if result.rejected_count and not set(group) <= set(task.ranges):
-                plan.groups.remove(group)  # one of its other files is gone
-                groups.append(tuple(filter(set(task.ranges).__contains__, group)))
+                plan.is_unmerged |= bool(result.unmerged_count)
+            elif any(rows[0] == reply.block_id for rows in group):  # a file is changed or deleted
+                plan.groups[:] = [x for x in plan.groups if x != group]
+                if rest := tuple(rows for rows in group if rows[0] != reply.block_id):
+                    new_ranges = rest if group is new_ranges else new_ranges
+                    groups.append(rest)
                 continue
             if result.rejected_count:
                 return False
