@@ -1,7 +1,6 @@
 """Stored sums on a real cluster: manifests, restarts, replicas, changed files and damage."""
 
 import copy
-import shutil
 
 import numpy as np
 import pandas as pd
@@ -30,9 +29,9 @@ def cluster(tmp_path_factory):
 
 
 class Site:
-    """A dataset of which both workers hold every file, after a fit and a first refit.
+    """A dataset of which both workers hold every file, after a fit, idle time and a first refit.
 
-    With `is_idle`, the workers' preparation replaces that refit.
+    With `is_idle`, that refit is left to the test.
     """
 
     def __init__(self, cluster, dataset, frames=OLD, is_idle=False):
@@ -40,11 +39,11 @@ class Site:
         cluster.client.create_dataset(dataset, 2)
         self.deliver(frames)
         self.fit = cluster.client.fit(dataset, f"claims ~ {TERMS}", exposure="exposure")
+        wait_until(lambda: all(self.list_entries(x, ".prepared") for x in WORKERS), 30)
         if is_idle:
-            wait_until(lambda: all(self.list_entries(x, ".prepared") for x in WORKERS), 30)
             return
-        assert self.refit() == set(OLD)
         wait_until(lambda: all(len(self.list_entries(x)) == len(OLD) for x in WORKERS), 30)
+        assert self.refit() == set()
 
     def get_store(self, worker):
         return self.cluster.get_node(worker).state_directory / "sums"
@@ -99,6 +98,19 @@ def test_first_refit_of_small_files_reads_only_the_delivery(cluster):
     assert site.refit() == set()
 
 
+def test_worker_that_missed_the_fit_prepares_its_first_refit(cluster):
+    site = Site(cluster, "absent", is_idle=True)
+    try:
+        cluster.kill("first")
+        site.fit = cluster.client.fit("absent", f"claims ~ {TERMS}", weights="exposure")
+        wait_until(lambda: site.list_entries("second", ".prepared"), 30)
+    finally:
+        cluster.recover()
+    wait_until(lambda: len(site.list_entries("first")) == len(OLD), 30)
+    rounds = cluster.client.refit(site.fit).result.manifest.rounds
+    assert {entry.read_row_count for entry in rounds} == {0}
+
+
 def test_verify_checks_the_account_of_stored_sums(cluster):
     site = Site(cluster, "audited")
     site.deliver({"new": create_policies(100, seed=10)})
@@ -133,7 +145,8 @@ def test_torn_entries_and_a_missing_store_cost_reads(cluster):
     site = Site(cluster, "damaged")
     for path in site.list_entries("first"):
         path.write_bytes(path.read_bytes()[:100])
-    shutil.rmtree(site.get_store("second"))
+    store = site.get_store("second")
+    store.rename(store.with_name("removed-sums"))  # atomic, since idle work may be writing there
     assert site.refit() == set(OLD)
     assert site.refit() == set()
 

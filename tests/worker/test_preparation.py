@@ -74,3 +74,38 @@ async def test_every_finished_jobs_entries_are_stored_for_the_other_blocks(tmp_p
         while any(store.list_missing_ranges(ranges[1:]) for store in stores):
             await asyncio.sleep(0.01)
     assert data.reader.list_cached_blocks() == set()
+
+
+@run_in_event_loop
+async def test_latest_fits_own_rows_precede_the_backlog_of_earlier_fits(tmp_path, monkeypatch):
+    monkeypatch.setattr(preparation, "_DELAY_SECONDS", 0.0)
+    data, root = DataDirectory(tmp_path), tmp_path / "sums"
+    for index in range(2):
+        data.write_file(str(index), dict.fromkeys("yabc", np.arange(10) + index))
+    own, replica = ((entry.block_id, 0, 10) for entry in data.scan_files().values())
+    queue, is_idle = IdleQueue(TaskRunner(data.reader, root)), asyncio.Event()
+    queue.submit_work("earlier work", is_idle.wait)
+    service, names, tasks = preparation.Preparation(data.scanner, queue, root), {}, []
+    run_task = queue.run_task
+
+    async def record_task(task):
+        tasks.append((names[bytes(task.request)], *task.ranges))
+        return await run_task(task)
+
+    monkeypatch.setattr(queue, "run_task", record_task)
+    async with asyncio.timeout(60):
+        for name in "abc":
+            levels = create_levels_request(f"y ~ {name}")
+            content = encode_value(StoredBindingRequest(levels))
+            names[content] = name
+            token = Token(1, name, 0, "")
+            service.record_task(
+                Task(token, 0, (0, 0.0), DATASET, (own,), Raw(encode_value(levels)))
+            )
+            service.record_request(PreparationRequest(name, DATASET, (Raw(content),)))
+            while len(service._fit_work) < len(names):
+                await asyncio.sleep(0.01)
+        is_idle.set()
+        while len(tasks) < 6:
+            await asyncio.sleep(0.01)
+    assert tasks == [(name, rows) for rows in (own, replica) for name in "cba"]

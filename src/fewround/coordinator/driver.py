@@ -22,6 +22,7 @@ from fewround.coordinator.core.events import (
     ResumeProgram,
     Send,
     StartProgram,
+    WorkerConnected,
 )
 from fewround.coordinator.core.machine import Core
 from fewround.coordinator.core.worker_registry import Liveness
@@ -32,6 +33,7 @@ from fewround.protocol.messages import (
     CoordinatorMessage,
     Heartbeat,
     HeartbeatRequest,
+    PreparationRequest,
     Scan,
     ScanReply,
 )
@@ -54,6 +56,7 @@ class Driver:
         self._is_aborted = False
         self._replies: dict[str, asyncio.Queue[Any]] = {}  # by job id
         self._scans: dict[str, asyncio.Future[dict[str, Inventory]]] = {}  # by request id
+        self._preparations: dict[str, PreparationRequest] = {}  # the latest, by dataset
 
     def handle_event(self, event: Event) -> None:
         for instruction in self.core.handle_event(event):
@@ -67,6 +70,9 @@ class Driver:
                     self._scans.pop(request_id).set_result(instruction.inventories)
                 case _:
                     self._replies[instruction.job_id].put_nowait(instruction)
+        if isinstance(event, WorkerConnected):
+            for preparation in self._preparations.values():
+                self._send_message(event.worker, preparation)
 
     def handle_message(self, event: MessageReceived, byte_count: int) -> None:
         self._count_bytes(event.message, byte_count)
@@ -93,9 +99,10 @@ class Driver:
                 ApiError("not_leader", "the leadership has ended")
             )
 
-    def broadcast_message(self, message: CoordinatorMessage) -> None:
-        """Send `message`, which has no reply, to the workers that are ready."""
-        for worker in () if self._is_aborted else self.core.registry.list_workers(Liveness.READY):
+    def request_preparation(self, message: PreparationRequest) -> None:
+        """Send `message` to every worker, also to one that is paused or that connects later."""
+        self._preparations[message.dataset] = message
+        for worker in () if self._is_aborted else self.core.registry.list_workers(*Liveness):
             self._send_message(worker, message)
 
     def open_job(self, job: JobOpened) -> None:

@@ -121,7 +121,7 @@ class Execution:
 
     def _request_preparation(self, fit: FitResult) -> None:
         encoded = tuple(Raw(encode_value(request)) for request in list_next_requests(fit))
-        self._driver.broadcast_message(
+        self._driver.request_preparation(
             PreparationRequest(self._job.job_id, self.snapshot.dataset, encoded)
         )
 

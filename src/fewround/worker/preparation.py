@@ -5,10 +5,10 @@ the results that the coordinator requests for the next refit.
 """
 
 import asyncio
-from collections import deque
-from collections.abc import Hashable, Iterator, Sequence, Set
+from collections.abc import Awaitable, Callable, Hashable, Iterator, Sequence, Set
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import chain
 from pathlib import Path
 
 from msgspec import Raw
@@ -31,6 +31,14 @@ _OWN_RANGES_KEY = "own ranges 1"
 
 
 @dataclass(slots=True)
+class _Work:
+    key: Hashable
+    run: Callable[[], Awaitable[None]]
+    is_own: bool  # it is for the rows that the next refit will assign to this worker
+    call: asyncio.Task[None] | None = None
+
+
+@dataclass(slots=True)
 class _Job:
     dataset: str
     largest_task: Task | None = None
@@ -46,7 +54,7 @@ class Preparation:
         self._root = results_directory
         self._jobs: dict[str, _Job] = {}
         self._active_ids: Set[str] = frozenset()
-        self._fit_keys: deque[list[Hashable]] = deque()  # of the work of each of the latest fits
+        self._fit_work: list[list[_Work]] = []  # the unfinished work of each fit, latest first
         self._own_path = results_directory.with_name("own-blocks.msgpack")
         # By dataset, this worker's rows in the last job. They have its cached columns and segments.
         self.own_ranges = (
@@ -93,7 +101,7 @@ class Preparation:
         is_fit = not any(purpose in used for _, purpose in prepared)
         for request in used.values():
             await asyncio.to_thread(self._open_results(dataset, request).mark_used)
-        keys: list[Hashable] = []
+        fit_work = []
         for stage, prepare, requests in (
             (("own", is_fit), self._prepare_own_rows, prepared),
             ("replicas", self._prepare_replicas, used),
@@ -101,24 +109,30 @@ class Preparation:
         ):
             for purpose, request in requests.items():
                 key = dataset, purpose, stage
+                run = partial(prepare, dataset, request, own_ranges)
                 if is_fit and requests is prepared:
-                    keys.append(key)
-                self._queue.submit_work(key, partial(prepare, dataset, request, own_ranges))
-        if keys:
-            self._limit_fits(keys)
+                    fit_work.append(_Work(key, run, is_own=prepare == self._prepare_own_rows))
+                else:
+                    self._queue.submit_work(key, run)
+        self._submit_fit_work(fit_work)
 
-    def _limit_fits(self, keys: list[Hashable]) -> None:
-        """Most fits are never refitted, so a backlog of them must not delay a refit's work."""
-        if keys in self._fit_keys:
-            self._fit_keys.remove(keys)
-        self._fit_keys.append(keys)
-        if len(self._fit_keys) > _MAXIMUM_PENDING_FIT_COUNT:
-            for key in set(self._fit_keys.popleft()).difference(*self._fit_keys):
-                self._queue.cancel_work(key)
+    def _submit_fit_work(self, latest: list[_Work]) -> None:
+        """Move the work of all fits to the end of the queue, since most are never refitted.
+
+        Own rows precede replicas, and later fits precede earlier ones.
+        """
+        keys, fits = {work.key for work in latest}, [latest]
+        for earlier in self._fit_work:
+            fits.append([x for x in earlier if x.key not in keys and x.call and not x.call.done()])
+            for work in earlier:
+                self._queue.cancel_work(work.key)
+        self._fit_work = list(filter(None, fits))[:_MAXIMUM_PENDING_FIT_COUNT]
+        for work in sorted(chain.from_iterable(self._fit_work), key=lambda x: not x.is_own):
+            work.call = self._queue.submit_work(work.key, work.run)
 
     async def _record_own_ranges(self, job: _Job) -> list[RowRange]:
-        if (task := job.largest_task) is None:
-            return []
+        if (task := job.largest_task) is None:  # for example, it has restarted since
+            return self.own_ranges.get(job.dataset, [])
         borrowed_ids = set(task.borrowed_block_ids)
         ranges = [rows for rows in task.ranges if rows[0] not in borrowed_ids]
         if ranges != self.own_ranges.get(job.dataset, []):
