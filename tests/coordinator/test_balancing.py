@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from fewround.coordinator.core.balancing import assign_evenly
+from fewround.coordinator.core.balancing import Shares, assign_evenly
 from fewround.coordinator.core.owners import Owners
 from fewround.coordinator.core.scheduler import Schedule
 from fewround.synthetic.layout import select_holders
@@ -72,6 +72,18 @@ def test_holders_divide_the_files_that_they_share():
     for worker, ranges in assign_evenly(holders).items():
         takeovers = Counter(name for rows in ranges for name in holders[rows] if name != worker)
         assert (len(ranges), len(takeovers), max(takeovers.values())) == (50, 16, 4)
+
+
+def test_batches_of_a_commit_divide_the_shared_files_together():
+    holders, shares, takeovers = create_files([50] * 40), Shares(), Counter()
+    items = random.Random(0).sample(list(holders.items()), len(holders))
+
+    for start in range(0, len(items), 400):
+        for worker, ranges in assign_evenly(dict(items[start : start + 400]), shares).items():
+            takeovers.update((worker, x) for rows in ranges for x in holders[rows] if x != worker)
+
+    assert len(takeovers) == 40 * 16
+    assert max(takeovers.values()) <= 5
 
 
 def test_shared_files_are_divided_unequally_if_the_load_requires_it():

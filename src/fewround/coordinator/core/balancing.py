@@ -12,17 +12,22 @@ from itertools import chain
 from fewround.protocol.messages import RowRange, count_rows
 
 _REDUCTION_RATIO = 0.9  # a smaller reduction of the highest row count is not searched for
-# Of the mean row count: the imbalance that is accepted to divide the files that holders share.
-_IMBALANCE_SHARE = 0.05
-_MINIMUM_GROUP_SIZE = 4  # dividing fewer files costs more in balance than it saves in a takeover
+_SHARED_ROW_WEIGHT = 3  # of a holder's rows among the files with the same holders, against its load
+_MINIMUM_DIVIDED_COUNT = 4  # ranges for each worker; with fewer, only the load counts
+_MAXIMUM_SHARE_COUNT = 2**18  # with more sets of holders, each has too few files to divide
 
 Holders = Mapping[RowRange, Sequence[str]]  # at least one for each range, the preferred first
+Shares = Counter[tuple[int, str]]  # a worker's rows, by the hash of their set of holders
 
 
-def assign_evenly(holders: Holders) -> dict[str, list[RowRange]]:
-    """Return the ranges of each worker that gets any."""
-    mean = count_rows(holders) / (len(set(chain.from_iterable(holders.values()))) or 1)
-    assignment = _Assignment(holders, _IMBALANCE_SHARE * mean)
+def assign_evenly(holders: Holders, shares: Shares | None = None) -> dict[str, list[RowRange]]:
+    """Return the ranges of each worker that gets any. A commit's batches update one `shares`."""
+    worker_count = len(set(chain.from_iterable(holders.values()))) or 1
+    mean = count_rows(holders) / worker_count
+    shares = Shares() if shares is None else shares
+    if len(shares) > _MAXIMUM_SHARE_COUNT:
+        shares.clear()
+    assignment = _Assignment(holders, shares, len(holders) >= _MINIMUM_DIVIDED_COUNT * worker_count)
     row_counts = assignment.row_counts
     while row_counts and (limit := _REDUCTION_RATIO * max(row_counts.values())) >= mean > 0:
         overloaded = [name for name, count in row_counts.most_common() if count > limit]
@@ -32,31 +37,25 @@ def assign_evenly(holders: Holders) -> dict[str, list[RowRange]]:
 
 
 class _Assignment:
-    def __init__(self, holders: Holders, tolerance: float) -> None:
+    def __init__(self, holders: Holders, shares: Shares, divides_shared_rows: bool) -> None:
         self.ranges: defaultdict[str, list[RowRange]] = defaultdict(list)
         self.row_counts: Counter[str] = Counter()
-        self._holders = holders
-        groups: defaultdict[frozenset[str], list[RowRange]] = defaultdict(list)  # by holders
-        for rows, names in holders.items():
-            groups[frozenset(names)].append(rows)
-        # Until it is assigned, a range of a large group counts for each holder in part.
+        self._holders, self._shares = holders, shares
         expected: defaultdict[str, float] = defaultdict(float)
-        shares: dict[RowRange, dict[str, int]] = {}  # each holder's rows of the range's group
-        for group, ranges in groups.items():
-            if len(ranges) >= _MINIMUM_GROUP_SIZE:
-                shares |= dict.fromkeys(ranges, dict.fromkeys(group, 0))
-                for name in group:
-                    expected[name] += count_rows(ranges) / len(group)
+        divided = holders if divides_shared_rows else {}
+        for rows, names in divided.items():  # until it is assigned, it counts for each in part
+            for name in names:
+                expected[name] += _count_rows(rows) / len(names)
         for rows in sorted(holders, key=_count_rows, reverse=True):
-            names, row_count = holders[rows], rows[2] - rows[1]
-            worker = min(names, key=expected.__getitem__)
-            if share := shares.get(rows):
-                limit = expected[worker] + tolerance
+            names, row_count = holders[rows], _count_rows(rows)
+            if divides_shared_rows:
+                key = hash(frozenset(names))
+                costs = [expected[x] + _SHARED_ROW_WEIGHT * shares.get((key, x), 0) for x in names]
+                worker = names[costs.index(min(costs))]
                 for name in names:
-                    if share[name] < share[worker] and expected[name] <= limit:
-                        worker = name
                     expected[name] -= row_count / len(names)
-                share[worker] += row_count
+            else:
+                worker = min(names, key=expected.__getitem__)
             expected[worker] += row_count
             self._add_range(worker, rows)
 
@@ -68,6 +67,7 @@ class _Assignment:
             for source, rows, target in path:
                 self.ranges[source].remove(rows)
                 self.row_counts[source] -= _count_rows(rows)
+                self._shares[hash(frozenset(self._holders[rows])), source] -= _count_rows(rows)
                 self._add_range(target, rows)
         return True
 
@@ -94,6 +94,7 @@ class _Assignment:
     def _add_range(self, worker: str, rows: RowRange) -> None:
         self.ranges[worker].append(rows)
         self.row_counts[worker] += _count_rows(rows)
+        self._shares[hash(frozenset(self._holders[rows])), worker] += _count_rows(rows)
 
 
 def _count_rows(rows: RowRange) -> int:

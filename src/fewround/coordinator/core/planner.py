@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from itertools import chain, islice
 
 from fewround.coordinator.core import work_budget
-from fewround.coordinator.core.balancing import assign_evenly
+from fewround.coordinator.core.balancing import Shares, assign_evenly
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.owners import Owners
 from fewround.coordinator.core.parts import Part
@@ -218,6 +218,7 @@ class AssignmentPlanner:
         self._schedules: dict[str, _DatasetSchedule] = {}  # by dataset
         # By dataset, each worker's rows in the commit's exchanges since the last plan.
         self._hashed: defaultdict[str, Counter[str]] = defaultdict(Counter)
+        self._shares: defaultdict[str, Shares] = defaultdict(Shares)  # of the same rows
 
     def inherit_plans(self, standby: "AssignmentPlanner") -> None:
         """Continue from the state of `standby`, whose `BlockLocations` must be used from now on."""
@@ -252,6 +253,7 @@ class AssignmentPlanner:
         speeds, list_workers = self._registry.speeds, self._registry.list_owning_workers
         saved, block_count = yield from self._update_schedule(snapshot, locations, list_workers)
         self._hashed.pop(snapshot.dataset, None)
+        self._shares.pop(snapshot.dataset, None)
         saved.schedule.row_limits = self._registry.row_limits
         saved.schedule.rebalance_rows(saved.list_holders, speeds, self.owners, self._budget)
         self._budget.reserve_blocks(block_count)
@@ -281,7 +283,7 @@ class AssignmentPlanner:
                 unassigned_rows.add([rows])
             else:
                 holders[rows] = names
-        assignment = assign_evenly(holders)
+        assignment = assign_evenly(holders, self._shares[snapshot.dataset])
         yield len(holders) // 2
         parts = [(name, Part(ranges)) for name, ranges in assignment.items()]
         for name, ranges in assignment.items():
