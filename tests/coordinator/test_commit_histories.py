@@ -11,7 +11,7 @@ from fewround.datasets import difference as difference_module
 from fewround.datasets.copies import HeldCopies
 from fewround.datasets.outcome import compute_change_times, create_outcome, list_next_members
 from fewround.datasets.replicas import ReplicaIndex
-from fewround.datasets.replication import iterate_incomplete
+from fewround.datasets.replication import count_under_replicated, iterate_incomplete
 from fewround.datasets.rules import find_obstacles
 from fewround.datasets.settled import SettledBlocks
 from fewround.protocol.api import CommitRequest
@@ -55,6 +55,10 @@ def plan_commit(record, blocks, committed_ids, request, inventories, copies=None
     difference = difference_module.compute_difference(
         replicas.dataset, blocks, committed_ids, request, replicas, settled
     )
+    if settled:  # `FullCopies` has all blocks in `under_replicated`
+        assert count_under_replicated(difference) == sum(
+            replicas.count_replicas(key) < record.replica_count for key in difference.blocks
+        )
     return SimpleNamespace(
         outcome=create_outcome(difference, find_obstacles(difference)),
         blocks=difference.blocks,

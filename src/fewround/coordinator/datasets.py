@@ -19,7 +19,11 @@ from fewround.datasets.outcome import (
     list_next_members,
 )
 from fewround.datasets.replicas import ReplicaIndex
-from fewround.datasets.replication import iterate_under_replicated, list_missing_files
+from fewround.datasets.replication import (
+    count_under_replicated,
+    iterate_under_replicated,
+    list_missing_files,
+)
 from fewround.datasets.rules import (
     check_list_omissions,
     check_rollback,
@@ -162,8 +166,7 @@ async def commit_dataset(
     )
     comparison.record_commit()
     await record_members(repository, name, inventories)
-    keys = iterate_under_replicated(difference.blocks, replicas)
-    block_count = len(await asyncio.to_thread(list, keys))
+    block_count = await asyncio.to_thread(count_under_replicated, difference)
     return replace(outcome, snapshot=dataset.latest_snapshot, under_replicated_count=block_count)
 
 
