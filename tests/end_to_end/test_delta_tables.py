@@ -1,6 +1,8 @@
 """Delta tables on a real cluster. Each table has a primary worker, and a copy on another."""
 
+import json
 import shutil
+from datetime import datetime
 
 import numpy as np
 import pyarrow as pa
@@ -9,7 +11,7 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 from fewround import CommitRefusedError, RefusalError
-from tests.end_to_end.portfolio import FORMULA, assert_matches_pooled_fit, create_table
+from tests.end_to_end.portfolio import FORMULA, assert_matches_pooled_fit, create_table, write_table
 from tests.support.cluster import run_cluster
 
 WORKERS = ("w0", "w1", "w2", "w3")
@@ -151,13 +153,13 @@ def test_uncommitted_version_refuses_fits_of_the_latest_snapshot(cluster):
 
 def test_replica_must_have_the_files_and_the_log_of_a_merge(cluster):
     table = create_dataset(cluster, "lagging")
-    for pattern, code in [("*.parquet", "under_replicated"), ("*.json", "under_replicated")]:
+    for pattern in ("*.parquet", "*.json"):
         table.merge_rows(add_claims(table.rows[::50]))
         statement = ("--expect-rows", len(table.rows))
         assert "unexpected_row_count" in list_refusal_codes(cluster, "lagging", *statement)
         table.update_replica(pattern)
-        assert code in list_refusal_codes(cluster, "lagging", *statement)
-        assert code in list_refusal_codes(cluster, "lagging")
+        assert "under_replicated" in list_refusal_codes(cluster, "lagging", *statement)
+        assert "under_replicated" in list_refusal_codes(cluster, "lagging")
         commit_table(cluster, "lagging", table)
 
 
@@ -181,18 +183,23 @@ def test_retried_append_is_refused(cluster):
         cluster.client.commit_dataset("retried", expect_rows=len(table.rows))
 
 
-def test_restore_needs_reinstate(cluster):
-    table = create_dataset(cluster, "restored")
+@pytest.mark.parametrize("change", ["merge", "delete"])
+def test_restore_needs_reinstate(cluster, change):
+    dataset = f"restored-{change}"
+    table = create_dataset(cluster, dataset)
     rows = table.rows
-    table.merge_rows(add_claims(rows[::50]))
-    commit_table(cluster, "restored", table)
+    if change == "merge":
+        table.merge_rows(add_claims(rows[::50]))
+    else:
+        table.delete_rows("region", "west")
+    commit_table(cluster, dataset, table)
     DeltaTable(table.directory).restore(0)
     table.rows = rows
     table.update_replica()
     with pytest.raises(RefusalError, match="not committed"):
-        fit_dataset(cluster, "restored")
-    assert "omitted_files" in list_refusal_codes(cluster, "restored", "--expect-rows", len(rows))
-    commit_table(cluster, "restored", table, reinstate=["*"])
+        fit_dataset(cluster, dataset)
+    assert "omitted_files" in list_refusal_codes(cluster, dataset, "--expect-rows", len(rows))
+    commit_table(cluster, dataset, table, reinstate=["*"])
 
 
 def test_new_files_with_the_bytes_of_earlier_ones_need_no_option(cluster):
@@ -224,3 +231,56 @@ def test_partition_types_and_new_columns(cluster):
     assert_matches_pooled_fit(fit.document, table.rows, "claims ~ region")
     with pytest.raises(RefusalError, match="power"):
         cluster.client.fit("evolved", "claims ~ power")
+
+
+def create_widening_actions(directory, types):
+    """Return the log entry of `ALTER COLUMN ... TYPE`, which `deltalake` does not have."""
+    table = DeltaTable(directory)
+    schema = json.loads(table.schema().to_json())
+    for field in (field for field in schema["fields"] if field["name"] in types):
+        change = {"fromType": field["type"], "toType": types[field["name"]]}
+        field.update(type=change["toType"], metadata={"delta.typeChanges": [change]})
+    features = ["typeWidening", "timestampNtz"]
+    protocol = {"minReaderVersion": 3, "minWriterVersion": 7}
+    protocol |= {"readerFeatures": features, "writerFeatures": features}
+    metadata = {"id": table.metadata().id, "format": {"provider": "parquet", "options": {}}}
+    metadata |= {"schemaString": json.dumps(schema), "partitionColumns": [], "configuration": {}}
+    return [{"protocol": protocol}, {"metaData": metadata}]
+
+
+def test_widened_types(cluster):
+    directory, client = cluster.data_root / "w0" / "widened", cluster.client
+    old, new = create_policies(0, 3000), create_policies(1, 3000)
+    old = old.set_column(3, "age", old["age"].cast(pa.int32()))
+    old = old.append_column("start", pa.array(np.arange(3000) % 900, pa.int32()).cast(pa.date32()))
+    new = new.set_column(3, "age", pc.add(new["age"], 0.5))
+    new = new.append_column("start", pa.array(np.arange(3000) * 10**10, pa.timestamp("us")))
+    write_deltalake(directory, old)
+    client.create_dataset("widened", worker_count=1)
+    client.commit_dataset("widened")
+    actions = create_widening_actions(directory, {"age": "double", "start": "timestamp_ntz"})
+    size = write_table(new, directory / "new.parquet").stat().st_size
+    action = {"path": "new.parquet", "size": size, "partitionValues": {}, "modificationTime": 1}
+    actions.append({"add": action | {"dataChange": True}})
+    (directory / f"_delta_log/{1:020}.json").write_text("\n".join(map(json.dumps, actions)))
+    assert list_refusal_codes(cluster, "widened", "--expect-rows", 6000) == {"column_type"}
+    client.commit_dataset("widened", expect_rows=6000, column_types={"start": "timestamp"})
+    rows = pa.concat_tables([old.cast(new.schema), new])
+    fit = fit_dataset(cluster, "widened", where="start > '1970-03-01 12:00'")
+    selected = rows.filter(pc.field("start") > datetime(1970, 3, 1, 12))
+    assert_matches_pooled_fit(fit.document, selected)
+
+
+def test_unsupported_table_is_named_in_each_refusal(cluster):
+    table = create_dataset(cluster, "unsupported")
+    snapshot = cluster.client.get_dataset("unsupported")["snapshot"]
+    protocol = {"minReaderVersion": 3, "minWriterVersion": 7}
+    protocol |= {"readerFeatures": ["futureFeature"], "writerFeatures": ["futureFeature"]}
+    (table.directory / f"_delta_log/{1:020}.json").write_text(json.dumps({"protocol": protocol}))
+    table.update_replica()
+    with pytest.raises(CommitRefusedError, match="futureFeature"):
+        cluster.client.commit_dataset("unsupported", expect_rows=len(table.rows))
+    with pytest.raises(RefusalError, match="futureFeature"):
+        fit_dataset(cluster, "unsupported")
+    fit = fit_dataset(cluster, "unsupported", snapshot=snapshot)
+    assert_matches_pooled_fit(fit.document, table.rows)

@@ -221,22 +221,21 @@ def _find_rewritten_tombstones(difference: Difference) -> set[str]:
     """Return the tombstones that a Delta table has added again, if the stated result is not met.
 
     A delete that undoes a merge can write the bytes of an earlier file. Unlike the files of a
-    restore or of an old disk, such a file is newer in the log than all that leave the snapshot.
+    restore or of an old disk, it was written after all files that the last commit saw.
     """
     request, replicas = difference.request, difference.replicas
     has_statement = request.expect_rows is not None or request.files is not None
     if not (has_statement and difference.tombstones) or difference.is_result_stated:
         return set()
-    dropped_times = (difference.previous[key].modified_at for key in difference.dropped)
-    latest_time = max(dropped_times, default=-math.inf)
+    # Only the times of the dropped blocks are by the writer's clock.
+    times = [difference.previous[key].modified_at for key in difference.dropped]
+    latest_time = max([*times, *difference.dataset.change_times.values()], default=math.inf)
     return {
         key
         for key in difference.tombstones
         if all(
-            file.is_live
-            and file.modified_at > latest_time
-            and file.changed_at > get_commit_time(difference.dataset, worker)
-            for worker, file in replicas.iterate_files(key)
+            file.is_live and file.modified_at > latest_time
+            for _, file in replicas.iterate_files(key)
         )
     }
 

@@ -154,6 +154,7 @@ class BlockLocations:
         """Return the worker's files whose blocks `snapshot` lacks, and the count of those examined.
 
         It starts from the worker's previous result, if the files of removed blocks can be found.
+        It omits the files that a Delta table does not have in its latest version.
         """
         files = candidates = self.inventories[worker].files
         compared_count = 0
@@ -171,7 +172,8 @@ class BlockLocations:
                 compared_count += len(copies)  # each look-up has decoded a chunk
                 removed, added = compare_files(known.all_files, files)
                 candidates = [*{*known.files}.difference(removed).union(added, copies)]
-        others = [file for file in candidates if not snapshot.has_block(file.block_id)]
+        current = (file for file in candidates if file.is_live is not False)
+        others = [file for file in current if not snapshot.has_block(file.block_id)]
         self._other_files[worker] = _OtherFiles(snapshot, files, others)
         return others, len(candidates) + 2 * compared_count * work_budget.FILES_PER_BLOCK
 
