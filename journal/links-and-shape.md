@@ -85,3 +85,17 @@ w = λ d = 1 − v, which falls at the rate r = d − v/d > 0. A failure is its 
 - The expected information λ(η) λ(−η) is even, and for η > 0 falls at the rate
   d(η) − d(−η) = η + λ(η) − d(−η). From 0.85 on, λ(η) < 0.35. Below it, d' = v gives
   λ(η) − d(−η) ≤ v(0) η < 0.31.
+
+## The rates of the other families
+
+| Family | f″ is proportional to | f‴ / f″ |
+|---|---|---|
+| Poisson | μ | 1 |
+| Binomial, logit | μ(1 − μ) | 1 − 2μ |
+| Gamma | y / μ | −1 |
+| Tweedie, power p | (p − 1) y μ^(1−p) + (2 − p) μ^(2−p) | between 1 − p and 2 − p |
+| Negative binomial, shape k | μ / (μ + k)² | (k − μ) / (k + μ) |
+| Gaussian | 1 | 0: the step is exact |
+
+For probit and cloglog, a certificate counts only if a + s < 0.25 M. M stops at 30.35 and 300, beyond which a correctly
+classified row adds less than 10⁻¹²⁰ to any sum.

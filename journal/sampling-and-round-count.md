@@ -101,3 +101,98 @@ With `month = row % 12`, tasks of equal size once drew the same sample. On 16 bl
 rows at interval 96, five seeds, the pilot's largest error is 16 to 26 standard errors if the blocks
 share a seed, and 3.7 to 10.6 (median 4.0) with a seed for each block. Sampling alone gives each
 coefficient a deviation of about 3.5 there. All ten fits took two rounds.
+
+## Thresholds of the pilot
+
+These are the values that release 0.4.0 uses in [the method](../docs/method.md).
+
+### The sample
+
+In insurance data, the few rows with a claim carry most of the information. So a worker keeps all claims
+while they are rare, and one in k of the other rows at random, with k times its weight. If k is at least 16,
+it also keeps all rows of a factor's rare levels, provided that together they have less than one row in 3k.
+
+Up to about 20 billion rows, k leaves 200,000 rows besides the claims, and is at most 128. Beyond that it is
+√rows / 4500, at which one round should be enough. The draw depends only on the rows, the response, `where`
+and k, so [later fits share it](../docs/architecture.md#what-jobs-share).
+
+### Local fits
+
+A rough estimate, the *anchor*, comes from one linear solve: a regression of the linearised response,
+and of each level's marginal effect, on the main effects. If k is at least 16, each worker and each half of its
+sample computes its own, so one exchange is enough. Otherwise, or if over a fifth of some level's rows are on
+workers with under 16 claims per parameter, the coordinator computes a shared one.
+
+Each worker fits its own sample with a ridge penalty of 8 claims toward the anchor, since it may have no claim in some level.
+
+### Removing their bias
+
+The halves have a penalty of 4 claims, and the quarters of 2.
+
+No order removes the bias that arises if the workers' rows follow different models. The coordinator estimates
+it from the spread of the local fits, and above one standard error takes Newton steps on the pooled sample. The pairs at a shared
+anchor are such a step. Without `--order` they are also used if the sample has over an eighth of the rows and their
+bias is below 0.1 standard errors, which saves a round on small data. The [study](../docs/study.md) compares these.
+
+### Removing the sample's noise
+
+A pilot from a sample is usually too noisy for one round to be enough. The score of a larger part of the
+rows removes most of that noise, and costs much less than a round. The coordinator predicts the certificate,
+and chooses the share of the rows that it needs. Workers sum this *partial score* over four runs of adjacent
+rows in each batch, and count the claims and the rare levels exactly. One Newton step with the sample's H follows.
+A batch whose adjacent rows are similar, as in sorted files and policy-months, gives its exact score instead. Rows
+that exceed the column cache give it from their [stored sample](../docs/architecture.md#what-jobs-share).
+
+If the share would exceed 60%, the first round sums only g, over all rows, and takes H
+from the sample, provided that this should leave at most half of the error that the second round can
+certify. Such a round has no certificate: every reported figure comes from a round with the exact H.
+
+### Heavy-tailed columns
+
+A few rows can determine the coefficient of a column such as a raw sum insured, and a random sample would
+miss them. If a column has a value over 20 standard deviations from its centre, and the family is not Gaussian:
+
+- The sample also keeps every row beyond max(√k, 2) deviations, as far as memory permits.
+- Unless `--order` is given, up to seven Newton steps on the pooled sample replace the local fits.
+  Each exchange tries several lengths of those columns' step, and takes the one with the lowest deviance.
+- If the first round's step then changes a predictor by more than 0.5, one more step on the sample removes
+  its second-order error.
+
+### Rounds and stored sums
+
+Each round gives the Newton step d = H⁻¹g. For Poisson, gamma and Tweedie, the sums are first rescaled
+to the best intercept, which is exact and reads no row. If another round must follow, the step is
+corrected for the curvature in each level, and limited in size.
+
+Heavy-tailed columns and distant starts defeat plain steps, so three rules safeguard them:
+
+| Observation | Response |
+|---|---|
+| The start has over 1.5 times the null deviance, or overflows | Restart from the null model |
+| A step raised the deviance, or a round left over a tenth of the predicted decrease g'd | Search along d, up to 32 d, for the length at which the slope has nearly vanished |
+| A column's mean is far from the rows that carry the information | Centre it on those rows |
+
+Rare levels are the four smallest with less than 0.25% of the claims.
+
+A refit proceeds as follows:
+
+1. The first round is at b₀, with the previous fit's coefficients for the strata. It also carries each block's
+   validation, levels and ranges, and the null model, so most nights need no other exchange.
+2. If it has no certificate, but one is predicted with better coefficients for the strata, a round with
+   those follows. It reads no row.
+3. Otherwise it tries the basis of an expected jump, described below. If that should fail too, the next
+   estimate becomes b₀. If four new b₀ do not suffice, or the information is ill-conditioned, the refit
+   continues with the rounds of a fit.
+
+Workers read all rows for a new basis in idle time where that can be foreseen:
+
+| Basis | Prepared | Used |
+|---|---|---|
+| The result's estimate | After a `fit`, and once a bound exceeds a quarter of its limit | By the next refit, if all workers have finished. Otherwise it keeps the old basis |
+| The estimate plus the last *jump*, a change in one refit that no basis could cover | For 100 refits after a jump | When the jump recurs, as when a rolling window drops another month |
+
+Sums are stored by *segment*: one large block, or up to 32 blocks of fewer than 32,768 rows. Every 32 segments
+also have a subtotal, and so on. A task uses the largest segments that lie within its rows. Their key has the
+blocks' hashes and row ranges, the dataset, the model, b₀, the common levels, and the source of the package.
+Nothing is subtracted: when a block leaves, the rest of its segment is read again. The totals under the
+previous fit are a second-order expansion at b₀, used while no predictor differs by more than 0.06.
