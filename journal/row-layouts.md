@@ -60,6 +60,10 @@ A loaded fit of 10 million rows for each worker takes, in CPU ms on each: summar
 18, round 24, and about 20 for messages and the scan. Four times fewer than 0.3.0 would be 68. The two steps on the
 sample do not gain from a layout, and are the next to shorten.
 
+The summary then found its cached sample by 50 look-ups for each batch, which took 7 of a fit's 62 ms. One look-up for each input
+now finds the joined sample of a task. The rest is 17 ms in the loop over cells, 11 in the plain kernel, and a flat profile of Python calls.
+Twice as many partitions gained nothing, and smaller tables for the sample lost 17% to 58% of a pass.
+
 A worker with several cores deals whole files to its children, so each merges only its own months. With 16 million
 rows in 24 files, a loaded fit took 3.57 times fewer core-seconds than 0.3.0 on one core, and 1.13 times fewer on
 four (one run each). The children would have to divide a layout by the rows' hashes, not by their ranges.
@@ -141,8 +145,20 @@ Wrong guesses and costs:
 - **A build takes 130 ns per row**, and 20 for the probe, against the prototype's 26 to 104. Most is gathering and
   joining columns. First touches of memory can triple it in this virtual machine.
 
-**Not done.** A partial score reads all cells, which costs as much as 55% of the plain rows. Thinning them needs rare
-levels kept whole, and would save about a tenth of a loaded fit. A worker's cores still merge only their own months.
+## Thinned cells
+
+On 32 machines with 50 million rows each, the layout had evicted the columns, so the partial score read all cells: 0.43 s of
+a fit of 1.73 s, against 0.29 s before the build. It now copies one vector of 16 rows in every k, and weights it by k. Rows with
+a rare level are stored with the claims, which are never thinned, so nothing has to be added back.
+
+| k | 1 | 2 | 4 | 7 | 10 | 16 | 32 |
+|---|---|---|---|---|---|---|---|
+| ns per row, median of 7 over 24 million rows | 2.3 | 5.5 | 2.6 | 1.8 | 1.2 | 0.74 | 0.58 |
+| Variance for each parameter over k − 1, in 10⁻³ squared standard errors | | 2.2 | 3.8 | 3.1 | 2.9 | 4.1 | 4.4 |
+
+Random rows give about 6, since a systematic sample of sorted rows is stratified. A selected row costs five times an exact one, because
+it is copied and has a cell to itself. So k is 5 to 16, which covers 330 million rows and more. Selecting whole slices would need no
+update for each row, but a slice has up to 16 rows of each cell. Merged rows are not thinned, since each stands for about 7.
 
 ## Rows with a zero exposure or weight
 

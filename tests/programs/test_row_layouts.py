@@ -6,12 +6,13 @@ import pytest
 
 from fewround.columns import duplicates
 from fewround.kernels.cells import CellBatch
+from fewround.model.design.predictor_bounds import create_predictor_bounds
 from fewround.model.families.families import get_family
 from fewround.model.matrices import pack_triangle
 from fewround.passes.layouts import builder, cells
 from fewround.passes.layouts.parts import PartEncoder, list_cell_columns
 from fewround.passes.layouts.row_layout import RowLayout, compute_layout_key, sum_layouts
-from fewround.passes.newton.sums import Query, SumsRequest
+from fewround.passes.newton.sums import Query, SumsRequest, Thinned
 from fewround.protocol.aggregate import unpack_result
 from tests.support.batches import compute_dense_sums, draw_estimate, draw_response
 from tests.support.designs import bind_tables, encode_tables
@@ -160,6 +161,35 @@ def test_unmerged_layout_excludes_whole_batches(options):
         assert_exact_sums(design, [tables[index] for index in (1, 2, 4)], selected, generator)
     assert layout.exclude_ranges({("0", 1, row_count)}) is None
     assert build_layout(designs[0], tables).exclude_ranges({("0", 0, row_count)}) is None
+
+
+@pytest.mark.parametrize("share", [0.2, 0.01])
+@pytest.mark.parametrize("options", [{}, ROLES])
+@pytest.mark.parametrize("formula", FORMULAS[:2])  # the second expands the cells to rows
+def test_thinned_cells_are_as_accurate_as_random_rows(monkeypatch, formula, options, share):
+    monkeypatch.setattr(cells, "PART_ROW_COUNT", 30_000)
+    monkeypatch.setattr(cells, "_ROWS_PER_PARTITION", 4096)
+    generator = np.random.default_rng(6)
+    tables = draw_months(generator, "poisson", 30_000)
+    for index, table in enumerate(tables):
+        labels = np.where(np.arange(len(table)) % 2000 == 7, "rare", table["b"].to_numpy())
+        tables[index] = table.set_column(1, "b", pa.array(labels))
+    layout = build_layout(bind_tables(FORMULAS[0], *tables, **options).design, tables, 2**30, False)
+    layout = layout.exclude_ranges({("0", 0, len(tables[0]))})
+    design = bind_tables(formula, *tables, **options).design
+    estimate = 0.1 * draw_estimate(generator, design) - 3 * create_predictor_bounds(design).constant
+    request = SumsRequest(design, None, (Query(estimate, Thinned(share), has_hessian=False),))
+    aggregate = sum_layouts(request, [layout], lambda: None, None)
+    result = unpack_result(aggregate, request.create_result())
+    batches, family = encode_tables(design, *tables[1:]), get_family(design.specification)
+    gradient, hessian, *_ = compute_dense_sums(design, family, estimate, batches)
+    error, interval = result.queries[0].gradient - gradient, min(int(1 / share), 16)
+    # One random row in `interval` gives about (interval - 1) * weight * mean for each parameter.
+    assert 0 < error @ np.linalg.solve(hessian, error) < 0.12 * (interval - 1) * len(error)
+    is_rare = ["rare" in name for name in design.parameter_names]
+    np.testing.assert_allclose(error[is_rare], 0, atol=1e-9)
+    assert any(is_rare)
+    assert result.thinned_row_count < (1 / interval + 0.1) * layout.source_row_count
 
 
 def test_lowered_splines_are_exact_on_merged_rows():

@@ -72,6 +72,14 @@ class Slices(NamedTuple):
     partition_stops: NDArray[np.int64]  # in slices
     partition_codes: NDArray[np.uint16]
 
+    def select_vectors(self, vectors: slice) -> "Slices":
+        """A *vector* has one row of each cell of a slice. Each selected one becomes a slice."""
+        indices = np.arange(len(self.heights), dtype=np.uint32).repeat(self.heights)[vectors]
+        stops = indices.searchsorted(self.partition_stops)
+        has_rows = np.diff(stops, prepend=0) > 0
+        heights, codes = np.ones(len(indices), np.uint8), self.codes.take(indices, axis=0)
+        return Slices(heights, codes, stops[has_rows], self.partition_codes[has_rows])
+
 
 @dataclass(frozen=True, slots=True, eq=False)
 class CellGroups:

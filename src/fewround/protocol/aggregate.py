@@ -10,6 +10,7 @@ A result is a dataclass. The type of a field decides how the results of disjoint
 """
 
 import dataclasses
+import functools
 import math
 import sys
 from collections.abc import Iterator, Sequence
@@ -138,9 +139,16 @@ def merge_aggregates(aggregates: Sequence[Aggregate]) -> Aggregate:
     return merged
 
 
+@functools.cache
+def _list_field_names(node_type: type) -> tuple[str, ...] | None:
+    if dataclasses.is_dataclass(node_type) and node_type is not Range:
+        return tuple(item.name for item in dataclasses.fields(node_type))
+    return None
+
+
 def _list_children(node: Any) -> Sequence[Any] | None:
-    if dataclasses.is_dataclass(node) and not isinstance(node, Range):
-        return [getattr(node, item.name) for item in dataclasses.fields(node)]
+    if (names := _list_field_names(node.__class__)) is not None:
+        return [getattr(node, name) for name in names]
     return () if node is None else node if isinstance(node, tuple) else None
 
 

@@ -46,7 +46,6 @@ _THINNED_COST_RATIO = 1 / 4  # of a row of a layout on disk to a stored thinned 
 _EVICTING_SHARE = 7 / 8  # of the cache's capacity, for all layouts
 _MINIMUM_SELECTED_SHARE = 1 / 3  # of a layout's rows, for a task that lacks some of its ranges
 _MAXIMUM_EXPANSION_COUNT = 8  # consecutive tasks that cannot use its cells, before a layout goes
-_MINIMUM_THINNED_SHARE = 1 / 3  # fewer cached rows are faster than the exact score of cells
 
 
 class _Entry(NamedTuple):
@@ -138,11 +137,10 @@ class LayoutCache:
         """Cells that a design cannot use are slower than cached columns, but faster than files."""
         if entry in self._stored:
             return True
-        has_columns = all(key in self._reader.cache for key in self._replaced_keys)
         if covers_name_sets(entry.name_sets, list_cell_columns(request.design)):
             self._expansion_counts.pop(entry, None)
-            return not (has_columns and 0 < request.thinned_share < _MINIMUM_THINNED_SHARE)
-        if has_columns:
+            return True
+        if all(key in self._reader.cache for key in self._replaced_keys):
             return False
         count = self._expansion_counts[entry] = self._expansion_counts.get(entry, 0) + 1
         if count > _MAXIMUM_EXPANSION_COUNT:

@@ -37,6 +37,7 @@ from fewround.passes.layouts.parts import (
     create_part,
 )
 from fewround.passes.layouts.row_layout import is_linear_in_exposure
+from fewround.passes.pilot.stored_rows import list_rare_rows
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.rows import Batch, Column
@@ -130,7 +131,7 @@ class LayoutBuilder:
         self._maximum_byte_count = maximum_byte_count
         self._check_interrupt = check_interrupt
         self._mergers = _Merger(check_interrupt), _Merger(check_interrupt)  # zeros, then events
-        self._unmerged: tuple[dict[str | int, list[_Selected]], ...] = ({}, {})  # the same
+        self._unmerged: tuple[dict[str | int, list[_Selected]], ...] = ({}, {})  # likewise
         self._merged_byte_count = self._unmerged_byte_count = 0
 
     def add_batch(self, batch: Batch) -> bool:
@@ -212,9 +213,12 @@ class LayoutBuilder:
         if self._merges_rows:
             self._merge_columns(columns, selection.row_count)
             return
-        source, is_event = min(len(self.sources), _SHARED_SOURCE), mark_other_rows(response, 0)
+        source, is_whole = min(len(self.sources), _SHARED_SOURCE), mark_other_rows(response, 0)
+        factors = {name: columns[name] for names in self._name_sets for name in names}
+        for rows in list_rare_rows(factors, selection.row_count):
+            is_whole[rows] = True  # a part with a response is never thinned
         for has_response, unmerged in enumerate(self._unmerged):
-            if len(indices := find_true_indices(is_event if has_response else ~is_event)):
+            if len(indices := find_true_indices(is_whole if has_response else ~is_whole)):
                 selected = indices if len(indices) < selection.row_count else None
                 unmerged.setdefault(SOURCE, []).append(
                     (_create_constant(source, len(indices)), None)

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from typing import Any
 
 import numpy as np
 from msgspec import structs
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 from fewround.columns.construction import count_column_bytes
 from fewround.columns.operations import get_values
 from fewround.expressions.nodes import list_columns
-from fewround.kernels.cell_loops import MAXIMUM_VARIABLE_COUNT
+from fewround.kernels.cell_loops import MAXIMUM_VARIABLE_COUNT, SLICE_WIDTH
 from fewround.kernels.cells import CellBatch, CellGroups, Slices, expand_codes
 from fewround.lru import LruCache
 from fewround.model.design.column_types import copy_column_types
@@ -27,6 +28,8 @@ NameSets = frozenset[frozenset[str]]  # of stored columns; each must be in one g
 
 # Relative to a plain row: a row of a cell, and a cell's update for each inner group.
 _ROW_COST, _CODE_COST = 0.3, 0.15
+# Of thinning. Below it the exact score is faster; above it small partitions would add variance.
+_MINIMUM_INTERVAL, _MAXIMUM_INTERVAL = 5, 16
 _ENCODED_GROUPS = LruCache[tuple[int, bytes], CellGroups](64)  # by `groups_id` and design
 
 
@@ -84,6 +87,38 @@ class LayoutPart:
         mask = Column("integer", sources.values, is_selected)
         weights = Column("float", get_values(weights) * get_values(mask)) if weights else mask
         return replace(self, roles=(*roles, weights, sources))
+
+    def thin_rows(self, share: float) -> "LayoutPart":
+        """Return at least `share` of the rows, weighted so that they estimate the score of all.
+
+        Only unmerged cells without a response are thinned. They have no event and no rare level.
+        """
+        interval = min(int(1 / share), _MAXIMUM_INTERVAL)
+        response, exposure, offset, weights, sources = self.roles
+        is_short = self.row_count < SLICE_WIDTH * interval
+        if interval < _MINIMUM_INTERVAL or is_short or response or not (self.cells and sources):
+            return self
+        vectors = slice(interval // 2, None, interval)
+
+        def copy_vectors(array: NDArray[Any]) -> NDArray[Any]:
+            return array.view(f"V{SLICE_WIDTH * array.itemsize}")[vectors].copy().view(array.dtype)
+
+        def select_rows(column: Column) -> Column:
+            nulls = None if column.nulls is None else copy_vectors(column.nulls)
+            return replace(column, values=copy_vectors(column.values), nulls=nulls)
+
+        slices = self.cells.slices.select_vectors(vectors)
+        row_count = SLICE_WIDTH * len(slices.heights)
+        multipliers = np.full(row_count, interval, np.float64)
+        if weights:
+            multipliers *= get_values(select_rows(weights))
+        exposure, offset = (column and select_rows(column) for column in (exposure, offset))
+        return LayoutPart(
+            row_count,
+            {name: select_rows(column) for name, column in self.columns.items()},
+            (None, exposure, offset, Column("float", multipliers), None),
+            replace(self.cells, slices=slices),
+        )
 
 
 def create_part(row_count: int, columns: Columns, cells: Cells | None = None) -> LayoutPart:

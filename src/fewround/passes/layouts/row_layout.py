@@ -11,7 +11,7 @@ from fewround.expressions.nodes import list_columns
 from fewround.model.design.design import Design
 from fewround.model.design.selection import restrict_column_types
 from fewround.passes.layouts.parts import LayoutPart, PartEncoder
-from fewround.passes.newton.sums import SumsRequest
+from fewround.passes.newton.sums import SumsRequest, Thinned
 from fewround.passes.shared_cache import compute_key
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result, unpack_result
 from fewround.protocol.messages import RowRange, count_rows
@@ -64,7 +64,7 @@ def sum_layouts(
     read_sample: Callable[[SumsRequest], Aggregate],
     read_others: Callable[[SumsRequest], Aggregate] | None = None,
 ) -> Aggregate | None:
-    """A query of thinned rows gets the sums of all rows of `layouts`. An overflow gives None.
+    """Return the result of `request` for the rows of `layouts`, or None after an overflow.
 
     `read_others` adds the task's other rows. A sample belongs to all rows, and `read_sample`
     answers its queries.
@@ -73,16 +73,20 @@ def sum_layouts(
     others = tuple(query for query in request.queries if query.rows != "sample")
     exact = SumsRequest(request.design, None, tuple(structs.replace(x, rows=(0,)) for x in others))
     row_count = sum(layout.count_rows() for layout in layouts)
-    result = exact.create_result()
+    result, omitted_count = exact.create_result(), 0
+    share = max(x.rows.share if isinstance(x.rows, Thinned) else 1.0 for x in others)
     with np.errstate(all="ignore"), exact.accumulate(result, row_count) as add_batch:
         encoder = PartEncoder(request.design)
         for part in (part for layout in layouts for part in layout.parts):
             check_interrupt()
-            add_batch(encoder.encode_part(part))
+            thinned = part.thin_rows(share)
+            omitted_count += part.row_count - thinned.row_count
+            add_batch(encoder.encode_part(thinned))
     if any(query.overflow_count for query in result.queries):  # excluded rows may be the cause
         return None
     if request.thinned_share:
-        result.thinned_row_count = sum(layout.source_row_count for layout in layouts)
+        source_row_count = sum(layout.source_row_count for layout in layouts)
+        result.thinned_row_count = max(source_row_count - omitted_count, 0)
     if read_others:
         sampling = request.sampling if request.thinned_share else None
         aggregate = read_others(structs.replace(request, sampling=sampling, queries=others))

@@ -106,7 +106,8 @@ def thin_batch(
     drawn = draw_indices(batch.row_count, HEAD_INTERVAL, np.random.default_rng(seed))
     flags = np.zeros(batch.row_count, np.uint8)
     flags[drawn] = _DRAWN
-    for flag, row_sets in ((_WHOLE, [*whole_sets, *_find_rare_rows(batch)]), (_OTHER, other_sets)):
+    whole_sets = [*whole_sets, *list_rare_rows(batch.columns, batch.row_count)]
+    for flag, row_sets in ((_WHOLE, whole_sets), (_OTHER, other_sets)):
         for rows in row_sets:
             flags[rows] |= flag
     indices = find_true_indices(flags != 0)
@@ -148,14 +149,14 @@ def _find_sparse_rows(batch: Batch) -> dict[str, RowIndices]:
     return chosen
 
 
-def _find_rare_rows(batch: Batch) -> list[RowIndices]:
+def list_rare_rows(columns: Mapping[str, Column], row_count: int) -> list[RowIndices]:
     """Any column with few distinct values may become a factor."""
     row_sets = {
         name: find_rare_rows(Column("integer", x.values), len(x.dictionary), _RARE_INTERVAL)
-        for name, x in batch.columns.items()
+        for name, x in columns.items()
         if x.dictionary is not None and len(x.dictionary) <= _MAXIMUM_LEVEL_COUNT
     }
-    return [row_sets[x] for x in choose_rare_factors(row_sets, batch.row_count, _RARE_INTERVAL)]
+    return [row_sets[x] for x in choose_rare_factors(row_sets, row_count, _RARE_INTERVAL)]
 
 
 def _copy_ranges(column: Column, ranges: list[list[int]]) -> Column:
