@@ -156,7 +156,7 @@ a rare level are stored with the claims, which are never thinned, so nothing has
 | ns per row, median of 7 over 24 million rows | 2.3 | 5.5 | 2.6 | 1.8 | 1.2 | 0.74 | 0.58 |
 | Variance for each parameter over k − 1, in 10⁻³ squared standard errors | | 2.2 | 3.8 | 3.1 | 2.9 | 4.1 | 4.4 |
 
-Random rows give about 6, since a systematic sample of sorted rows is stratified. A selected row costs five times an exact one, because
+On paper random rows give about 6; a systematic sample of sorted rows is stratified. A selected row costs five times an exact one, because
 it is copied and has a cell to itself. So k is 5 to 16, which covers 330 million rows and more. Selecting whole slices would need no
 update for each row, but a slice has up to 16 rows of each cell. Merged rows are not thinned, since each stands for about 7.
 

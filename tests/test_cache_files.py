@@ -4,6 +4,7 @@ import os
 import resource
 
 import numpy as np
+import pytest
 
 from fewround.cache_files import (
     HEADER_BYTES,
@@ -63,3 +64,18 @@ def test_saving_removes_only_abandoned_temporary_files(tmp_path):
     (tmp_path / ".fewround-new.tmp").touch()
     save_cached_value(tmp_path / "entry", "key", 1)
     assert {path.name for path in tmp_path.iterdir()} == {".fewround-new.tmp", "other.tmp", "entry"}
+
+
+@pytest.mark.parametrize("is_synced", [True, False])
+def test_value_on_a_full_disk_or_below_a_file_is_skipped(tmp_path, is_synced):
+    save_cached_value(tmp_path / "entry", "key", b"earlier", is_synced)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (2**20, limits[1]))
+    try:
+        save_cached_value(tmp_path / "entry", "key", bytes(2**21), is_synced)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    save_cached_value(tmp_path / "entry" / "child", "key", b"value", is_synced)
+    assert list(tmp_path.iterdir()) == [tmp_path / "entry"]
+    assert load_cached_value(tmp_path / "entry", "key", bytes) == b"earlier"
+    assert load_cached_value(tmp_path / "entry" / "child", "key", bytes) is None

@@ -65,6 +65,18 @@ async def test_restarted_worker_reads_only_the_ranges_without_a_sufficient_sampl
 
 
 @run_in_event_loop
+async def test_unwritable_state_directory_costs_only_reads(data):
+    (data.root / "state").mkdir(exist_ok=True)
+    (data.root / "state" / "samples").touch()
+    ranges = list_ranges(data)
+    expected = await start_worker(data)[0].run_task(create_task(ranges))
+    samples, read_ranges = start_worker(data)
+    reply = await samples.run_task(create_task(ranges))
+    assert reply.aggregate.samples == expected.aggregate.samples
+    assert read_ranges == list(ranges)
+
+
+@run_in_event_loop
 async def test_ranges_of_one_block_have_separate_samples(data):
     (whole, *_), (samples, _) = list_ranges(data), start_worker(data)
     ranges = ((whole[0], 0, 300), (whole[0], 300, ROW_COUNT))

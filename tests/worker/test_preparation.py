@@ -49,6 +49,9 @@ async def test_requested_entries_keep_own_blocks_apart_from_replicas(tmp_path, m
     assert store.list_missing_ranges(ranges[::2]) == []
     restarted = preparation.Preparation(data.scanner, queue, root)
     assert restarted.own_ranges == {DATASET: list(ranges[::2])}
+    path = tmp_path / "own-blocks.msgpack"
+    path.write_bytes(path.read_bytes()[:-1] + b"\1")
+    assert preparation.Preparation(data.scanner, queue, root).own_ranges == {}
 
 
 @run_in_event_loop
