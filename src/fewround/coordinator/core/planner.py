@@ -203,7 +203,9 @@ class _DatasetSchedule:
                 candidates.append((rows, ready_holders))
             else:
                 self.unassigned_rows.add([rows])
-        self.schedule.add_rows(candidates, speeds, owners, may_be_increment)
+        self.schedule.add_rows(
+            candidates, speeds, owners, may_be_increment, self._snapshot.row_count
+        )
 
     def _add_changes(self, worker: str, block_ids: Iterable[str]) -> None:
         self._changes.append((block_id, worker) for block_id in block_ids)

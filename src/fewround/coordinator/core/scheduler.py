@@ -83,12 +83,18 @@ class Schedule:
         speeds: Mapping[str, float],
         owners: Owners,
         may_be_increment: bool = True,
+        total_row_count: int | None = None,
     ) -> None:
-        """`may_be_increment` is False for one of several calls that add many rows."""
+        """`may_be_increment` is False for one of several calls that add many rows.
+
+        `total_row_count` is the schedule's after the last call. It defaults to that of `candidates`.
+        """
         row_counts = self._row_counts
         for name in sorted(set(chain.from_iterable(map(itemgetter(1), candidates)))):
             self.add_worker(name)
-        unowned = self._assign_to_owners(_split_large_ranges(candidates, row_counts), owners)
+        total_row_count = total_row_count or count_rows(map(itemgetter(0), candidates))
+        share = total_row_count / max(len(row_counts), 1)
+        unowned = self._assign_to_owners(_split_large_ranges(candidates, share), owners)
         if may_be_increment:
             new = [candidate for candidate, owner in unowned if not owner]
             if count_rows(map(itemgetter(0), new)) < _INCREMENT_SHARE * sum(row_counts.values()):
@@ -213,19 +219,14 @@ class Schedule:
         return unowned
 
 
-def _split_large_ranges(
-    candidates: Sequence[Candidate], assigned_counts: Mapping[str, int]
-) -> list[Candidate]:
-    """Divide each range that exceeds one worker's share equally among its holders."""
-    row_counts = [stop - start for (_, start, stop), _ in candidates]
-    total_row_count = sum(row_counts) + sum(assigned_counts.values())
-    share = max(total_row_count / max(len(assigned_counts), 1), 2 * _MINIMUM_PART_ROWS)
-    divided = []
-    for candidate, row_count in zip(candidates, row_counts, strict=True):
-        if row_count <= share:
+def _split_large_ranges(candidates: Sequence[Candidate], share: float) -> list[Candidate]:
+    """Divide each range that exceeds `share`, one worker's rows, equally among its holders."""
+    limit, divided = max(share, 2 * _MINIMUM_PART_ROWS), []
+    for candidate in candidates:
+        (block_id, start, stop), holders = candidate
+        if (row_count := stop - start) <= limit:
             divided.append(candidate)
             continue
-        (block_id, start, _), holders = candidate
         part_count = min(len(holders), row_count // _MINIMUM_PART_ROWS)
         for index in range(part_count):
             low = start + row_count * index // part_count
