@@ -22,6 +22,7 @@ from fewround.protocol.packing import (
     update_keys,
 )
 
+_WHOLE_INVENTORY_COST = 3  # its files must be decoded, and their look-ups miss the caches
 _BATCH_SIZE = 256  # of the look-ups of a caller that may not need all results
 _MAXIMUM_REMOVED_COUNT = 2**17  # after a larger removal, all files are examined again
 
@@ -175,7 +176,8 @@ class BlockLocations:
         current = (file for file in candidates if file.is_live is not False)
         others = [file for file in current if not snapshot.has_block(file.block_id)]
         self._other_files[worker] = _OtherFiles(snapshot, files, others)
-        return others, len(candidates) + 2 * compared_count * work_budget.FILES_PER_BLOCK
+        examined_count = len(candidates) * (_WHOLE_INVENTORY_COST if candidates is files else 1)
+        return others, examined_count + 2 * compared_count * work_budget.FILES_PER_BLOCK
 
     def _cut_range(
         self, row_range: RowRange, whole: Sequence[str]

@@ -109,6 +109,11 @@ class Part(Sequence[RowRange]):
         common = set(new).intersection(old)
         return [x for x in new if x not in common], [x for x in old if x not in common]
 
+    @property
+    def has_packing(self) -> bool:
+        """Whether `pack_ranges` has an earlier result to start from."""
+        return self._packing is not None
+
     def pack_ranges(self, file_keys: RangeKeys, version: str) -> PackedRanges:
         last, keys = self._packing, self._keys
         if last and last.keys is keys and last.ranges.version == version:

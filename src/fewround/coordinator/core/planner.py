@@ -23,6 +23,7 @@ _Change = tuple[str, str | None]
 _UPDATED_PART_COUNT = 16
 _SLICED_PART_COUNT = 256  # in one step of changes that need several
 _OWNED_BLOCKS_PER_BLOCK = 2  # in a first plan, they take as long as one block without an owner
+_PACKED_RANGES_PER_BLOCK = 32  # while a computing thread takes the interpreter lock from NumPy
 
 
 @dataclass(frozen=True, slots=True)
@@ -246,6 +247,7 @@ class AssignmentPlanner:
         saved, _ = yield from self._update_schedule(snapshot, locations, lambda: workers)
         self._schedules[snapshot.dataset] = saved
         plan = AssignmentPlan(saved.schedule.list_parts(), saved.unassigned_rows.copy())
+        yield from _pack_new_parts(plan.parts, locations)
         self.prepared_plans[snapshot.dataset] = snapshot, plan
 
     def create_plan(
@@ -264,7 +266,9 @@ class AssignmentPlanner:
         if row_count != snapshot.row_count:  # the next job starts without `saved`
             raise AssertionError(f"a plan has {row_count} of {snapshot.row_count} rows")
         self._schedules[snapshot.dataset] = saved
-        return AssignmentPlan(parts, saved.unassigned_rows.copy())
+        plan = AssignmentPlan(parts, saved.unassigned_rows.copy())
+        yield from _pack_new_parts(parts, locations)
+        return plan
 
     def create_commit_plan(
         self, snapshot: Snapshot, locations: BlockLocations
@@ -329,6 +333,14 @@ class AssignmentPlanner:
                 return saved, block_count
             self._schedules[snapshot.dataset] = saved
             yield block_count
+
+
+def _pack_new_parts(parts: Iterable[tuple[str, Part]], locations: BlockLocations) -> Work:
+    """An exchange packs all parts in one event, which is short only if each has a packing."""
+    for name, part in parts:
+        if not part.has_packing and len(part) >= _PACKED_RANGES_PER_BLOCK:
+            part.pack_ranges(locations.file_keys[name], locations.versions[name])
+            yield len(part) // _PACKED_RANGES_PER_BLOCK
 
 
 def _iterate_block_ids(part: Part | None) -> Iterator[str]:

@@ -87,7 +87,7 @@ class Schedule:
     ) -> None:
         """`may_be_increment` is False for one of several calls that add many rows.
 
-        `total_row_count` is the schedule's after the last call. It defaults to that of `candidates`.
+        `total_row_count` is the schedule's after the last call; by default, that of `candidates`.
         """
         row_counts = self._row_counts
         for name in sorted(set(chain.from_iterable(map(itemgetter(1), candidates)))):
