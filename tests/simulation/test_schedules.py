@@ -39,6 +39,10 @@ def test_promises_hold_with_a_thousand_workers():
     assert all(statistics[fault.__name__] for fault in faults.FAULTS)
 
 
+def test_promises_hold_when_an_inventory_repeats_and_then_loses_files():
+    assert run_schedule(20441)["complete"]
+
+
 def ignore_epoch(coverage, token):
     return replace(token, epoch=coverage.token.epoch) == coverage.token
 

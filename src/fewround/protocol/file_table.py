@@ -146,17 +146,21 @@ def list_changed_files(files: Sequence[FileEntry], time: float) -> list[FileEntr
 
 
 def compare_files(previous: Sequence[FileEntry], files: Sequence[FileEntry]) -> FileChanges:
-    """Between versions of one `FileTable`, this takes time for the changed chunks only."""
+    """Between versions of one `FileTable`, this takes time for the changed chunks only.
+
+    An entry that another sequence repeats counts once, so successive changes add up.
+    """
     if previous is files:
         return FileChanges((), ())
-    if not previous:
+    if not previous and isinstance(files, FileTable):
         return FileChanges((), files)
     if isinstance(previous, FileTable) and isinstance(files, FileTable):
         if files._last_changes and files._last_changes[0] is previous._version:
             return files._last_changes[1]
         old, new = previous, files
         previous, files = _list_unshared_files(old, new), _list_unshared_files(new, old)
-    return FileChanges(_subtract_files(previous, set(files)), _subtract_files(files, set(previous)))
+    before, after = dict.fromkeys(previous), dict.fromkeys(files)
+    return FileChanges(_subtract_files(before, after), _subtract_files(after, before))
 
 
 def compute_files_digest(files: Iterable[FileEntry]) -> int:
