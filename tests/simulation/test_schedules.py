@@ -43,6 +43,10 @@ def test_promises_hold_when_an_inventory_repeats_and_then_loses_files():
     assert run_schedule(20441)["complete"]
 
 
+def test_promises_hold_when_an_unchanged_scan_follows_an_older_inventory():
+    assert run_schedule(30592)["uncommitted"]
+
+
 def ignore_epoch(coverage, token):
     return replace(token, epoch=coverage.token.epoch) == coverage.token
 

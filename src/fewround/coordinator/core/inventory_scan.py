@@ -49,9 +49,13 @@ class InventoryScan:
         return [self.request_scan(worker) for worker in self._registry.list_workers(*Liveness)]
 
     def record_reply(self, worker: str, reply: ScanReply) -> float | None:
-        """Return when the scan was requested, if `reply` is the worker's first fresh one."""
+        """Return when the scan was requested, if `reply` is the worker's first fresh one.
+
+        A reply counts as lost unless `locations` has its version of the inventory.
+        """
         is_fresh = reply.dataset == self.dataset and reply.scan_id > self._first_scan_id
-        if not is_fresh or worker not in self.pending:
+        is_known = reply.version == self._locations.versions.get(worker)
+        if not (is_fresh and is_known and worker in self.pending):
             return None
         self.answered.add(worker)
         return self.pending.pop(worker)
