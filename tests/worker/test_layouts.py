@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from fewround.passes.inference.dense_sums import DenseSumsRequest
 from fewround.passes.newton.sums import Query, SumsRequest, Thinned
 from fewround.passes.pilot.sampling import Sampling
+from fewround.passes.pilot.summary import SummaryRequest
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import ReleaseRequest, Task, TaskFailure, Token
@@ -387,3 +388,16 @@ async def test_restarted_worker_is_warm_once_it_has_its_layout_again(tmp_path, m
         while second.is_resuming:
             await asyncio.sleep(0.005)
     assert await site.count_layout_rows(request) == FILE_COUNT * ROW_COUNT
+
+
+@run_in_event_loop
+async def test_formulas_with_the_same_inputs_are_one_request_of_the_warm_up(tmp_path, monkeypatch):
+    monkeypatch.setattr("fewround.worker.warm_up._MINIMUM_ROW_COUNT", 1)
+    site, records = create_independent_site(tmp_path, monkeypatch, 100), []
+    warm_up = site.service.warm_up
+    monkeypatch.setattr(warm_up._writer, "submit", lambda *arguments: records.append(arguments[-1]))
+    sampling = Sampling(interval=20, pooled_row_count=10**6, minimum_row_count=1, subsample_count=1)
+    for formula in ("y ~ C(a) + x", "y ~ C(b)", "y ~ x * C(a, Treatment(reference=2))"):
+        request = SummaryRequest(site.create_request(formula).design, sampling)
+        warm_up.record_task(site.create_task(request), True)
+    assert [len(record.requests) for record in records] == [1, 2]

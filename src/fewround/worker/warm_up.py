@@ -3,6 +3,7 @@
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from itertools import islice
 from pathlib import Path
 
 from msgspec import Raw, Struct
@@ -10,7 +11,10 @@ from msgspec.structs import replace
 
 from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.passes.layouts.request import LayoutRequest
+from fewround.passes.pilot.sampled_inputs import SampledInputs
+from fewround.passes.pilot.summary import SummaryRequest
 from fewround.passes.registry import PROTOCOL_VERSION, decode_request
+from fewround.passes.shared_cache import compute_key
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import RowRange, Task, Token, count_rows
 from fewround.storage.scanner import Scanner
@@ -28,7 +32,7 @@ _REQUEST_COUNT = 8  # of a busy cluster's latest models, which have most of the 
 class _Record(Struct, frozen=True):
     dataset: str = ""
     ranges: tuple[RowRange, ...] = ()
-    requests: tuple[bytes, ...] = ()  # the latest first
+    requests: dict[bytes, bytes] = {}  # by `_compute_input_key`, the latest first
     layout_request: bytes | None = None  # of the latest build
 
 
@@ -70,20 +74,23 @@ class WarmUp:
         if not _MINIMUM_ROW_COUNT <= count_rows(ranges) <= self.cache_row_count:
             return
         known = self._record if self._record.dataset == task.dataset else _Record(task.dataset)
-        requests = tuple(dict.fromkeys((bytes(task.request), *known.requests)))
-        self._save_record(replace(known, ranges=ranges, requests=requests[:_REQUEST_COUNT]))
+        latest = {_compute_input_key(task.request): bytes(task.request)}
+        requests = latest | known.requests | (latest if ranges != known.ranges else {})
+        requests = dict(islice(requests.items(), _REQUEST_COUNT))
+        self._save_record(replace(known, ranges=ranges, requests=requests))
         if is_whole:
             self.idle_queue.cancel_work(_TOKEN.job_id)
         else:
-            self._submit_record(_Record(task.dataset, ranges, requests[:1]))
+            self._submit_record(_Record(task.dataset, ranges, latest))
 
     def _record_layout(self, dataset: str, request: LayoutRequest) -> None:
         if dataset == self._record.dataset:
             self._save_record(replace(self._record, layout_request=encode_value(request)))
 
     def _save_record(self, record: _Record) -> None:
-        if record != self._record:
-            self._record = record
+        """Another order of `requests` alone is not worth a synced write."""
+        previous, self._record = self._record, record
+        if record != previous:
             self._writer.submit(save_cached_value, self._path, PROTOCOL_VERSION, record)
 
     def _submit_record(self, record: _Record) -> asyncio.Task[None] | None:
@@ -92,10 +99,17 @@ class WarmUp:
         return self.idle_queue.submit_work(_TOKEN.job_id, work) if ranges else None
 
     async def _repeat_record(self, record: _Record) -> None:
-        for request in record.requests:
+        for request in record.requests.values():
             task = Task(_TOKEN, 0, (0, 0.0), record.dataset, record.ranges, Raw(request))
             await self.idle_queue.run_task(task)
         if record.layout_request:
             layout_request = decode_request(Raw(record.layout_request))
             assert isinstance(layout_request, LayoutRequest)
             await self.layouts.restore_layouts(task, layout_request)
+
+
+def _compute_input_key(encoded: Raw) -> bytes:
+    """Formulas with the same inputs fill the same cache entries, whatever their terms."""
+    if isinstance(request := decode_request(encoded), SummaryRequest):
+        return compute_key(sorted(key for key, _ in SampledInputs(request.design).gathers))
+    return compute_key(encoded)
