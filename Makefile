@@ -10,7 +10,7 @@ demo: install
 test: install
 	tools/install-programs
 	$(BIN)/python -c "from fewround.worker.precompilation import compile_kernels; compile_kernels()"
-	$(BIN)/pytest --numprocesses logical --maxprocesses 12 --dist worksteal
+	$(BIN)/pytest --numprocesses "$$(nproc)" --maxprocesses 12 --dist worksteal
 
 lint: install
 	$(BIN)/ruff check .
