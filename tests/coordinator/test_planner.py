@@ -164,6 +164,13 @@ def test_first_plan_is_made_in_bounded_steps_and_is_balanced(monkeypatch):
     assert max(len(part) for _, part in cluster.create_plan(snapshot).parts) <= 205
 
 
+def test_large_parts_are_packed_in_steps_of_their_first_plan():
+    cluster, blocks = create_ring(4, 2000)
+    first, second = (Snapshot("claims", str(x), tuple(blocks[:x])) for x in (1990, 2000))
+    assert all(part.has_packing for _, part in cluster.create_plan(first).parts)
+    assert list(cluster.planner.create_plan(second, cluster.locations)) == []
+
+
 def test_night_and_lost_worker_visit_only_their_own_blocks():
     cluster, blocks = create_ring(10, 2000)
     first = list_owners(cluster.create_plan(Snapshot("claims", "1", tuple(blocks[:-10]))))

@@ -24,6 +24,7 @@ _UPDATED_PART_COUNT = 16
 _SLICED_PART_COUNT = 256  # in one step of changes that need several
 _OWNED_BLOCKS_PER_BLOCK = 2  # in a first plan, they take as long as one block without an owner
 _PACKED_RANGES_PER_BLOCK = 32  # while a computing thread takes the interpreter lock from NumPy
+_LARGE_PART_RANGE_COUNT = 256  # smaller parts need no step of their own for that
 
 
 @dataclass(frozen=True, slots=True)
@@ -336,9 +337,9 @@ class AssignmentPlanner:
 
 
 def _pack_new_parts(parts: Iterable[tuple[str, Part]], locations: BlockLocations) -> Work:
-    """An exchange packs all parts in one event, which is short only if each has a packing."""
+    """An exchange packs all parts in one event, so a large one must already have a packing."""
     for name, part in parts:
-        if not part.has_packing and len(part) >= _PACKED_RANGES_PER_BLOCK:
+        if not part.has_packing and len(part) >= _LARGE_PART_RANGE_COUNT:
             part.pack_ranges(locations.file_keys[name], locations.versions[name])
             yield len(part) // _PACKED_RANGES_PER_BLOCK
 
