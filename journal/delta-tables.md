@@ -44,7 +44,9 @@ under a new name, which a commit leaves out.
 | The path in the identity | A converted directory loses its snapshots, and a renamed copy is no replica |
 | Take it back if the stated result needs it | An old disk has the stated row count after any merge that only updates |
 | The same, if the log dates it after all blocks that leave | The first version. After a delete nothing leaves, so an old disk could stand in for a missing delivery of equal size |
-| The same, and after every change time of the last commit | Chosen. It compares two clocks, but skew can only ask for `--reinstate` or fall back to the previous row |
+| The same, and after every change time of the last commit | The second version. It compared the writer's clock with the workers'. With the writer an hour ahead, an old disk brought 1,038 deleted rows back in a test; an hour behind, an append was refused |
+| The same, if the table's version is above any that a commit saw | A restored backup that is written to passes it, and so does `RESTORE` |
+| The same, if no commit had the block at its present path | Chosen: writers name files by random UUIDs. A commit saves a hash of each path of a removed block among the committed identities, 32 bytes for a block. An old disk passes only if it has a rewritten copy that no commit saw |
 
 ## Features
 

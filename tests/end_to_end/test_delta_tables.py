@@ -202,18 +202,57 @@ def test_restore_needs_reinstate(cluster, change):
     commit_table(cluster, dataset, table, reinstate=["*"])
 
 
-def test_new_files_with_the_bytes_of_earlier_ones_need_no_option(cluster):
-    table = create_dataset(cluster, "rewritten")
+def shift_writer_clock(directory, offset_seconds):
+    """Change the times in the latest log entry."""
+    path = max(directory.glob("_delta_log/*.json"))
+    actions = list(map(json.loads, path.read_text().splitlines()))
+    for action in (action["add"] for action in actions if "add" in action):
+        action["modificationTime"] += 1000 * offset_seconds
+    path.write_text("\n".join(map(json.dumps, actions)))
+
+
+@pytest.mark.parametrize("offset_seconds", [0, 3600])
+def test_old_disk_does_not_replace_a_missing_delivery(cluster, tmp_path, offset_seconds):
+    dataset, rows = f"old-disk-{offset_seconds}", create_policies(0, 4000)
+    table = ReplicatedTable(cluster, dataset, rows)
+    cluster.client.create_dataset(dataset, worker_count=2, replica_count=2)
+    directories = (table.directory, table.replica)
+    for directory in directories:
+        shift_writer_clock(directory, offset_seconds)
+    commit_table(cluster, dataset, table)
+    backup = shutil.copytree(table.directory, tmp_path / "backup")
+    table.delete_rows("region", "west")
+    commit_table(cluster, dataset, table)
+    for directory in directories:
+        shutil.rmtree(directory)
+        shutil.copytree(backup, directory)
+    assert "omitted_files" in list_refusal_codes(cluster, dataset, "--expect-rows", len(rows))
+
+
+@pytest.mark.parametrize("offset_seconds", [0, -3600])
+def test_new_files_with_the_bytes_of_earlier_ones_need_no_option(cluster, offset_seconds):
+    dataset = f"rewritten{offset_seconds}"
+    table = create_dataset(cluster, dataset)
     rows = table.rows
     table.delete_rows("region", "west")
-    commit_table(cluster, "rewritten", table)
+    commit_table(cluster, dataset, table)
+    table.vacuum_files()
+    cluster.restart("coordinator-1")
+    cluster.recover()
     table.append_rows(rows.filter(pc.field("region") == "west"))
+    shift_writer_clock(table.directory, offset_seconds)
     table.update_replica()
-    outcome = cluster.client.commit_dataset("rewritten", expect_rows=len(rows))
+    outcome = cluster.client.commit_dataset(dataset, expect_rows=len(rows))
     assert [change["kind"] for change in outcome["changes"]] == ["reinstated"]
-    for table.rows in (add_claims(rows), rows, rows):
+    for table.rows in (add_claims(rows), rows, rows, add_claims(rows)):
         write_deltalake(table.directory, table.rows, mode="overwrite")
-        commit_table(cluster, "rewritten", table)
+        shift_writer_clock(table.directory, offset_seconds)
+        commit_table(cluster, dataset, table)
+    latest_version = DeltaTable(table.directory).version()
+    for version in (latest_version - 1, latest_version - 2):  # equal bytes, at other paths
+        DeltaTable(table.directory).restore(version)
+        table.update_replica()
+        assert "omitted_files" in list_refusal_codes(cluster, dataset, "--expect-rows", len(rows))
 
 
 def test_partition_types_and_new_columns(cluster):

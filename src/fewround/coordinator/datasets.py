@@ -32,6 +32,7 @@ from fewround.datasets.rules import (
 )
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.datasets.settled import SettledBlocks
+from fewround.datasets.tombstone_paths import compute_path_keys
 from fewround.datasets.truncation import truncate_locations
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
@@ -154,6 +155,8 @@ async def commit_dataset(
     if outcome.status in ("refused", "dry_run"):
         await record_members(repository, name, inventories)
         return outcome
+    dropped = (difference.previous[key] for key in difference.dropped)
+    path_keys = await asyncio.to_thread(compute_path_keys, dropped, replicas)
     dataset = await repository.commit_snapshot(
         dataset,
         difference.blocks,
@@ -163,6 +166,7 @@ async def commit_dataset(
         request_digest=_compute_request_digest(request),
         schema=change.schema if change.is_changed and outcome.status == "committed" else None,
         submitter=submitter,
+        path_keys=path_keys,
     )
     comparison.record_commit()
     await record_members(repository, name, inventories)

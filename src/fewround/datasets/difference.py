@@ -14,6 +14,7 @@ import msgspec
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.settled import SettledBlocks
+from fewround.datasets.tombstone_paths import has_only_new_paths
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
 from fewround.store.changelog import BlockTable, pack_blocks
@@ -210,33 +211,28 @@ def compute_difference(
     """
     compare_blocks = partial(_compare_blocks, dataset, pack_blocks(latest), committed_ids, request)
     difference = compare_blocks(replicas, settled)
-    if rewritten := _find_rewritten_tombstones(difference):
+    if rewritten := _find_rewritten_tombstones(difference, committed_ids):
         candidate = compare_blocks(replicas, None, rewritten)
         if candidate.is_result_stated:
             return candidate
     return difference
 
 
-def _find_rewritten_tombstones(difference: Difference) -> set[str]:
+def _find_rewritten_tombstones(difference: Difference, committed_ids: Set[str]) -> set[str]:
     """Return the tombstones that a Delta table has added again, if the stated result is not met.
 
-    A delete that undoes a merge can write the bytes of an earlier file. Unlike the files of a
-    restore or of an old disk, it was written after all files that the last commit saw.
+    A delete that undoes a merge can write the bytes of an earlier file. One that the last commit
+    has already left out is not added by a later one.
     """
     request, replicas = difference.request, difference.replicas
     has_statement = request.expect_rows is not None or request.files is not None
     if not (has_statement and difference.tombstones) or difference.is_result_stated:
         return set()
-    # Only the times of the dropped blocks are by the writer's clock.
-    times = [difference.previous[key].modified_at for key in difference.dropped]
-    latest_time = max([*times, *difference.dataset.change_times.values()], default=math.inf)
     return {
         key
-        for key in difference.tombstones
-        if all(
-            file.is_live and file.modified_at > latest_time
-            for _, file in replicas.iterate_files(key)
-        )
+        for key, worker, changed_at in replicas.iterate_copies(difference.tombstones)
+        if changed_at > get_commit_time(difference.dataset, worker)
+        and has_only_new_paths(key, replicas, committed_ids)
     }
 
 

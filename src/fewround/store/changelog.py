@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from fewround.protocol.block_table import PackedBlocks, get_identity
 from fewround.protocol.commit import SnapshotSummary
 from fewround.protocol.schema import Schema
+from fewround.store.identities import pack_identities
 from fewround.store.records import BlockChanges, DatasetRecord, HeldBlock, SnapshotRecord
 
 BlockTable = Mapping[str, HeldBlock]  # by identity
@@ -50,6 +51,7 @@ def create_entry(
     request_digest: str = "",
     schema: Schema | None = None,
     submitter: str | None = None,
+    path_keys: Set[str] = frozenset(),
 ) -> LogEntry:
     """Return the entry that turns `previous` into `blocks`. `schema` is given if it changes."""
     previous, blocks = pack_blocks(previous), pack_blocks(blocks)
@@ -70,7 +72,8 @@ def create_entry(
             yield block
 
     changes = _encode_changes(removed, iterate_updates())
-    new_identities += bytes.fromhex("".join(sorted(empty_ids)))
+    new_identities += pack_identities(sorted(empty_ids))
+    new_identities += pack_identities(sorted(x for x in path_keys if x not in committed_ids))
 
     sequence = dataset.sequence + 1
     replay_cost = dataset.replay_cost + len(removed) + updated_count + _ENTRY_COST

@@ -255,7 +255,7 @@ class Repository:
             return snapshot
 
     async def load_committed_ids(self, name: str) -> Set[str]:
-        """Return every identity committed so far. Later commits do not change the object."""
+        """Return every identity and path key committed so far, as an immutable object."""
         return await self._load_identity_set(name)
 
     @_serialize_write
@@ -270,11 +270,12 @@ class Repository:
         request_digest: str = "",
         schema: Schema | None = None,
         submitter: str | None = None,
+        path_keys: Set[str] = frozenset(),
     ) -> DatasetRecord:
         """Advance the dataset from `expected`, or raise `ConflictError` if it has changed.
 
         There is a new snapshot only if `blocks` differs in more than its holders, or with a
-        `schema`, which is given only if it changes.
+        `schema`, which is given only if it changes. `path_keys` are added to the committed ids.
         """
         name = expected.name
         if self._datasets[name] is not expected:
@@ -305,6 +306,7 @@ class Repository:
             request_digest,
             schema,
             submitter,
+            path_keys,
         )
         commits = commits if entry.snapshot is None else {}
         committed_ids = await asyncio.to_thread(committed_ids.merge_new, entry.new_identities)
