@@ -62,11 +62,13 @@ sample do not gain from a layout, and are the next to shorten.
 
 The summary then found its cached sample by 50 look-ups for each batch, which took 7 of a fit's 62 ms. One look-up for each input
 now finds the joined sample of a task. The rest is 17 ms in the loop over cells, 11 in the plain kernel, and a flat profile of Python calls.
-Twice as many partitions gained nothing, and smaller tables for the sample lost 17% to 58% of a pass.
+Six other choices of partitions and groups gained at most 6% of the two passes over cells, and smaller tables for the sample lost 17% to 58% of a pass.
 
 A worker with several cores deals whole files to its children, so each merges only its own months. With 16 million
 rows in 24 files, a loaded fit took 3.57 times fewer core-seconds than 0.3.0 on one core, and 1.13 times fewer on
-four (one run each). The children would have to divide a layout by the rows' hashes, not by their ranges.
+four (one run each). The children would have to divide a layout by the rows' hashes, not by their ranges, so each would
+decode every row, and a task would fall back to other ranges if one child had lost its part. Consecutive months for each child would leave
+0.26 layout rows per row on four cores, on paper. That was not built, because the steps of a long task would then occupy one child at a time.
 
 ## Independent rows: sorting alone
 
