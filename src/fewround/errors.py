@@ -62,6 +62,10 @@ def suggest_match(name: str, candidates: Iterable[str]) -> str:
     return f" Did you mean {by_lowercase[matches[0]]!r}?" if matches else ""
 
 
+def describe_missing_column(name: str) -> str:
+    return f"There is no column {name!r}."
+
+
 def abbreviate_names(names: Iterable[str], limit: int = 10) -> str:
     """Join the first `limit` names for a message, and count the others."""
     listed = list(names)

@@ -56,7 +56,9 @@ async def pause_and_run_task(session, task):
     await run_task(session, task)
 
 
-def spin_and_compute(runner, request, rows, cache):
+def compute_with_faults(runner, request, rows, cache):
+    if read_fault("is_task_failing"):
+        raise RuntimeError("injected failure")
     while read_fault("spin_at_priority") == -rows.entry.rank[0]:
         rows.check_interrupt()
         deadline = time.monotonic() + 0.05
@@ -83,7 +85,7 @@ if interval := read_fault("replica_scan_seconds"):
     replica_checks._SCAN_INTERVAL_SECONDS = interval
 service._open_socket = open_socket_unless_blocked
 Execution._run_exchange, Session._run_task = record_and_run_exchange, pause_and_run_task
-TaskRunner._compute_aggregate = spin_and_compute
+TaskRunner._compute_aggregate = compute_with_faults
 SqliteStore._create_reserve = create_reserve_unless_full
 launcher.launch_nodes(load_cluster(ROOT), [LocalNode(ROOT, *sys.argv[2:])])
 os._exit(0)

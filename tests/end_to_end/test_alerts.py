@@ -19,6 +19,7 @@ from tests.coordinator.processes import (
     TABLE,
     get_worker_states,
     launch_faulty_node,
+    restart_with_faults,
     send_request,
     set_faults,
     submit_fit,
@@ -218,6 +219,16 @@ def test_failed_nights_and_a_refused_job(cluster):
         cluster.client.fit(DATASET, "claims ~ unknown")
     expect_further_alert("JobUnsuccessful")
     assert_alerts(*phases)
+
+
+def test_a_job_whose_tasks_fail_on_every_holder(cluster):
+    for worker in cluster.worker_names:
+        restart_with_faults(cluster, worker)
+    wait_for_count(cluster, 0)
+    healthy = scrape_cluster(cluster)
+    set_faults(cluster, is_task_failing=True)
+    wait_for_state(cluster, submit_fit(cluster, DATASET), "failed")
+    assert_alerts((healthy, []), (scrape_cluster(cluster), [name_alert("JobUnsuccessful")]))
 
 
 def test_no_leader_and_then_a_day_without_a_commit(cluster):

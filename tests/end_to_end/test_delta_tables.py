@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 from datetime import datetime
 
 import numpy as np
@@ -13,6 +14,7 @@ from deltalake import DeltaTable, write_deltalake
 from fewround import CommitRefusedError, RefusalError
 from tests.end_to_end.portfolio import FORMULA, assert_matches_pooled_fit, create_table, write_table
 from tests.support.cluster import run_cluster
+from tests.support.etcd import find_program
 
 WORKERS = ("w0", "w1", "w2", "w3")
 
@@ -175,6 +177,38 @@ def test_replica_that_returns_with_an_earlier_version_adds_no_rows(cluster):
     assert cluster.client.commit_dataset("returning")["status"] == "unchanged"
 
 
+@pytest.mark.parametrize("has_listed_files", [False, True])
+def test_emptied_worker_is_restored_from_its_replica(cluster, has_listed_files):
+    dataset = f"emptied-{has_listed_files:d}"
+    table, client = create_dataset(cluster, dataset), cluster.client
+    rows, snapshot = table.rows, client.get_dataset(dataset)["snapshot"]
+    table.append_rows(create_policies(1))  # no commit sees these files while they are live
+    table.merge_rows(add_claims(table.rows[::50]))
+    commit_table(cluster, dataset, table)
+    cluster.kill("w1")
+    shutil.rmtree(table.replica)
+    shutil.rmtree(cluster.get_node("w1").state_directory / "hashes")
+    cluster.recover()
+    listed = client.find_missing_files(dataset, "w1")["files"]
+    assert {(file["holder"], str(table.directory / file["path"])) for file in listed} == {
+        ("w0", path) for path in DeltaTable(table.directory).file_uris()
+    }
+    if has_listed_files:  # as after the steps for plain files
+        for file in listed:
+            table.update_replica(file["path"])
+        assert_matches_pooled_fit(fit_dataset(cluster, dataset).document, table.rows)
+    command = [find_program("rsync"), "-aL", "--delete", f"{table.directory}/", table.replica]
+    subprocess.run(command, check=True)
+    description = client.get_dataset(dataset)
+    lists = ("missing", "under_replicated", "uncommitted", "tombstoned", "unreadable")
+    assert not any(description[name] for name in lists)
+    assert client.commit_dataset(dataset)["status"] == "unchanged"
+    cluster.kill("w0")
+    assert_matches_pooled_fit(fit_dataset(cluster, dataset).document, table.rows)
+    assert_matches_pooled_fit(fit_dataset(cluster, dataset, snapshot=snapshot).document, rows)
+    cluster.recover()
+
+
 def test_retried_append_is_refused(cluster):
     table = create_dataset(cluster, "retried")
     table.append_rows(table.rows[:2000])
@@ -268,8 +302,17 @@ def test_partition_types_and_new_columns(cluster):
     assert cluster.client.get_dataset("evolved")["column_types"]["region"] == "text"
     fit = cluster.client.fit("evolved", "claims ~ region", exposure="exposure")
     assert_matches_pooled_fit(fit.document, table.rows, "claims ~ region")
-    with pytest.raises(RefusalError, match="power"):
-        cluster.client.fit("evolved", "claims ~ power")
+    for formula, where in [
+        ("claims ~ power", None),
+        ("claims ~ fillna(power, 0)", None),
+        ("claims ~ C(power > 5, missing='unknown')", None),
+        ("claims ~ age", "notnull(power)"),
+    ]:
+        with pytest.raises(RefusalError, match="'power' is missing from some files"):
+            cluster.client.fit("evolved", formula, where=where)
+    where = "policy_id >= 1000000"
+    fit = cluster.client.fit("evolved", "claims ~ power", exposure="exposure", where=where)
+    assert_matches_pooled_fit(fit.document, table.rows[len(rows) :], "claims ~ power")
 
 
 def create_widening_actions(directory, types):

@@ -9,7 +9,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from fewround import __version__
-from fewround.errors import ReasonCode, RefusalError, abbreviate_names
+from fewround.errors import ReasonCode, RefusalError, abbreviate_names, describe_missing_column
 from fewround.passes.binding.column_types import ColumnTypesRequest
 from fewround.passes.binding.stored_levels import StoredLevelsRequest
 from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates, pack_result
@@ -62,8 +62,9 @@ def describe_data_errors(errors: Sequence[DataError], snapshot: Snapshot) -> Ref
     row_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)  # by problem and path
     columns: defaultdict[str, dict[str, None]] = defaultdict(dict)
     for error in errors:
-        counts = row_counts[error.problem]
-        columns[error.problem][error.column] = None
+        problem = _get_problem(error, snapshot)
+        counts = row_counts[problem]
+        columns[problem][error.column] = None
         if block := snapshot.get_block(error.block_id):
             counts[block.path] += error.row_count
     lines = [
@@ -75,6 +76,17 @@ def describe_data_errors(errors: Sequence[DataError], snapshot: Snapshot) -> Ref
     terms = [error.column for error in errors if error.column]
     terms += sorted(path for counts in row_counts.values() for path in counts)
     return RefusalError(code, "\n".join(lines), dict.fromkeys(terms))
+
+
+def _get_problem(error: DataError, snapshot: Snapshot) -> str:
+    """A worker cannot tell a misspelled column from one that only other files have."""
+    is_missing = error.problem.startswith(describe_missing_column(error.column))
+    if not (is_missing and error.column in (snapshot.schema or ())):
+        return error.problem
+    return (
+        f"Column {error.column!r} is missing from some files, and is not read as null there. "
+        "Rewrite those files, or exclude their rows with a `where` on another column."
+    )
 
 
 def _describe_problem(problem: str, columns: Sequence[str], row_counts: Counter[str]) -> str:

@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from fewround.errors import suggest_match
+from fewround.errors import describe_missing_column, suggest_match
 from fewround.synthetic.layout import get_worker_name, select_holders
 from fewround.synthetic.settings import Settings
 from fewround.synthetic.writer import check_counts
@@ -54,7 +54,7 @@ def group_rows(table: pa.Table, column: str, worker_count: int) -> list[NDArray[
     """Give all rows with one value to one worker, the largest groups first."""
     if column not in table.column_names:
         raise ValueError(
-            f"There is no column {column!r}.{suggest_match(column, table.column_names)}"
+            describe_missing_column(column) + suggest_match(column, table.column_names)
         )
     values = table[column]
     if pa.types.is_dictionary(values.type):

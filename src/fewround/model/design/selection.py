@@ -21,7 +21,7 @@ from fewround.columns.operations import (
     select_rows,
 )
 from fewround.columns.row_loops import find_true_indices
-from fewround.errors import ReasonCode, suggest_match
+from fewround.errors import ReasonCode, describe_missing_column, suggest_match
 from fewround.expressions.interpreter import evaluate_expression
 from fewround.expressions.nodes import Expression, get_column_note, list_columns
 from fewround.expressions.operands import KIND_NAMES, EvaluationError
@@ -169,7 +169,7 @@ class Selection:
             if name.lower() in ("true", "false"):
                 hint = f" Write {name.capitalize()} for the boolean value."
             self.add_error(
-                "invalid_model", name, f"There is no column {name!r}.{hint}", self.row_count
+                "invalid_model", name, describe_missing_column(name) + hint, self.row_count
             )
 
     def _select_rows(self, batch: Batch, plan: ColumnPlan) -> NDArray[np.bool_]:
