@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from fewround.coordinator.core import work_budget
+from fewround.coordinator.core.worker_registry import BRIEF_SILENCE_SECONDS
 from fewround.coordinator.standby import DatasetCaches, StandbyPlans
 from fewround.protocol.datasets import Block, Inventory, Snapshot
 from fewround.protocol.messages import OwnRanges, ScanReply
@@ -80,6 +81,7 @@ def test_standby_has_the_assignment_of_the_last_job(monkeypatch, seed, blocks_pe
         registry.speeds[generator.choice(WORKERS)] = generator.uniform(0.2, 3)
         if generator.random() < 0.3:  # a paused worker reports nothing, then or later
             registry.remove_worker(name := generator.choice(WORKERS))
+            registry.now += 2 * BRIEF_SILENCE_SECONDS  # so that its blocks move
             nodes.run_job()
             registry.add_worker(name)
         expected = list_assignments(nodes.run_job())
