@@ -12,6 +12,7 @@ from typing import Generic, TypeVar
 
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.sketch import SketchKey
+from fewround.passes.shared_cache import SharedCache
 from fewround.protocol.aggregate import Aggregate, Result
 from fewround.protocol.exchange import Request
 from fewround.protocol.rows import Batch, RowSource
@@ -53,6 +54,10 @@ class ColumnRequest(BatchRequest[Result, Batch], frozen=True):
 
     def read_stored_result(self, source: RowSource, disk_cache: DiskCache) -> Aggregate | None:
         """Return the result of rows that exceed the column cache, or None to read all batches."""
+        return None
+
+    def read_cached_result(self, source: RowSource, cache: SharedCache) -> Aggregate | None:
+        """Like `read_stored_result`, for rows that fit in the column cache."""
         return None
 
     def store_batch(self, batch: Batch, disk_cache: DiskCache) -> None:

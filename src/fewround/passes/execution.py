@@ -58,6 +58,9 @@ def _read_columns(
     disk_cache = cache.disk_cache if merges_blocks else None
     if disk_cache and (stored := request.read_stored_result(source, disk_cache)):
         return stored
+    shared = cache.shared if merges_blocks and not disk_cache else None
+    if shared and (cached := request.read_cached_result(source, shared)):
+        return cached
     result, names = request.create_result(), request.list_columns()
     if names is None:
         batches = source.iterate_batches([], merges_blocks)

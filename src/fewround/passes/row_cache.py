@@ -49,7 +49,7 @@ class RowCache:
     def __init__(
         self, shared: SharedCache | None = None, disk_cache: DiskCache | None = None
     ) -> None:
-        self._shared = shared
+        self.shared = shared
         self.disk_cache = disk_cache if disk_cache and disk_cache.is_enabled else None
         self.sample_key: Hashable = None
         self.sample: Sample | None = None
@@ -123,7 +123,7 @@ class RowCache:
             return iterate_stored_rows(parts, design, share)
         sample = self.load_sample(source, design, sampling)
         batches = self.iterate_encoded_batches(source, design)
-        return iterate_runs(design, batches, sample, share, self._shared or SharedCache(0))
+        return iterate_runs(design, batches, sample, share, self.shared or SharedCache(0))
 
     def discard_sample(self) -> None:
         self.sample_key = self.sample = None
@@ -154,7 +154,7 @@ class RowCache:
         add_batch: Callable[[EncodedBatch], None] | None,
     ) -> Sample:
         """Without `add_batch`, only the batches whose sample the shared cache lacks are read."""
-        shared = self._shared
+        shared = self.shared
         if shared is None or add_batch:
             sampler = Sampler(design, sampling, source.row_count, shared)
             for seed, encoded in self.iterate_encoded_batches(source, design):

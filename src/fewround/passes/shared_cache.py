@@ -31,7 +31,7 @@ def compute_key(*values: Any) -> bytes:
 
 
 class SharedCache(LruCache[Hashable, Any]):
-    """Its values are arrays, numbers or tuples of them."""
+    """Its values are arrays, bytes, numbers or tuples of them."""
 
     def __init__(self, capacity_bytes: int = DEFAULT_CAPACITY_BYTES) -> None:
         super().__init__(capacity_bytes, _count_entry_bytes)
@@ -76,4 +76,6 @@ def _count_entry_bytes(value: Any) -> int:
 def _count_bytes(value: Any) -> int:
     if isinstance(value, tuple):
         return sum(map(_count_bytes, value))
+    if isinstance(value, bytes):
+        return len(value)
     return value.nbytes if isinstance(value, np.ndarray) else 64

@@ -1,6 +1,6 @@
 """The result of a `LevelsRequest` as one entry for each input, which other formulas can reuse."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from dataclasses import replace
 
 from msgspec import structs
@@ -29,16 +29,19 @@ from fewround.passes.pilot.stored_rows import (
 from fewround.passes.pilot.stored_sample import (
     StoredPart,
     ThinnedPart,
+    iterate_part_rows,
     iterate_parts,
 )
-from fewround.passes.shared_cache import compute_key
+from fewround.passes.shared_cache import SharedCache, compute_key
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result, unpack_result
+from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.rows import Batch, RowSource
 from fewround.storage.disk_cache import DiskCache
 from fewround.storage.records import MAXIMUM_KEPT_ROW_BYTES, MINIMUM_SEGMENT_ROWS
 
 _MAXIMUM_ENTRY_COUNT = 256  # of one part
 _STATISTICS = "statistics"
+_decode_entries = create_decoder(dict[bytes, LevelsResult]).decode
 
 
 def list_entry_keys(request: LevelsRequest, *scope: object) -> list[bytes]:
@@ -74,15 +77,39 @@ def join_entries(entries: Sequence[LevelsResult]) -> LevelsResult:
 
 
 class StoredLevelsRequest(LevelsRequest, frozen=True):
-    """A task that exceeds the column cache stores its statistics and thinned rows."""
+    """A task keeps the statistics of each batch: beyond the column cache, with thinned rows."""
 
     snapshot_row_count: int = 0  # set by `resume_program`
 
     def read_stored_result(self, source: RowSource, disk_cache: DiskCache) -> Aggregate | None:
         """Read only the inputs without a stored entry. Return None if the rows have an error."""
-        keys, total = list_entry_keys(self), pack_result(self.create_result())
-        for part in iterate_parts(source, disk_cache):
-            if (result := _summarize_part(self, keys, part)) is None:
+        keys, parts = list_entry_keys(self), iterate_parts(source, disk_cache)
+        return self._merge_results(_summarize_part(self, keys, part) for part in parts)
+
+    def read_cached_result(self, source: RowSource, cache: SharedCache) -> Aggregate | None:
+        """Read only the batches that lack an entry. A new leader validates every model again."""
+        keys = list_entry_keys(self)
+
+        def summarize_rows(rows: RowSource, key: Hashable) -> LevelsResult | None:
+            entries = _decode_entries(content) if (content := cache.get_value(key)) else {}
+            if not entries.keys() >= set(keys):
+                result = self.summarize_batches(rows.iterate_batches(self.list_columns(), True))
+                if result.errors:
+                    return None
+                entries = dict(list(entries.items())[-_MAXIMUM_ENTRY_COUNT:])
+                entries.update(zip(keys, split_result(self, result), strict=True))
+                cache.put_value(key, encode_value(entries))
+            return join_entries([entries[x] for x in keys])
+
+        return self._merge_results(
+            summarize_rows(rows, compute_key(keys[0], ranges))
+            for rows, ranges, _ in iterate_part_rows(source)
+        )
+
+    def _merge_results(self, results: Iterable[LevelsResult | None]) -> Aggregate | None:
+        total = pack_result(self.create_result())
+        for result in results:
+            if result is None:
                 return None
             total = merge_aggregates([total, pack_result(result)])
         summaries = unpack_result(total, self.create_result()).summaries

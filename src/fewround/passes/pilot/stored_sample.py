@@ -65,13 +65,18 @@ class StoredPart(NamedTuple):
 
 
 def iterate_parts(rows: RowSource, disk_cache: DiskCache) -> Iterator[StoredPart]:
+    return (StoredPart(*part, disk_cache) for part in iterate_part_rows(rows))
+
+
+def iterate_part_rows(
+    rows: RowSource,
+) -> Iterator[tuple[RowSource, Sequence[RowRange], Sequence[RowRange]]]:
     """Listing the batches checks that their files are unchanged, and reads no column."""
     source = cast(BlockSource, rows)
     parts = (batch.list_ranges() for batch in source.iterate_batches([], True))
     for ranges, next_ranges in pairwise(chain(parts, [[]])):
         source.start_read()
-        part_rows = source.select_ranges(ranges, next(iter(next_ranges), None))
-        yield StoredPart(part_rows, ranges, next_ranges, disk_cache)
+        yield source.select_ranges(ranges, next(iter(next_ranges), None)), ranges, next_ranges
 
 
 class ThinnedPart:
