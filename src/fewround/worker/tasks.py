@@ -9,16 +9,11 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
-from typing import Any
 
 from msgspec.structs import replace
 
-from fewround.lru import LruCache
 from fewround.passes.registry import inspect_request
-from fewround.passes.shared_cache import compute_key
 from fewround.protocol.aggregate import merge_aggregates
-from fewround.protocol.codec import encode_value
-from fewround.protocol.exchange import Request
 from fewround.protocol.messages import (
     Contribution,
     Release,
@@ -37,8 +32,6 @@ from fewround.worker.warm_up import WarmUp
 _MINIMUM_STEP_ROWS_PER_CORE = 2_000_000  # a step's fixed cost is about 3% of a round over these
 _MINIMUM_STEP_COUNT = 4
 _STEP_SHARE = 1 / 7  # of the rows that remain
-_KEPT_REPLY_BYTES = 2**23
-_MINIMUM_REPLY_BYTES = 2**16  # so that 128 are kept at most: those of all running jobs
 
 
 @dataclass(slots=True)
@@ -78,24 +71,9 @@ class TaskService:
         self._minimum_step_rows = core_count * _MINIMUM_STEP_ROWS_PER_CORE
         self._running: dict[tuple[Token, int], _RunningTask] = {}
         self._accounted_at = 0.0
-        self._replies = LruCache[bytes, Contribution](
-            _KEPT_REPLY_BYTES, lambda reply: max(len(encode_value(reply)), _MINIMUM_REPLY_BYTES)
-        )
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
-        """A new leader runs its jobs again, and gets the replies that the former one asked for."""
-        request, token = inspect_request(task.request), task.token
-        if request.is_stored or not request.has_next_task:
-            return await self._compute_reply(task, request)
-        key = compute_key(token.job_id, token.digest, task.request, task.ranges)
-        if (known := self._replies.get_value(key)) and known.token.epoch < token.epoch:
-            return replace(known, token=token, index=task.index)
-        reply = await self._compute_reply(task, request)
-        if isinstance(reply, Contribution) and not reply.released_ranges:
-            self._replies.put_value(key, reply)
-        return reply
-
-    async def _compute_reply(self, task: Task, request: Request[Any]) -> Contribution | TaskFailure:
+        request = inspect_request(task.request)
         if count_rows(task.ranges) > self.warm_up.cache_row_count:
             task = replace(task, is_streaming=True)
         key, running = (task.token, task.index), _RunningTask(task, deque())
