@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from fewround.datasets import changed_blocks
 from fewround.datasets import copies as copies_module
 from fewround.datasets import difference as difference_module
 from fewround.datasets.copies import HeldCopies
@@ -109,7 +110,7 @@ def test_random_histories_keep_the_invariants(worker_local_paths, globs, has_has
     generator, accepted_count = random.Random(6), 0
     for index in range(250):
         monkeypatch.setattr(copies_module, "_BATCH_SIZE", 3 if index % 7 == 0 else 100)
-        monkeypatch.setattr(difference_module, "_TEXT_SEARCH_SPEEDUP", -1 if index % 11 < 3 else 1)
+        monkeypatch.setattr(changed_blocks, "_TEXT_SEARCH_SPEEDUP", -1 if index % 11 < 3 else 1)
         record = DatasetRecord(
             name="claims",
             worker_count=1,

@@ -403,7 +403,7 @@ def test_state_of_replaced_blocks_is_freed():
         core.handle_event(events.MessageReceived("only", reply))
     all_ids = [f"{night}-{index}" for night in range(100) for index in range(10)]
     assert tuple(filter(core.get_locations("claims").list_holders, all_ids)) == block_ids
-    owners = [core.planner.owners.get_owner(block_id, 0) for block_id in all_ids]
+    owners = core.planner.owners.list_block_owners(all_ids)
     assert owners == [None] * 990 + ["only"] * 10
 
 

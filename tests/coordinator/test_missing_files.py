@@ -1,6 +1,7 @@
 """The files to restore on a worker, from inventories."""
 
-from fewround.coordinator.datasets import ReplicaCache, find_missing_files
+from fewround.coordinator.datasets import ReplicaCache
+from fewround.coordinator.descriptions import find_missing_files
 from tests.support.commits import RESTATED_X, X, Y, Z, create_inventories
 from tests.support.stores import create_file
 

@@ -205,10 +205,10 @@ def test_preparation_waits_for_a_worker_that_may_return():
     cluster.registry.remove_worker("w1")
     work = cluster.planner.prepare_plan(Snapshot("claims", "1", tuple(blocks)), cluster.locations)
     assert (next(work), next(work)) == (NEXT_TICK, NEXT_TICK)
-    assert {cluster.planner.owners.get_owner(block.id, 0) for block in blocks} == {None}
+    assert set(cluster.planner.owners.list_block_owners([x.id for x in blocks])) == {None}
     cluster.registry.add_worker("w1")
     run_steps(work)
-    assert {cluster.planner.owners.get_owner(block.id, 0) for block in blocks} == {"w0", "w1"}
+    assert set(cluster.planner.owners.list_block_owners([x.id for x in blocks])) == {"w0", "w1"}
 
 
 def test_plan_starts_again_when_most_workers_connect_after_it(monkeypatch):

@@ -197,7 +197,7 @@ def test_emptied_worker_is_restored_from_its_replica(cluster, has_listed_files):
         for file in listed:
             table.update_replica(file["path"])
         assert_matches_pooled_fit(fit_dataset(cluster, dataset).document, table.rows)
-    command = [find_program("rsync"), "-aL", "--delete", f"{table.directory}/", table.replica]
+    command = [find_program("rsync"), "-aL", f"{table.directory}/", table.replica]
     subprocess.run(command, check=True)
     description = client.get_dataset(dataset)
     lists = ("missing", "under_replicated", "uncommitted", "tombstoned", "unreadable")

@@ -14,7 +14,7 @@ from fewround.columns.construction import convert_column
 from fewround.protocol.rows import Column
 from fewround.storage import disk_cache
 from fewround.storage.disk_cache import DiskCache
-from fewround.worker import disk_upkeep
+from fewround.worker import disk_maintenance
 from fewround.worker.idle import IdleQueue
 from tests.support.stores import run_in_event_loop
 
@@ -148,9 +148,9 @@ def test_entries_of_removed_blocks_and_of_a_disabled_cache_are_deleted(
 async def test_a_worker_without_jobs_shrinks_its_cache(tmp_path, monkeypatch):
     cache = DiskCache(tmp_path, None)
     assert cache.save_value("block", "key", VALUE)
-    monkeypatch.setattr(disk_upkeep, "_QUOTA_CHECK_SECONDS", 0.01)
+    monkeypatch.setattr(disk_maintenance, "_QUOTA_CHECK_SECONDS", 0.01)
     queue = IdleQueue(engine=None)
-    disk_upkeep.DiskUpkeep(queue, None, cache)
+    disk_maintenance.DiskMaintenance(queue, None, cache)
     await asyncio.sleep(0.05)
     assert cache.has_value("block", "key")
     usage = shutil.disk_usage(tmp_path)._replace(free=0)

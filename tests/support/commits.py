@@ -2,7 +2,8 @@
 
 from msgspec.structs import replace
 
-from fewround.coordinator.datasets import commit_dataset, describe_dataset
+from fewround.coordinator.datasets import commit_dataset
+from fewround.coordinator.descriptions import describe_dataset
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import FileEntry, FileProblem, Inventory
 from fewround.store.repository import Repository

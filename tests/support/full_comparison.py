@@ -150,9 +150,6 @@ def expand_ranges(starts: NDArray[np.int64], sizes: NDArray[np.int64]) -> NDArra
     return indices
 
 
-EMPTY_INDEX = HashIndex.from_samples({}, HASH_LIMIT - 1)
-
-
 _MINIMUM_DISTINCT_ROWS = 16  # files with fewer can be equal by chance
 _MAXIMUM_NAMED_COPIES = 8
 _MAXIMUM_SEARCHED_OUTPUTS = 16  # in one directory, whose inputs are searched one by one

@@ -10,7 +10,7 @@ from msgspec import Meta, Struct
 from fewround.coordinator import catalog
 from fewround.coordinator.access.audit import audit_logger
 from fewround.coordinator.commits import run_commit
-from fewround.coordinator.datasets import describe_dataset, find_missing_files
+from fewround.coordinator.descriptions import describe_dataset, find_missing_files
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Access, Leader
 from fewround.coordinator.middleware import create_json_response, get_submitter, require_leader

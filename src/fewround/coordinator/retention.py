@@ -1,4 +1,4 @@
-"""The leader's upkeep of the store: the deletion of expired jobs, and checkpoints."""
+"""The leader's maintenance of the store: the deletion of expired jobs, and checkpoints."""
 
 import asyncio
 import time

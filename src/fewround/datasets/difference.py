@@ -1,17 +1,15 @@
 """The difference between a dataset's latest snapshot and the one that a commit would make."""
 
-import math
-import re
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass, field, replace
-from fnmatch import fnmatchcase
 from functools import cached_property, partial
 from itertools import chain
 
 import msgspec
 
-from fewround.datasets.copies import get_file_identity
+from fewround.datasets.changed_blocks import find_changed_identities
+from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.settled import SettledBlocks
 from fewround.datasets.tombstone_paths import has_only_new_paths
@@ -19,8 +17,6 @@ from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
 from fewround.store.changelog import BlockTable, pack_blocks
 from fewround.store.records import DatasetRecord, HeldBlock
-
-_TEXT_SEARCH_SPEEDUP = 8  # against decoding a file
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -231,7 +227,7 @@ def _find_rewritten_tombstones(difference: Difference, committed_ids: Set[str]) 
     return {
         key
         for key, worker, changed_at in replicas.iterate_copies(difference.tombstones)
-        if changed_at > get_commit_time(difference.dataset, worker)
+        if changed_at > difference.dataset.get_commit_time(worker)
         and has_only_new_paths(key, replicas, committed_ids)
     }
 
@@ -354,97 +350,6 @@ def _drop_blocks(difference: Difference, keys: Set[str]) -> Difference:
 def _subtract_keys(keys: Set[str], others: Set[str]) -> Set[str]:
     """Keep the order of `keys`, and do not hold the interpreter lock as `-` would."""
     return {key: None for key in keys if key not in others}.keys() if others else keys
-
-
-def find_changed_identities(
-    latest: PackedBlocks[HeldBlock],
-    request: CommitRequest,
-    replicas: ReplicaIndex,
-    settled: SettledBlocks,
-) -> Set[str]:
-    """Return the committed and held identities that a rule can concern.
-
-    Most are in the order of the tables' buckets, in which millions of look-ups are much faster.
-    """
-    copies, files = replicas.copies, request.files
-    is_whole_list = files is not None and not request.incremental
-    if not latest:
-        return replicas.blocks.keys()  # a view, which takes no memory
-    if is_whole_list and replicas.has_local_paths:
-        # One listed path can stand for many blocks.
-        return {key: None for table in (latest, replicas.blocks) for key in table}.keys()
-    changed: dict[str, None] = {}
-
-    def add_keys(keys: Iterable[str]) -> None:
-        for key in keys:
-            changed[key] = None
-
-    add_keys(key for key, _, _ in settled.entries.compare_entries(latest.entries))
-    add_keys(chain(copies.duplicated, copies.pieces))
-    if files and request.incremental:
-        add_keys(key for name in files for key in copies.find_identities(name))
-    elif files:
-        add_keys(
-            key
-            for key, block in copies.whole.iterate_items()
-            if files.get(block.path, "") not in (None, block.id)
-        )
-    for glob in request.remove:
-        add_keys(_match_committed_blocks(glob, latest, replicas))
-    if settled.tombstones:
-        add_keys(key for key in _iterate_recent_copies(replicas) if key in settled.tombstones)
-    for key in list(changed):
-        locations = set(block.get_locations() if (block := latest.get(key)) else ())
-        if not replicas.has_local_paths:
-            locations.update(replicas.list_names(key), [block.path] if block else [])
-        elif block := copies.whole.get(key):
-            locations.update(block.locations)
-        for location in locations:
-            add_keys(chain(copies.find_located(location), settled.find_renamed(location)))
-    return changed.keys()
-
-
-def _match_committed_blocks(
-    glob: str, latest: PackedBlocks[HeldBlock], replicas: ReplicaIndex
-) -> Iterator[str]:
-    """Yield at least the blocks that `glob` matches and that are held as they were committed."""
-    prefix = re.split(r"[*?[]", glob)[0]
-    keys = replicas.copies.find_prefixed(prefix, len(latest) // _TEXT_SEARCH_SPEEDUP)
-    for key, block in (
-        latest.entries.iterate_items(_get_longest_literal(glob))
-        if keys is None
-        else ((key, latest.get(key)) for key in keys)
-    ):
-        if block and match_globs([glob], list_committed_names(block)):
-            yield key
-
-
-def _iterate_recent_copies(replicas: ReplicaIndex) -> Iterator[str]:
-    """Yield the identity of each file that has changed since its worker's last commit."""
-    for worker, table in replicas.copies.files.items():
-        yield from map(
-            get_file_identity, table.list_changed_files(get_commit_time(replicas.dataset, worker))
-        )
-
-
-def get_commit_time(dataset: DatasetRecord, worker: str) -> float:
-    """Return the status change time up to which a commit has seen the worker's files."""
-    # Format version 1 recorded no times.
-    return dataset.change_times.get(worker, -math.inf if dataset.change_times else math.inf)
-
-
-def _get_longest_literal(glob: str) -> str:
-    """Return text that every name has which `glob` matches."""
-    return max(re.split(r"[*?]", glob.partition("[")[0]), key=len)
-
-
-def list_committed_names(block: HeldBlock) -> tuple[str, ...]:
-    return (block.path, *block.locations)
-
-
-def match_globs(globs: Sequence[str], names: Iterable[str]) -> bool:
-    """A name also matches itself, even if it has characters that are special in a glob."""
-    return any(name == glob or fnmatchcase(name, glob) for name in names for glob in globs)
 
 
 def find_conflicts(difference: Difference) -> dict[str, list[HeldBlock]]:

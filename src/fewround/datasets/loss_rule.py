@@ -3,12 +3,8 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from fewround.datasets.difference import (
-    Difference,
-    get_commit_time,
-    list_committed_names,
-    match_globs,
-)
+from fewround.datasets.difference import Difference
+from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.obstacles import (
     create_block_obstacle,
     create_deletion_obstacle,
@@ -105,7 +101,7 @@ def _check_omitted_files(difference: Difference) -> Iterator[Obstacle]:
     omitted = {
         key
         for key, worker, changed_at in replicas.iterate_copies(difference.tombstones)
-        if changed_at > get_commit_time(difference.dataset, worker)
+        if changed_at > difference.dataset.get_commit_time(worker)
         and displaced.isdisjoint(difference.get_locations(key))
     }
     for key in (difference.kept - difference.superseded) & replicas.whole.keys():

@@ -4,7 +4,8 @@ from enum import Enum
 
 from msgspec.structs import replace
 
-from fewround.datasets.difference import Difference, list_committed_names
+from fewround.datasets.difference import Difference
+from fewround.datasets.globs import list_committed_names
 from fewround.errors import abbreviate_names
 from fewround.protocol.commit import Obstacle, ObstacleCode
 

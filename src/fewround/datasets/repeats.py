@@ -13,8 +13,9 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.datasets.difference import Difference, list_committed_names, match_globs
+from fewround.datasets.difference import Difference
 from fewround.datasets.equal_files import find_compactions, find_equal_files
+from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.hash_index import HashIndex
 from fewround.datasets.hash_runs import Indices
 from fewround.datasets.independence import (

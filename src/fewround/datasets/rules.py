@@ -11,12 +11,8 @@ from itertools import islice
 from msgspec.structs import replace
 
 from fewround.datasets.delivery_rule import check_finished_delivery
-from fewround.datasets.difference import (
-    Difference,
-    find_conflicts,
-    list_committed_names,
-    match_globs,
-)
+from fewround.datasets.difference import Difference, find_conflicts
+from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.loss_rule import check_stated_loss
 from fewround.datasets.obstacles import create_block_obstacle, create_obstacle, report_blocks
 from fewround.datasets.remedies import add_options

@@ -23,6 +23,7 @@ from fewround.protocol.hash_samples import (
     HashSample,
     HashSettings,
     add_rate_margin,
+    compute_search_digest,
     pack_counts,
 )
 from fewround.protocol.rows import Batch, Column
@@ -102,7 +103,7 @@ def sample_row_hashes(
         raise RefusalError("invalid_value", f"{mistyped_names[0]!r} does not have its type.")
     hashes, samples, stop = hash_rows(columns, batch.row_count, settings.salt), [], 0
     is_found = _find_hashes(hashes, np.array(search_hashes, np.uint64)) if search_hashes else None
-    search_digest = sum(search_hashes) % HASH_LIMIT
+    search_digest = compute_search_digest(search_hashes)
     for _, first_row, stop_row in batch.list_ranges():
         rows = slice(stop, stop := stop + stop_row - first_row)
         found = () if is_found is None else np.unique(hashes[rows][is_found[rows]]).tolist()

@@ -43,7 +43,7 @@ class HashSample(Struct, frozen=True, array_like=True, gc=False):
     has_identifier: bool = False  # an integer or text column differs in all of many examined rows
     lowest_hashes: tuple[Hash, ...] = ()  # up to `LOWEST_HASH_COUNT`, whatever `maximum_hash` is
     found_hashes: tuple[Hash, ...] = ()  # the request's `search_hashes` that these rows have
-    search_digest: Hash = 0  # the sum of those `search_hashes`, modulo `HASH_LIMIT`
+    search_digest: Hash = 0  # `compute_search_digest` of those `search_hashes`
     mistyped_columns: tuple[str, ...] = ()  # they do not convert, and are hashed as stored
 
     def __post_init__(self) -> None:
@@ -64,6 +64,10 @@ class HashSample(Struct, frozen=True, array_like=True, gc=False):
         size = int(self.hashes.searchsorted(np.uint64(maximum_hash), "right"))
         hashes, counts = self.packed_hashes[: 8 * size], self.packed_counts[:size]
         return replace(self, maximum_hash=maximum_hash, packed_hashes=hashes, packed_counts=counts)
+
+
+def compute_search_digest(search_hashes: tuple[int, ...]) -> int:
+    return sum(search_hashes) % HASH_LIMIT
 
 
 def add_rate_margin(maximum_hash: int) -> int:

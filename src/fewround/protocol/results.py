@@ -381,7 +381,7 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
     term_tests: list[TermTest]
     covariance: list[list[float | None]] | None  # None for a coefficient without an error
     merged_levels: list[MergedLevel]
-    design: dict[str, Any]  # a `Design`, which `model.saved.load_model` validates
+    design: dict[str, Any]  # a `Design`, which `design.saved.load_model` validates
     manifest: FitManifest
     changes: RefitChanges | None = None  # of a refit, or of a fit with `previous`
     # None in results of 0.2.0, which estimated the dispersion by other rules (docs/results.md).

@@ -24,7 +24,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     snapshot: Identifier
     options: FitOptions
     model: ModelSpecification
-    design: dict[str, Any]  # a `Design`, which `model.saved.load_model` validates
+    design: dict[str, Any]  # a `Design`, which `design.saved.load_model` validates
     coefficients: list[SavedCoefficient]
     approved_levels: dict[str, list[Label]] = {}  # see `RefitEntry`
     basis: SavedBasis | None = None

@@ -28,6 +28,7 @@ from fewround.cache_files import (
     write_cache_file,
 )
 from fewround.protocol.datasets import RowRange
+from fewround.storage.checksums import prefetch_file
 
 _MINIMUM_FREE_BYTES = 2**28  # no segment is saved on a disk with less free space
 _MAXIMUM_PREFETCH_BYTES = 2**27  # that `prefetch_store` reads at a worker's start
@@ -109,7 +110,7 @@ class BlockResults:
         for level in sorted({name.level for name in names}, reverse=True):
             candidates = [x for x in names if x.level == level and x.first_range in classes]
             for name in candidates:  # all reads are queued at once, for an empty page cache
-                _prefetch_file(f"{self._directory}/{name.text}")
+                prefetch_file(f"{self._directory}/{name.text}")
             for name in candidates:
                 if name.first_range in classes and (segment := self._load_segment(name)):
                     expected = classes[name.first_range]
@@ -186,7 +187,7 @@ def prefetch_store(root: Path) -> None:
     byte_count = 0
     for directory in sorted(root.glob("*"), key=_get_age):
         for path in sorted(directory.glob("*"), reverse=True):  # the highest level first
-            if (byte_count := byte_count + _prefetch_file(path)) > _MAXIMUM_PREFETCH_BYTES:
+            if (byte_count := byte_count + prefetch_file(path)) > _MAXIMUM_PREFETCH_BYTES:
                 return
 
 
@@ -213,14 +214,6 @@ def _evict_directories(root: Path, new_directory: Path) -> None:
 
 def _get_purpose(directory: Path) -> str:
     return directory.name.partition("-")[0]
-
-
-def _prefetch_file(path: Path | str) -> int:
-    """Return the file's size, or 0 if it cannot be opened."""
-    with suppress(OSError), open(path, "rb", buffering=0) as file:  # noqa: PTH123
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_WILLNEED)
-        return file.seek(0, os.SEEK_END)
-    return 0
 
 
 def _get_age(path: Path) -> float:

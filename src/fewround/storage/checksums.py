@@ -45,11 +45,14 @@ def open_regular_file(path: Path | str) -> Iterator[int]:
         os.close(descriptor)
 
 
-def prefetch_file(path: Path | str) -> None:
-    """Have the kernel read a file in the background."""
+def prefetch_file(path: Path | str) -> int:
+    """Have the kernel read a file in the background. Return its size, or 0 after an error."""
     with suppress(OSError), open_regular_file(path) as descriptor:
-        for offset in range(0, os.fstat(descriptor).st_size, _PREFETCH_STEP_BYTES):
+        size = os.fstat(descriptor).st_size
+        for offset in range(0, size, _PREFETCH_STEP_BYTES):
             os.posix_fadvise(descriptor, offset, _PREFETCH_STEP_BYTES, os.POSIX_FADV_WILLNEED)
+        return size
+    return 0
 
 
 def hash_file(

@@ -1,5 +1,6 @@
 """The values that the store holds, encoded as MessagePack, and their keys."""
 
+import math
 from itertools import dropwhile
 
 import xxhash
@@ -110,6 +111,11 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     sequence: int = 0  # of the last log entry; an entry that changes only holders has no snapshot
     checkpoint_sequence: int = 0
     replay_cost: int = 0  # of the log entries after the checkpoint, in blocks
+
+    def get_commit_time(self, worker: str) -> float:
+        """Return the status change time up to which a commit has seen the worker's files."""
+        # Format version 1 recorded no times.
+        return self.change_times.get(worker, -math.inf if self.change_times else math.inf)
 
     def get_schema(self, snapshot_id: str | None) -> Schema | None:
         """Return None for no snapshot, and for one that a release before 0.4.0 committed."""

@@ -15,10 +15,10 @@ from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.hash_samples import (
     HASH_FORMAT,
-    HASH_LIMIT,
     HashSample,
     HashSettings,
     add_rate_margin,
+    compute_search_digest,
     merge_hash_samples,
 )
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
@@ -82,7 +82,7 @@ class HashSampleService:
         if not request.reads_files:
             block_ids = {rows[0] for rows in ranges}
             ranges = tuple(rows for rows in samples if rows[0] in block_ids)
-        search_digest = sum(request.search_hashes) % HASH_LIMIT
+        search_digest = compute_search_digest(request.search_hashes)
         return {
             rows: sample.truncate(add_rate_margin(request.maximum_hash))
             for rows in ranges

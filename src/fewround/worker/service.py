@@ -24,7 +24,7 @@ from fewround.storage.scanner import Scanner
 from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 from fewround.tls import create_worker_context
 from fewround.worker.child import run_child
-from fewround.worker.disk_upkeep import DiskUpkeep
+from fewround.worker.disk_maintenance import DiskMaintenance
 from fewround.worker.engine import Engine, EngineSettings
 from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.idle import IdleQueue
@@ -107,11 +107,11 @@ async def _serve_coordinators(
     loading = warm_up.resume() or inventories.reserve_memory(_LOADING_TIMEOUT_SECONDS)
     if warm_up.row_count <= core_count * _AWAITED_ROWS_PER_CORE:
         await asyncio.wait([loading], timeout=_LOADING_TIMEOUT_SECONDS)
-    disk_upkeep = DiskUpkeep(idle_queue, scanner, settings.create_disk_cache())
-    disk_upkeep.postpone_work()
+    disk_maintenance = DiskMaintenance(idle_queue, scanner, settings.create_disk_cache())
+    disk_maintenance.postpone_work()
 
     def record_task(task: Task) -> None:
-        disk_upkeep.postpone_work()
+        disk_maintenance.postpone_work()
         if pool:
             pool.balance_task(task)
 

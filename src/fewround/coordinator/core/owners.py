@@ -16,9 +16,6 @@ class Owners:
         self._owners = CompactDict[str]()
         self._later_starts: dict[str, set[int]] = {}  # by block id, those above 0
 
-    def get_owner(self, block_id: str, start: int) -> str | None:
-        return self._owners.get_value(xxh3_64_intdigest(block_id.encode(), start))
-
     def list_owners(self, ranges: Sequence[RowRange]) -> list[str | None]:
         return self._owners.list_values(_hash_starts(ranges))
 

@@ -52,7 +52,7 @@ class Factor(Struct, frozen=True, kw_only=True):
     expression: Expression = ONE  # gives each row's label
     missing_label: Label = None  # the label of null rows; None refuses them
     fallback_index: int | None = None  # the level of any other label; None refuses those
-    # The labels of a time factor, earliest first (see `model.periods`). Formats 1 and 2 have None.
+    # The labels of a time factor, earliest first (see `periods.py`). Formats 1 and 2 have None.
     periods: tuple[Label, ...] | None = None
     # The levels that a monotonic term constrains, in their order. Formats 1 and 2 have None.
     monotonic_levels: tuple[Label, ...] | None = None

@@ -27,7 +27,7 @@ class LikelihoodResult:
 
 
 class LikelihoodRequest(DesignRequest[LikelihoodResult], frozen=True):
-    grid_start: int  # the first index on the grid of `model.dispersion_grid`
+    grid_start: int  # the first index on the grid of `families.dispersion_grid`
     grid_length: int  # 0 omits the log-likelihoods
     estimate: FloatArray | None  # None omits the totals
 

@@ -1,4 +1,4 @@
-"""The upkeep of the disk cache: it drops removed blocks, and saves the columns that jobs use.
+"""Maintenance of the disk cache: it drops removed blocks, and saves the columns that jobs use.
 
 It also gives space back while other files fill the disk, whether the worker is idle or not.
 """
@@ -15,7 +15,7 @@ _LISTING_SECONDS = 600.0
 _QUOTA_CHECK_SECONDS = 1.0
 
 
-class DiskUpkeep:
+class DiskMaintenance:
     def __init__(self, queue: IdleQueue, scanner: Scanner, disk_cache: DiskCache) -> None:
         self._queue = queue
         self._scanner = scanner
