@@ -49,6 +49,13 @@ partial score, if workers follow different models, or if most have under 16 clai
   formulas at 40 billion rows, and in 5 if 1% of the rows were missing. Now it does in none.
 - **It used the requested interval.** At 400 million rows per core, memory makes the real one five times as large, so it now comes from the sums.
 - **Dense samples keep the shared anchor.** Its pairs save a round there, so a fit of under 3.2 million rows can have four exchanges.
+- **Tasks that hold one region had wild anchors**, which only the full [study](study.md#the-rerun-for-040) showed. Their cross products
+  are singular, and the part of the marginal effects outside their range was divided by the ridge: an intercept of −3,014. Half of the fits
+  did not converge, the pilot was up to 10¹⁴ standard errors off, and up to five refinements repaired it. The anchor is now
+  solved again for its fitted values, which fixed the sorted variant but not the partitioned one. So biased pairs with an unconverged fit
+  are also repeated around the shared anchor.
+- **The test for a dense sample used the requested interval.** A task of 10,000 rows keeps all of them at any interval. On 800 such tasks
+  own anchors left a drift of 3.4 instead of 0.19, and cost a round. The sample's real share now counts too.
 
 ## Quorums
 

@@ -48,6 +48,21 @@ def test_default_pilot_of_the_study_is_that_of_a_fit():
     assert objective.transform @ estimate == pytest.approx(result["manifest"]["pilot"]["estimate"])
 
 
+@pytest.mark.parametrize("variant", ["sorted", "partitioned"])
+def test_tasks_with_singular_cross_products_need_no_refinement(variant):
+    setting = create_setting(("cells", 8, 5_000_000), 0.1, variant)
+    pilot = run_replicate(setting, 0, ["default"])["pilots"]["default"]
+    assert pilot["unconverged_fit_count"] == 0
+    assert "refinement" not in pilot["exchange_counts"]
+    assert ("pilot" in pilot["exchange_counts"]) == (variant == "partitioned")
+
+
+def test_tasks_too_small_to_sample_fit_around_the_shared_anchor():
+    setting = create_setting(("rows", 8, 10_000), 0.1, "misspecified")
+    pilot = run_replicate(setting, 0, ["interval 16"])["pilots"]["interval 16"]
+    assert pilot["exchange_counts"] == {"summary": 1, "pilot": 1, "round": 1}
+
+
 def test_compressed_form_has_the_sums_and_the_sample_of_its_rows():
     dataset = create_dataset(SMALL_SETTING, 0)
     design, rows = encode_table(dataset.design.specification, dataset.table)

@@ -44,7 +44,12 @@ def compute_anchor(
 
     is_main = _find_main_effects(design, bounds.constant)
     estimate = np.zeros(len(targets))
-    estimate[is_main] = Decomposition(gram[np.ix_(is_main, is_main)]).solve(targets[is_main])
+    decomposition = Decomposition(gram[np.ix_(is_main, is_main)])
+    estimate[is_main] = decomposition.solve(targets[is_main])
+    if ridge is not None:
+        # Marginal effects need not lie in the range of singular cross products, and the rest would
+        # be divided by `ridge`. The fitted values do lie in it, so solve again for those.
+        estimate[is_main] = decomposition.solve((summary.gram @ estimate)[is_main])
     estimate = _limit_variables(bounds, estimate)
     estimate -= bounds.constant * (estimate @ column_weights / total)
     if family.link == "log":

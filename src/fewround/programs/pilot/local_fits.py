@@ -21,6 +21,9 @@ from fewround.protocol.exchange import Steps, run_exchange
 
 # A sample of at most this share of the rows is sparse: a refinement on it is worth an exchange.
 _SPARSE_SAMPLE_SHARE = 0.125
+# Small tasks keep most of their rows at any interval. Above this share, the noise of their own
+# anchors exceeds that of the sample, and can cost a round.
+_DENSE_SAMPLE_SHARE = 0.5
 # The summary's local fits may lack this share of the rows that replied, and of those of any cell.
 _UNFITTED_SHARE = 0.2
 
@@ -48,11 +51,14 @@ def solve_summary_fits(objective: Objective, summary: Summary) -> LocalFits | No
     row_count = summary.covered_share * summary.sampling.pooled_row_count
     if sums is None or sums.row_count <= (1 - _UNFITTED_SHARE) * row_count:
         return None
+    if sums.sample_row_count > _DENSE_SAMPLE_SHARE * sums.row_count:
+        return None
     excess = summary.unfitted_weights - _UNFITTED_SHARE * summary.gram @ bounds.constant
     if (bounds.sum_cells(excess)[bounds.is_indicator] > 1e-12 * summary.weight_total).any():
         return None
     solution = solve_pairs(objective, np.zeros(len(objective.transform)), sums.pairs[-1])
-    if not math.isfinite(solution.bias):
+    # A fit that a poor anchor kept from converging can move the solution arbitrarily far.
+    if not solution.bias < (BIAS_LIMIT if sums.unconverged_fit_count else math.inf):
         return None
     return LocalFits(solution.estimate, solution.bias, "extrapolated", True, sums)
 
