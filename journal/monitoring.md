@@ -18,6 +18,10 @@ commit, a broken limit, an old snapshot or an expiring certificate. Replacing a 
 | Scan every five minutes, and after the workers change | Chosen. It holds no commit lock, and discards its result if a commit intervenes |
 | In a commit, look up each under-replicated block in the next snapshot | Replaced: 0.011 s with one absent worker and 0.40 s with 30. Subtracting the tombstones and left-out blocks takes under 0.1 ms |
 
+The periodic scan waits up to five more minutes for a moment without jobs. With 12,000 files, three workers and three coordinators
+on two cores, a scan each second made the median of five fits 0.64 and 0.33 s, against 0.38 and 0.30 s, in two alternating runs.
+No run changed the leader, also while a worker was lost and returned.
+
 Indexing a partition of half the workers would take about a minute each way, and a commit would wait for it. So beyond 131,072
 lost copies the task reports a lower bound from the workers' file counts.
 

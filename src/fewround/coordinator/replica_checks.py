@@ -15,7 +15,10 @@ _MAXIMUM_INDEXED_LOSS_COUNT = 2**17
 
 
 async def check_replicas(leader: Leader) -> NoReturn:
-    """Count periodically, and when the workers have changed for two polls and no job is open."""
+    """Count periodically, and when the workers have changed for two polls.
+
+    Open jobs postpone a count, but a periodic one by at most another `_SCAN_INTERVAL_SECONDS`.
+    """
     observed: object = None
     checked: dict[str, tuple[object, float]] = {}  # by dataset: the workers, and the next scan time
     start_time = time.monotonic()
@@ -23,10 +26,11 @@ async def check_replicas(leader: Leader) -> NoReturn:
         await asyncio.sleep(_POLL_SECONDS)
         responsive = leader.driver.core.registry.list_workers(Liveness.READY, Liveness.LATE)
         workers = leader.admission_count, frozenset(responsive)
-        is_quiet, observed = workers == observed and not leader.jobs.active, workers
+        is_idle, observed = workers == observed and not leader.jobs.active, workers
         for name in list(leader.repository.datasets):
             known, scan_time = checked.get(name, (None, start_time + _SCAN_INTERVAL_SECONDS))
-            is_due = (is_quiet and workers != known) or time.monotonic() > scan_time
+            scan_time += _SCAN_INTERVAL_SECONDS if leader.jobs.active else 0.0
+            is_due = (is_idle and workers != known) or time.monotonic() > scan_time
             if is_due and leader.is_serving and await _update_count(leader, name):
                 checked[name] = workers, time.monotonic() + _SCAN_INTERVAL_SECONDS
 

@@ -17,7 +17,6 @@ from fewround.passes.pilot.stored_rows import HEAD_INTERVAL
 from fewround.passes.pilot.stored_sample import (
     StoredPart,
     add_stored_rows,
-    check_data_errors,
     iterate_parts,
     iterate_stored_rows,
 )
@@ -132,8 +131,7 @@ class RowCache:
         self, source: RowSource, encoder: Encoder, keeps_zero_rows: bool = False
     ) -> Iterator[tuple[Batch, EncodedBatch]]:
         for batch in self.iterate_batches(source, encoder.column_names):
-            encoded, errors = encoder.encode_batch(batch, keeps_zero_rows)
-            check_data_errors(errors)
+            encoded = encoder.encode_valid_batch(batch, keeps_zero_rows)
             if encoded.row_count:
                 yield batch, encoded
 

@@ -16,7 +16,7 @@ from fewround.columns.operations import (
     index_column,
     is_entirely_null,
 )
-from fewround.errors import abbreviate_names, describe_lookalike
+from fewround.errors import RefusalError, abbreviate_names, describe_lookalike
 from fewround.model.design.deferred_columns import DeferredColumns
 from fewround.model.design.design import Design, EncodedBatch, Factor, Input
 from fewround.model.design.periods import has_declared_fallback, map_later_periods
@@ -75,6 +75,12 @@ class Encoder:
             if not errors and (not has_zeros or self._are_within_ranges(rows.variables)):
                 return rows, errors
         return self._encode_rows(batch, self._plan)
+
+    def encode_valid_batch(self, batch: Batch, keeps_zero_rows: bool = False) -> EncodedBatch:
+        """Like `encode_batch`, but raise the first error as a `RefusalError`."""
+        rows, errors = self.encode_batch(batch, keeps_zero_rows)
+        check_data_errors(errors)
+        return rows
 
     def _are_within_ranges(self, columns: Sequence[Column]) -> bool:
         """The argument of a deferred spline is a variable too."""
@@ -200,3 +206,8 @@ def create_scoring_design(design: Design) -> Design:
     """Return `design` for rows to be scored: all are selected, and their response is zero."""
     roles = replace(design.roles, response=None, weights=None, where=None, multipliers=())
     return replace(design, roles=roles)
+
+
+def check_data_errors(errors: Sequence[DataError]) -> None:
+    if errors:
+        raise RefusalError(errors[0].code, errors[0].problem, [errors[0].column])

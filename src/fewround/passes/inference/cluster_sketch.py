@@ -12,7 +12,7 @@ from fewround.errors import RefusalError
 from fewround.model.design.design import EncodedBatch
 from fewround.model.design.encoding import Encoder
 from fewround.model.sketch import SECTION_BUCKET_COUNT, SketchKey, rotate_buckets
-from fewround.passes.inference.clusters import ClusterRequest, encode_rows
+from fewround.passes.inference.clusters import ClusterRequest
 from fewround.passes.inference.dense_sums import add_dense_group_scores, compute_dense_scores
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.hash_samples import Hashes
@@ -91,7 +91,7 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
         retained: list[tuple[EncodedBatch, FloatArray, Hashes]] = []
 
         def add_batch(batch: Batch) -> None:
-            if not (rows := encode_rows(encoder, batch)).row_count:
+            if not (rows := encoder.encode_valid_batch(batch)).row_count:
                 return
             hashes = self.hash_clusters(batch, 0 if self.cluster_hashes else salt)
             scores = compute_scores(design, self.estimate, rows)

@@ -8,7 +8,7 @@ import numpy as np
 from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import create_column
-from fewround.model.design.design import Design, EncodedBatch, Input
+from fewround.model.design.design import Design, Input
 from fewround.model.design.encoding import Encoder
 from fewround.model.design.selection import ColumnPlan, Selection, create_selection_roles
 from fewround.passes.contract import ColumnRequest
@@ -44,13 +44,6 @@ class ClusterRequest(ColumnRequest[Result], frozen=True):
             message = f"The cluster column {name!r} cannot be read from these rows."
             raise RefusalError("invalid_model", message, [name])
         return hash_rows({"": column}, selection.row_count, salt)
-
-
-def encode_rows(encoder: Encoder, batch: Batch) -> EncodedBatch:
-    rows, errors = encoder.encode_batch(batch)
-    if errors:
-        raise RefusalError(errors[0].code, errors[0].problem, [errors[0].column])
-    return rows
 
 
 class ClusterRegistersRequest(ClusterRequest[set[Label]], frozen=True):

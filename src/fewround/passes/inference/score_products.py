@@ -15,7 +15,7 @@ from fewround.model.design.encoding import Encoder
 from fewround.model.families.families import FAMILIES_BY_NAME, get_family
 from fewround.model.matrices import get_triangle_shape, pack_triangle
 from fewround.passes.contract import DesignRequest
-from fewround.passes.inference.clusters import HASH_BITS, ClusterRequest, encode_rows
+from fewround.passes.inference.clusters import HASH_BITS, ClusterRequest
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Batch, Column
 
@@ -62,7 +62,7 @@ class RandomInformationRequest(ClusterRequest[FloatArray], frozen=True):
         accumulators = [SumsAccumulator(design, family, self.estimate, row_count) for _ in result]
 
         def add_batch(batch: Batch) -> None:
-            if not (rows := encode_rows(encoder, batch)).row_count:
+            if not (rows := encoder.encode_valid_batch(batch)).row_count:
                 return
             if design.specification.cluster is None:
                 seed = xxhash.xxh3_64_intdigest(f"{batch.block_id} {batch.start}".encode())

@@ -17,7 +17,6 @@ from fewround.lru import LruCache
 from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Design, EncodedBatch, Roles, Term, find_parameter_indices
 from fewround.model.design.encoding import Encoder
-from fewround.passes.pilot.stored_sample import check_data_errors
 from fewround.passes.shared_cache import compute_key
 from fewround.protocol.rows import Batch, Column
 
@@ -206,6 +205,4 @@ class PartEncoder:
 
 
 def _encode_columns(encoder: Encoder, row_count: int, columns: dict[str, Column]) -> EncodedBatch:
-    batch, errors = encoder.encode_batch(Batch("", 0, row_count, columns, tuple(columns)))
-    check_data_errors(errors)
-    return batch
+    return encoder.encode_valid_batch(Batch("", 0, row_count, columns, tuple(columns)))

@@ -11,10 +11,9 @@ import numpy as np
 
 from fewround.columns.operations import RowIndices, mark_other_rows
 from fewround.columns.row_loops import find_true_indices
-from fewround.errors import RefusalError
 from fewround.kernels.selection import select_rows
 from fewround.model.design.design import Design, EncodedBatch
-from fewround.model.design.encoding import Encoder
+from fewround.model.design.encoding import Encoder, check_data_errors
 from fewround.model.design.selection import ColumnPlan, Selection, restrict_column_types
 from fewround.model.families.families import get_family
 from fewround.passes.pilot.drawn_rows import mark_events
@@ -34,7 +33,6 @@ from fewround.passes.pilot.stored_rows import (
 )
 from fewround.passes.shared_cache import compute_key
 from fewround.passes.stored_results import BlockSource
-from fewround.protocol.aggregate import DataError
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.rows import Batch, Column, RowSource
 from fewround.storage.disk_cache import DiskCache
@@ -213,11 +211,5 @@ def _create_batch(columns: dict[str, Column]) -> Batch:
 def _encode_columns(encoder: Encoder, columns: dict[str, Column]) -> EncodedBatch | None:
     if not (batch := _create_batch(columns)).row_count:
         return None
-    rows, errors = encoder.encode_batch(batch)
-    check_data_errors(errors)
+    rows = encoder.encode_valid_batch(batch)
     return rows if rows.row_count else None
-
-
-def check_data_errors(errors: Sequence[DataError]) -> None:
-    if errors:
-        raise RefusalError(errors[0].code, errors[0].problem, [errors[0].column])
