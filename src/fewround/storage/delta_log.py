@@ -29,6 +29,7 @@ _SUPPORTED_FEATURES = {
     *("columnMapping", "deletionVectors"),  # refused only if the table uses them
 }
 _EXTERNAL_PATH = re.compile(r"/|\.\.(/|$)|[A-Za-z][A-Za-z0-9+.-]*:/")
+_VERSION_NAME = re.compile(r"\d{20}\.json")
 
 
 class LiveFile(NamedTuple):
@@ -73,11 +74,12 @@ def read_delta_log(directory: Path, previous: DeltaLog | None = None) -> DeltaLo
     changed_at = 0.0
     try:
         statuses = _list_statuses(log_directory)
-        changed_at = max(status.st_ctime for status in statuses)
-        signatures = frozenset(map(get_signature, statuses))
+        changed_at = max(status.st_ctime for status in statuses.values())
+        signatures = frozenset(map(get_signature, statuses.values()))
         if previous and previous.signatures == signatures:
             return previous
-        is_recent = any(map(is_timestamp_recent, statuses))
+        is_recent = any(map(is_timestamp_recent, statuses.values()))
+        _check_version_sizes(statuses)
         log = _load_latest_version(directory)
         return replace(log, changed_at=changed_at, signatures=None if is_recent else signatures)
     except ImportError:
@@ -103,13 +105,20 @@ class _UnsupportedFeatureError(Exception):
         super().__init__(f"{feature}, which fewround does not read. {remedy}.")
 
 
-def _list_statuses(log_directory: str) -> list[os.stat_result]:
-    statuses = [Path(log_directory).stat()]
+def _list_statuses(log_directory: str) -> dict[str, os.stat_result]:
+    statuses = {".": Path(log_directory).stat()}
     with os.scandir(log_directory) as entries:
         for entry in entries:
             with suppress(FileNotFoundError):  # a writer's temporary file, or an expired version
-                statuses.append(entry.stat())
+                statuses[entry.name] = entry.stat()
     return statuses
+
+
+def _check_version_sizes(statuses: Mapping[str, os.stat_result]) -> None:
+    """`deltalake` reads the empty file of an interrupted copy as a version without actions."""
+    for name, status in statuses.items():
+        if not status.st_size and _VERSION_NAME.fullmatch(name):
+            raise ValueError(f"{name} is empty")
 
 
 def _load_latest_version(directory: Path) -> DeltaLog:
@@ -143,6 +152,8 @@ def _load_latest_version(directory: Path) -> DeltaLog:
 
 def _decode_path(uri: str) -> str:
     path = posixpath.normpath(unquote(uri, errors="strict"))
+    if "\0" in path:
+        raise ValueError(f"the path {uri!r} has a null character")
     if _EXTERNAL_PATH.match(path):
         raise _UnsupportedFeatureError(
             f"an absolute or external path, as in a shallow clone ({uri})", "Use a deep clone"
