@@ -51,6 +51,12 @@ def test_damaged_submission_never_fails(cluster, formula, options):
             "previous": saved,
             "max_rate_change": 0,
         },
+        {
+            "kind": "refit",
+            "fit": saved,
+            "client": "a",
+            "commit": {"files": {}, "incremental": True},
+        },
         {"kind": "evaluate", "fit": saved, "holdout": "age > 50", "by": ["area"]},
         {"kind": "terms", "fit": saved, "add": ["C(area)"]},
         {"kind": "recompute", "fit": saved | {"penalty": fit.document.get("penalty")}},
@@ -71,6 +77,11 @@ def test_damaged_submission_never_fails(cluster, formula, options):
             "/v1/datasets/claims/commits",
             {"dry_run": True, "files": {"a": "0" * 32}, "allow_repeats": ["["], "parent": "none"}
             | {"idempotency_key": "night", "expect_rows": 0, "remove": ["a"]},
+        ),
+        (
+            "/v1/datasets/claims/commits",
+            {"dry_run": True, "files": {"w0:0.parquet": None}, "incremental": True}
+            | {"column_types": {"age": "number", "area": "A<B"}, "remove": ["1.parquet"]},
         ),
     ],
 )

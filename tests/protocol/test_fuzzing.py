@@ -61,20 +61,25 @@ def samples():
         errors=[DataError("null_value", "x", "problem")],
         samples=[(ranges[0], sample)],
     )
-    inventory = Inventory((FileEntry("a", "0" * 32, 5, 1.0),))
+    inventory = Inventory((FileEntry("a", "0" * 32, 5, 1.0, is_live=True),), schemas=(b"\x80",))
+    delta = messages.InventoryDelta("earlier", ("b",), 1)
     return {
         "worker": [
             messages.Registration(None, ("0" * 32,)),
             messages.Contribution(TOKEN, 0, 10, 0.1, aggregate),
             messages.ScanReply(1, "claims", None, 0.0, "version", inventory),
+            messages.ScanReply(1, "claims", None, 0.0, "version", inventory, delta=delta),
+            messages.OwnRanges("claims", ranges, ranges),
             messages.TaskFailure(TOKEN, 0, None, "cause"),
-            messages.Heartbeat((messages.TaskProgress("job", 1, 0, 0.5, 3),)),
+            messages.Heartbeat((messages.TaskProgress("job", 1, 0, 0.5, 3),), True, 1.0),
             messages.Release(TOKEN, 0, ranges),
         ],
         "coordinator": [
             messages.Scan(1, "claims", None, "job"),
             messages.Task(TOKEN, 0, (0, 1.0), "claims", (("0" * 32, 0, 5),), msgspec.Raw(b"\x80")),
             messages.Cancellation(TOKEN, 0),
+            messages.HeartbeatRequest(1.0),
+            messages.PreparationRequest("job", "claims", (msgspec.Raw(b"\x80"),)),
             messages.ReleaseRequest(TOKEN, 0, ranges),
         ],
         "request": [*requests.values(), HashRequest(HashSettings(1, ("a",)), 9, (2,))],

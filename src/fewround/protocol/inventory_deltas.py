@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.protocol.codec import encode_value
-from fewround.protocol.datasets import FileEntry
+from fewround.protocol.datasets import FileEntry, Inventory
 from fewround.protocol.file_table import FileTable, compare_files, compute_files_digest
 from fewround.protocol.messages import InventoryDelta, ScanReply
+from fewround.protocol.schema import decode_schema
 
 
 class InventoryDeltas:
@@ -39,11 +40,12 @@ class InventoryDeltas:
     def unpack_reply(self, reply: ScanReply) -> ScanReply:
         """Return `reply` with all files, as a `FileTable`.
 
-        Raise `ValueError` if its delta does not yield the worker's files. The connection then
-        closes, and the first inventory on the next one is whole.
+        Raise `ValueError` if its delta does not yield the worker's files, or a schema is invalid.
+        The connection then closes, and the first inventory on the next one is whole.
         """
         if (inventory := reply.inventory) is None:
             return reply
+        _check_schemas(inventory)
         if delta := reply.delta:
             version, files = self._received.get(reply.dataset, (None, FileTable()))
             if version != delta.base_version:
@@ -57,6 +59,14 @@ class InventoryDeltas:
         if not (delta or _is_in_path_order(inventory.files)):
             return reply
         return replace(reply, inventory=replace(inventory, files=files), delta=None)
+
+
+def _check_schemas(inventory: Inventory) -> None:
+    for content in filter(None, inventory.schemas):  # one that no file has any more is empty
+        decode_schema(content)
+    schema_count = len(inventory.schemas)
+    if schema_count and any(file.schema_index >= schema_count for file in inventory.files):
+        raise ValueError(f"a file's schema_index exceeds the inventory's {schema_count} schemas")
 
 
 def _is_in_path_order(files: Sequence[FileEntry]) -> bool:
