@@ -54,7 +54,9 @@ if [[ $previous ]]; then
     else
         command+=(--previous "$published")
     fi
-    limits=(--max-rate-change "${MAX_RATE_CHANGE:-0.05}" --max-delivery-ratio "${MAX_DELIVERY_RATIO:-1.5}")
+    limits=(--max-rate-change "${MAX_RATE_CHANGE:-0.05}")
+    # Unlike the default, an explicit ratio is broken if a restored store lacks that night's snapshot.
+    limits+=(${MAX_DELIVERY_RATIO:+--max-delivery-ratio "$MAX_DELIVERY_RATIO"})
     command+=("${limits[@]}")
     origin+=" $(sha256sum <"$published") ${limits[*]}"
 else

@@ -273,4 +273,9 @@ def test_nightly_script_refits_and_withholds_a_large_rate_change(cluster, tmp_pa
     assert run_night("11", 14_000) == second
     assert "refit" not in run_night("13", 16_000, NEW_FIT="1")["manifest"]
     model.write_text('formula = "claims ~ age"\nexposure = "exposure"\n')
-    assert len(accept_night("14", 16_000)["coefficients"]) == 2
+    last = accept_night("14", 16_000)
+    assert len(last["coefficients"]) == 2
+    last["manifest"]["snapshot"] = "0" * 16  # as after the restore of an earlier backup
+    (directory / "14.json").write_text(json.dumps(last))
+    run_night("15", 16_000, exit_code=3, MAX_DELIVERY_RATIO="2")
+    assert run_night("15", 16_000)["changes"]["new_blocks"] is None
