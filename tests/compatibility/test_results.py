@@ -1,6 +1,7 @@
 """Result files of each format version are usable without a cluster."""
 
 import json
+from itertools import product
 
 import msgspec
 import numpy as np
@@ -11,12 +12,17 @@ from fewround import ClientError, Fit
 from fewround.cli.main import main
 from fewround.protocol.results import EvaluationResult, FitResult, convert_to_document
 from fewround.protocol.selection_results import DescriptionResult, TermsResult
-from tests.support.fixtures import FITS, FORMAT_1, FORMAT_2, get_result_path, read_result
+from tests.support.fixtures import FITS, FORMAT_1, FORMAT_2, FORMAT_3, get_result_path, read_result
 
 ALL_FITS = [(directory, name) for directory, names in FITS.items() for name in names]
 OTHER_RESULTS = [(FORMAT_1, "evaluation")]
-OTHER_RESULTS += [(FORMAT_2, name) for name in ("evaluation", "terms", "description")]
-PREDICTED_ROWS = {FORMAT_1: slice(20), FORMAT_2: slice(None, None, 20)}
+OTHER_RESULTS += product((FORMAT_2, FORMAT_3), ("evaluation", "terms", "description"))
+OTHER_RESULTS += [(FORMAT_3, "night")]
+PREDICTED_ROWS = {
+    FORMAT_1: slice(20),
+    FORMAT_2: slice(None, None, 20),
+    FORMAT_3: slice(None, None, 20),
+}
 
 
 def format_id(value):
@@ -78,6 +84,12 @@ def test_comparison_finds_the_rewritten_block(directory, capsys):
     run_main("compare", first, second, "--json")
     rewritten = json.loads(capsys.readouterr().out)["blocks"]["rewritten"]
     assert [block["path"] for block in rewritten] == ["year=2031/d.parquet"]
+
+
+def test_compact_result_verifies_and_has_the_summary_of_the_full_one():
+    compact = Fit.load(FORMAT_3 / "expected/night-compact.json")
+    assert compact.verify() == []
+    assert compact.summary() == Fit.load(get_result_path("night", FORMAT_3)).summary()
 
 
 @for_each_format

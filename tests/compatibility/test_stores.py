@@ -7,18 +7,19 @@ import zipfile
 import pyarrow.parquet as pq
 import pytest
 
-from fewround import Fit
+from fewround import ClientError, Fit
 from fewround.client.errors import CommitRefusedError
 from fewround.store.fenced_store import decode_head
 from fewround.store.records import STORE_FORMAT_VERSION
 from fewround.store.revision_file import RevisionFile
 from tests.support.cluster import run_cluster, run_command
-from tests.support.fixtures import FITS, FORMAT_1, FORMAT_2, get_result_path, read_result
+from tests.support.fixtures import FITS, FORMAT_1, FORMAT_2, FORMAT_3, get_result_path, read_result
 from tests.support.manifests import convert_to_compact
 
 SOURCES = [(FORMAT_1, source) for source in ("store", "backup-in-sqlite", "backup-in-etcd")]
 SOURCES += [(FORMAT_2, "store"), (FORMAT_2, "backup-in-etcd")]
-RESULT_COUNTS = {FORMAT_1: 9, FORMAT_2: 17}
+SOURCES += [(FORMAT_3, "store"), (FORMAT_3, "backup-in-etcd")]
+RESULT_COUNTS = {FORMAT_1: 9, FORMAT_2: 17, FORMAT_3: 18}
 
 
 def read_expected_dataset(directory):
@@ -99,6 +100,13 @@ def test_snapshots_tombstones_and_pieces_are_unchanged(cluster, directory):
     assert cluster.client.commit_dataset("claims")["snapshot"] == expected["snapshot"]
 
 
+def test_commit_without_changes_keeps_its_key(cluster, directory):
+    """Earlier formats did not store such a key."""
+    options = {"expect_rows": 1599, "idempotency_key": "unchanged"}
+    with pytest.raises(ClientError, match="key" if directory == FORMAT_3 else "1,599"):
+        cluster.client.commit_dataset("claims", **options)
+
+
 def test_first_commit_compares_rows_with_the_stored_snapshot(cluster):
     partition = cluster.data_root / "first/claims/year=2031"
     table = pq.ParquetFile(partition / "b.parquet").read()
@@ -144,6 +152,7 @@ def test_stored_fits_refit(cluster, directory):
         refit = cluster.client.refit(stored["job_id"])
         expected = [row["estimate"] for row in stored["coefficients"]]
         assert list(refit.params) == pytest.approx(expected, rel=1e-3, abs=5e-3), name
+        assert refit.result.manifest.refit.full_read_cause != "levels", name
 
 
 def test_stored_fit_evaluates(cluster, directory):

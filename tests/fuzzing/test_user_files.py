@@ -1,4 +1,4 @@
-"""A damaged model file, list of files, CSV file or result gives a value or a message."""
+"""A damaged model, configuration, file list, CSV file or result gives a value or a message."""
 
 import contextlib
 import json
@@ -12,10 +12,13 @@ from fewround import ClientError, Fit, RefusalError
 from fewround.cli.arguments import UsageError
 from fewround.cli.fit_command import MODEL_PARSERS
 from fewround.cli.input_files import read_file_list, read_model_file
+from fewround.cli.node_commands import load_coordinator_configuration
+from fewround.coordinator.access.tokens import authenticate_client
 from fewround.protocol.specification import ModelSpecification
 from fewround.tabular.csv_cells import CsvFormat
 from fewround.tabular.table_files import read_table
 from tests.support.combinations import RICH_MODELS, create_rows, refit_on_sources, verify_on_frame
+from tests.support.fixtures import FORMAT_3
 from tests.support.fuzzing import damage_document, draw_edits, mutate_text, scale_count
 from tests.support.rows import create_source
 
@@ -58,8 +61,29 @@ def test_damaged_file_list_gives_paths_or_a_usage_error(tmp_path):
     for _ in range(scale_count(500)):
         (tmp_path / "list").write_bytes(mutate_text(text, FRAGMENTS, generator))
         with contextlib.suppress(UsageError):
-            files = read_file_list(tmp_path / "list")
+            files = read_file_list(tmp_path / "list", may_be_empty=generator.random() < 0.5)
             assert {len(value) for value in files.values() if value} <= {32}
+
+
+def test_damaged_token_list_gives_no_further_rights_and_no_error_quotes_a_token(tmp_path):
+    generator, path, accepted_count = random.Random(0), tmp_path / "coordinator.toml", 0
+    settings = b'name = "a"\nhost = "localhost"\nport = 1\nstate_directory = "."\n'
+    settings += b'client_tokens = ["client"]\nworker_tokens = ["worker"]\n'
+    token = "0f" * 32
+    text = f'named_tokens = [{{name = "bob", role = "read", token = "{token}"}}]\n'.encode()
+    for _ in range(scale_count(500)):
+        path.write_bytes(settings + mutate_text(text, FRAGMENTS, generator))
+        try:
+            configuration = load_coordinator_configuration(path)
+        except UsageError as error:
+            assert token[:16] not in str(error)
+            continue
+        for named in configuration.named_tokens:
+            assert (
+                authenticate_client(f"Bearer {named.token}".encode(), configuration).role == "read"
+            )
+            accepted_count += 1
+    assert accepted_count > scale_count(20)
 
 
 def test_damaged_dates_and_numbers_give_every_row_or_a_refusal(tmp_path):
@@ -97,6 +121,24 @@ def test_damaged_result_gives_figures_or_a_message(formula, options, is_refit):
             try:
                 use(Fit(content))
             except (ClientError, RefusalError):
+                pass
+            except Exception as error:
+                failures.append((path, value, error))
+    assert failures == []
+
+
+def test_damaged_compact_result_gives_figures_or_a_message():
+    original, failures = Fit.load(FORMAT_3 / "expected/night-compact.json"), []
+    fields = {key: original.document[key] for key in ("manifest", "changes")}
+    for path, value in draw_edits(fields, 60, random.Random(0)):
+        content = json.dumps(damage_document(original.document, path, value)).encode()
+        for use in (
+            lambda fit: (fit.summary(), fit.verify(), fit.render_report()),
+            lambda fit: (fit.render_comparison(original), original.compare(fit)),
+        ):
+            try:
+                use(Fit(content))
+            except ClientError:
                 pass
             except Exception as error:
                 failures.append((path, value, error))

@@ -92,9 +92,12 @@ class FencedStore:
 
     async def read_records(self, prefix: str, record_type: type[_Record]) -> dict[str, _Record]:
         """Return the records under `prefix`, in key order, by the rest of their keys."""
-        decode = msgspec.msgpack.Decoder(record_type).decode
         pages = self._store.iterate_range(prefix, get_prefix_stop(prefix), _RECORD_PAGE_SIZE)
-        return {key[len(prefix) :]: decode(value) async for page in pages for key, value in page}
+        return {
+            key[len(prefix) :]: _decode_record(key, value, record_type)
+            async for page in pages
+            for key, value in page
+        }
 
     async def read_blobs(self, first_prefix: str, last_prefix: str) -> list[bytes]:
         """Return the content of the blobs from `first_prefix` to `last_prefix`, inclusive."""
@@ -105,9 +108,7 @@ class FencedStore:
         try:
             return await asyncio.to_thread(_decompress_blobs, chunks)
         except zstandard.ZstdError as error:
-            raise StoreFormatError(
-                f"The store's entry {first_prefix} is corrupt: {error}. Restore a backup."
-            ) from error
+            raise _create_corruption_error(first_prefix, error) from error
 
     async def write(
         self,
@@ -161,13 +162,24 @@ async def read_head(store: Store) -> Head | None:
 
 
 def decode_head(content: bytes) -> Head:
-    version = msgspec.msgpack.decode(content)["format_version"]
+    version = _decode_record(HEAD_KEY, content, dict[str, object]).get("format_version")
     if version not in range(1, STORE_FORMAT_VERSION + 1):
         raise StoreFormatError(
             f"The store has format version {version}, and this release of fewround reads up to "
             f"version {STORE_FORMAT_VERSION}. Use the release that wrote it, or a later one."
         )
-    return msgspec.msgpack.decode(content, type=Head)
+    return _decode_record(HEAD_KEY, content, Head)
+
+
+def _decode_record(key: str, content: bytes, record_type: type[_Record]) -> _Record:
+    try:
+        return msgspec.msgpack.decode(content, type=record_type)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise _create_corruption_error(key, error) from error
+
+
+def _create_corruption_error(key: str, cause: Exception) -> StoreFormatError:
+    return StoreFormatError(f"The store's entry {key} is corrupt: {cause}. Restore a backup.")
 
 
 def group_entries(

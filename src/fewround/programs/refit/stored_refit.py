@@ -147,7 +147,9 @@ class StoredRefit:
                 return (basis, mapping), self._rounds[0]
             estimate = mapping.project_estimate(basis, convert_start(design, self._start))
         else:
-            self.full_read_cause = "levels" if basis else "first_refit"
+            # A design also differs if an upgrade or a commit has changed its column types.
+            has_other_levels = design.parameter_names != self._design.parameter_names
+            self.full_read_cause = "levels" if basis and has_other_levels else "first_refit"
             summary = yield from summarize_rows(design, choose_sampling(Settings(), row_count))
             if not (summary.response_total > 0 and summary.weight_total > 0):
                 return None
