@@ -142,7 +142,7 @@ def concatenate_columns(parts: Sequence[Column]) -> Column | None:
         entries = get_entries(part)
         if part.kind == "string":
             indices = [labels.setdefault(label, len(labels)) for label in entries.tolist()]
-            entries = np.array(indices, np.uint32)
+            entries = np.array(indices, np.min_scalar_type(len(labels)))
         arrays.append(expand_entries(part, entries))
     dtype = np.result_type(*{array.dtype for array in arrays})
     values = np.concatenate(arrays, out=allocate_array(sum(map(len, arrays)), dtype))

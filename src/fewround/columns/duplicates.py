@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.columns.memory import allocate_array
+from fewround.columns.memory import allocate_array, fault_in_pages
 from fewround.columns.row_loops import find_true_indices, prefetch_entry, view_bits
 from fewround.jit import define_kernel
 from fewround.protocol.aggregate import FloatArray
@@ -23,7 +23,9 @@ def merge_duplicates(
     Rows are compared in full, so a hash collision only leaves equal rows unmerged.
     """
     columns = list(map(view_bits, arrays))
-    table = allocate_array(len(weights) * 3 // 2 + 1, np.uint64)
+    slot_count = len(weights) * 3 // 2 + 1
+    fault_in_pages(8 * slot_count, check_interrupt)
+    table = allocate_array(slot_count, np.uint64)
     table.fill(0)
     for start in range(0, len(weights), _TILE_ROW_COUNT):
         check_interrupt()

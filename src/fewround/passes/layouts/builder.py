@@ -11,7 +11,7 @@ import numpy as np
 from fewround.columns.construction import concatenate_columns, slice_column
 from fewround.columns.duplicates import merge_duplicates
 from fewround.columns.hashing import hash_rows
-from fewround.columns.memory import allocate_array
+from fewround.columns.memory import allocate_array, fault_in_pages
 from fewround.columns.operations import (
     RowIndices,
     find_nonzero_rows,
@@ -89,9 +89,11 @@ class _Merger:
             return
         columns = {}
         for key in list(self.batches[0].columns):
-            self.check_interrupt()
+            byte_count = sum(rows.columns[key].values.nbytes for rows in self.batches)
+            fault_in_pages(byte_count, self.check_interrupt)
             columns[key] = _join_columns([rows.columns.pop(key) for rows in self.batches])
         parts = [rows.weights for rows in self.batches]
+        fault_in_pages(sum(part.nbytes for part in parts), self.check_interrupt)
         weights = np.concatenate(parts, out=allocate_array(sum(map(len, parts)), np.float64))
         del parts
         self.batches = [_Rows(columns, weights)]

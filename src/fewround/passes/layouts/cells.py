@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.columns.memory import allocate_array, copy_array
+from fewround.columns.memory import allocate_array, copy_array, fault_in_pages
 from fewround.columns.operations import RowIndices, get_entries, select_rows
 from fewround.columns.row_loops import gather_entries, prefetch_entry
 from fewround.jit import define_allocating_kernel, define_kernel
@@ -141,6 +141,7 @@ def _partition_rows(
     chunks = [slice(row, row + _CHUNK_ROW_COUNT) for row in range(0, row_count, _CHUNK_ROW_COUNT)]
     for rows in chunks:
         counts += np.bincount(codes[-1][rows], minlength=len(counts))
+    fault_in_pages(8 * row_count, check_interrupt)
     keys, starts = allocate_array(row_count, np.uint64), counts.cumsum() - counts
     cursors = starts.copy()
     for rows in chunks:
