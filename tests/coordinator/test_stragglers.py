@@ -344,6 +344,27 @@ def test_long_absence_gives_the_rows_to_the_replicas():
     assert sum(map(len, get_own_ranges(cluster, "job").values())) == len(BLOCKS)
 
 
+@pytest.mark.parametrize(("work_share", "seconds"), [(0.5, 0.1), (1.5, 0.3), (0.1, 5.0)])
+def test_layout_does_not_change_the_speed_of_a_worker(cluster, work_share, seconds):
+    cluster.start_exchange()
+    complete_all_tasks(cluster)
+    task = leave_slow_task(cluster)
+    row_count = count_rows(task.ranges)
+    saved_count = round((1 - work_share) * row_count)
+    reply = Contribution(task.token, task.index, row_count, seconds, Aggregate(), (), saved_count)
+    cluster.send("slow", reply)
+    assert len(cluster.outputs) == 2
+    assert cluster.core.registry.speeds.get("slow", 1.0) == pytest.approx(1.0)
+
+
+def test_slow_worker_loses_its_last_files(cluster):
+    before = sorted(cluster.start_exchange("first")["slow"].ranges)
+    cluster.core.registry.speeds["slow"] = 0.4
+    after = sorted(cluster.start_exchange()["slow"].ranges)
+    assert 0 < len(after) < len(before)
+    assert after == before[: len(after)]
+
+
 def test_pause_does_not_lower_the_speed_of_a_worker(cluster):
     cluster.start_exchange()
     complete_all_tasks(cluster)

@@ -345,6 +345,11 @@ async def test_moved_file_neither_divides_nor_rebuilds_cells(tmp_path, monkeypat
         await site.wait_for_builds()
     assert plan.groups == [site.ranges]
     assert not decoded
+    replies = [
+        await site.service.run_task(site.create_task(request, site.ranges[i:])) for i in (0, 1)
+    ]
+    whole, fewer = (reply.row_count - reply.saved_row_count for reply in replies)
+    assert 0 < whole == fewer < replies[0].row_count
     site.data.write_file("0", site.tables[0].slice(1).to_pydict())
     await site.build_layouts(request, site.ranges[1:])
     assert plan.groups == [site.ranges[1:]]

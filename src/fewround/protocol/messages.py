@@ -1,12 +1,13 @@
 """Messages on the WebSocket between a worker and a coordinator."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Annotated
 
 from msgspec import Meta, Raw, Struct
+from msgspec.structs import replace
 
-from fewround.protocol.aggregate import Aggregate
+from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from fewround.protocol.codec import create_decoder
 from fewround.protocol.datasets import Inventory, StoreRevision
 from fewround.protocol.datasets import RowRange as RowRange
@@ -164,11 +165,25 @@ class Contribution(_Message, frozen=True):
     seconds: float  # of computation, without time spent waiting for other tasks
     aggregate: Aggregate
     released_ranges: tuple[RowRange, ...] = ()  # the task's ranges that `aggregate` lacks
+    saved_row_count: int = 0  # by layouts: the work was that of `row_count` less this many rows
 
     def __post_init__(self) -> None:
         numbers = (self.seconds, *self.aggregate.maxima)
         if not all(map(math.isfinite, numbers)):
             raise ValueError("contribution has a value that is not finite")
+
+
+def merge_contributions(replies: Sequence[Contribution], seconds: float) -> Contribution:
+    """Return the reply of a task whose parts gave `replies`."""
+    if len(replies) == 1:
+        return replace(replies[0], seconds=seconds)
+    return replace(
+        replies[0],
+        row_count=sum(reply.row_count for reply in replies),
+        seconds=seconds,
+        aggregate=merge_aggregates([reply.aggregate for reply in replies]),
+        saved_row_count=sum(reply.saved_row_count for reply in replies),
+    )
 
 
 class TaskFailure(_Message, frozen=True):

@@ -82,13 +82,16 @@ class LayoutCache:
         ranges: Sequence[RowRange],
         source: RowSource,
         read_rows: Callable[[Request[Any], Sequence[RowRange]], Aggregate],
-    ) -> Aggregate:
-        """`source` has the rows of `ranges`. `read_rows` runs a request without layouts."""
+    ) -> tuple[Aggregate, int]:
+        """Return the result and its `Contribution.saved_row_count`.
+
+        `source` has the rows of `ranges`. `read_rows` runs a request without layouts.
+        """
         if isinstance(request, LayoutRequest):
             result, cache = self._build_layout(request, dataset, ranges, source), self._reader.cache
             if request.is_last and not result.part_row_count:
                 POOL.release_memory(cache.capacity_bytes - cache.used_bytes)
-            return pack_result(result)
+            return pack_result(result), 0
         if self._entries and accepts_layouts(request):
             layouts, remaining = self._choose_layouts(request, dataset, ranges)
             if layouts:
@@ -102,8 +105,9 @@ class LayoutCache:
                         (lambda x: read_rows(x, remaining)) if remaining else None,
                     )
                     if aggregate is not None and aggregate.is_finite():
-                        return aggregate
-        return read_rows(request, ranges)
+                        cost = count_rows(remaining) + sum(x.estimate_cost() for x in layouts)
+                        return aggregate, source.row_count - round(cost)
+        return read_rows(request, ranges), 0
 
     def remove_outdated_layouts(self) -> None:
         """Delete the copies of rows whose files have changed, or that have lost a part."""

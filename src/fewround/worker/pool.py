@@ -14,8 +14,13 @@ from msgspec.structs import replace
 from fewround.children.calls import CallChannel, ChannelClosedError
 from fewround.children.supervisor import ChildProcess, supervise_child
 from fewround.passes.registry import inspect_request
-from fewround.protocol.aggregate import merge_aggregates
-from fewround.protocol.messages import Contribution, Task, TaskFailure, count_rows
+from fewround.protocol.messages import (
+    Contribution,
+    Task,
+    TaskFailure,
+    count_rows,
+    merge_contributions,
+)
 from fewround.storage.scanner import Scanner
 from fewround.worker.assignment import (
     Ranges,
@@ -100,7 +105,7 @@ class EnginePool:
             for running in calls:
                 running.cancel()
         replies = [reply for call in calls if isinstance(reply := call.result(), Contribution)]
-        return _merge_replies(replies, max(reply.seconds for reply in replies))
+        return merge_contributions(replies, max(reply.seconds for reply in replies))
 
     def retain_jobs(self, job_ids: Set[str]) -> None:
         for child in self._children:
@@ -166,7 +171,7 @@ class EnginePool:
             if isinstance(reply, TaskFailure):
                 return reply
             replies.append(reply)
-        return _merge_replies(replies, sum(reply.seconds for reply in replies))
+        return merge_contributions(replies, sum(reply.seconds for reply in replies))
 
     async def _run_part(self, index: int, task: Task) -> Contribution | TaskFailure:
         """Run `task` on a child, or in a new process if the child ends."""
@@ -212,14 +217,3 @@ def _is_divided_on_demand(task: Task) -> bool:
     """Return whether each free child takes the next group of segments, which suits small files."""
     is_divided = inspect_request(task.request).is_divided_by_segment
     return is_divided and count_rows(task.ranges) < _SMALL_RANGE_ROW_COUNT * len(task.ranges)
-
-
-def _merge_replies(replies: Sequence[Contribution], seconds: float) -> Contribution:
-    if len(replies) == 1:
-        return replies[0]
-    return replace(
-        replies[0],
-        row_count=sum(reply.row_count for reply in replies),
-        seconds=seconds,
-        aggregate=merge_aggregates([reply.aggregate for reply in replies]),
-    )

@@ -151,11 +151,11 @@ class TaskRunner:
         entry = self._queue.add_entry(task.rank, self._get_scan(task))
         self._reader.cache.set_sharing(self._queue.has_concurrent_scans())
         self._release_entries(self._reserved_entries.pop(task.token.job_id, []))
-        start_time, aggregate = time.perf_counter(), None
+        start_time, outcome = time.perf_counter(), None
         try:
             thread = self._start_thread(task, entry)
-            aggregate = await wait_for_reader(thread, lambda: entry.reading_since)
-            if aggregate is None:
+            outcome = await wait_for_reader(thread, lambda: entry.reading_since)
+            if outcome is None:
                 logger.error("read_timed_out", job_id=task.token.job_id)
                 message = f"a read took more than {READ_TIMEOUT_SECONDS:.0f} s; check its disk"
                 return TaskFailure(task.token, task.index, None, message)
@@ -172,14 +172,15 @@ class TaskRunner:
             if task.rank < _QUIET_RANK:
                 delay = self._queue.add_entry(_QUIET_RANK)
                 loop.call_later(_QUIET_SECONDS, self._queue.release_entry, delay)
-            if aggregate is None or not inspect_request(task.request).has_next_task:
+            if outcome is None or not inspect_request(task.request).has_next_task:
                 self._queue.release_entry(entry)
             else:
                 self._reserved_entries.setdefault(task.token.job_id, []).append(entry)
                 loop.call_later(_RESERVATION_SECONDS, self._queue.release_entry, entry)
             self._reader.cache.set_sharing(self._queue.has_concurrent_scans())
         seconds = time.perf_counter() - start_time - entry.waited_seconds
-        return Contribution(task.token, task.index, count_rows(task.ranges), seconds, aggregate)
+        row_count, (aggregate, saved_count) = count_rows(task.ranges), outcome
+        return Contribution(task.token, task.index, row_count, seconds, aggregate, (), saved_count)
 
     def _get_scan(self, task: Task) -> ScanProgress | None:
         """The steps of a task continue one scan."""
@@ -215,7 +216,7 @@ class TaskRunner:
         for entry in entries:
             self._queue.release_entry(entry)
 
-    def _start_thread(self, task: Task, entry: QueueEntry) -> asyncio.Future[Aggregate]:
+    def _start_thread(self, task: Task, entry: QueueEntry) -> asyncio.Future[tuple[Aggregate, int]]:
         request, ranges = decode_request(task.request), task.ranges
         reader = self._reader
         if not request.uses_column_cache:
@@ -242,7 +243,7 @@ class TaskRunner:
 
     def _compute_aggregate(
         self, request: Request[Any], rows: _TaskRows, cache: RowCache
-    ) -> Aggregate:
+    ) -> tuple[Aggregate, int]:
         def read_rows(request: Request[Any], ranges: Sequence[RowRange]) -> Aggregate:
             if ranges is rows.ranges:
                 return run_request(request, rows, cache, self._get_key)

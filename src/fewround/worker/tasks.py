@@ -13,7 +13,6 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from fewround.passes.registry import inspect_request
-from fewround.protocol.aggregate import merge_aggregates
 from fewround.protocol.messages import (
     Contribution,
     Release,
@@ -24,6 +23,7 @@ from fewround.protocol.messages import (
     TaskProgress,
     Token,
     count_rows,
+    merge_contributions,
 )
 from fewround.worker.engine import Engine
 from fewround.worker.layout_plans import Ranges
@@ -136,13 +136,8 @@ class TaskService:
         finally:
             for _, call in steps:
                 call.cancel()
-        return replace(
-            replies[0],
-            row_count=running.finished_row_count,
-            seconds=running.seconds,
-            aggregate=merge_aggregates([reply.aggregate for reply in replies]),
-            released_ranges=tuple(running.released),
-        )
+        reply = merge_contributions(replies, running.seconds)
+        return replace(reply, released_ranges=tuple(running.released))
 
     def _take_step(
         self, pending: deque[RowRange], groups: Mapping[RowRange, Ranges]

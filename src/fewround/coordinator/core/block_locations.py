@@ -140,6 +140,11 @@ class BlockLocations:
                 holders[index] = None
         return holders
 
+    def sort_ranges(self, worker: str, ranges: Iterable[RowRange]) -> list[RowRange]:
+        """Return first the ranges that the worker computes last."""
+        others, files = dict.fromkeys(ranges, True), self.inventories[worker].files
+        return [*[x for x in map(get_file_range, files) if others.pop(x, False)], *others][::-1]
+
     def find_holders(self, ranges: Iterable[RowRange]) -> Iterator[tuple[RowRange, Sequence[str]]]:
         """Cut `ranges` at the boundaries of pieces, and yield each part with its holders."""
         remaining = iter(ranges)

@@ -44,6 +44,8 @@ _MAXIMUM_FAILURE_COUNT = 3  # of one worker in one exchange, without unreadable 
 # Beyond this size, sums are added as they arrive, so their last bits depend on that order.
 _MAXIMUM_HELD_BYTES = 2**28
 _MINIMUM_TIMED_SECONDS = 0.05  # shorter tasks measure overhead, not speed
+# Of a task's rows, as work. With less they are merged, and moving any costs more than it balances.
+_MINIMUM_TIMED_SHARE = 0.25
 
 
 class ExchangeRun:
@@ -111,7 +113,7 @@ class ExchangeRun:
             if worker in warm or (self._job.is_commit and self._is_ready(worker))
         ]
         is_timed = self.coverage.token.exchange_index and self._request.measures_speed
-        self._repeated_task_count = len(instructions) if is_timed else 0
+        self._repeated_task_count = len(instructions) if is_timed and not self.accepts_quorum else 0
         row_count = sum(entry.part.row_count for entry in self.outstanding.values())
         if row_count < self._job.snapshot.row_count:
             instructions += self._schedule_rows()
@@ -233,8 +235,10 @@ class ExchangeRun:
         self._limit_held_sums(message.aggregate)
         self._policy.record_reply(entry.part, message.seconds)
         is_timed = message.index < self._repeated_task_count and not entry.was_suspect
+        work = message.row_count - message.saved_row_count
+        is_timed &= work >= _MINIMUM_TIMED_SHARE * message.row_count
         if is_timed and message.seconds > _MINIMUM_TIMED_SECONDS:
-            self.rows_per_second.setdefault(entry.worker, entry.part.row_count / message.seconds)
+            self.rows_per_second.setdefault(entry.worker, work / message.seconds)
         if self.unreachable or self._has_overlaps:
             self._scheduled_version = None
         return None

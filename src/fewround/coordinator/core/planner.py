@@ -260,7 +260,9 @@ class AssignmentPlanner:
         self._hashed.pop(snapshot.dataset, None)
         self._shares.pop(snapshot.dataset, None)
         saved.schedule.row_limits = self._registry.row_limits
-        saved.schedule.rebalance_rows(saved.list_holders, speeds, self.owners, self._budget)
+        saved.schedule.rebalance_rows(
+            saved.list_holders, speeds, self.owners, self._budget, locations.sort_ranges
+        )
         self._budget.reserve_blocks(block_count)
         parts = saved.schedule.list_parts()
         row_count = sum(part.row_count for _, part in parts) + count_rows(saved.unassigned_rows)

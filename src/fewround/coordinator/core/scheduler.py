@@ -27,6 +27,7 @@ _STRAGGLER_RATIO = 1.5  # to the median load
 _INCREMENT_SHARE = 0.1
 # A worker keeps its other ranges once this many in a row could not move. The next job tries others.
 _MAXIMUM_KEPT_COUNT = 64
+_MAXIMUM_SORTED_COUNT = 256  # of a worker's ranges, all of which are then tried in each job
 _BUCKET_STRIDE = 11  # between the first buckets that two successive jobs try
 _NO_ROWS = Part()
 
@@ -119,8 +120,13 @@ class Schedule:
         speeds: Mapping[str, float],
         owners: Owners,
         budget: WorkBudget,
+        sort_ranges: Callable[[str, Part], Iterable[RowRange]] = lambda _, part: part,
     ) -> None:
-        """Move ranges from overloaded workers. The ranges of the others are not visited."""
+        """Move ranges from overloaded workers. The ranges of the others are not visited.
+
+        A worker loses its last ranges first. A layout costs as much for some of its ranges as
+        for all, and these share one.
+        """
         loads = {name: count / speeds.get(name, 1.0) for name, count in self._row_counts.items()}
         if not loads:
             return
@@ -135,8 +141,10 @@ class Schedule:
             if loads[owner] <= overload:
                 continue
             self._apply_change(owner)
-            kept_count = 0
-            for rows in self._parts[owner].iterate_ranges(_BUCKET_STRIDE * self._rebalance_count):
+            part, kept_count = self._parts[owner], 0
+            ranges = part.iterate_ranges(_BUCKET_STRIDE * self._rebalance_count)
+            is_sorted = len(part) <= _MAXIMUM_SORTED_COUNT
+            for rows in sort_ranges(owner, part) if is_sorted else ranges:
                 block_id, start, stop = rows
                 target = min(filter(loads.__contains__, list_holders(rows)), key=loads.__getitem__)
                 target_load = loads[target] + (stop - start) / speeds.get(target, 1.0)
@@ -144,7 +152,7 @@ class Schedule:
                 if loads[target] >= move_limits[target]:
                     threshold = max(threshold, _STRAGGLER_RATIO * median_load)
                 if loads[owner] <= threshold or self._is_overfilled(target, stop - start, owner):
-                    if (kept_count := kept_count + 1) == _MAXIMUM_KEPT_COUNT:
+                    if (kept_count := kept_count + 1) == _MAXIMUM_KEPT_COUNT and not is_sorted:
                         break
                     continue
                 if not budget.reserve_blocks(1):

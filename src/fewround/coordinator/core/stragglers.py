@@ -14,9 +14,7 @@ from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import ExchangeRequested
 from fewround.coordinator.core.parts import Part
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
-from fewround.protocol.datasets import FileEntry
 from fewround.protocol.messages import RowRange
-from fewround.protocol.packing import get_file_range
 
 # Ready workers lose at most this share of the snapshot's rows in an exchange, plus one task.
 _TRANSFER_BUDGET = 0.25
@@ -147,13 +145,12 @@ class StragglerPolicy:
         `finish_times` has the seconds of work already given to each idle worker, and is updated.
         """
         assert entry.progress
-        ranges = _list_releasable_ranges(
-            entry.part, self._locations.inventories[entry.worker].files
-        )
+        has_large_range = entry.part.largest_row_count >= _MINIMUM_RANGE_ROWS
+        ranges = self._locations.sort_ranges(entry.worker, entry.part) if has_large_range else []
         whole_ranges, offers = set(ranges), {}
         own_seconds_per_row = entry.progress.seconds / entry.progress.row_count
         remaining = retained = entry.estimate_remaining_seconds(self._registry.now)
-        for row_range, holders in self._locations.find_holders(reversed(ranges)):
+        for row_range, holders in self._locations.find_holders(ranges):
             if row_range not in whole_ranges:
                 continue
             block_id, start, stop = row_range
@@ -172,11 +169,3 @@ class StragglerPolicy:
                 offers[row_range], finish_times[best_holder] = best_holder, best_time
                 retained -= own_seconds
         return offers
-
-
-def _list_releasable_ranges(part: Part, files: Iterable[FileEntry]) -> list[RowRange]:
-    """Return the ranges in the order in which the worker computes them, unless all are small."""
-    if part.largest_row_count < _MINIMUM_RANGE_ROWS:
-        return []
-    others = dict.fromkeys(part, True)
-    return [*[rows for rows in map(get_file_range, files) if others.pop(rows, False)], *others]
