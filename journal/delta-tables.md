@@ -46,7 +46,8 @@ under a new name, which a commit leaves out.
 | The same, if the log dates it after all blocks that leave | The first version. After a delete nothing leaves, so an old disk could stand in for a missing delivery of equal size |
 | The same, and after every change time of the last commit | The second version. It compared the writer's clock with the workers'. With the writer an hour ahead, an old disk brought 1,038 deleted rows back in a test; an hour behind, an append was refused |
 | The same, if the table's version is above any that a commit saw | A restored backup that is written to passes it, and so does `RESTORE` |
-| The same, if no commit had the block at its present path | Chosen: writers name files by random UUIDs. A commit saves a hash of each path of a removed block among the committed identities, 32 bytes for a block. An old disk passes only if it has a rewritten copy that no commit saw |
+| The same, if no commit had the block at its present path | The third version. In a random history, an overwrite with earlier bytes had reached only the primary. The replica met the stated row count, so the commit reported no change |
+| A tombstone at a path that it never had is a new file, whatever is stated | Chosen: writers name files by random UUIDs. A commit saves a hash of each path of a removed block among the committed identities, 32 bytes for a block |
 
 ## Features
 

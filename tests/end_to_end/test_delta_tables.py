@@ -281,6 +281,9 @@ def test_new_files_with_the_bytes_of_earlier_ones_need_no_option(cluster, offset
     for table.rows in (add_claims(rows), rows, rows, add_claims(rows)):
         write_deltalake(table.directory, table.rows, mode="overwrite")
         shift_writer_clock(table.directory, offset_seconds)
+        if table.rows is not rows:  # the replica still has the stated row count
+            codes = list_refusal_codes(cluster, dataset, "--expect-rows", len(rows))
+            assert {"under_replicated", "unexpected_row_count"} <= codes
         commit_table(cluster, dataset, table)
     latest_version = DeltaTable(table.directory).version()
     for version in (latest_version - 1, latest_version - 2):  # equal bytes, at other paths

@@ -12,7 +12,7 @@ from fewround.datasets.changed_blocks import find_changed_identities
 from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.settled import SettledBlocks
-from fewround.datasets.tombstone_paths import has_only_new_paths
+from fewround.datasets.tombstone_paths import find_rewritten
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
 from fewround.store.changelog import BlockTable, pack_blocks
@@ -207,29 +207,9 @@ def compute_difference(
     """
     compare_blocks = partial(_compare_blocks, dataset, pack_blocks(latest), committed_ids, request)
     difference = compare_blocks(replicas, settled)
-    if rewritten := _find_rewritten_tombstones(difference, committed_ids):
-        candidate = compare_blocks(replicas, None, rewritten)
-        if candidate.is_result_stated:
-            return candidate
+    if rewritten := find_rewritten(difference.tombstones, replicas, committed_ids):
+        return compare_blocks(replicas, None, rewritten)
     return difference
-
-
-def _find_rewritten_tombstones(difference: Difference, committed_ids: Set[str]) -> set[str]:
-    """Return the tombstones that a Delta table has added again, if the stated result is not met.
-
-    A delete that undoes a merge can write the bytes of an earlier file. One that the last commit
-    has already left out is not added by a later one.
-    """
-    request, replicas = difference.request, difference.replicas
-    has_statement = request.expect_rows is not None or request.files is not None
-    if not (has_statement and difference.tombstones) or difference.is_result_stated:
-        return set()
-    return {
-        key
-        for key, worker, changed_at in replicas.iterate_copies(difference.tombstones)
-        if changed_at > difference.dataset.get_commit_time(worker)
-        and has_only_new_paths(key, replicas, committed_ids)
-    }
 
 
 def _compare_blocks(

@@ -35,12 +35,22 @@ def compute_path_keys(dropped: Iterable[HeldBlock], replicas: ReplicaIndex) -> s
     }
 
 
-def has_only_new_paths(identity: str, replicas: ReplicaIndex, committed_ids: Set[str]) -> bool:
-    """Return whether each copy of a tombstone is a live file at a path that it never had."""
-    return _compute_key(identity, _MARKER_PATH) in committed_ids and all(
-        file.is_live and _compute_key(identity, file.path) not in committed_ids
-        for _, file in replicas.iterate_files(identity)
-    )
+def find_rewritten(
+    tombstones: Iterable[str], replicas: ReplicaIndex, committed_ids: Set[str]
+) -> set[str]:
+    """Return those that have entered a table since the last commit, at a path they never had.
+
+    They are new files: a delete that undoes a merge can write the bytes of an earlier one.
+    """
+    return {
+        identity
+        for identity in tombstones
+        if _compute_key(identity, _MARKER_PATH) in committed_ids
+        for worker, file in replicas.iterate_files(identity)
+        if file.is_live
+        and file.changed_at > replicas.dataset.get_commit_time(worker)
+        and _compute_key(identity, file.path) not in committed_ids
+    }
 
 
 def _compute_key(identity: str, path: str) -> str:
