@@ -9,7 +9,7 @@ from tests.history import worker_state
 from tests.history.faults import FaultInjector
 
 WRITE_KINDS = ("sample", "layout", "subtotal", "sums", "columns", "hash_sample", "hash_index")
-WRITE_TIMEOUT = 20
+WRITE_TIMEOUT = 30
 IDLE_SECONDS = 8
 
 
@@ -19,14 +19,14 @@ class CacheFaultInjector(FaultInjector):
         self.workload = workload
 
     def draw_faults(self):
-        """Workers need idle time to fill their caches, and then jobs that use them."""
         if not self.pending_faults:
             self.pending_faults = self.generator.sample(WRITE_KINDS, len(WRITE_KINDS))
         kind = self.pending_faults.pop()
-        return [functools.partial(self.inject_interrupted_write, kind), self.fill_caches]
+        return [functools.partial(self.inject_interrupted_write, kind)]
 
-    def fill_caches(self):
-        self.restart_nodes()
+    def run_episode(self, faults):
+        """Afterwards workers get idle time to fill their caches, and then jobs that use them."""
+        super().run_episode(faults)
         time.sleep(IDLE_SECONDS / 2)
         with self.workload.pause_jobs():
             time.sleep(IDLE_SECONDS)
@@ -57,6 +57,8 @@ class CacheFaultInjector(FaultInjector):
 
     def inject_interrupted_write(self, kind):
         """Kill the writer's node, tear the file, and drop other unsynced writes."""
+        if kind == "layout":  # a worker writes one only after it has lost its last
+            super().run_episode([self.inject_worker_kill])
         if not (path := self.wait_for_write(kind)):
             return
         role, name, directory_name = path.relative_to(self.cluster.state_directory).parts[:3]

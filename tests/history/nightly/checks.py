@@ -80,11 +80,8 @@ def check_limits(history):
         except KeyError as error:
             yield f"Job {job.id}: it or its previous fit has a coefficient for {error}"
             continue
-        new_parts = [
-            x
-            for x in descriptions
-            if x not in history.get_descriptions(previous["manifest"]["snapshot"])
-        ]
+        previous_ids = {x["id"] for x in history.get_descriptions(previous["manifest"]["snapshot"])}
+        new_parts = [x for x in descriptions if x["id"] not in previous_ids]
         if changes["new_blocks"]["row_count"] != sum(part["row_count"] for part in new_parts):
             yield f"Job {job.id}: new_blocks is {changes['new_blocks']}, expected {new_parts}"
         mean_change = means.sum() / previous_means.sum() - 1
