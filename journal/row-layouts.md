@@ -53,6 +53,9 @@ Wrong guesses:
   64 row hashes now rejects them without a copy.
 - **A rejected set of columns also rejected its subsets**, so one model with `C(month)` disabled layouts
   for the models without it. It now rejects only its supersets.
+- **A build delayed the first fit after a restart.** A job's task starts while the build finishes its current step, and one step touched
+  the fresh pages of its weights and hash table for 0.36 to 0.44 s. Pages are now touched between interrupt checks, and text is joined with
+  narrow indices. The longest step of a merge is 0.13 s, in the join of a column. Steps of up to 0.18 s remain in a build of cells.
 
 ## Months in separate files, before cells
 
