@@ -152,6 +152,17 @@ def test_job_and_its_result_show_the_submitter(cluster):
     assert (line["submitter"], line["job_submitter"]) == ("operator", "alice")
 
 
+@pytest.mark.parametrize("words", [["report"], ["tables", "--per-value"]])
+def test_reader_gets_a_report_without_an_evaluation(cluster, tmp_path, words):
+    fit = create_client(cluster, "alice").fit("claims", FORMULA, exposure="exposure")
+    words = [*words, fit.job_id, "--output", tmp_path / "output"]
+    assert "has no exposures" in run_named_command(cluster, "reader", *words).stderr
+    assert "region" in (tmp_path / "output").read_text()
+    if words[0] == "report":  # this evaluation is requested
+        process = run_named_command(cluster, "reader", *words, "--where", "age > 30", exit_code=1)
+        assert "needs the role 'submit'" in process.stderr
+
+
 def test_job_that_commits_needs_administer(cluster):
     alice, nightly = create_client(cluster, "alice"), create_client(cluster, "nightly")
     fit = alice.refit(alice.fit("growing", FORMULA, exposure="exposure"))

@@ -75,7 +75,7 @@ def run_report(arguments: Namespace) -> int:
         if has_selection:
             evaluations = _run_evaluations(fits[0], arguments)
         elif not is_file_name(arguments.fit):
-            with _skip_unreachable_rows():
+            with _skip_impossible_evaluation():
                 evaluations = _run_evaluations(fits[0], arguments)
         else:
             text += (
@@ -114,7 +114,7 @@ def run_tables(arguments: Namespace) -> int:
     if arguments.evaluation:
         evaluation = load_result(arguments.evaluation, arguments, EvaluationResult)
     elif arguments.per_value and not is_file_name(arguments.fit):
-        with _skip_unreachable_rows():
+        with _skip_impossible_evaluation():
             evaluation = _evaluate_fitted_rows(fit, arguments)
     if arguments.output is not None:
         write_output(arguments.output, format_rating_tables(fit, evaluation, arguments.per_value))
@@ -155,17 +155,20 @@ def _write_refusal_page(error: RefusalError | ClientError, arguments: Namespace)
 
 
 @contextmanager
-def _skip_unreachable_rows() -> Iterator[None]:
-    """Continue without an evaluation that the user did not ask for, if its files are gone."""
+def _skip_impossible_evaluation() -> Iterator[None]:
+    """Continue without an evaluation that the user did not ask for, if it cannot run."""
+    notice = "The output has no exposures and no actual against expected, because"
     try:
         yield
     except RefusalError as error:
         if error.reason.code != "unreachable_blocks":
             raise
-        print_notice(
-            "The output has no exposures and no actual against expected, because no worker has "
-            f"these files of the fit: {escape_text(abbreviate_names(error.reason.terms))}."
-        )
+        paths = escape_text(abbreviate_names(error.reason.terms))
+        print_notice(f"{notice} no worker has these files of the fit: {paths}.")
+    except ClientError as error:
+        if error.code != "forbidden":
+            raise
+        print_notice(f"{notice} an evaluation needs the role 'submit'.")
 
 
 def _run_evaluations(fit: FitResult, arguments: Namespace) -> list[EvaluationResult]:
