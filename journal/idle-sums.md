@@ -37,6 +37,17 @@ there, and 25 MiB for 40,000 files. A worker keeps up to four used and four unus
 A refit first asks for the prepared basis. A worker that has not finished it declines without reading,
 and the refit continues with the old one. So nights in quick succession cost one more cheap exchange.
 
+## A first refit that read a third of the rows
+
+On 100 machines, a first refit 15 s after its fit, and after faults, read 34% of the rows. That run was not repeated. The code had
+three possible causes, of which the first two now have tests; their gains were not timed.
+
+| Cause | Change |
+|---|---|
+| The request was sent once, to the ready workers. One that was paused, absent or restarted prepared nothing | The leader sends a dataset's latest request to every worker, also when one connects |
+| The queue was in order of arrival: a fit's own rows waited for two passes of each of up to seven earlier fits | A refit's work comes first, then own rows from the latest fit backwards, then replicas |
+| The idle time was shorter than a pass | None. Storing sums in the fit's last round would slow every fit, and most are never refitted |
+
 ## Miss: small data
 
 At 20 million rows the year still has 13 full passes, each under a second. With few claims the 1% bound on

@@ -20,6 +20,7 @@ which were worse: a full manifest, a list without `--incremental`, and the remov
 | `TruncatedList` instead of `heapq.nsmallest` | Stalls of 0.22 to 0.36 s are gone |
 | A large change of the plan updates its parts in steps of their own; look-ups of removed files count toward the budget | Stall while a month is removed: 1.1 to 0.7 s. With steps of half the size, on a quieter machine, 0.11 |
 | A task's bits are extended, not searched again | 65 to 30 ms of a night |
+| A first plan packs its large parts in steps, and a whole inventory counts three times in the budget | Longest stall after a restart, seen by a thread: 1.27 to 0.35 s. Beside a computing thread, each NumPy call waits for the interpreter lock |
 | A checkpoint that is nearly due is written in idle time | Not timed. A rolling window needs one in five years |
 
 | Option | Outcome |
@@ -47,4 +48,5 @@ which were worse: a full manifest, a list without `--incremental`, and the remov
 - A first commit takes about 90 µs a file, of which 55 are its hash exchanges. No item there has over a fifth: planning 19%,
   turning samples into arrays 16%, merging runs 10%, receiving 9%, joining 7%. Each passes over 8,192 objects that no longer fit
   the core's cache. The next step is for a worker to send its samples as columns, and for the plan to be made in arrays.
-- A full manifest of a job on an old snapshot replays two tables of 0.2 GiB each. That was not measured.
+- A full manifest of a job on an old snapshot took 29 s, and raised the peak from 1.17 to 1.54 GiB. Removing 240,000 files afterwards
+  took 60 s, and raised it to 1.87. Neither stalled for 0.3 s.

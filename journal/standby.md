@@ -43,10 +43,19 @@ At 1.5 million files a standby needs about 190 s from nothing, and then 0.3 s of
 | Threads switch after 0.5 ms instead of 5 | 400 socket round trips beside a computing thread: 0.40 s instead of 2.84 |
 | Full garbage collections wait for idle time | Two stalls of 1.3 and 2.0 s in a first commit were probably such collections. The gain was not measured alone |
 
+## The standby's assignment
+
+The 43.6 s above were the new leader's first assignment of all blocks. Workers now tell standbys how their own rows change, and a
+standby keeps the same plan by differences. At 1.5 million files, two nights right after a failover each took 1.22 s, against a usual 1.24.
+
+Its property test later found a standby with another plan than its leader's. A block was divided among its holders if it exceeded a
+worker's share *of the rows assigned so far*, so a plan of several steps divided blocks needlessly, and in an order that differed between
+coordinators. With the snapshot's rows, 0 of 80 seeded histories differ, against 7 of 40.
+
+Memory and the first commit's stall are in [leader-memory.md](leader-memory.md).
+
 ## Misses at 1.5 million files
 
 | Miss | Cause | Next step |
 |---|---|---|
-| A night within 40 s of a failover | The new leader assigns all blocks, which takes 39 s, and a standby cannot: owners come from the workers' registrations | Plan on the standby from the holders, and correct the plan by the registrations |
-| Memory: 2.40 GiB in the first commit, 2.2 afterwards | The hash index is 0.56 GiB of it | Drop the lowest hashes that are also sampled, and store ids in 16 bytes: about 0.1 GiB. Then keep large runs on disk |
-| A stall of 1.3 s in the first commit | A collection of the *youngest* generation just after the comparison of rows. It probably visited new containers with an element for each file | Find them in `create_outcome`, and build them in batches or as arrays |
+| A night right after a restart without a standby takes 70 to 110 s (4 to 7 s at 40,000 files) | The leader receives and indexes all inventories, and makes a first plan. Only the hash index is on its disk | Save the inventories with their versions, and the index of holders, as the hash runs are |
