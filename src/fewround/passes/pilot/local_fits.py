@@ -87,7 +87,8 @@ class LocalFitter:
         """Displacements are from `initial_estimate`, which is also the default anchor."""
         row_counts = np.array([x.batch.row_count if x else 0 for x in sample.subsamples])
         # A sparse sample's noise is far larger than the error that a further pass would remove.
-        sparsity = max(sample.row_count / max(int(row_counts.sum()), 1), 1.0)
+        # Around a shared anchor, that error would exceed `BIAS_LIMIT` and cause a refinement.
+        sparsity = max(sample.row_count / max(int(row_counts.sum()), 1), 1) if compute_anchor else 1
         limit, origin = sparsity * self.settings.decrement_limit, self.initial_estimate
         fitter = replace(
             self,

@@ -15,7 +15,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     # The penalty of a block's fit, in units of one event's information. A half-block has ridge / 2.
     ridge: float = 8.0
     # A local fit stops at this squared Newton decrement, in the same units, or at the pass limit.
-    # A task multiplies it by its rows per sampled row.
+    # With its own anchor, a task multiplies it by its rows per sampled row.
     decrement_limit: float = 0.01
     pass_limit: int = 10
     # The pilot keeps one in this many rows without an event. None selects it from the data.
