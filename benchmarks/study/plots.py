@@ -1,4 +1,4 @@
-"""The four figures of docs/study.md."""
+"""The four figures of the study. journal/study.md shows those of a full grid."""
 
 import matplotlib
 import numpy as np
