@@ -14,7 +14,7 @@ which the column cache's admission rule needs ([column-cache.md](column-cache.md
 top. The encoded rows of `RowCache` are not an LRU cache: they end with their job, and refuse rows when full.
 
 **`cache_files`.** The header has 64 bytes, so a mapped payload is aligned to a cache line. A key seeds the
-checksum, so an outdated file and a damaged one are the same miss. No file is synced; compiled code used to be.
+checksum, so an outdated file and a damaged one are the same miss. Only a node's small records are synced ([restarts.md](restarts.md)); compiled code used to be.
 Compiled code keeps the default permissions, since one user may compile it for another. The store's revision
 file is not a cache, and keeps its durable format.
 

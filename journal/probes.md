@@ -76,9 +76,10 @@ files to one of the two, so a takeover fell on 8 replicas. It now divides each s
 | The fewest shared files among holders of similar load | 6 | 48 to 53 | 9 µs |
 | The same, counting unassigned files in halves: chosen | 4 | 50 | 6 µs |
 
-A commit of over 8,192 files is planned in batches that know nothing of each other's pairs. In a simulation of 800 workers
-with random batches, the largest share stays at 5.4 files on average and 7 at worst. Dividing groups of two or three files gave
-4.9, but made the batches 5% longer, so they are left alone. Keeping the pairs' counts between batches is the next step.
+A commit of over 8,192 files is planned in batches. While those knew nothing of each other's pairs, the largest share on 800 workers
+was 5.4 files on average and 7 at worst, and 7 for all workers if the batches were months. Dividing groups of two or three files gave
+4.9, but made the batches 5% longer. Now the pairs' counts are kept between batches, and weigh three times a holder's load: 4.0 and 5,
+and 4 for months. The batches' longest tasks then have 55 files in all instead of 54, and a plan takes 18% longer.
 
 Pauses at a random time added 0.47 s with 4 peers, 0.16 with 8 and 0.12 with 16 (16 million rows per worker, five fits each,
 three clusters at once, so the last is noisy). Groups in which all share files give each worker the fewest peers for that spread.
