@@ -57,3 +57,13 @@ of a random 2% of the files, with two replicas:
 On a real worker, in four alternating nights each, two files of a million rows took 0.29 s to commit and 0.066 s in the
 refit's first round (medians), and three took 0.74 and 0.093. So the time at least follows the count, the paths save
 13% to 33% of it from 100 workers, and they stay. The two variants were not timed against each other on a large cluster.
+
+On 4 real workers, the three choices took turns for eight nights each, with 4 random files of a million rows. Seconds, median (worst).
+Later rounds are subtracted from the night, because most of these small nights needed a full pass:
+
+| | Least loaded holder, without balancing | Holder with the fewest | With augmenting paths |
+|---|---|---|---|
+| The first round, which waits for the hashes | 0.28 (0.40) | 0.17 (0.20) | 0.11 (0.18) |
+| `refit --commit` | 0.41 (0.64) | 0.44 (0.61) | 0.32 (0.45) |
+
+So the balancing gains 20% of such a night by itself, on a busy machine and with other files in each night, and it stays.
