@@ -406,3 +406,17 @@ async def test_formulas_with_the_same_inputs_are_one_request_of_the_warm_up(tmp_
         request = SummaryRequest(site.create_request(formula).design, sampling)
         warm_up.record_task(site.create_task(request), True)
     assert [len(record.requests) for record in records] == [1, 2]
+
+
+@run_in_event_loop
+async def test_steps_of_several_jobs_before_a_round_do_not_evict_cells(tmp_path, monkeypatch):
+    site = create_independent_site(tmp_path, monkeypatch, 17)
+    request = site.create_request()
+    await site.build_layouts(request)
+    for interval in (4, 5, 6):
+        sampling = Sampling(
+            interval=interval, pooled_row_count=10**6, minimum_row_count=1, subsample_count=1
+        )
+        await site.service.run_task(site.create_task(SummaryRequest(request.design, sampling)))
+        await site.service.run_task(site.create_task(create_levels_request(FORMULA)))
+    assert await site.count_layout_rows(request) == FILE_COUNT * ROW_COUNT

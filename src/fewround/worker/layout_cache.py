@@ -11,6 +11,7 @@ import numpy as np
 
 from fewround.columns.memory import POOL
 from fewround.errors import RefusalError
+from fewround.passes.contract import DesignRequest
 from fewround.passes.layouts.builder import (
     LayoutBuilder,
     UnsupportedRowsError,
@@ -92,6 +93,8 @@ class LayoutCache:
             if request.is_last and not result.part_row_count:
                 POOL.release_memory(cache.capacity_bytes - cache.used_bytes)
             return pack_result(result), 0
+        if request.is_warming:
+            self._retain_layouts(request)
         if self._entries and accepts_layouts(request):
             layouts, remaining = self._choose_layouts(request, dataset, ranges)
             if layouts:
@@ -113,6 +116,19 @@ class LayoutCache:
         """Delete the copies of rows whose files have changed, or that have lost a part."""
         for entry, (dataset, _) in list(self._stored.items()):
             self._get_layout(dataset, entry)
+
+    def _retain_layouts(self, request: Request[Any]) -> None:
+        """Use the layouts that the job's round may use, so that no column of `request` evicts them.
+
+        Several jobs draw their samples before the first round, and so offer each column again.
+        """
+        design = request.design if isinstance(request, DesignRequest) else None
+        for entry, _ in self._list_entries():
+            if design is None or (
+                entry.key == compute_layout_key(design)
+                and entry.names >= list_predictor_columns(design)
+            ):
+                self._reader.cache.get_value(_get_cache_key(entry))
 
     def _choose_layouts(
         self, request: SumsRequest, dataset: str, ranges: Sequence[RowRange]
