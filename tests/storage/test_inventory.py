@@ -192,6 +192,15 @@ def test_only_changed_files_are_hashed_even_after_a_restart(data, inspected_path
     assert sorted(path.name for path in data.directory.rglob("*")) == ["a", "b"]
 
 
+def test_saved_hashes_are_synced(data, monkeypatch):
+    data.write_file("a", ROWS)
+    synced_inodes = set()
+    monkeypatch.setattr(os, "fsync", lambda file: synced_inodes.add(os.fstat(file).st_ino))
+    data.scan_files()
+    saved = data.root / "state/hashes" / DATASET
+    assert synced_inodes >= {saved.stat().st_ino, saved.parent.stat().st_ino}
+
+
 def test_damaged_or_unwritable_state_is_bypassed(data, inspected_paths):
     data.write_file("a", ROWS)
     expected = data.scan_files()
