@@ -28,7 +28,7 @@ from fewround.coordinator.core.events import (
 from fewround.coordinator.core.inventory_scan import InventoryScan
 from fewround.coordinator.core.job import JobRun
 from fewround.coordinator.core.planner import AssignmentPlan, AssignmentPlanner
-from fewround.coordinator.core.work_budget import Work, WorkBudget
+from fewround.coordinator.core.work_budget import PREPARATION_SHARE, Work, WorkBudget
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.messages import (
@@ -179,7 +179,7 @@ class Core:
 
     def _prepare_plans(self) -> None:
         for dataset, work in list(self._preparations.items()) if not self.jobs else ():
-            if self._budget.run_work(work):
+            if self._budget.run_work(work, PREPARATION_SHARE):
                 del self._preparations[dataset]
 
     def _update_jobs(self) -> list[Instruction]:

@@ -4,6 +4,8 @@ from collections.abc import Iterator
 
 BLOCKS_PER_TICK = 4096  # about 50 ms
 FILES_PER_BLOCK = 4  # a look-up of this many files takes as long as the assignment of one block
+# Of a tick, for work without a job. A commit's threads may then have the interpreter lock.
+PREPARATION_SHARE = 0.25
 
 # It does one step for each item, which is the number of blocks visited or `NEXT_TICK`.
 Work = Iterator[int]
@@ -29,9 +31,12 @@ class WorkBudget:
         self.block_count -= block_count
         return True
 
-    def run_work(self, work: Work) -> bool:
-        """Return whether `work` has ended. If not, call again after the next tick."""
-        while self.block_count > 0:
+    def run_work(self, work: Work, share: float = 1.0) -> bool:
+        """Return whether `work` has ended. If not, call again after the next tick.
+
+        It starts no step once `share` of this tick's blocks have been visited.
+        """
+        while self.block_count > (1 - share) * BLOCKS_PER_TICK:
             if (block_count := next(work, None)) is None:
                 return True
             if block_count == NEXT_TICK:
