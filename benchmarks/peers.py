@@ -158,6 +158,8 @@ def main():
         drift = max(map(References(data_root).check_fit, measurements.documents))
         print(f"fewround: drift {drift:.1e} SE")
     measurements.print_summary()
+    if not accepted:
+        raise SystemExit(f"no peer is within {PEER_DRIFT_LIMIT} standard errors; try dtype=float64")
     for case in ("cold", "loaded"):
         seconds, peer = min((medians[case], peer) for peer, medians in accepted.items())
         ratios = ", ".join(
