@@ -71,8 +71,11 @@ def test_damaged_token_list_gives_no_further_rights_and_no_error_quotes_a_token(
     settings += b'client_tokens = ["client"]\nworker_tokens = ["worker"]\n'
     token = "0f" * 32
     text = f'named_tokens = [{{name = "bob", role = "read", token = "{token}"}}]\n'.encode()
-    for _ in range(scale_count(500)):
-        path.write_bytes(settings + mutate_text(text, FRAGMENTS, generator))
+    misplaced = text.replace(b"read", token.encode())
+    for index in range(scale_count(500)):
+        path.write_bytes(
+            settings + (mutate_text(text, FRAGMENTS, generator) if index else misplaced)
+        )
         try:
             configuration = load_coordinator_configuration(path)
         except UsageError as error:

@@ -16,6 +16,7 @@ from fewround.protocol.datasets import Inventory
 from fewround.store.factory import open_store
 from fewround.store.interface import StoreFormatError, StoreFullError
 from fewround.store.sqlite import SqliteStore
+from tests.support.cluster import run_command
 from tests.support.stores import (
     SUBMISSION,
     create_file,
@@ -152,3 +153,13 @@ async def test_empty_store_is_behind_until_it_is_accepted(tmp_path):
     assert await site.run_command("restore", "--accept-current") == 0
     async with site.open_repository() as repository:
         assert not repository.is_behind(store_revision)
+
+
+@run_in_event_loop
+async def test_coordinator_names_a_corrupt_record_without_a_traceback(tmp_path):
+    site = Site(tmp_path / "site")
+    store = open_store(load_coordinator_configuration(site.path))
+    async with open_repository(store):
+        await store.write(store.leadership_number, {"datasets/claims": b"\x81"})
+    process = run_command("coordinator", "--config", site.path, exit_code=1)
+    assert "entry datasets/claims is corrupt" in process.stderr

@@ -1,5 +1,6 @@
 """`fewround coordinator` and `fewround worker`: one node in the foreground."""
 
+import re
 import socket
 from argparse import ArgumentParser, Namespace
 from pathlib import Path
@@ -10,10 +11,12 @@ import msgspec
 from fewround.cli.arguments import UsageError
 from fewround.cli.input_files import read_toml_file
 from fewround.cli.output import print_notice
+from fewround.client.errors import ClientError
 from fewround.client.validation import reword_validation_error
-from fewround.configuration import CoordinatorConfiguration, WorkerConfiguration
+from fewround.configuration import ROLES, CoordinatorConfiguration, WorkerConfiguration
 
 Configuration = TypeVar("Configuration", CoordinatorConfiguration, WorkerConfiguration)
+_ROLE_ERROR = f"Expected one of {', '.join(ROLES)} - at"
 
 
 def add_coordinator_arguments(parser: ArgumentParser) -> None:
@@ -26,8 +29,12 @@ def add_coordinator_arguments(parser: ArgumentParser) -> None:
 def run_coordinator(arguments: Namespace) -> int:
     configuration = load_coordinator_configuration(arguments.config, arguments.state_dir)
     from fewround.coordinator import server
+    from fewround.store.interface import StoreFormatError
 
-    server.run_coordinator(configuration)
+    try:
+        server.run_coordinator(configuration)
+    except StoreFormatError as error:
+        raise ClientError("store_error", str(error)) from error
     return 0
 
 
@@ -86,4 +93,6 @@ def convert_settings(
     try:
         return msgspec.convert(settings, configuration_type)
     except msgspec.ValidationError as error:
-        raise UsageError(f"{path}: {reword_validation_error(str(error))}") from error
+        # msgspec quotes an invalid role, which may be a misplaced token.
+        message = re.sub("Invalid enum value .* - at", _ROLE_ERROR, str(error))
+        raise UsageError(f"{path}: {reword_validation_error(message)}") from None
