@@ -38,6 +38,9 @@ changes were not timed alone. On 96 real machines, with the changes of the next 
 These were found by reading, and not timed alone. What remains is 2.3 s from the process's start: 1.6 s of imports without
 bytecode files, and 0.7 s to load kernels. The hash samples stay unsynced, since a night waits for their write.
 
+A commit also waited 5 s for the memory reservation of a worker's paused child. A child that does not answer an empty
+reservation within 0.5 s is now left out. One that pauses during its reservation still costs the 5 s.
+
 ## Options in a model
 
 The model has the real core, and 100 workers whose speeds are lognormal (0.25) and drift. A restarted one connects after 7 s and

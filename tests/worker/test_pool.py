@@ -124,6 +124,19 @@ async def test_hash_samples_equal_those_of_one_process(data):
 
 
 @run_in_event_loop
+async def test_reservation_does_not_wait_for_a_paused_child(data, monkeypatch):
+    monkeypatch.setattr(pool, "_TIMEOUT_SECONDS", (1000, 1000))
+    (engine, process_ids), task = create_pool(data), create_task(data)
+    await engine.run_task(task)
+    os.kill(process_ids[0], signal.SIGSTOP)
+    try:
+        await asyncio.wait_for(engine.reserve_memory(2**20), 60)
+    finally:
+        os.kill(process_ids[0], signal.SIGCONT)
+    await check_answer(await engine.run_task(task), data, task)
+
+
+@run_in_event_loop
 async def test_child_that_is_paused_before_its_first_answer_is_replaced(data, monkeypatch):
     monkeypatch.setattr(pool, "_TIMEOUT_SECONDS", (120, 2))
     (engine, process_ids), task = create_pool(data), create_task(data)

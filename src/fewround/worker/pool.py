@@ -35,7 +35,7 @@ from fewround.worker.engine import EngineSettings
 # For the start, which may compile the kernels, and for silence: until a heartbeat is 10 s overdue.
 _TIMEOUT_SECONDS = 120.0, HEARTBEAT_SECONDS + 10.0
 _ATTEMPT_COUNT = 3  # a task that kills every child must fail in the end
-_LISTING_TIMEOUT_SECONDS = 0.5
+_HINT_TIMEOUT_SECONDS = 0.5  # of a call on which no result depends
 _SEGMENT_GROUPS_PER_CHILD = 8
 _SMALL_RANGE_ROW_COUNT = 250_000  # below this mean, rows are a poor measure of the hashing time
 
@@ -118,7 +118,7 @@ class EnginePool:
 
         async def add_blocks(child: _Child) -> None:
             with suppress(ChannelClosedError, TimeoutError):
-                async with asyncio.timeout(_LISTING_TIMEOUT_SECONDS):
+                async with asyncio.timeout(_HINT_TIMEOUT_SECONDS):
                     block_ids.update(await child.channel.call_method("list_cached_blocks"))
 
         await asyncio.gather(*map(add_blocks, self._children))
@@ -129,9 +129,14 @@ class EnginePool:
         await asyncio.gather(*calls, return_exceptions=True)
 
     async def reserve_memory(self, byte_count: int) -> None:
-        share = byte_count // len(self._children)
-        calls = (child.channel.call_method("reserve_memory", share) for child in self._children)
-        await asyncio.gather(*calls, return_exceptions=True)
+        """A commit waits for it, so a child that is slow to answer is left out."""
+
+        async def reserve_share(child: _Child) -> None:
+            async with asyncio.timeout(_HINT_TIMEOUT_SECONDS):
+                await child.channel.call_method("reserve_memory", 0)
+            await child.channel.call_method("reserve_memory", byte_count // len(self._children))
+
+        await asyncio.gather(*map(reserve_share, self._children), return_exceptions=True)
 
     def _divide_task(self, task: Task) -> dict[int, Iterator[Ranges]]:
         """Return the parts of each child that has any."""
