@@ -69,6 +69,16 @@ def test_damaged_submission_never_fails(cluster, formula, options):
     ]
 
 
+def test_refit_of_a_model_without_its_link_is_an_invalid_request(cluster):
+    fit = cluster.client.fit("claims", "claims ~ age")
+    saved = damage_document(
+        msgspec.to_builtins(extract_saved_fit(fit.result)), ("model", "link"), ...
+    )
+    body = {"kind": "refit", "dataset": "claims", "fit": saved}
+    status_code, content = send_request(cluster, "/v1/jobs", body)
+    assert (status_code, b"no `link`" in content) == (400, True)
+
+
 @pytest.mark.parametrize(
     ("route", "body"),
     [

@@ -74,6 +74,8 @@ class RefitSubmission(LimitedSubmission, frozen=True, kw_only=True, tag="refit")
     commit: CommitRequest | None = None  # the job first makes this commit, and refits its snapshot
 
     def __post_init__(self) -> None:
+        if isinstance(self.fit, SavedFit) and self.fit.model.link is None:
+            raise ValueError("`fit.model` has no `link`; pass the `model` of the result document")
         if self.commit and self.snapshot:
             raise ValueError("`commit` makes the refit's snapshot, so omit `snapshot`")
         if self.commit and (self.commit.dry_run or self.commit.idempotency_key):
