@@ -40,6 +40,31 @@ The worst run after the change had one round of 5.1 s, whose cause was not found
 The same series showed that a full cache decoded each moved block twice, because it admitted a
 column only at its second offer. `column-cache.md` has that change.
 
+## Speeds and layouts
+
+Cells made the mean worker's round twice as fast, but on 96 machines the round still took 1.0 to 1.5 s against a median
+task's 0.5. About a tenth of these machines are twice as slow as the rest. They lost files, but a layout costs as much for
+some of its files as for all. So they seemed slower still, and went down to 24 files of 50 without any gain.
+
+Each row adds a change, on the same machines with new state. The figures are the rounds of back-to-back loaded fits.
+
+| Change | Fits | Median (worst), s |
+|---|---|---|
+| None | 14 | 1.04 (1.24) |
+| A reply states the work that its layouts saved, and speed is work per second. Only rounds are timed | 7 | 1.08 (1.47) |
+| A worker loses its last files first, so that one layout shrinks and the others stay whole | 22 | 1.08 (1.74) |
+| The step that waits in the engine can be released; idle work waits while its job is open; a layout serves down to an eighth of its rows | 14 | 1.04 (1.28) |
+
+So none of this shortened the median round measurably, and the guess that it would was wrong. The slow machines lose
+processor time to their neighbours, and their speed changes by a factor of two between fits. What the changes remove are
+failure modes that the profiles showed:
+
+- Rounds of 1.5 to 1.7 s came from workers that were rebuilding a layout between two exchanges, and decoded the columns
+  that it had evicted.
+- With four groups and two steps always in the engine, a slow task could release nothing by the time that its peers were idle.
+- Merged rows cannot exclude a file, so a worker that lost one would have been rated eight times as slow. Rounds
+  over merged rows are therefore not timed. That case was not run.
+
 ## Balancing a night's files
 
 A night takes as long as the worker with the most new files. These are the means of that number over 20 deliveries

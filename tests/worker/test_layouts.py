@@ -265,6 +265,8 @@ async def test_cells_replace_columns_and_serve_tasks_with_other_ranges(tmp_path,
     assert await site.count_layout_rows(request, site.ranges[2:7]) == 5 * ROW_COUNT
     assert not decoded
     assert await site.count_layout_rows(request, site.ranges[1:]) == 6 * ROW_COUNT
+    assert await site.count_layout_rows(request, site.ranges[:2]) == 2 * ROW_COUNT
+    monkeypatch.setattr(layout_cache, "_MINIMUM_SELECTED_SHARE", 1 / 3)
     assert await site.count_layout_rows(request, site.ranges[:2]) == 0
 
 

@@ -83,6 +83,20 @@ async def test_reply_lacks_exactly_the_released_ranges_which_are_decoded_later(s
 
 
 @run_in_event_loop
+async def test_step_that_waits_in_the_engine_can_be_released(site):
+    service, task = site.start_worker(), site.create_task()
+    call = asyncio.create_task(service.run_task(task))
+    await asyncio.sleep(0)
+    (running,) = service._running.values()
+    first, second = (ranges for ranges, _ in running.steps)
+    release = service.release_ranges(ReleaseRequest(task.token, 0, (*first, second[-1])))
+    reply = await call
+    assert release.ranges == reply.released_ranges == second[-1:]
+    result = unpack_result(reply.aggregate, REQUEST.create_result())
+    assert reply.row_count == result.selected_row_count == (FILE_COUNT - 1) * ROW_COUNT
+
+
+@run_in_event_loop
 async def test_task_behind_another_job_reports_no_time(site):
     service = site.start_worker()
     calls = [

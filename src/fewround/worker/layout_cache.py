@@ -45,7 +45,7 @@ _MAXIMUM_COST_SHARE = 0.7  # of a round over the source's rows; a slower layout 
 COMPACT_ROW_SHARE = 0.5  # a layout with fewer of its source's rows evicts any column
 _THINNED_COST_RATIO = 1 / 4  # of a row of a layout on disk to a stored thinned row
 _EVICTING_SHARE = 7 / 8  # of the cache's capacity, for all layouts
-_MINIMUM_SELECTED_SHARE = 1 / 3  # of a layout's rows, for a task that lacks some of its ranges
+_MINIMUM_SELECTED_SHARE = 1 / 8  # of a layout's rows, for a task that lacks some of its ranges
 _MAXIMUM_EXPANSION_COUNT = 8  # consecutive tasks that cannot use its cells, before a layout goes
 
 

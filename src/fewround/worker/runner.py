@@ -36,7 +36,9 @@ from fewround.worker.read_timeout import READ_TIMEOUT_SECONDS, wait_for_reader
 # A job's core stays idle this long for its next task, if only jobs of lower priority wait. A batch
 # of theirs cannot be interrupted, so it would delay every exchange. See journal/priority.md.
 _RESERVATION_SECONDS = 0.2
-# For the same reason, idle work waits this long after any job's task, for a script's next job.
+# For the same reason, idle work waits after a job's task: for that job's next task, which may be
+# a takeover, and once the job has ended, for a script's next job.
+_OPEN_JOB_QUIET_SECONDS = 2.0
 _QUIET_SECONDS = 0.3
 _QUIET_RANK = (IDLE_RANK[0] - 1, 0.0)
 
@@ -107,6 +109,7 @@ class TaskRunner:
         # By job id and row ranges.
         self._row_caches: defaultdict[str, dict[tuple[RowRange, ...], RowCache]] = defaultdict(dict)
         self._reserved_entries: dict[str, list[QueueEntry]] = {}  # by job id
+        self._quiet_entries: defaultdict[str, list[QueueEntry]] = defaultdict(list)  # by job id
         self._block_ids: defaultdict[str, set[str]] = defaultdict(set)  # by job id
         self._borrowed_ids: defaultdict[str, set[str]] = defaultdict(set)  # by job id
         self._start_times: dict[str, float] = {}  # by job id, monotonic
@@ -125,6 +128,9 @@ class TaskRunner:
             del self._borrowed_ids[job_id]
         for job_id in self._reserved_entries.keys() - job_ids:
             self._release_entries(self._reserved_entries.pop(job_id))
+        for job_id in self._quiet_entries.keys() - job_ids:
+            entries = self._quiet_entries.pop(job_id)
+            asyncio.get_running_loop().call_later(_QUIET_SECONDS, self._release_entries, entries)
 
     async def list_cached_blocks(self) -> set[str]:
         return self._reader.list_cached_blocks()
@@ -171,7 +177,8 @@ class TaskRunner:
             loop = asyncio.get_running_loop()
             if task.rank < _QUIET_RANK:
                 delay = self._queue.add_entry(_QUIET_RANK)
-                loop.call_later(_QUIET_SECONDS, self._queue.release_entry, delay)
+                self._quiet_entries[task.token.job_id].append(delay)
+                loop.call_later(_OPEN_JOB_QUIET_SECONDS, self._queue.release_entry, delay)
             if outcome is None or not inspect_request(task.request).has_next_task:
                 self._queue.release_entry(entry)
             else:

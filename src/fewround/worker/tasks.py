@@ -1,7 +1,7 @@
 """A worker's tasks in progress, whose last ranges replicas can take over (journal/stragglers.md).
 
 A long task runs as a sequence of *steps*. Each step is a task of its own for the engine, so its
-result covers exactly its ranges, and a range that is in no step yet can be released.
+result covers exactly its ranges, and a range whose step has not started can be released.
 """
 
 import asyncio
@@ -38,18 +38,20 @@ _STEP_SHARE = 1 / 7  # of the rows that remain
 class _RunningTask:
     task: Task
     pending: deque[RowRange]  # in no step yet
+    steps: deque[tuple[Ranges, asyncio.Task[Contribution | TaskFailure]]] = field(
+        default_factory=deque
+    )  # the running step, and the one that waits in the engine
     released: list[RowRange] = field(default_factory=list)
     seconds: float = 0.0  # for which it has had the lowest rank
     finished_row_count: int = 0
     finished_seconds: float = 0.0  # the value of `seconds` after the last finished step
-    step_row_count: int = 0  # of the step that is running
 
     def describe_progress(self) -> TaskProgress:
         """The running step is assumed to proceed at the rate of the finished ones."""
         row_count, token = self.finished_row_count, self.task.token
-        if self.finished_seconds > 0:
+        if self.finished_seconds > 0 and self.steps:
             estimate = int(row_count * self.seconds / self.finished_seconds)
-            row_count = min(estimate, row_count + self.step_row_count)
+            row_count = min(estimate, row_count + count_rows(self.steps[0][0]))
         return TaskProgress(
             token.job_id, token.exchange_index, self.task.index, self.seconds, row_count
         )
@@ -107,6 +109,10 @@ class TaskService:
         running, offered = self._running.get((request.token, request.index)), set(request.ranges)
         if running is None:
             return None
+        if len(running.steps) > 1 and not offered.isdisjoint(running.steps[-1][0]):
+            ranges, call = running.steps.pop()
+            call.cancel()
+            running.pending.extendleft(reversed(ranges))
         running.released += offered.intersection(running.pending)
         running.pending = deque(rows for rows in running.pending if rows not in offered)
         return Release(request.token, request.index, tuple(running.released))
@@ -115,7 +121,7 @@ class TaskService:
         self, running: _RunningTask, groups: list[Ranges]
     ) -> Contribution | TaskFailure:
         """The next step always waits in the engine, so that no other job starts a batch between."""
-        steps: deque[tuple[int, asyncio.Task[Contribution | TaskFailure]]] = deque()
+        steps = running.steps
         replies: list[Contribution] = []
         group_by_range = {rows: group for group in groups for rows in group}
         try:
@@ -123,12 +129,10 @@ class TaskService:
                 while running.pending and len(steps) < 2:
                     ranges = tuple(self._take_step(running.pending, group_by_range))
                     step = replace(running.task, ranges=ranges)
-                    steps.append(
-                        (count_rows(step.ranges), asyncio.create_task(self._engine.run_task(step)))
-                    )
-                running.step_row_count = steps[0][0]
-                if isinstance(reply := await steps.popleft()[1], TaskFailure):
+                    steps.append((ranges, asyncio.create_task(self._engine.run_task(step))))
+                if isinstance(reply := await steps[0][1], TaskFailure):
                     return reply
+                steps.popleft()
                 replies.append(reply)
                 self._account_time()
                 running.finished_row_count += reply.row_count
