@@ -66,6 +66,8 @@ sample do not gain from a layout, and are the next to shorten.
 The summary then found its cached sample by 50 look-ups for each batch, which took 7 of a fit's 62 ms. One look-up for each input
 now finds the joined sample of a task. The rest is 17 ms in the loop over cells, 11 in the plain kernel, and a flat profile of Python calls.
 Six other choices of partitions and groups gained at most 6% of the two passes over cells, and smaller tables for the sample lost 17% to 58% of a pass.
+Two series of three runs on busy machines then gave 3.77 and 3.98 times fewer core-seconds than 0.3.0, which misses the target of 4. With 25 million
+rows for each worker it was 5.72. Not tried: taking the partial score's Hessian from the local fits, which would save 2.4 ms but needs the study again.
 
 A worker with several cores deals whole files to its children, so each merges only its own months. With 16 million
 rows in 24 files, a loaded fit took 3.57 times fewer core-seconds than 0.3.0 on one core, and 1.13 times fewer on
