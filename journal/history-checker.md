@@ -341,10 +341,11 @@ faults, 978 main and 145 nightly fits, and no violation.
 - A fault found no child to pause. `cluster up` counted its usable cores after narrowing its own affinity mask, so
   four workers on eight cores had 2, 1, 1 and 1. This came with the cgroup quotas, and was never released.
 
-**Not fixed.** With paused children, a commit still waits the 5 s of the worker's memory reservation: the longest
+**Not fixed then.** With paused children, a commit waited the 5 s of the worker's memory reservation: the longest
 took 7.7 s in seeds 75 to 78. In those seeds, three nights' refits took 13 to 16 s, about as long as the children's
 replacement. My guess, which I did not test, is that only a worker's first task accrues time, so the tasks of
-concurrent jobs are hedged one after another.
+concurrent jobs are hedged one after another. The wait for a child that is already paused has since been cut to 0.5 s,
+which only a unit test shows.
 
 **Mistakes in the checker.** A block's identity has its partition values sorted by name. The retries of an earlier
 night had the producer's client name, and so counted as commits of the current delivery. The `new_files` exchange
@@ -421,3 +422,77 @@ size, and an upgrade during a history.
 | The simulation's commits have no `holder_index` | Yes: the field is gone, and the random draw is kept | Accepted |
 | `test_periods.py` expects numeric text to convert in an earlier release's refit | Yes: it compares names and estimates, and other text must still be refused | Accepted |
 | The other changes in `coordinator/`, `worker/` and `store/` | Yes: they follow new interfaces | Accepted |
+
+## Release 0.4.0: caches at their real thresholds, and deliveries on separate machines
+
+**Problem.** No history had rows beyond the column cache, 32 files on one core, or rows that do not merge. So none
+reached a stored sample, a subtotal, a layout on disk or unmerged cells. A history on separate machines had one snapshot.
+
+| Choice | Reason |
+|---|---|
+| Policy-months stay on the grid, with two more columns whose `floor` is the grid's age | One is constant in a policy, so its rows merge; one is not, so they get cells. The oracle still fits counts |
+| A `sitecustomize` logs each cache file's loads and writes, and pauses the writer on request | Names in the disk cache are hashes, so a poll of the directory cannot tell a sample from a column, and would miss the moment. It changes no threshold |
+| Idle periods between episodes | With 20 clients the workers are never idle, and cells are built only then |
+| A remote producer writes the next version when the dataset has a snapshot of the last | With a schedule by the clock alone, a paused machine and a later delivery give a state that is no delivery, and that no commit can detect |
+
+**Mistake in the checker.** The first run with remote deliveries reported 43 false refusals. The machines had written
+a version before the client recorded its start. A delivery now starts at the last read that lacked the previous snapshot.
+
+### Runs
+
+Each had 20 job clients, four cores of a shared machine, and its state on a tmpfs. *Caches* is three workers with
+`--layout policy-months --block-rows 45000 --cache-bytes 16000000`, and 240 files (120 in seed 204). The counts include the
+nightly dataset, but for the refits with a commit.
+
+| Store, seed, options | Commit | Seconds | Faults | Of them in a write | Fits | Of them refits | With a commit | Commit requests | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| etcd, 201; nightly, key | da487eb | 200 | 89 | 0 | 1,193 | 642 | 9 | 656 | 0 |
+| etcd, 202; caches | 1a4adb9 | 200 | 26 | 4 | 327 | 178 | 6 | 533 | 0 |
+| SQLite, 203; caches, key | 08b28bf | 720 | 76 | 19 | 1,076 | 662 | 39 | 2,245 | 0 |
+| etcd, 204; caches, nightly, identifier | About d980fb7 | 780 | 116 | 14 | 2,068 | 1,302 | 42 | 4,865 | 0; see below |
+| etcd, 205; caches | 51ceb74 | 720 | 73 | 16 | 749 | 455 | 28 | 2,005 | 0 |
+| etcd, 206; `--small-limits`, nightly, key, policy-months | 45eef95 | 130 | 44 | 0 | 259 | 165 | 6 | 624 | 0 |
+| All | | | 424 | 53 | 5,672 | 3,404 | 130 | 10,928 | 0 |
+
+They made 461 snapshots, and the largest drift was 0.0041. The disk was filled five times. Power was lost in the write of
+10 samples, 4 layouts, 7 subtotals and 8 files of the hash index. Seed 205 logged 225,131 loads of samples, 1,303 of
+layouts and 4,317 of subtotals; 997 sums over merged rows and 248 over unmerged cells; and 11,811 damaged files that were ignored.
+
+Seed 204 first failed `check_limits` three times, by a mistake in the checker. A second compaction wrote the same bytes
+under a new name, and the check expected a new block, although a renamed file is the same one. It now compares ids, as
+`check_refit_changes` does, and the same history passes. Up to that seed, the fault of an interrupted write also
+lasted through the idle period after it, and could excuse a refusal there.
+
+With remote deliveries, a TLS deployment on loopback had 409 fits, 212 of them refits, and 13 snapshots under pauses and
+kills, beside `busy_cluster.py burst`, without a violation.
+
+**Limits.** These power losses kill a process and tear its files; they do not test `fsync`. In the runs with caches, up to
+half of the jobs were refused as `unreachable_blocks`. No history has a Delta table, `--incremental` or a cancelled `refit --commit`.
+
+### Found by the simulation
+
+Schedules 0 to 39,999 had four violations at 08b28bf, from two causes. The suite runs only the first 400.
+
+| Schedules | Cause | Fix |
+|---|---|---|
+| 20441, 33706, 35829 | An inventory had one entry twice. The first comparison counted both and later ones one, so the leader deleted another file's key or raised `IndexError` | `compare_files` counts a repeated entry once |
+| 30592 | Scans were answered out of order. A reply of "unchanged since version 9" was checked against version 5, and a job missed an uncommitted file | A reply counts only if the leader has its version |
+
+A real worker lists a path once, and answers in order on one connection, so I expect neither in a real cluster. The
+simulation's network and disks are meant to be worse, so both were fixed in the product and both seeds are tests.
+After that, schedules 0 to 99,999 had 285,334 faults, 55 million events and no violation.
+
+### Review of the changed tests
+
+| Change | As strict? | Action |
+|---|---|---|
+| `summary` and `partial_score` may have 75% of the rows | The quorum is right: rounds and `levels` still need every row. But the summary had been the source of the totals, and nothing compared them | Added `check_row_totals`, with four edits that fail it, and an edit below the summary's quorum |
+| The test of 1,000 workers tried three seeds until one completed a job | No. Both refusals of seed 0 are true, since new messages shifted the random draws, but a further seed is no answer to a failure | Replaced. Seed 0 stays, and must complete every job once they name their snapshot and wait |
+| Simulated workers answer probes instead of sending progress | Yes: as real ones do, on the same lossy network, with every fault and mutation. In 396 schedules overlaps fell from 223 to 101, and releases from 64 to 23 | Accepted |
+| `test_partial_score.py` | Stricter: it lists one more exchange, and has five more cases | Accepted |
+| `test_pilot.py` uses a denser sample to lose | Yes. At the old density no exchange uses the sample after the summary, so the old test had no subject | Accepted |
+| `test_study.py` compares `covered_share` | No: both values are 1 by construction | The two forms' totals are compared again |
+| `test_commit_histories.py` | Yes: its oracle still visits every file, and it caught seven of eight mutations of the skipped blocks. The eighth needs a listed hash, which it never drew | Added such lists, which catch it |
+| `test_hash_index.py` | Its oracle is the former implementation, but for type annotations. Prepared orders by odd seeds left no key without them, and no integers with them | Every night is checked both ways |
+| `benchmarks/faults.py` checks fits on the cluster | No: it lost the standard errors and the counts. Its long link also lost a second of idle time before the timed fit | The checks are restored. The pause is not, so that case times a warm connection |
+| `test_standby_plans.py` was not changed | A brief absence now moves no block, so its paused worker had no effect | The absence is long again |
