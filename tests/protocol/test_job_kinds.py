@@ -15,7 +15,7 @@ SAVED_FIT = SavedFit(
     dataset="claims",
     snapshot="1",
     options=FitOptions(),
-    model=ModelSpecification(formula="y ~ x"),
+    model=ModelSpecification(formula="y ~ x", link="log"),
     design={},
     coefficients=[],
 )
