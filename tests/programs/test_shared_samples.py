@@ -4,6 +4,8 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from fewround.passes.execution import run_request
+from fewround.passes.inference.clusters import ClusterRegistersRequest
 from fewround.passes.pilot.sampling import Sampler
 from fewround.passes.pilot.settings import Settings
 from fewround.passes.row_cache import RowCache
@@ -99,3 +101,30 @@ def test_joined_samples_evict_no_entry_of_a_batch(frame):
     for row_count in (20_000, 40_000, 60_000, ROW_COUNT):
         assert not load_sample(frame, shared, FORMULA, {}, row_count)[1]
         assert shared.used_size + shared.joined.used_size <= shared.capacity
+
+
+def load_registers(frame, shared, formula, fields, row_count=ROW_COUNT, is_recomputation=False):
+    """Return the registers of the cluster count, and whether a column was read."""
+    design = bind_tables(formula, frame, covariance="robust", **fields).design
+    source = create_source(frame[:row_count], "block", batch_row_count=20_000)
+    request = ClusterRegistersRequest(design, is_recomputation)
+    reply = run_request(request, source, RowCache(shared))
+    assert reply.labels
+    return reply, bool(source._columns)
+
+
+def test_cluster_count_does_not_depend_on_earlier_jobs(frame):
+    frame, shared = frame.assign(w=frame["row_index"] % 2), SharedCache()
+    models = [{}, {"cluster": "a"}, {"where": "b != 1"}, {"weights": "w"}, {"exposure": "x"}]
+    for fields in models * 2:
+        for row_count in (ROW_COUNT, 50_000):
+            arguments = (FORMULA, {"cluster": "row_index"} | fields, row_count)
+            expected, _ = load_registers(frame, None, *arguments)
+            assert load_registers(frame, shared, *arguments)[0].labels == expected.labels
+
+
+def test_only_a_recomputation_counts_the_same_clusters_again(frame):
+    shared, fields = SharedCache(), {"cluster": "row_index"}
+    assert load_registers(frame, shared, FORMULA, fields)[1]
+    assert not load_registers(frame, shared, "z ~ x", fields)[1]
+    assert load_registers(frame, shared, FORMULA, fields, is_recomputation=True)[1]

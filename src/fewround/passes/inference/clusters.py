@@ -8,13 +8,15 @@ import numpy as np
 from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import create_column
+from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Design, Input
 from fewround.model.design.encoding import Encoder
 from fewround.model.design.selection import ColumnPlan, Selection, create_selection_roles
 from fewround.passes.contract import ColumnRequest
-from fewround.protocol.aggregate import Label, Result
+from fewround.passes.shared_cache import SharedCache, compute_key
+from fewround.protocol.aggregate import Aggregate, Label, Result, pack_result
 from fewround.protocol.hash_samples import Hashes
-from fewround.protocol.rows import Batch
+from fewround.protocol.rows import Batch, RowSource
 
 HASH_BITS = 63
 REGISTER_BITS = 14  # a count from 16,384 registers has a relative deviation of 0.8%
@@ -30,27 +32,49 @@ class ClusterRequest(ColumnRequest[Result], frozen=True):
         names = [*Encoder(self.design).column_names, self.design.specification.cluster]
         return list(dict.fromkeys(filter(None, names)))
 
-    def hash_clusters(self, batch: Batch, salt: int) -> Hashes:
-        """Return the hash of each selected row's cluster."""
+    def plan_cluster_input(self) -> tuple[Input, ColumnPlan]:
         name = self.design.specification.cluster
         assert name is not None
         cluster = Input(name, create_column(name))
-        plan = ColumnPlan(create_selection_roles(self.design.roles), [cluster.expression])
+        return cluster, ColumnPlan(create_selection_roles(self.design.roles), [cluster.expression])
+
+    def hash_clusters(self, batch: Batch, salt: int) -> Hashes:
+        """Return the hash of each selected row's cluster."""
+        cluster, plan = self.plan_cluster_input()
         selection = Selection(batch, plan, checks_values=False)
         if not selection.row_count:
             return np.zeros(0, np.uint64)
         column = selection.evaluate_input(cluster)
         if column is None:  # a recomputation has no `check_cluster_column`
-            message = f"The cluster column {name!r} cannot be read from these rows."
-            raise RefusalError("invalid_model", message, [name])
+            message = f"The cluster column {cluster.name!r} cannot be read from these rows."
+            raise RefusalError("invalid_model", message, [cluster.name])
         return hash_rows({"": column}, selection.row_count, salt)
 
 
 class ClusterRegistersRequest(ClusterRequest[set[Label]], frozen=True):
     """The HyperLogLog registers that are not empty, each as `index * RANK_LIMIT + rank`."""
 
+    is_recomputation: bool = False
+
     def create_result(self) -> set[Label]:
         return set()
+
+    def read_cached_result(self, source: RowSource, cache: SharedCache) -> Aggregate | None:
+        """Models that select the same rows share the registers."""
+        if self.is_recomputation:
+            return None
+        cluster, plan = self.plan_cluster_input()
+        roles = copy_column_types(plan.roles, plan.roles, plan.names)
+        # Listing the batches checks that their files are unchanged, and reads no column.
+        ranges = [batch.list_ranges() for batch in source.iterate_batches([], True)]
+        key = compute_key("clusters", cluster, roles, ranges)
+        if (entries := cache.get_value(key)) is None:
+            result = self.create_result()
+            with self.accumulate(result, source.row_count) as add_batch:
+                for batch in source.iterate_batches(plan.names, True):
+                    add_batch(batch)
+            cache.put_value(key, entries := np.array(list(result), np.int32))
+        return pack_result(set(entries.tolist()))
 
     @contextmanager
     def accumulate(self, result: set[Label], row_count: int) -> Iterator[Callable[[Batch], None]]:

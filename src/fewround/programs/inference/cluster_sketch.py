@@ -44,7 +44,7 @@ def sketch_covariance(
     is_dense: bool,
 ) -> Steps[Covariance]:
     """Return the unbiased clustered covariance. `is_dense` selects a recomputation's formulas."""
-    cluster_count, hashes = yield from _count_clusters(design)
+    cluster_count, hashes = yield from _count_clusters(design, is_dense)
     if cluster_count == 1:
         name = design.specification.cluster or ""
         message = f"The cluster column {name!r} has one value. Choose a column that has many."
@@ -70,13 +70,13 @@ def sketch_covariance(
     return Covariance(root @ root.T, 0.0 if hashes else (2 * bucket_count) ** -0.5, cluster_count)
 
 
-def _count_clusters(design: Design) -> Steps[tuple[int, tuple[int, ...]]]:
+def _count_clusters(design: Design, is_dense: bool) -> Steps[tuple[int, tuple[int, ...]]]:
     """Return the count, and the ascending hashes of up to about `EXACT_CLUSTER_COUNT` clusters.
 
     A count without hashes has three significant digits.
     """
     size = 2**REGISTER_BITS
-    entries = yield from run_exchange("clusters", ClusterRegistersRequest(design))
+    entries = yield from run_exchange("clusters", ClusterRegistersRequest(design, is_dense))
     ranks = np.zeros(size, np.int64)
     np.maximum.at(ranks, *np.divmod(np.array(list(entries), np.int64), RANK_LIMIT))
     count = size**2 / (2 * math.log(2) * np.sum(0.5**ranks))
