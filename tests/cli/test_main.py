@@ -145,3 +145,9 @@ def test_nightly_commands_import_no_slow_module(module):
     modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     slow = {"aiohttp", "dataclasses", "logging", "msgspec", "numpy"}
     assert slow.isdisjoint(modules)
+
+
+def test_verification_imports_no_sparse_matrices():
+    script = "import sys, fewround.results.verification; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
+    assert "scipy.sparse" not in modules

@@ -4,6 +4,7 @@ To add a field, give it a default: it is then omitted while it has that value, a
 earlier releases stay readable. A field without a default is always written, and always required.
 """
 
+import math
 from functools import cached_property
 from typing import Annotated, Any, Literal, TypeVar
 
@@ -18,6 +19,7 @@ from fewround.protocol.spline_notes import describe_splines
 FORMAT_VERSION = 3  # earlier versions lack only fields that have a default
 FRAME_BLOCK_ID = "frame"
 EXACT_CLUSTER_COUNT = 1000  # a larger `cluster_count` may be an estimate
+NORMAL_QUANTILE = 1.959963984540054  # of the results' two-sided 95% intervals
 
 Count = Annotated[int, Meta(ge=0, le=2**53)]
 UnixSeconds = Annotated[float, Meta(ge=0, le=1e11)]
@@ -539,6 +541,11 @@ def create_manifest(manifest_type: type[ManifestType], **fields: Any) -> Manifes
         "diagnostics": Diagnostics(network_bytes=0),
     }
     return manifest_type(**empty | fields)
+
+
+def exponentiate(value: float) -> float:
+    """Return exp(`value`), or infinity instead of an overflow."""
+    return math.exp(value) if value < 709 else math.inf
 
 
 def encode_json(value: object) -> bytes:

@@ -4,7 +4,6 @@ import itertools
 import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
-from statistics import NormalDist
 from typing import Any
 
 import numpy as np
@@ -15,7 +14,7 @@ from fewround.expressions.nodes import list_columns
 from fewround.expressions.operands import EvaluationError
 from fewround.model.design.design import Design, Term, Variable
 from fewround.model.design.saved import load_model
-from fewround.protocol.results import EvaluationResult, FitResult, GroupTable
+from fewround.protocol.results import NORMAL_QUANTILE, EvaluationResult, FitResult, GroupTable
 from fewround.results.curves import (
     choose_step,
     evaluate_variable,
@@ -29,7 +28,6 @@ from fewround.results.row_overlap import has_same_files
 Point = Mapping[str, Any]  # a value for some axes, by name; the others are at their base
 
 NULL = math.nan  # as a value of a numeric axis
-NORMAL_QUANTILE = NormalDist().inv_cdf(0.975)  # of the results' 95% intervals
 # The meaning of exp(effect), for the links that give it one.
 RATIO_NAMES = {"log": "Relativity", "logit": "Odds ratio", "cloglog": "Hazard ratio"}
 _VARIANCE_BATCH_ROW_COUNT = 1024

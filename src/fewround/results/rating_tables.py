@@ -16,7 +16,7 @@ from fewround.model.design.design import Design, Factor, Term, Variable, has_bas
 from fewround.model.design.periods import find_latest_period
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import FloatArray, Label
-from fewround.protocol.results import EvaluationResult, FitResult
+from fewround.protocol.results import EvaluationResult, FitResult, exponentiate
 from fewround.results.design_matrix import tabulate_term
 from fewround.results.effects import NULL, Effect, FittedModel, has_fitted_rows
 
@@ -125,11 +125,6 @@ def list_rating_rows(
                 row["exposure"] = exposures.get((table.factor_names, cell.levels))
             rows.append(row)
     return rows
-
-
-def exponentiate(value: float) -> float:
-    """Return exp(`value`), or infinity instead of an overflow."""
-    return math.exp(value) if value < 709 else math.inf
 
 
 def _tabulate_values(model: FittedModel, tables: Sequence[RatingTable]) -> list[RatingTable]:

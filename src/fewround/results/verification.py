@@ -17,6 +17,7 @@ from fewround.protocol.limits import (
     list_limits,
 )
 from fewround.protocol.results import (
+    NORMAL_QUANTILE,
     Coefficient,
     ExchangeEntry,
     FitManifest,
@@ -25,11 +26,10 @@ from fewround.protocol.results import (
     RecomputationResult,
     RefitChanges,
     RoundEntry,
+    exponentiate,
 )
 from fewround.protocol.tokens import compute_estimate_digest
-from fewround.results.effects import NORMAL_QUANTILE
 from fewround.results.manifests import compute_row_digest
-from fewround.results.rating_tables import exponentiate
 
 _ESTIMATE_TOLERANCE = 1e-7  # in working parameters; for the rounding of the coefficient transform
 

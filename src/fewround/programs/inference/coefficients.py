@@ -11,6 +11,7 @@ from fewround.model.matrices import Decomposition
 from fewround.programs.newton.accuracy import Solution
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import (
+    NORMAL_QUANTILE,
     Coefficient,
     CredibilityEntry,
     FitResult,
@@ -18,7 +19,6 @@ from fewround.protocol.results import (
     TermTest,
 )
 
-_NORMAL_QUANTILE = 1.959963984540054  # two-sided 95%
 _MAXIMUM_EXPONENT = 709.0
 
 
@@ -47,8 +47,8 @@ def describe_coefficients(
                 standard_error=error,
                 statistic=statistic,
                 p_value=None if statistic is None else math.erfc(abs(statistic) / math.sqrt(2)),
-                lower=None if error is None else estimate - _NORMAL_QUANTILE * error,
-                upper=None if error is None else estimate + _NORMAL_QUANTILE * error,
+                lower=None if error is None else estimate - NORMAL_QUANTILE * error,
+                upper=None if error is None else estimate + NORMAL_QUANTILE * error,
                 relativity=math.exp(estimate) if is_representable else None,
             )
         )

@@ -10,9 +10,9 @@ import numpy as np
 
 from fewround.expressions.nodes import list_columns
 from fewround.model.design.design import Term
-from fewround.protocol.results import FitResult
+from fewround.protocol.results import FitResult, exponentiate
 from fewround.results.effects import Axis, Effect, FittedModel, Point
-from fewround.results.rating_tables import RatingTable, exponentiate, list_rating_tables
+from fewround.results.rating_tables import RatingTable, list_rating_tables
 from fewround.results.report.charts import (
     Series,
     create_level_chart,
