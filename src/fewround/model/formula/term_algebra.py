@@ -7,7 +7,7 @@ import ast
 import functools
 import itertools
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -93,9 +93,8 @@ def expand_formula(formula: str) -> tuple[list[OperandTerm], list[OperandTerm], 
     The intercept is `()`. A removed operand is in the text but in no term.
     """
     operands: dict[str, Operand] = {}
-    parser = DefaultFormulaParser(operator_resolver=_BudgetedResolver(), feature_flags={"twosided"})
     try:
-        sides = parser.get_terms(_substitute_operands(formula, operands))._to_dict()
+        sides = _expand_placeholders(_substitute_operands(formula, operands))
     except UnsupportedSyntaxError as error:
         raise refuse_text(formula, error) from None
     except FormulaicError as error:
@@ -121,6 +120,12 @@ def expand_formula(formula: str) -> tuple[list[OperandTerm], list[OperandTerm], 
         [tuple(operands[text] for text in term) for term in sorted(right, key=len)],
         [operand for text, operand in operands.items() if text not in used],
     )
+
+
+@functools.lru_cache(maxsize=64)  # all sums of n distinct operands have the same `text`
+def _expand_placeholders(text: str) -> Mapping[str, Any]:
+    parser = DefaultFormulaParser(operator_resolver=_BudgetedResolver(), feature_flags={"twosided"})
+    return dict(parser.get_terms(text)._to_dict())
 
 
 def _substitute_operands(formula: str, operands: dict[str, Operand]) -> str:

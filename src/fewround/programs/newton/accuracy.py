@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fewround.model.matrices import Decomposition
+from fewround.model.matrices import Decomposition, multiply_nearly_diagonal
 from fewround.programs.newton.certificate import Certificate
 from fewround.programs.newton.credibility_dispersion import estimate_credibility_dispersion
 from fewround.programs.newton.driver import Iteration, Verdict
@@ -110,9 +110,10 @@ def assess_step(newton: NewtonStep) -> Solution | None:
             residual_error = _bound_residual_change(sums, root, step, certificate)
         log_error += change + _bound_log_ratio(residual_error, math.sqrt(pearson))
 
-    observed_root = expected_root = transform @ root
+    observed_root = expected_root = multiply_nearly_diagonal(transform, root)
     if not family.is_canonical:
-        expected_root = transform @ _decompose_expected_information(newton).inverse_root
+        expected_root = _decompose_expected_information(newton).inverse_root
+        expected_root = multiply_nearly_diagonal(transform, expected_root)
     # The certificate is in units of the observed information at unit dispersion.
     observed, expected = (np.linalg.norm(x, axis=1) for x in (observed_root, expected_root))
     ratio = (observed / np.where(expected > 0, expected, 1.0)).max()

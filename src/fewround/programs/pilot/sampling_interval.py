@@ -1,7 +1,7 @@
 """The choice of cheapest sample and score for the rounds that they save."""
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -106,26 +106,22 @@ class RoundForecast:
         or not to certify it even with that step.
         """
         summary, bounds = self.summary, self.objective.bounds
-        is_curved = self.objective.family.curvature_rate != 0
-        is_predictable = is_curved and summary.event_decomposition.is_well_conditioned
-        if not is_predictable or not bounds.has_constant:
+        if self.objective.family.curvature_rate == 0 or not bounds.has_constant:
             return None
         # A large task's memory, or its stored rows, can make its sample sparser than requested.
         interval = int(1 + summary.interval_sums @ bounds.constant / summary.weight_total)
-        sampling = structs.replace(
-            summary.sampling, interval=max(summary.sampling.interval, interval)
-        )
-        summary = replace(summary, sampling=sampling)
-        if sampling.interval < BREAK_EVEN_INTERVAL:
+        interval = max(summary.sampling.interval, interval)
+        sampling = structs.replace(summary.sampling, interval=interval)
+        if interval < BREAK_EVEN_INTERVAL or not summary.event_decomposition.is_well_conditioned:
             return None
-        errors = _SamplingErrors(bounds, summary, _INFORMATION_SPREAD, self.noise)
+        errors = _SamplingErrors(bounds, summary, interval, _INFORMATION_SPREAD, self.noise)
         steps = (errors.draw_first_step() for _ in range(_DRAW_COUNT))
         if all(self.predict_certificate(step) for step in steps):
             return None
         scores = summary.gram @ estimate / summary.weight_total
         predictor_variance = float(estimate @ scores - (bounds.constant @ scores) ** 2)
         spread = _INFORMATION_SPREAD * math.exp(min(predictor_variance, 20.0))
-        errors = _SamplingErrors(bounds, summary, spread, self.noise)
+        errors = _SamplingErrors(bounds, summary, interval, spread, self.noise)
         steps = (_HESSIAN_ERROR_MARGIN * errors.draw_second_step() for _ in range(_DRAW_COUNT))
         if not all(self.predict_certificate(step) for step in steps):
             return None
@@ -168,10 +164,10 @@ class _SamplingErrors:
         self,
         bounds: PredictorBounds,
         summary: Summary,
+        interval: int,
         information_spread: float,
         noise: PilotNoise,
     ) -> None:
-        interval = summary.sampling.interval
         self._bounds, self._summary, self._noise = bounds, summary, noise
         self._event_counts = np.maximum(bounds.sum_cells(summary.event_gram @ bounds.constant), 1.0)
         self._generator = np.random.default_rng(0)
