@@ -15,7 +15,7 @@ One 8-core worker took 2 to 6 times as long as eight one-core workers on the sam
 The threads' kernels, zstd and reads released the GIL, but each column chunk needs Python between
 them. The first and last two rows come from separate sessions, and the later commit also has the faster
 Snappy decoder and shared samples, so the gain is not the processes' alone. The ratio to one-core workers
-is. `docs/performance.md` has it for 32 cores too. Threads with one compiled call per segment were not
+is. [release-measurements.md](release-measurements.md#cores) has it for 32 cores too. Threads with one compiled call per segment were not
 built: the sampling and the local fits would still hold the GIL.
 
 ## Design

@@ -52,7 +52,7 @@ of 0.0045. The coordinator peaked at 827 MiB, and the one worker that was inspec
 
 ## The run of 0.3.0
 
-Commit 3c78980; `docs/performance.md` has the hardware and the summary. Seconds through the CLI:
+Commit 3c78980; [release-measurements.md](release-measurements.md#40-billion-rows) has the hardware and the summary. Seconds through the CLI:
 
 | Case | Each run |
 |---|---|

@@ -113,7 +113,7 @@ million rows it takes one.
 
 ## Speed
 
-docs/performance.md has the table. glum's settings at 20 million rows:
+[release-measurements.md](release-measurements.md#model-development) has the table. glum's settings at 20 million rows:
 
 | Model | Settings | Seconds | Drift |
 |---|---|---|---|
