@@ -76,3 +76,38 @@ the rows. The leader's resident memory was about 1.1 GiB.
   twice the cache, which 4 GiB does not hold.
 - The leader's 1.57 s of CPU time per fit is over three times the figure with emulated workers. Those
   five fits took about 4.2 s each, and the idle leader uses 0.1 s per second, which explains a part.
+
+## The runs of 0.4.0
+
+One-core workers with 4 GiB, two replicas and `synth` files of a million rows; three four-core coordinators, with etcd and TLS.
+The machines are shared: a core's speed differs by up to a factor of two between machines and between allocations, and the traffic
+passes tunnels that use the workers' cores. Single fits are timed by `deployment.py time --unseen`, through the command, and 20 clients by
+`busy_cluster.py burst --config --model-skew 1.2 --seconds 45`. Seconds, as median (worst).
+
+### 4.8 billion rows on 96 workers
+
+| Case | Commit 45eef95 | A slower allocation, shortly before |
+|---|---|---|
+| First commit | 9.7 | |
+| Cold | 3.33 | 4.2 |
+| Loaded, after 40 s of idle time; seven fits | 1.15 (1.43) | 1.98 (2.35) |
+| Added by an 80 ms round trip and 0.5% loss; seven fits | 0.33 (0.68) | 0.48 (0.80) |
+| 20 clients: fits per hour; 95th percentile | 5,197; 16.2 | 3,000 |
+| The same with a fault every 6 s | 4,997; 14.7 | |
+| Both again, with the history checker on 8 of the workers | 2,928; 31.2 without faults, and 3,670; 23.0 with them | |
+
+A fault is a pause of 5 s, or a power loss with a restart after 4 s and an empty page cache. Victims that were down at the same time
+shared no file. The checker slows its workers; it passed 1,155 fits and 16 deliveries without a violation.
+
+### 400 million rows per core
+
+Eight two-core machines with 8 GiB hold 3.2 billion rows without replicas. Each worker is pinned to one core, and has a cache of 2 GB.
+
+| Case | Commit 2adb741 | A slower allocation, at 6568cc7 |
+|---|---|---|
+| First commit | 40.5 | 68 |
+| First fit | 31.9 | 44.1 |
+| Later fits | 29.3, 25.9 | 40.4 |
+
+The first fit's levels took 1.6 s, its summary 2.1, its partial score 2.2 and its round 25.8, of which 75% is decoding. A recomputation
+took 153 s, and measured a drift of 0.0002 standard errors. The slower allocation's fits were not recomputed.

@@ -7,7 +7,7 @@ runs and the earlier releases. Times are seconds, as median (worst).
 
 Most one-machine figures are from two 32-core AMD EPYC virtual machines, and neither was quiet. A is a fresh machine that ran several
 series at once, on separate cores. B is the development machine, at load averages of 6 to 40. No series ran on the release's last
-commit, so each row names its own.
+commit, so each row names its own. [full-size-run.md](full-size-run.md#the-runs-of-040) has the runs on separate machines.
 
 ### The cost of a night
 
@@ -49,7 +49,7 @@ fits against dense fits. A cell has the ratio on A, then on B.
 | Case | 0.3.0 | Required | Goal | Measured | Commit | Caveats |
 |---|---|---|---|---|---|---|
 | Cold command against glum | 17.7× | 20× | 30× | 28.6×: 0.271 against 7.77. Required met | 8daac66 | Alone on A, but one cold run. Three earlier runs gave 0.276 (0.309) against 9.06. On 4 cores of B at 2adb741: 41×, or 14× with the commit, against a glum setting that was 0.52 standard errors off |
-| A fit of 400 million rows per core | 117 s | 45 s | 10 s | Not measured | | |
+| A fit of 400 million rows per core | 117 s | 45 s | 10 s | 31.9 first; 29.3 and 25.9 later. Required met | 2adb741 | Eight machines. Slower ones took 44.1 and 40.4 at 6568cc7, not recomputed |
 | 40 billion rows on 800 machines, cold | 8.4 s | 7 s | 4 s | Not measured | | |
 | The same, loaded | 2.9 s | 2.2 s | 1.3 s | Not measured | | |
 | A night's commit, against 0.3.0 | | 1.1× | | 1.02×: 0.243 (0.313) against 0.239 (0.371). Met | See below | 50 million rows on one core, seven nights in turns |
@@ -78,8 +78,8 @@ These cases are slower than in 0.3.0. Separate clusters of the same code vary by
 |---|---|---|---|---|---|---|
 | Added by a paused worker, 100 machines | 1.1 to 1.4 s | 0.7 s | 0.3 s | 0.10 (0.35). Required met | After 091a3f8 | 96 workers, ten fits. An earlier commit gave 0.47 (0.89) |
 | The same on one machine | 0.5 s | 0.35 s | 0.15 s | 0.11 (0.34), 0.13 (0.25), 0.12 (0.17). Required met; the goal in the median | 47793d7 | Not repeated on later code. A pause before the fit added up to 0.18 (**0.37**) |
-| 20 clients with a fault every 6 s: throughput; 95th percentile | 0.81×; 1.47× | 0.9×; 1.2× | 0.97×; 1.05× | 3,166 fits per hour and 24.4 s, against 2,940 to 3,000 and 29 s. Goal met in one series | After 091a3f8 | The apparent gain shows how much series vary. An earlier commit gave 0.82×; 1.39× |
-| Added by an 80 ms round trip and 0.5% loss: median; worst | 1.7 s; 5.2 s | 0.8 s; 2 s | 0.4 s; 1 s | 0.76; 1.98 on one machine | 47793d7 | 24 workers and 2% loss, as a substitute. The series before it gave **1.00**; 1.45 |
+| 20 clients with a fault every 6 s: throughput; 95th percentile | 0.81×; 1.47× | 0.9×; 1.2× | 0.97×; 1.05× | 0.96×; 0.91×. Required met | 45eef95 | 96 workers; victims that were down together shared no file. Two other pairs were faster with faults than without, which shows how much series vary. Before 091a3f8: 0.82×; 1.39× |
+| Added by an 80 ms round trip and 0.5% loss: median; worst | 1.7 s; 5.2 s | 0.8 s; 2 s | 0.4 s; 1 s | 0.33; 0.68. Goal met in this series | 45eef95 | 96 workers. Slower machines gave 0.48; 0.80. One machine with 2% loss gave 0.76; 1.98 at 47793d7, and 1.00; 1.45 before that |
 | A refit among 20 clients | 4.6 s | 0.8 s | 0.25 s | 0.63 (0.80). Required met | 1a42ac3 | B, three runs, not repeated on later code. `refit --commit` took 0.65 (**1.20**) |
 | 800 machines with 1% failing: 95th percentile | 6.7 s | 4 s | 2.5 s | Not measured | | |
 | A leader's failure at peak load | 32 s | The failover and one fit | | A failover of 2.6 to 2.7 s, then 0.33 to 1.40 more in the median and 1.66 at worst | 1ee6a15 | Met against a fit at that load (3 s); **missed** against an idle one (0.31 s) |
