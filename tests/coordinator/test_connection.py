@@ -4,9 +4,12 @@ import asyncio
 from itertools import pairwise
 from unittest.mock import Mock
 
+import pytest
+
 from fewround.coordinator.connection import DirectConnection
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileEntry, Inventory
+from fewround.protocol.file_table import compute_files_digest
 from fewround.protocol.messages import Heartbeat, InventoryDelta, ScanReply
 from tests.support.stores import run_in_event_loop
 
@@ -35,6 +38,33 @@ async def test_event_loop_runs_between_large_inventories_and_only_heartbeats_ove
         counts.append(sum(len(each) > 1 for each in received))
     assert received == [[Heartbeat(), LARGE_REPLY, SMALL_REPLY]] * 5
     assert max(after - before for before, after in pairwise([0, *counts])) == 1
+    assert not any(task.done() for task in tasks)
+
+
+@pytest.mark.parametrize(
+    ("added", "removed", "expected"), [(20, 0, 1), (0, 20, 1), (10, 10, 1), (2, 2, 5)]
+)
+@run_in_event_loop
+async def test_event_loop_runs_between_short_deltas_with_many_changes(added, removed, expected):
+    """`expected` is the highest count of deltas in one iteration of the event loop."""
+    first = ScanReply(1, "claims", None, 0.0, "first", Inventory(FILES[:removed]))
+    files, paths = FILES[removed : removed + added], tuple(x.path for x in FILES[:removed])
+    delta = InventoryDelta("first", paths, compute_files_digest(files))
+    second = ScanReply(2, "claims", None, 0.0, "second", Inventory(files), delta=delta)
+    queues, received, counts = [asyncio.Queue() for _ in range(5)], [], []
+    connections = [DirectConnection(Mock(receive_frame=queue.get)) for queue in queues]
+    receiving = [x.receive_messages(lambda reply, _: received.append(reply)) for x in connections]
+    tasks = list(map(asyncio.create_task, receiving))
+    for reply in (first, second):
+        received.clear()
+        counts = [0]
+        for queue in queues:
+            queue.put_nowait(encode_value(reply))
+        for _ in range(50):
+            await asyncio.sleep(0)
+            counts.append(len(received))
+    assert [tuple(reply.inventory.files) for reply in received] == [files] * 5
+    assert max(after - before for before, after in pairwise(counts)) == expected
     assert not any(task.done() for task in tasks)
 
 

@@ -26,6 +26,8 @@ HandleMessage = Callable[[WorkerMessage, int], None]
 
 # A whole inventory of this size takes 2 ms to index, and those of all workers arrive at once.
 _LARGE_INVENTORY_BYTES = 2**15
+# A changed file takes few bytes, but 10 µs or more. This many on each of 800 workers take 0.15 s.
+_MAXIMUM_IMMEDIATE_CHANGE_COUNT = 16
 
 logger = structlog.get_logger()
 
@@ -72,10 +74,13 @@ class WorkerConnection(ABC):
             is_deferred = is_large and _has_type(content, ScanReply, OwnRanges)
         if not is_deferred:
             return self._deliver_frame(content, handle_message)
+        self._defer_frame(content, handle_message)
+        return True
+
+    def _defer_frame(self, content: bytes | memoryview, handle_message: HandleMessage) -> None:
         if not self._backlog:
             self._backlog_task = asyncio.create_task(self._deliver_backlog(handle_message))
         self._backlog.append(content)
-        return True
 
     def _discard_backlog(self) -> None:
         """No message may be delivered once the connection has closed."""
@@ -99,6 +104,9 @@ class WorkerConnection(ABC):
         try:
             message = decode_worker_message(content)
             if isinstance(message, ScanReply):
+                if not self._backlog and _count_changes(message) > _MAXIMUM_IMMEDIATE_CHANGE_COUNT:
+                    self._defer_frame(content, handle_message)
+                    return True
                 message = self._deltas.unpack_reply(message)
         except (msgspec.DecodeError, ValueError, RecursionError) as error:
             logger.warning("invalid_message", worker=self.name, error=str(error))
@@ -135,6 +143,11 @@ class DirectConnection(WorkerConnection):
 @lru_cache(maxsize=1)
 def _get_backlog_lock(_: asyncio.AbstractEventLoop) -> asyncio.Lock:
     return asyncio.Lock()
+
+
+def _count_changes(reply: ScanReply) -> int:
+    added = reply.inventory.files if reply.inventory else ()
+    return len(added) + len(reply.delta.removed_paths if reply.delta else ())
 
 
 def _has_type(content: bytes | memoryview, *message_types: type[WorkerMessage]) -> bool:
