@@ -44,6 +44,10 @@ _REPORT_DELAY_SECONDS = 2.0  # from a worker's last task to the report of its ow
 _NO_FILES = np.zeros(0, np.int64)
 
 
+def create_shared_integer():
+    return multiprocessing.Value("i", 0, lock=False)
+
+
 @dataclass(frozen=True)
 class EmulatedDataset:
     """Each worker owns `initial_count` files, and one more for each night."""
@@ -52,7 +56,11 @@ class EmulatedDataset:
     initial_count: int
     initial_file_rows: int
     delivered_file_rows: int
-    night: Any = field(default_factory=lambda: multiprocessing.Value("i", 0, lock=False))
+    night: Any = field(default_factory=create_shared_integer)
+    # Each owner's files below this index have moved to another directory.
+    moved_count: Any = field(default_factory=create_shared_integer)
+    # This many workers with an even index are disconnected, so every file keeps a copy.
+    absent_count: Any = field(default_factory=create_shared_integer)
 
     @property
     def row_count(self):
@@ -62,8 +70,13 @@ class EmulatedDataset:
     def create_file(self, owner, index):
         block_id = f"{xxhash.xxh3_128_hexdigest(b'%d/%d' % (owner, index))[:28]}{owner:04x}"
         rows = self.initial_file_rows if index < self.initial_count else self.delivered_file_rows
-        path = f"night-{index:05}/part-{owner:04}.parquet"
+        directory = "archive/" if index < self.moved_count.value else ""
+        path = f"{directory}night-{index:05}/part-{owner:04}.parquet"
         return FileEntry(path, block_id, rows, _START_TIME + index, None, _START_TIME + index)
+
+    def check_presence(self, worker_index):
+        if worker_index in range(0, 2 * self.absent_count.value, 2):
+            raise ConnectionError
 
     def list_owners(self, worker_index):
         return sorted({worker_index, (worker_index + 1) % self.worker_count})
@@ -124,6 +137,7 @@ class EmulatedWorker:
         self.state, self.index, self.socket = state, index, socket
         # Of the last inventory: each owner's file count, the digest, and the files in key order.
         self.sent_count, self.digest = 0, 0
+        self.moved_count = 0
         self.file_keys, self.file_rows, self.file_numbers = NO_KEYS, _NO_FILES, _NO_FILES
         self.reported_numbers, self.report_timer = _NO_FILES, None
         self.tasks = asyncio.TaskGroup()
@@ -186,22 +200,32 @@ class EmulatedWorker:
         self.requests.add(key)
         self.tasks.create_task(coroutine).add_done_callback(lambda _: self.requests.discard(key))
 
+    @property
+    def version(self):
+        return f"{self.sent_count}/{self.moved_count}"
+
     async def answer_scan(self, scan):
         dataset = self.state.dataset
-        if not self.sent_count:
+        moved_count = dataset.moved_count.value
+        if not self.sent_count or moved_count != self.moved_count:
             await self.state.yield_to_heartbeats()
         count = dataset.initial_count + dataset.night.value
+        version = f"{count}/{moved_count}"
         reply = messages.ScanReply(
-            scan.scan_id, scan.dataset, scan.job_id, time.time(), str(count), None
+            scan.scan_id, scan.dataset, scan.job_id, time.time(), version, None
         )
-        if reply.version != scan.known_version or count != self.sent_count:
+        if version != scan.known_version or version != self.version:
             files = dataset.list_files(self.index, self.sent_count, count)
             self.record_files(files, count)
-            reply = replace(reply, inventory=replace(self.state.inventory, files=files))
             if self.sent_count:
-                delta = messages.InventoryDelta(str(self.sent_count), (), self.digest)
+                moved = dataset.list_files(self.index, self.moved_count, moved_count)
+                removed = [replace(x, path=x.path.removeprefix("archive/")) for x in moved]
+                self.digest += compute_files_digest(moved) - compute_files_digest(removed)
+                files, paths = moved + files, tuple(file.path for file in removed)
+                delta = messages.InventoryDelta(self.version, paths, self.digest % 2**64)
                 reply = replace(reply, delta=delta)
-            self.sent_count = count
+            reply = replace(reply, inventory=replace(self.state.inventory, files=files))
+            self.sent_count, self.moved_count = count, moved_count
         await self.send_message(reply)
 
     def record_files(self, files, count):
@@ -233,7 +257,7 @@ class EmulatedWorker:
     async def run_task(self, task):
         row_count, seconds = messages.count_rows(task.ranges), self.state.task_seconds
         if packed := task.packed_ranges:
-            if packed.version != str(self.sent_count):
+            if packed.version != self.version:
                 await self.send_message(messages.TaskRequest(task.token, task.index))
                 return
             bits = np.unpackbits(
@@ -269,6 +293,7 @@ class EmulatedWorker:
         await self.send_message(messages.Registration(None, ()))
         await asyncio.sleep(self.index / self.state.dataset.worker_count)
         while True:
+            self.state.dataset.check_presence(self.index)
             await self.send_message(messages.Heartbeat())
             await asyncio.sleep(messages.IDLE_HEARTBEAT_SECONDS)
 
@@ -281,6 +306,7 @@ async def maintain_connection(client, url, state, index):
     options = {"params": query, "max_msg_size": 0, "heartbeat": messages.PING_SECONDS}
     while True:
         try:
+            state.dataset.check_presence(index)
             async with client.ws_connect(url + messages.CONNECT_PATH, **options) as socket:
                 await EmulatedWorker(state, index, socket).run()
         except* (OSError, aiohttp.ClientError):

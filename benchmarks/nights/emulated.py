@@ -14,6 +14,8 @@ from emulated_workers import EmulatedDataset
 from nights.records import Night, Timing
 from support import DATASET
 
+from fewround import Client
+
 # A night of five years that reach 40 billion rows, whatever the number of committed files.
 DELIVERED_FILE_ROWS = 27_000
 _IDLE_CPU_SHARE = 0.3
@@ -34,17 +36,33 @@ def wait_for_idle_coordinators(cluster):
         time.sleep(1)
 
 
-def time_commands(cluster, *commands, exit_code=0):
-    """The stall includes the work that the commands leave to the leader's idle time."""
+def run_commands(cluster, commands, exit_code=0):
+    for words in commands:
+        command = [sys.executable, "-m", "fewround", *map(str, words)]
+        process = subprocess.run(
+            [*command, "--config", cluster.config], capture_output=True, text=True, check=False
+        )
+        if process.returncode != exit_code:
+            raise RuntimeError(f"{words}: {process.stdout[-2000:]}{process.stderr}")
+
+
+def disconnect_workers(cluster, absent_count):
+    """Return once the leader's background scan has counted their copies."""
+    dataset, client = cluster.dataset, Client(cluster.config)
+    dataset.absent_count.value = absent_count
+    expected = 2 * absent_count * (dataset.initial_count + dataset.night.value)
+    deadline = time.monotonic() + _IDLE_TIMEOUT_SECONDS
+    while (count := client.get_status()["under_replicated_counts"][DATASET]) != expected:
+        if time.monotonic() > deadline:
+            raise AssertionError(f"expected {expected} under-replicated blocks: {count}")
+        time.sleep(0.5)
+
+
+def time_operation(cluster, run_operation, *arguments):
+    """The stall includes the work that the operation leaves to the leader's idle time."""
     with cluster.measure_stalls() as latencies:
         start_cpu_seconds, start_time = sum(cluster.leader.cpu_times()[:2]), time.perf_counter()
-        for words in commands:
-            command = [sys.executable, "-m", "fewround", *map(str, words)]
-            process = subprocess.run(
-                [*command, "--config", cluster.config], capture_output=True, text=True, check=False
-            )
-            if process.returncode != exit_code:
-                raise RuntimeError(f"{words}: {process.stdout[-2000:]}{process.stderr}")
+        run_operation(cluster, *arguments)
         seconds = time.perf_counter() - start_time
         cpu_seconds = sum(cluster.leader.cpu_times()[:2]) - start_cpu_seconds
         wait_for_idle_coordinators(cluster)
@@ -79,7 +97,7 @@ def iterate_nights(arguments, directory):
         def run_step(label, *commands):
             if result_path.exists():
                 result_path.replace(previous_path)
-            timing = time_commands(cluster, *commands)
+            timing = time_operation(cluster, run_commands, commands)
             document = load_result(result_path, dataset.row_count - removed_row_count)
             return Night(dataset.night.value, document, None, None, {label: timing})
 
@@ -88,9 +106,12 @@ def iterate_nights(arguments, directory):
             row_count = dataset.row_count - removed_row_count
             return run_step(label, (*refit, "--commit", "--expect-rows", row_count, *options))
 
-        def run_command(label, *words, exit_code=0):
-            timings = {label: time_commands(cluster, words, exit_code=exit_code)}
+        def run_operation(label, *operation):
+            timings = {label: time_operation(cluster, *operation)}
             return Night(dataset.night.value, None, None, None, timings)
+
+        def run_command(label, *words, exit_code=0):
+            return run_operation(label, run_commands, [words], exit_code)
 
         options = "--workers", arguments.workers, "--replicas", 2
         yield run_command("dataset create", "dataset", "create", DATASET, *options)
@@ -108,6 +129,10 @@ def iterate_nights(arguments, directory):
         yield run_command("full manifest", "show", job_id, "--output", previous_path)
         yield run_command("dataset show", "dataset", "show", DATASET)
         yield run_command("status", "status")
+        absent_count = max(arguments.workers // 27, 1)
+        yield run_operation("replica scan with absent workers", disconnect_workers, absent_count)
+        yield run_command("dataset missing", "dataset", "missing", DATASET, "worker-0000")
+        yield run_operation("replica scan after their return", disconnect_workers, 0)
         shutil.copy(result_path, directory / "refit.json")
         for _ in range(3):
             yield run_step("loaded fit", fit)
@@ -128,3 +153,7 @@ def iterate_nights(arguments, directory):
             yield run_night(f"night that removes a {label}", *globs)
         for _ in range(2):
             yield run_night("night with tombstoned copies")
+        for label, count in (("a fifth of the", initial_count // 5), ("all other", initial_count)):
+            dataset.moved_count.value = count
+            yield run_night(f"night that moves {label} files")
+            yield run_night("night after a move")
