@@ -71,15 +71,16 @@ class KeyIndex:
         """Return the index without the concatenated `records`. It copies the runs that have any."""
         runs, size = [], KEY_BYTES + self._value_bytes
         for run in self._runs:
-            indices = [
+            matches = (
                 index
                 for start in range(0, len(records), size)
                 for index in run.locate_key(bytes(records[start : start + KEY_BYTES]))
                 if run.values[index].tobytes() == records[start + KEY_BYTES : start + size]
-            ]
+            )
+            indices = np.fromiter(matches, np.int64)
             runs.append(
                 _Run(np.delete(run.keys, indices).data, np.delete(run.values, indices))
-                if indices
+                if len(indices)
                 else run
             )
         return KeyIndex(self._value_bytes, runs)

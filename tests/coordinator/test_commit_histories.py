@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from fewround.datasets import changed_blocks
+from fewround.datasets import changed_blocks, key_sets
 from fewround.datasets import copies as copies_module
 from fewround.datasets import difference as difference_module
 from fewround.datasets.copies import HeldCopies
@@ -111,6 +111,7 @@ def test_random_histories_keep_the_invariants(worker_local_paths, globs, has_has
     for index in range(250):
         monkeypatch.setattr(copies_module, "_BATCH_SIZE", 3 if index % 7 == 0 else 100)
         monkeypatch.setattr(changed_blocks, "_TEXT_SEARCH_SPEEDUP", -1 if index % 11 < 3 else 1)
+        monkeypatch.setattr(key_sets, "_MAXIMUM_OBJECT_COUNT", (1, 2, 3, 100)[index // 2 % 4])
         record = DatasetRecord(
             name="claims",
             worker_count=1,
@@ -142,6 +143,7 @@ def test_random_histories_keep_the_invariants(worker_local_paths, globs, has_has
             plan = plan_commit(*state, copies, settled)
             with monkeypatch.context() as patch:  # skipping unchanged blocks changes no decision
                 patch.setattr(difference_module, "find_changed_identities", list_all_identities)
+                patch.setattr(key_sets, "_MAXIMUM_OBJECT_COUNT", 100)  # only built-in sets
                 full = FullCopies(record, inventories)
                 assert full.whole == copies.whole
                 assert copies.contested == HeldCopies(record, inventories).contested

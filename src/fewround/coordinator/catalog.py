@@ -67,7 +67,8 @@ async def list_new_blocks(
     known = await repository.load_snapshot(previous.dataset, previous.snapshot)
 
     def find_new_blocks() -> list[Block]:
-        added = snapshot.compare_blocks(known).added
+        changes = snapshot.table.entries.compare_entries(known.table.entries)
+        added = (block for _, old, block in changes if block and not old)  # no list of renamed ones
         return list(sort_blocks(x for x in added if x.row_count and not known.has_block(x.id)))
 
     return await asyncio.to_thread(find_new_blocks)

@@ -1,11 +1,12 @@
 """The blocks that a commit must examine, found without visiting the unchanged ones."""
 
 import re
-from collections.abc import Iterable, Iterator, Set
+from collections.abc import Iterator, Set
 from itertools import chain
 
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.globs import list_committed_names, match_globs
+from fewround.datasets.key_sets import KeyCollector
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.settled import SettledBlocks
 from fewround.protocol.api import CommitRequest
@@ -32,12 +33,8 @@ def find_changed_identities(
     if is_whole_list and replicas.has_local_paths:
         # One listed path can stand for many blocks.
         return {key: None for table in (latest, replicas.blocks) for key in table}.keys()
-    changed: dict[str, None] = {}
-
-    def add_keys(keys: Iterable[str]) -> None:
-        for key in keys:
-            changed[key] = None
-
+    changed = KeyCollector()
+    add_keys = changed.add_keys
     add_keys(key for key, _, _ in settled.entries.compare_entries(latest.entries))
     add_keys(chain(copies.duplicated, copies.pieces))
     if files and request.incremental:
@@ -52,7 +49,7 @@ def find_changed_identities(
         add_keys(_match_committed_blocks(glob, latest, replicas))
     if settled.tombstones:
         add_keys(key for key in _iterate_recent_copies(replicas) if key in settled.tombstones)
-    for key in list(changed):
+    for key in changed:
         locations = set(block.get_locations() if (block := latest.get(key)) else ())
         if not replicas.has_local_paths:
             locations.update(replicas.list_names(key), [block.path] if block else [])
@@ -60,7 +57,7 @@ def find_changed_identities(
             locations.update(block.locations)
         for location in locations:
             add_keys(chain(copies.find_located(location), settled.find_renamed(location)))
-    return changed.keys()
+    return changed.get_keys()
 
 
 def _match_committed_blocks(

@@ -9,6 +9,7 @@ from fewround.datasets.difference import (
     Difference,
     find_conflicts,
 )
+from fewround.datasets.key_sets import subtract_keys
 from fewround.datasets.obstacles import (
     create_block_obstacle,
     create_deletion_obstacle,
@@ -36,7 +37,8 @@ def check_finished_delivery(difference: Difference) -> Iterator[Obstacle]:
         yield create_file_obstacle("temporary_files", temporary_files)
     if not difference.is_result_stated:
         yield from _check_workers(difference)
-        partial = difference.partial - difference.tombstones - difference.previous.keys()
+        previous = difference.previous
+        partial = (x for x in difference.partial - difference.tombstones if x not in previous)
         yield from report_blocks("incomplete_pieces", map(replicas.blocks.__getitem__, partial))
         if difference.files is None:
             yield from _check_partial_deletions(difference)
@@ -57,10 +59,9 @@ def _list_temporary_files(difference: Difference) -> Iterator[tuple[str, str]]:
     for worker, inventory in replicas.inventories.items():
         yield from ((path, worker) for path in inventory.temporary_paths)
     yield from ((x.path, x.worker) for x in replicas.unreadable if _TEMPORARY_PATH.search(x.path))
-    once_committed = {*difference.previous, *difference.tombstones, *difference.reinstated}
     for key, held in replicas.blocks.select_items(difference.held):
         block = replicas.whole.get(key) if key in replicas.pieces else held
-        if block and key not in once_committed:
+        if block and not difference.was_committed(key):
             for path in filter(_TEMPORARY_PATH.search, replicas.list_paths(block)):
                 yield from ((path, worker) for worker in block.holders)
 
@@ -104,7 +105,7 @@ def _check_partial_deletions(difference: Difference) -> Iterator[Obstacle]:
         for worker in blocks[key].holders
     }
     removals, rewrites = [], set()
-    for key in difference.kept - difference.superseded:
+    for key in subtract_keys(difference.kept, difference.superseded):
         previous, lost_holders = difference.previous[key], difference.list_lost_holders(key)
         new_holders = set(blocks[key].holders).difference(previous.holders)
         if lost_holders and difference.matches_remove(key):

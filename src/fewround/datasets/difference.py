@@ -10,6 +10,7 @@ import msgspec
 
 from fewround.datasets.changed_blocks import find_changed_identities
 from fewround.datasets.globs import list_committed_names, match_globs
+from fewround.datasets.key_sets import select_entries, subtract_keys
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.settled import SettledBlocks
 from fewround.datasets.tombstone_paths import find_rewritten
@@ -43,15 +44,15 @@ class Difference:
 
     @cached_property
     def added(self) -> Set[str]:
-        return _subtract_keys(self.selected, self.kept)
+        return subtract_keys(self.selected, self.kept)
 
     @cached_property
     def kept(self) -> Set[str]:
-        return {key for key in self.previous if key in self.selected}
+        return subtract_keys(self.previous.keys(), self.dropped)
 
     @cached_property
     def left_out(self) -> Set[str]:
-        return set() if self.selected is self.held else _subtract_keys(self.held, self.selected)
+        return set() if self.selected is self.held else subtract_keys(self.held, self.selected)
 
     @cached_property
     def dropped(self) -> Set[str]:
@@ -125,6 +126,10 @@ class Difference:
             if key in self.selected
             and self.find_successor((*block.get_locations(), *block.former_locations))
         }
+
+    def was_committed(self, key: str) -> bool:
+        """Return whether any snapshot has had an examined block."""
+        return key in self.previous or key in self.tombstones or key in self.reinstated
 
     def get_locations(self, key: str) -> tuple[str, ...]:
         """Return the locations of the block's whole copies."""
@@ -225,8 +230,8 @@ def _compare_blocks(
     if not settled or request.reinstate or (request.files is not None and not request.incremental):
         settled = SettledBlocks(replicas.whole, latest.entries)
     changed = find_changed_identities(latest, request, replicas, settled)
-    previous = {key: block for key in changed if (block := latest.get(key))} if latest else {}
-    held = _subtract_keys(changed, {key for key in previous if key not in replicas.blocks})
+    previous = select_entries(latest, changed)
+    held = subtract_keys(changed, {key for key in previous if key not in replicas.blocks})
     once_committed = (
         {key for key in held if key not in previous and key in committed_ids}
         if committed_ids
@@ -250,7 +255,7 @@ def _compare_blocks(
         reinstated=reinstated,
         tombstones=tombstones,
         partial=partly_held,
-        selected=_subtract_keys(held, tombstones | partly_held),
+        selected=subtract_keys(held, tombstones | partly_held),
         files=None,
     )
     if request.files is None:
@@ -298,7 +303,7 @@ def _select_listed_blocks(difference: Difference, files: Mapping[str, str | None
             listed[name].add(key)
     # A listed path without a file selects the block committed at it, if that has another path.
     absent = {name for name, keys in listed.items() if not keys} - difference.tombstoned_names
-    for key in difference.kept - set().union(*listed.values()):
+    for key in subtract_keys(difference.kept, set().union(*listed.values())):
         for name in absent.intersection(list_committed_names(difference.previous[key])):
             listed[name].add(key)
     return replace(difference, files=files, listed=listed, selected=set().union(*listed.values()))
@@ -324,12 +329,7 @@ def _drop_removed_blocks(difference: Difference) -> Difference:
 def _drop_blocks(difference: Difference, keys: Set[str]) -> Difference:
     if not keys:  # its cached properties stay
         return difference
-    return replace(difference, selected=_subtract_keys(difference.selected, keys))
-
-
-def _subtract_keys(keys: Set[str], others: Set[str]) -> Set[str]:
-    """Keep the order of `keys`, and do not hold the interpreter lock as `-` would."""
-    return {key: None for key in keys if key not in others}.keys() if others else keys
+    return replace(difference, selected=subtract_keys(difference.selected, keys))
 
 
 def find_conflicts(difference: Difference) -> dict[str, list[HeldBlock]]:

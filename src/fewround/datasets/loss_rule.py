@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from fewround.datasets.difference import Difference
 from fewround.datasets.globs import list_committed_names, match_globs
+from fewround.datasets.key_sets import subtract_keys
 from fewround.datasets.obstacles import (
     create_block_obstacle,
     create_deletion_obstacle,
@@ -104,11 +105,12 @@ def _check_omitted_files(difference: Difference) -> Iterator[Obstacle]:
         if changed_at > difference.dataset.get_commit_time(worker)
         and displaced.isdisjoint(difference.get_locations(key))
     }
-    for key in (difference.kept - difference.superseded) & replicas.whole.keys():
-        previous, paths = difference.previous[key], set(replicas.list_paths(replicas.whole[key]))
-        known = map(replicas.get_path, (*previous.locations, *previous.former_locations))
-        if len(paths) > 1 and paths - {previous.path, *known}:
-            omitted.add(key)
+    for key in subtract_keys(difference.kept, difference.superseded):
+        if (block := replicas.whole.get(key)) and len(paths := replicas.list_paths(block)) > 1:
+            previous = difference.previous[key]
+            known = map(replicas.get_path, (*previous.locations, *previous.former_locations))
+            if not {previous.path, *known}.issuperset(paths):
+                omitted.add(key)
     yield from report_blocks("omitted_files", map(replicas.blocks.__getitem__, omitted))
 
 

@@ -26,13 +26,12 @@ def create_outcome(
     """Return the response, whose `snapshot` is still the previous one."""
     dataset, held_blocks = difference.dataset, difference.replicas.blocks
     changes, omitted_counts = _truncate_changes(_list_changes(difference))
-    once_committed = {*difference.tombstones, *difference.reinstated, *difference.previous}
     left_out = difference.left_out
     settled = difference.settled
     unexamined_count = len(settled.tombstones) - sum(x in settled.tombstones for x in left_out)
     tombstoned = truncate_locations(
         chain(
-            locate_blocks(held_blocks[key] for key in left_out if key in once_committed),
+            locate_blocks(held_blocks[key] for key in left_out if difference.was_committed(key)),
             (
                 x
                 for x in settled.list_tombstones()
@@ -41,7 +40,7 @@ def create_outcome(
         )
     ).list_items()
     uncommitted = truncate_locations(
-        locate_blocks(held_blocks[key] for key in left_out if key not in once_committed)
+        locate_blocks(held_blocks[key] for key in left_out if not difference.was_committed(key))
     )
     tombstone_count = len(left_out) - uncommitted.item_count + unexamined_count
     omitted_counts += Counter(

@@ -121,6 +121,8 @@ class SettledBlocks:
         self._by_former_location = remaining.add_records(added)
         if changes:
             self.entries = self.entries.apply_changes(changes.items()).share_buckets(latest)
+        if len(changes) > _BATCH_SIZE // 2:  # a large change, which `latest` may not have yet
+            self.entries = self.entries.share_buckets(self._whole)
 
 
 def _list_first(locations: Iterator[BlockLocation]) -> list[BlockLocation]:
