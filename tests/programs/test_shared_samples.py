@@ -4,13 +4,16 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from fewround.kernels.selection import select_rows
 from fewround.passes.execution import run_request
 from fewround.passes.inference.clusters import ClusterRegistersRequest
-from fewround.passes.pilot.sampling import Sampler
+from fewround.passes.pilot.sample_sums import sum_subsample
+from fewround.passes.pilot.sampling import Sampler, Subsample
 from fewround.passes.pilot.settings import Settings
 from fewround.passes.row_cache import RowCache
 from fewround.passes.shared_cache import SharedCache
 from fewround.programs.pilot.sampling_interval import choose_sampling
+from fewround.protocol.aggregate import pack_result
 from tests.support.designs import bind_tables
 from tests.support.rows import create_source
 
@@ -92,6 +95,19 @@ def test_joined_sample_is_found_without_visiting_a_batch(frame, monkeypatch):
     load_sample(frame, shared, FORMULA, {})
     monkeypatch.delattr(Sampler, "add_batch")
     assert load_sample(frame, shared, formula, {})[0] == expected
+
+
+def test_sums_of_trailing_events_equal_those_of_shuffled_rows(frame):
+    design = bind_tables(FORMULA, frame, weights="x").design
+    source = create_source(frame, "block", batch_row_count=20_000)
+    for subsample in RowCache().load_sample(source, design, SAMPLING).subsamples:
+        batch, intervals, segments = subsample.batch, subsample.intervals, subsample.segments
+        is_event = (batch.response.values > 0).tolist()
+        assert is_event == sorted(is_event) and is_event[0] < is_event[-1]
+        order = np.random.default_rng(0).permutation(batch.row_count)
+        shuffled = Subsample(select_rows(batch, order), intervals[order], segments[order])
+        actual, expected = (pack_result(sum_subsample(design, x, 0)) for x in (subsample, shuffled))
+        np.testing.assert_allclose(actual.sums, expected.sums, rtol=1e-10, atol=1e-8)
 
 
 def test_joined_samples_evict_no_entry_of_a_batch(frame):

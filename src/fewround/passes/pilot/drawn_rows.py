@@ -21,6 +21,7 @@ class DrawnRows(NamedTuple):
 
     indices: RowIndices
     subsample_starts: tuple[int, ...]  # positions in `indices`, and then its length
+    event_starts: tuple[int, ...]  # of each subsample's drawn events, which are its last rows
     intervals: NDArray[Any]  # each row's inverse sampling probability
     segments: NDArray[np.uint8]  # the one of `SEGMENT_COUNT` that has each row
 
@@ -61,7 +62,9 @@ def draw_rows(
     intervals = np.array([interval, event_interval], np.min_scalar_type(interval))
     intervals = intervals.repeat([len(indices), len(events)])
     indices = np.concatenate([indices, events])
-    return assign_subsamples(indices, intervals, subsample_count, batch.row_count, seed)
+    return assign_subsamples(
+        indices, intervals, subsample_count, batch.row_count, seed, len(events)
+    )
 
 
 def add_whole_rows(
@@ -97,17 +100,26 @@ def mark_events(family: Family, batch: EncodedBatch) -> NDArray[np.bool_]:
 
 
 def assign_subsamples(
-    indices: RowIndices, intervals: NDArray[Any], subsample_count: int, row_count: int, seed: int
+    indices: RowIndices,
+    intervals: NDArray[Any],
+    subsample_count: int,
+    row_count: int,
+    seed: int,
+    event_count: int = 0,
 ) -> DrawnRows:
+    """The last `event_count` of `indices` are events."""
     generator = np.random.default_rng(np.random.SeedSequence(seed, spawn_key=[len(indices)]))
     labels = generator.integers(subsample_count, size=len(indices), dtype=np.uint8)
     positions = [find_true_indices(labels == label) for label in range(subsample_count)]
     order = np.concatenate(positions)
     indices = gather_entries(indices, order)
     segments = (indices * np.uint64(SEGMENT_COUNT) // np.uint64(row_count)).astype(np.uint8)
+    starts = np.cumsum([0, *map(len, positions)])
+    other_counts = [x.searchsorted(np.uint32(len(indices) - event_count)) for x in positions]
     return DrawnRows(
         indices,
-        tuple(np.cumsum([0, *map(len, positions)]).tolist()),
+        tuple(starts.tolist()),
+        tuple((starts[:-1] + other_counts).tolist()),
         gather_entries(intervals, order),
         segments,
     )

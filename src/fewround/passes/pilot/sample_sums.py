@@ -4,11 +4,12 @@ from dataclasses import dataclass, field
 from functools import cached_property
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fewround.columns.operations import get_float_values
 from fewround.columns.row_loops import find_true_indices, gather_entries
-from fewround.kernels.selection import select_rows
-from fewround.model.design.design import Design
+from fewround.kernels.selection import select_rows, slice_rows
+from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.families.families import Family, get_family
 from fewround.model.matrices import (
     Decomposition,
@@ -120,12 +121,23 @@ def sum_subsample(design: Design, subsample: Subsample | None, offset_center: fl
         result.offset_sums = compute_column_sums(design, batch, weights * offset)
         result.offset_total = float(weights @ offset)
     for index, is_in_class in enumerate(find_response_classes(family, batch)):
-        indices = find_true_indices(is_in_class)
-        rows, counts = select_rows(batch, indices), gather_entries(intervals, indices)
-        responses = gather_entries(prior_weights, indices) * get_float_values(rows.response)
+        rows, counts, responses = _select_class(batch, intervals, prior_weights, is_in_class)
+        responses = responses * get_float_values(rows.response)
         sums = compute_cross_products(design, rows, counts, responses / counts, batch.row_count)
         result.packed_class_grams[index] = pack_triangle(sums.hessian)
         result.class_counts[index] = counts.sum()
         if index == 0:  # every other row has a zero response or weight
             result.response_sums, result.response_total = sums.gradient, responses.sum()
     return result
+
+
+def _select_class(
+    batch: EncodedBatch, intervals: FloatArray, weights: FloatArray, is_in_class: NDArray[np.bool_]
+) -> tuple[EncodedBatch, FloatArray, FloatArray]:
+    """Return views if the class has only the last rows, as the events of a `Sampler` usually do."""
+    start = batch.row_count - np.count_nonzero(is_in_class)
+    if is_in_class[start:].all():
+        return slice_rows(batch, start, batch.row_count), intervals[start:], weights[start:]
+    indices = find_true_indices(is_in_class)
+    rows = select_rows(batch, indices)
+    return rows, gather_entries(intervals, indices), gather_entries(weights, indices)

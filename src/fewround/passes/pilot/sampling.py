@@ -281,12 +281,16 @@ class Sampler:
         return Sample(list(map(self._create_subsample, arrays)), rows.row_count)
 
     def _join_parts(self, arrays: Iterable[NDArray[Any]]) -> _JoinedArrays:
-        """`arrays` has the values of each part."""
-        pairs = [
-            (x, part.rows.subsample_starts) for x, part in zip(arrays, self._parts, strict=True)
+        """`arrays` has the values of each part. The events are last, so they need no gather."""
+        items = [
+            (x, part.rows.subsample_starts, part.rows.event_starts)
+            for x, part in zip(arrays, self._parts, strict=True)
         ]
         return tuple(
-            _join_arrays([x[at[index] : at[index + 1]] for x, at in pairs])
+            _join_arrays(
+                [x[starts[index] : events[index]] for x, starts, events in items]
+                + [x[events[index] : starts[index + 1]] for x, starts, events in items]
+            )
             for index in range(self._subsample_count)
         )
 
