@@ -81,10 +81,15 @@ class Slices(NamedTuple):
         return Slices(heights, codes, stops[has_rows], self.partition_codes[has_rows])
 
 
-@dataclass(frozen=True, slots=True, eq=False)
 class CellGroups:
-    # For each group: by code and term, the index of the parameter, or -1.
-    parameters: Sequence[Indices]
+    def __init__(self, parameters: Sequence[Indices]) -> None:
+        """`parameters` has for each group, by code and term, the index of the parameter, or -1."""
+        self.parameters = parameters
+        # The nonzero entries of the design matrix, with a row for each code of all groups.
+        widths = np.repeat([x.shape[1] for x in parameters], list(map(len, parameters)))
+        columns = np.concatenate([x.ravel() for x in parameters])
+        self.entry_codes = np.arange(len(widths)).repeat(widths)[columns >= 0]
+        self.entry_parameters = columns[columns >= 0]
 
 
 @dataclass(frozen=True, slots=True)
@@ -130,19 +135,20 @@ class CellSums:
         self._layout = layout = get_layout(structs.replace(design, terms=terms), None)
         self.state = start_pass(layout, family, estimate, copy_count, null_intercept)
         self._groups, outer = groups.parameters, groups.parameters[-1]
+        self._entry_codes, self._entry_parameters = groups.entry_codes, groups.entry_parameters
         starts = np.cumsum([0, *map(len, self._groups)]).tolist()
         self._codes = list(map(slice, starts, starts[1:]))
-        self._outer_parameters = np.unique(outer[outer >= 0])
+        self._outer_parameters = np.flatnonzero(np.bincount(outer[outer >= 0]))
         pairs, pair_size, inner_count = [], 0, starts[-2]
         for later, earlier in self._list_pairs():
             width = len(self._groups[earlier])
             pairs += [pair_size - starts[later] * width - starts[earlier], width]
             pair_size += len(self._groups[later]) * width
-        coefficients, width = np.append(estimate, 0.0), LANE_COUNT if copy_count else 1
-        count = max(copy_count, 1)
+        width, count = LANE_COUNT if copy_count else 1, max(copy_count, 1)
+        effects = np.bincount(self._entry_codes, estimate.take(self._entry_parameters), starts[-1])
         self._tables = _Tables(
             layout.plan.inputs,
-            np.concatenate([coefficients[item].sum(axis=1) for item in self._groups]),
+            np.asarray(effects, np.float64),
             self._outer_parameters.searchsorted(outer, "right") - 1,
             np.array(pairs, np.intp),
             np.zeros((count, 4 * LANE_COUNT)),
@@ -167,7 +173,7 @@ class CellSums:
         scores, lanes = tables.totals[copy_index, :, -1], np.zeros(LANE_COUNT)
         lanes[CONSTANT_LANE] = scores[self._codes[0]].sum()
         lanes[FIRST_VARIABLE_LANE:][:count] = tables.products[copy_index, :count]
-        return expand_effects(self._layout, lanes) + self._expand_codes(scores, self._groups)
+        return expand_effects(self._layout, lanes) + self._expand_codes(scores)
 
     def compute_hessian(self, copy_index: int) -> FloatArray:
         layout, tables, count = self._layout, self._tables, len(self._layout.variable_indices)
@@ -175,13 +181,13 @@ class CellSums:
         half = np.zeros((size + 1, size + 1))  # the index -1 collects what has no parameter
         moments = np.zeros((count + 1, count + 1))
         moments[:, 0] = totals[self._codes[0], : count + 1].sum(axis=0)
-        triangle = np.tril_indices(count)
-        moments[1:, 1:][triangle] = tables.products[copy_index, count:][: len(triangle[0])]
-        moments[np.diag_indices(count + 1)] /= 2
+        triangle = tables.products[copy_index, count:][: count * (count + 1) // 2]
+        moments[1:, 1:][np.tri(count, dtype=np.bool_)] = triangle
+        moments.flat[:: count + 2] /= 2
         lanes = layout.effect_indices - CONSTANT_LANE
         for lane, parameter in zip(lanes, layout.effect_parameters, strict=True):
             half[parameter, layout.effect_parameters] += moments[lane, lanes]
-            half[parameter, :size] += self._expand_codes(totals[:, lane], self._groups)
+            half[parameter, :size] += self._expand_codes(totals[:, lane])
         for parameters, codes in zip(self._groups, self._codes, strict=True):
             indices = parameters % (size + 1)
             positions = indices[:, :, None] * (size + 1) + indices[:, None, :]
@@ -191,21 +197,19 @@ class CellSums:
         for later, earlier in self._list_pairs():
             (rows, left), (columns, right) = inner[later], inner[earlier]
             table = tables.pair_sums[copy_index, start : (start := start + len(left) * len(right))]
-            half[np.ix_(rows, columns)] += left.T @ table.reshape(len(left), -1) @ right
+            half[rows[:, None], columns] += left.T @ table.reshape(len(left), -1) @ right
         for (columns, right), codes in zip(inner, self._codes, strict=False):
             products = tables.outer_sums[copy_index, :, codes] @ right
-            half[np.ix_(self._outer_parameters, columns)] += products
+            half[self._outer_parameters[:, None], columns] += products
         return np.asarray(half + half.T)[:size, :size]
 
     def _list_pairs(self) -> list[tuple[int, int]]:
         return [(i, j) for i in range(len(self._groups) - 1) for j in range(i)]
 
-    def _expand_codes(self, sums: FloatArray, groups: Sequence[Indices]) -> FloatArray:
+    def _expand_codes(self, sums: FloatArray) -> FloatArray:
         """Given a sum for each code, return that of each parameter."""
-        result = np.zeros(self._layout.parameter_count + 1)
-        for parameters, codes in zip(groups, self._codes, strict=True):
-            np.add.at(result, parameters.ravel(), sums[codes].repeat(parameters.shape[1]))
-        return result[:-1]
+        values, size = sums[self._entry_codes], self._layout.parameter_count
+        return np.asarray(np.bincount(self._entry_parameters, values, size), np.float64)
 
 
 def expand_codes(values: NDArray[Any], slices: Slices, group: int, first_code: int) -> NDArray[Any]:
@@ -241,9 +245,9 @@ def _expand_codes(
 
 def _create_indicators(parameters: Indices) -> tuple[Indices, FloatArray]:
     """Return the parameters of a group, and their column of the design matrix for each code."""
-    indices, positions = np.unique(parameters, return_inverse=True)
+    indices = np.flatnonzero(np.bincount(parameters.ravel() + 1)) - 1
     matrix = np.zeros((len(parameters), len(indices)))
-    np.put_along_axis(matrix, positions.reshape(parameters.shape), 1.0, axis=1)
+    matrix[np.arange(len(parameters))[:, None], indices.searchsorted(parameters)] = 1.0
     return indices, matrix
 
 

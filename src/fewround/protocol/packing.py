@@ -126,9 +126,12 @@ class RangeUnpacker:
         self.inventory = inventory
         self._ranges = list(map(get_file_range, inventory.files))
         self._file_indices = np.argsort(hash_ranges(self._ranges), kind="stable")
+        self._latest: tuple[PackedRanges, tuple[RowRange, ...]] | None = None
 
     def unpack_ranges(self, packed: PackedRanges) -> tuple[RowRange, ...]:
         """Return the ranges in file order. `packed` must name the version of `inventory`."""
-        bits = np.unpackbits(np.frombuffer(packed.file_bits, np.uint8), count=len(self._ranges))
-        indices = np.sort(self._file_indices[bits.view(np.bool_)]).tolist()
-        return (*map(self._ranges.__getitem__, indices), *packed.other_ranges)
+        if self._latest is None or self._latest[0] != packed:  # most tasks have the same ranges
+            bits = np.unpackbits(np.frombuffer(packed.file_bits, np.uint8), count=len(self._ranges))
+            indices = np.sort(self._file_indices[bits.view(np.bool_)]).tolist()
+            self._latest = packed, (*map(self._ranges.__getitem__, indices), *packed.other_ranges)
+        return self._latest[1]

@@ -55,7 +55,7 @@ def list_files(
     listing = Listing()
     pending: list[tuple[str, frozenset[tuple[int, int]]]] = [(".", frozenset())]
     root_name = str(root)
-    table_formats: dict[Path, str | None] = {}  # of the directories above the targets of links
+    table_formats: dict[str, str | None] = {}  # of the directories above the targets of links
     while pending:
         path, ancestors = pending.pop()
         on_progress()
@@ -66,7 +66,7 @@ def list_files(
             if stat.S_ISLNK(status.st_mode) or not ancestors:
                 status = Path(full_path).stat()
                 changed_at = status.st_ctime
-                _check_link_target(Path(full_path), table_formats)
+                _check_link_target(full_path, table_formats)
             changed_at = status.st_ctime
             path.encode()
             if stat.S_ISREG(status.st_mode) and ancestors:
@@ -78,7 +78,7 @@ def list_files(
             child_ancestors = _extend_ancestors(ancestors, status)
             prefix = f"{path}/" if ancestors else ""
             is_table_root = log is not None and not ancestors
-            visible_names, temporary_names = _list_directory(Path(full_path), is_table_root)
+            visible_names, temporary_names = _list_directory(full_path, is_table_root)
             for name in visible_names:  # most paths of a rescan end in this short loop
                 on_progress()
                 child = prefix + name
@@ -155,7 +155,7 @@ def _escape_path(path: str) -> str:
     return os.fsencode(path).decode(errors="backslashreplace")
 
 
-def _list_directory(directory: Path, is_table_root: bool) -> tuple[list[str], set[str]]:
+def _list_directory(directory: str, is_table_root: bool) -> tuple[list[str], set[str]]:
     """Return the names that may have the dataset's rows, and those of unfinished writes."""
     names = os.listdir(directory)  # noqa: PTH208
     if not is_table_root and (table_format := _detect_table_format(directory, names.__contains__)):
@@ -163,9 +163,9 @@ def _list_directory(directory: Path, is_table_root: bool) -> tuple[list[str], se
     hidden = {name for name in names if name.startswith(("_", "."))}
     if not hidden:
         return names, set()
-    temporary, removed = classify_job_files(directory, names)
+    temporary, removed = classify_job_files(Path(directory), names)
     temporary.update(filter(_TEMPORARY_NAME.fullmatch, hidden))
-    hidden -= _find_partitions(directory, hidden - temporary, names)
+    hidden -= _find_partitions(Path(directory), hidden - temporary, names)
     skipped = hidden | temporary | removed
     return [name for name in names if name not in skipped], temporary
 
@@ -185,14 +185,15 @@ def _find_partitions(directory: Path, hidden: set[str], names: list[str]) -> set
     }
 
 
-def _check_link_target(path: Path, table_formats: dict[Path, str | None]) -> None:
-    for directory in path.resolve().parents:
+def _check_link_target(path: str, table_formats: dict[str, str | None]) -> None:
+    directory = os.path.realpath(path)
+    while directory != (directory := os.path.dirname(directory)):  # noqa: PTH120
         if directory not in table_formats:
             table_formats[directory] = _detect_table_format(
-                directory, lambda name, parent=directory: os.path.lexists(parent / name)
+                directory, lambda name, parent=directory: os.path.lexists(f"{parent}/{name}")
             )
         if table_format := table_formats[directory]:
-            location = _escape_path(str(directory))
+            location = _escape_path(directory)
             raise ValueError(_describe_table(table_format, f" in {location}"))
 
 
@@ -206,12 +207,12 @@ def _describe_table(table_format: str, location: str = "") -> str:
     )
 
 
-def _detect_table_format(directory: Path, has_entry: Callable[..., bool]) -> str | None:
+def _detect_table_format(directory: str, has_entry: Callable[..., bool]) -> str | None:
     for marker, table_format in _TABLE_MARKERS.items():
         if has_entry(marker):
             return table_format
     if has_entry("metadata"):
-        metadata_files = (directory / "metadata").glob("*")
+        metadata_files = Path(directory, "metadata").glob("*")
         if any(file.name.endswith(_ICEBERG_SUFFIXES) for file in metadata_files):
             return "an Iceberg"
     return None

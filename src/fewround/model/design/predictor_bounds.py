@@ -7,6 +7,7 @@ those columns count as one term, and the bound does not grow with the number of 
 """
 
 from dataclasses import dataclass
+from itertools import chain
 
 import numpy as np
 from msgspec.structs import replace
@@ -91,7 +92,7 @@ class PredictorBounds:
 
 def create_predictor_bounds(design: Design) -> PredictorBounds:
     terms, ranges = zip(*_merge_b_splines(design), strict=True)
-    cells = [np.unique(np.array(term.parameter_indices, dtype=np.intp)) for term in terms]
+    cells = [sorted(set(term.parameter_indices)) for term in terms]
     sizes = [len(parameters) for parameters in cells]
     cell_terms = np.repeat(np.arange(len(cells)), sizes)
     minima, maxima = np.transpose(ranges)
@@ -102,7 +103,7 @@ def create_predictor_bounds(design: Design) -> PredictorBounds:
             constant[parameters] = 1.0
             break
     return PredictorBounds(
-        cell_parameters=np.concatenate(cells),
+        cell_parameters=np.fromiter(chain.from_iterable(cells), np.intp),
         cell_terms=cell_terms,
         term_starts=np.cumsum([0, *sizes[:-1]]),
         cell_minima=minima[cell_terms],

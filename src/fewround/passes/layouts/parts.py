@@ -2,7 +2,9 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import numpy as np
 from msgspec import structs
@@ -30,6 +32,9 @@ _ROW_COST, _CODE_COST = 0.3, 0.15
 # Of thinning. Below it the exact score is faster; above it small partitions would add variance.
 _MINIMUM_INTERVAL, _MAXIMUM_INTERVAL = 5, 16
 _ENCODED_GROUPS = LruCache[tuple[int, bytes], CellGroups](64)  # by `groups_id` and design
+# A small part without cells keeps its batch for the latest design, since fixed costs dominate it.
+_MAXIMUM_RETAINED_ROW_COUNT = 2**16
+_ENCODED_PARTS: "WeakKeyDictionary[LayoutPart, tuple[bytes, EncodedBatch]]" = WeakKeyDictionary()
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,7 +64,7 @@ class Cells:
         return replace(column, values=values, nulls=nulls)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, eq=False, weakref_slot=True)
 class LayoutPart:
     """Selected rows. `where` has been applied, and the roles have been evaluated."""
 
@@ -149,11 +154,24 @@ def _list_term_columns(design: Design, term: Term) -> frozenset[str]:
 class PartEncoder:
     def __init__(self, design: Design) -> None:
         self._design = structs.replace(design, roles=copy_column_types(Roles(), design.roles))
-        self._encoder = self._create_encoder(range(len(design.factors)), True)
-        self._variable_encoder = self._create_encoder((), True)
-        self._key = compute_key(design) if list_cell_columns(design) else None
+        self._key = compute_key(design)
+
+    @cached_property
+    def _encoder(self) -> Encoder:
+        return self._create_encoder(range(len(self._design.factors)), True)
+
+    @cached_property
+    def _variable_encoder(self) -> Encoder:
+        return self._create_encoder((), True)
 
     def encode_part(self, part: LayoutPart) -> EncodedBatch:
+        if part.cells or part.row_count > _MAXIMUM_RETAINED_ROW_COUNT:
+            return self._create_batch(part)
+        if (item := _ENCODED_PARTS.get(part)) is None or item[0] != self._key:
+            item = _ENCODED_PARTS[part] = self._key, self._create_batch(part)
+        return item[1]
+
+    def _create_batch(self, part: LayoutPart) -> EncodedBatch:
         """A design that cannot use the cells of `part` gets their values for each row."""
         cells, columns = part.cells, dict(part.columns)
         groups = cells and self._get_groups(cells)
@@ -168,8 +186,6 @@ class PartEncoder:
         return EncodedBatch(part.row_count, *fields)
 
     def _get_groups(self, cells: Cells) -> CellGroups | None:
-        if self._key is None:
-            return None
         groups = _ENCODED_GROUPS.get_value(key := (cells.groups_id, self._key))
         if groups is None and (groups := self._encode_groups(cells.groups)):
             _ENCODED_GROUPS.put_value(key, groups)
@@ -177,7 +193,8 @@ class PartEncoder:
 
     def _encode_groups(self, groups: Sequence[Group]) -> CellGroups | None:
         """Return None unless each term of factors has its columns in one group."""
-        design = self._design
+        if not list_cell_columns(design := self._design):
+            return None
         terms: list[list[Term]] = [[] for _ in groups]
         for term in (term for term in design.terms if term.factor_indices):
             names = _list_term_columns(design, term)
