@@ -24,7 +24,7 @@ commit, so each row names its own. [full-size-run.md](full-size-run.md#the-runs-
 | Nights of the simulated year with a full pass | 28 | 5 | 0 | 2 and 3, by seed. Required met | 685bf11 | 40 billion rows. An earlier run with 20 million had 13 |
 | Worker time for a small night after a restart, against a cold fit | 0.26 | 0.2 | 0.1 | 0.10: 0.11 against 1.06 core-seconds. Required met; at the goal | a94cb33 | 0.12 at 685bf11 |
 | A night on 800 machines | 2.89 s | 2.0 s | 1.2 s | Not measured | | |
-| Five years in etcd's default quota | | Fits | | 445 MiB, 22% | 2ed3f84 | One run, not repeated on later code |
+| Five years in etcd's default quota | | Fits | | 453 MiB, 22%. Met | 45eef95 | One run |
 
 Real workers with 210,000 files (685bf11) took 35 s for the first commit and 14 s for a cold fit. Three nights took 2.74 (2.75) to commit and
 1.53 (1.65) to refit, within 0.0007 standard errors of a dense fit. In the etcd runs at a94cb33, both clusters lost a lease within the same
@@ -48,12 +48,15 @@ fits against dense fits. A cell has the ratio on A, then on B.
 
 | Case | 0.3.0 | Required | Goal | Measured | Commit | Caveats |
 |---|---|---|---|---|---|---|
-| Cold command against glum | 17.7× | 20× | 30× | 28.6×: 0.271 against 7.77. Required met | 8daac66 | Alone on A, but one cold run. Three earlier runs gave 0.276 (0.309) against 9.06. On 4 cores of B at 2adb741: 41×, or 14× with the commit, against a glum setting that was 0.52 standard errors off |
+| Cold command against glum | 17.7× | 20× | 30× | 35×: 0.273 (**0.788**) against 9.65. Required met; the goal in this series | 119bda7 | Six cold runs on A; the next worst took 0.309. With the commit, 12×. Alone on A, one cold run at 8daac66 gave **28.6×**: 0.271 against 7.77 |
 | A fit of 400 million rows per core | 117 s | 45 s | 10 s | 31.9 first; 29.3 and 25.9 later. Required met | 2adb741 | Eight machines. Slower ones took 44.1 and 40.4 at 6568cc7, not recomputed |
 | 40 billion rows on 800 machines, cold | 8.4 s | 7 s | 4 s | Not measured | | |
 | The same, loaded | 2.9 s | 2.2 s | 1.3 s | Not measured | | |
 | A night's commit, against 0.3.0 | | 1.1× | | 1.02×: 0.243 (0.313) against 0.239 (0.371). Met | See below | 50 million rows on one core, seven nights in turns |
 | Any other documented case | | 1.1× | | **Missed**; see below | | |
+
+Against glum at 119bda7, Python took 0.254 (0.289) s cold and 0.185 (0.232) loaded, and the command 0.226 (0.294) loaded. glum took 1.01 (1.30)
+to load and 8.36 (8.64) to fit in `float32`, and 1.25 (1.37) and 12.62 (13.16) in `float64`.
 
 With seed 7 and pyarrow's defaults, monthly files gave 1.58× cold, 4.18× in loaded core-seconds, 1.97× restarted, and 2.08× and 4.97× streaming
 (B, two runs, all checked). A series on Polars' files ended before its answers were checked, so it is not reported.
