@@ -135,7 +135,7 @@ def _select_class(
     batch: EncodedBatch, intervals: FloatArray, weights: FloatArray, is_in_class: NDArray[np.bool_]
 ) -> tuple[EncodedBatch, FloatArray, FloatArray]:
     """Return views if the class has only the last rows, as the events of a `Sampler` usually do."""
-    start = batch.row_count - np.count_nonzero(is_in_class)
+    start = batch.row_count - int(np.count_nonzero(is_in_class))
     if is_in_class[start:].all():
         return slice_rows(batch, start, batch.row_count), intervals[start:], weights[start:]
     indices = find_true_indices(is_in_class)
