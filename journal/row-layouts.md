@@ -69,6 +69,22 @@ Six other choices of partitions and groups gained at most 6% of the two passes o
 Two series of three runs on busy machines then gave 3.77 and 3.98 times fewer core-seconds than 0.3.0, which misses the target of 4. With 25 million
 rows for each worker it was 5.72. Not tried: taking the partial score's Hessian from the local fits, which would save 2.4 ms but needs the study again.
 
+Timers in one worker then showed that the kernels take 28 of a fit's 61 ms, and that no other function has 2 ms of its own. The table has the means of
+12 fits before and after these changes. The unchanged kernels took 13% less in the second run, so that much of each difference is the machine's.
+
+| Change | CPU ms of the affected code: before; after |
+|---|---|
+| A subsample's events are its last rows, so the summary takes a view instead of gathering 18 columns | 2.86; 1.27 |
+| A small part without cells is encoded once for both passes, and unused encoders are not created | 2.91; 1.93 |
+| Cell sums are expanded with one `bincount`, and without `np.unique` | 2.04; 1.28 |
+| A rescan builds no `Path` for each directory | 1.53; 1.10 |
+| Equal packed ranges are unpacked once | 0.33; 0.02 |
+| The predictor's bounds use no `np.unique` | 0.27; 0.16 |
+
+Together they save 4% (the median ratio of 60 alternating pairs of fits), against an aim of 15%. Seven runs then gave 4.06 times fewer core-seconds than 0.3.0.
+Group limits from 8 to 36 cells gained at most 4% of a pass over the sample, and five other partitions at most 5% of the score and nothing in the round.
+The two synced writes of the store's revision cost 1.6 ms in each fit. They were not delayed, since they detect an outdated store.
+
 A worker with several cores deals whole files to its children, so each merges only its own months. With 16 million
 rows in 24 files, a loaded fit took 3.57 times fewer core-seconds than 0.3.0 on one core, and 1.13 times fewer on
 four (one run each). The children would have to divide a layout by the rows' hashes, not by their ranges, so each would
