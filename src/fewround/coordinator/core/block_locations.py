@@ -110,6 +110,8 @@ class BlockLocations:
         previous = self.inventories.get(worker, Inventory()).files
         changes = compare_files(previous, reply.inventory.files)
         removed, added = list(changes.removed), list(changes.added)
+        if 2 * len(removed) > len(previous):  # the entry would keep `previous`, and save no time
+            self._other_files.pop(worker, None)
         self._add_copies(worker, added)
         self._remove_copies(worker, removed)
         self.inventories[worker], self.versions[worker] = reply.inventory, reply.version
