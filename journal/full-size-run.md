@@ -84,20 +84,30 @@ The machines are shared: a core's speed differs by up to a factor of two between
 passes tunnels that use the workers' cores. Single fits are timed by `deployment.py time --unseen`, through the command, and 20 clients by
 `busy_cluster.py burst --config --model-skew 1.2 --seconds 45`. Seconds, as median (worst).
 
-### 4.8 billion rows on 96 workers
+### 96 workers
 
-| Case | Commit 45eef95 | A slower allocation, shortly before |
-|---|---|---|
-| First commit | 9.7 | |
-| Cold | 3.33 | 4.2 |
-| Loaded, after 40 s of idle time; seven fits | 1.15 (1.43) | 1.98 (2.35) |
-| Added by an 80 ms round trip and 0.5% loss; seven fits | 0.33 (0.68) | 0.48 (0.80) |
-| 20 clients: fits per hour; 95th percentile | 5,197; 16.2 | 3,000 |
-| The same with a fault every 6 s | 4,997; 14.7 | |
-| Both again, with the history checker on 8 of the workers | 2,928; 31.2 without faults, and 3,670; 23.0 with them | |
+Series 1 and 2 ran on the same machines, at commit 45eef95. In series 2, each worker has 15 to 60 files of its own.
+
+| Case | Series 1: 4.8 billion rows | Series 2: 3.5 billion, uneven | A slower allocation, shortly before series 1 |
+|---|---|---|---|
+| First commit | 9.7 | 7.1 | |
+| Cold | 3.33 | 2.31 | 4.2 |
+| Loaded, after idle time; seven fits | 1.15 (1.43) | 1.00 (1.57) | 1.98 (2.35) |
+| One worker paused for 3 s at a random time in each fit | 1.60 (2.02), against 1.28 (1.39) just before | 1.19 (1.32) | |
+| An 80 ms round trip and 0.5% loss | 1.48 (1.83) | 1.13 (1.26) | 0.48 (0.80) more |
+| 20 clients: fits per hour; 95th percentile | 5,197; 16.2 | 6,155; 13.6 | 3,000 |
+| The same with a fault every 6 s | 4,997; 14.7 | 5,425; 16.2 | |
+| Drift in a dense recomputation, standard errors | 0.0005 | 0.0002 | |
 
 A fault is a pause of 5 s, or a power loss with a restart after 4 s and an empty page cache. Victims that were down at the same time
-shared no file. The checker slows its workers; it passed 1,155 fits and 16 deliveries without a violation.
+shared no file. Series 1 also had these runs:
+
+- A first try at the pauses gave 1.14 (1.43), and is discarded: most of them came after the fit had ended.
+- With the history checker on 8 of the workers, which slows them, 20 clients had 2,928 fits per hour and 31.2 s without faults, and 3,670 and
+  23.0 s with them. The checker passed 1,155 fits and 16 deliveries without a violation.
+- The leader and its etcd member were paused once among 20 clients. A standby served after 2.5 s, and the slowest fit took 22.3 s against 16.4.
+  The new leader repeats the 8 running jobs.
+- The recomputation took 21 s. The other 27 single fits were within 0.0005 standard errors of it, and every client's fit within 0.001 of an idle one.
 
 ### 400 million rows per core
 

@@ -79,13 +79,13 @@ These cases are slower than in 0.3.0. Separate clusters of the same code vary by
 
 | Case | 0.3.0 | Required | Goal | Measured | Commit | Caveats |
 |---|---|---|---|---|---|---|
-| Added by a paused worker, 100 machines | 1.1 to 1.4 s | 0.7 s | 0.3 s | 0.10 (0.35). Required met | After 091a3f8 | 96 workers, ten fits. An earlier commit gave 0.47 (0.89) |
+| Added by a paused worker, 100 machines | 1.1 to 1.4 s | 0.7 s | 0.3 s | 0.32 (**0.73**); uneven workers 0.19 (0.32). Required met in the median, **missed by the worst fit** | 45eef95 | 96 workers, seven fits each. Another allocation gave 0.10 (0.35), and 0.47 (0.89) before 091a3f8 |
 | The same on one machine | 0.5 s | 0.35 s | 0.15 s | 0.11 (0.34), 0.13 (0.25), 0.12 (0.17). Required met; the goal in the median | 47793d7 | Not repeated on later code. A pause before the fit added up to 0.18 (**0.37**) |
-| 20 clients with a fault every 6 s: throughput; 95th percentile | 0.81×; 1.47× | 0.9×; 1.2× | 0.97×; 1.05× | 0.96×; 0.91×. Required met | 45eef95 | 96 workers; victims that were down together shared no file. Two other pairs were faster with faults than without, which shows how much series vary. Before 091a3f8: 0.82×; 1.39× |
-| Added by an 80 ms round trip and 0.5% loss: median; worst | 1.7 s; 5.2 s | 0.8 s; 2 s | 0.4 s; 1 s | 0.33; 0.68. Goal met in this series | 45eef95 | 96 workers. Slower machines gave 0.48; 0.80. One machine with 2% loss gave 0.76; 1.98 at 47793d7, and 1.00; 1.45 before that |
+| 20 clients with a fault every 6 s: throughput; 95th percentile | 0.81×; 1.47× | 0.9×; 1.2× | 0.97×; 1.05× | 0.96×; 0.91×. Uneven workers: **0.88×**; 1.19×. **The throughput is missed** in that series | 45eef95 | 96 workers; victims that were down together shared no file. Two other pairs were faster with faults than without, which shows how much series vary. Before 091a3f8: 0.82×; 1.39× |
+| Added by an 80 ms round trip and 0.5% loss: median; worst | 1.7 s; 5.2 s | 0.8 s; 2 s | 0.4 s; 1 s | 0.33; 0.68. Uneven workers: 0.13; 0.26. Goal met in these series | 45eef95 | 96 workers. Slower machines gave 0.48; 0.80. One machine with 2% loss gave 0.76; 1.98 at 47793d7, and 1.00; 1.45 before that |
 | A refit among 20 clients | 4.6 s | 0.8 s | 0.25 s | 0.63 (0.80). Required met | 1a42ac3 | B, three runs, not repeated on later code. `refit --commit` took 0.65 (**1.20**) |
 | 800 machines with 1% failing: 95th percentile | 6.7 s | 4 s | 2.5 s | Not measured | | |
-| A leader's failure at peak load | 32 s | The failover and one fit | | A failover of 2.6 to 2.7 s, then 0.33 to 1.40 more in the median and 1.66 at worst | 1ee6a15 | Met against a fit at that load (3 s); **missed** against an idle one (0.31 s) |
+| A leader's failure at peak load | 32 s | The failover and one fit | | A failover of 2.5 s, and 3.4 more for the slowest fit. Met against a fit at that load (13 s); **missed** against an idle one (1.2 s) | 45eef95 | 96 workers, one run. On one machine at 1ee6a15: 2.6 to 2.7 s, and up to 1.66 more, against fits of 3 and 0.31 s |
 | Exchanges of a loaded fit; of a night | 5 | 3; 2 | | 3, or 2 from 20 billion rows; 2 | | [Exceptions](three-exchanges.md) |
 | Releases alone; balancing of new files alone | | 10% each | | 12% to 24% on uneven workers; 0.32 (0.45) s against 0.41 (0.64) | | Both are kept. Releases gain nothing on even workers |
 
