@@ -213,3 +213,26 @@ async def test_resumed_jobs_open_in_the_order_of_submission(tmp_path, monkeypatc
                 await asyncio.sleep(0.01)
         assert list(opened) == job_ids
         assert [run.job.age for run in opened.values()] == [x / 6 for x in range(6, 0, -1)]
+
+
+@run_in_event_loop
+async def test_refits_precede_waiting_jobs_at_a_lock_without_starving_them():
+    lock, order, holder_count = jobs._JobLock(), [], 0
+
+    async def hold_lock(kind, index):
+        nonlocal holder_count
+        async with lock.acquire(kind):
+            holder_count += 1
+            await asyncio.sleep(0)
+            assert holder_count == 1
+            holder_count -= 1
+            order.append((kind, index))
+
+    async def repeat_refits():
+        for index in range(8):
+            await hold_lock("refit", index)
+
+    await asyncio.gather(*(hold_lock("fit", index) for index in range(4)), repeat_refits())
+    assert order[:2] == [("fit", 0), ("refit", 0)]
+    assert [index for kind, index in order if kind == "fit"] == [0, 1, 2, 3]
+    assert order[-1] == ("refit", 7)

@@ -4,8 +4,8 @@ import asyncio
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Container, Coroutine, Set
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Container, Coroutine, Set
+from contextlib import asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, TypeVar, cast
@@ -90,6 +90,21 @@ class _SetDifference:
         return identity in self.included and identity not in self.excluded
 
 
+class _JobLock:
+    """A lock for which a refit waits behind at most one job of another kind.
+
+    If the coordinator limits the throughput, jobs queue at its locks and not for admission.
+    """
+
+    def __init__(self) -> None:
+        self._lock, self._other_kinds_lock = asyncio.Lock(), asyncio.Lock()
+
+    @asynccontextmanager
+    async def acquire(self, kind: str) -> AsyncIterator[None]:
+        async with nullcontext() if kind == "refit" else self._other_kinds_lock, self._lock:
+            yield
+
+
 class JobService:
     """Clients see a job as accepted or final only after the repository has saved that state.
 
@@ -106,10 +121,10 @@ class JobService:
         self._run_commit = run_commit
         self._levels = LevelsCache()
         self._latest_commits: dict[str, LatestCommit] = {}  # by dataset
-        self._submission_lock = asyncio.Lock()
-        self._rendering_lock = asyncio.Lock()  # a full manifest can take hundreds of megabytes
+        self._submission_lock = _JobLock()
+        self._rendering_lock = _JobLock()  # a full manifest can take hundreds of megabytes
         self._block_lists = BlockLists()
-        self._assignment_lock = asyncio.Lock()
+        self._assignment_lock = _JobLock()
         self._assignment_logs: dict[str, tuple[str, LogHead]] = {}  # with its id, by dataset
         self._latest_result = ("", b"")  # a cache for the request that follows its job
         # The order of the jobs depends on the clocks of earlier leaders, so it only breaks ties.
@@ -136,7 +151,7 @@ class JobService:
     ) -> JobStatus:
         if _get_commit(submission):
             submitter.check_role("administer", "A job that commits")
-        async with self._submission_lock:
+        async with self._submission_lock.acquire(get_job_kind(submission).name):
             dataset = catalog.get_dataset(self._repository, submission.dataset)
             snapshot_id = catalog.resolve_snapshot(dataset, submission.snapshot)
             if commit := _get_commit(submission):
@@ -190,7 +205,7 @@ class JobService:
         stored = stored or await catalog.load_stored_result(self._repository, job_id)
         if status.status != "complete" or (manifest == "compact" and status.assignment_log):
             return stored
-        async with self._rendering_lock:
+        async with self._rendering_lock.acquire(status.kind):
             return await catalog.render_result(
                 self._repository, status, stored, manifest, self._block_lists
             )
@@ -215,7 +230,7 @@ class JobService:
         status = catalog.get_job(self._repository, job_id)
         if status.status not in FINAL_STATES:
             raise ApiError("conflict", f"Job {job_id} has not finished. Cancel it first.")
-        async with self._assignment_lock:
+        async with self._assignment_lock.acquire(status.kind):
             log_id = self._assignment_logs.get(status.dataset, ("",))[0]
             users = (job for job in self._repository.jobs.values() if job.assignment_log == log_id)
             if log_id and all(job.job_id == job_id for job in users):
@@ -310,7 +325,7 @@ class JobService:
         return await _retry_while_full(job, partial(self._save_final_status, status, content))
 
     async def _save_result(self, status: JobStatus, execution: Execution, result: Result) -> None:
-        async with self._assignment_lock:
+        async with self._assignment_lock.acquire(status.kind):
             log_id, head = self._assignment_logs.get(status.dataset, ("", LogHead()))
             stored = await asyncio.to_thread(
                 create_stored_result, result, execution.records, execution.snapshot, head
