@@ -496,3 +496,23 @@ After that, schedules 0 to 99,999 had 285,334 faults, 55 million events and no v
 | `test_hash_index.py` | Its oracle is the former implementation, but for type annotations. Prepared orders by odd seeds left no key without them, and no integers with them | Every night is checked both ways |
 | `benchmarks/faults.py` checks fits on the cluster | No: it lost the standard errors and the counts. Its long link also lost a second of idle time before the timed fit | The checks are restored. The pause is not, so that case times a warm connection |
 | `test_standby_plans.py` was not changed | A brief absence now moves no block, so its paused worker had no effect | The absence is long again |
+
+### Repeated after the last changes
+
+The options are those of *caches* above, but seed 208 had 120 files of 90,000 rows.
+
+| Store, seed, options | Commit | Seconds | Faults | Of them in a write | Fits | Of them refits | With a commit | Commit requests | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| etcd, 207; key | b69c372 | 900 | 90 | 21 | 1,087 | 591 | 25 | 2,447 | 0 |
+| SQLite, 208; nightly, identifier | d866776 | 600 | 91 | 12 | 1,961 | 1,315 | 38 | 4,715 | 0 |
+
+The largest drift was 0.0059. At b69c372, 60,000 simulated schedules had 171,078 faults and no violation.
+
+| Later change of a test | As strict? | Action |
+|---|---|---|
+| `test_replica_checks.py` tests the schedule of the count | No: it replaced the file, with its tests of a large loss and of a scan that a commit overtakes | Both are restored, and pass |
+| `test_stored_sums.py` waits for the preparation before the first refit | Yes: the old one raced with it. A refit without sums must still list every file, in the test of torn entries | Accepted |
+| `test_planner.py` advances the clock before a lost worker's rows move | Stricter: it also requires that none move earlier | Accepted |
+| `test_inventory.py` no longer refuses a Delta table at the root | Yes: that is now a feature, and nested tables stay refused | Accepted |
+| `test_delta_tables.py` copies a replica without `--delete` | Yes: that is the manual's command | Accepted |
+| The other changes in `coordinator/`, `compatibility/`, `store/`, `worker/` and `protocol/` | Yes: they add cases or follow new interfaces | Accepted |
