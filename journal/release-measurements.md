@@ -52,7 +52,7 @@ fits against dense fits. A cell has the ratio on A, then on B.
 | A fit of 400 million rows per core | 117 s | 45 s | 10 s | 31.9 first; 29.3 and 25.9 later. Required met | 2adb741 | Eight machines. Slower ones took 44.1 and 40.4 at 6568cc7, not recomputed |
 | 40 billion rows on 800 machines, cold | 8.4 s | 7 s | 4 s | Not measured | | |
 | The same, loaded | 2.9 s | 2.2 s | 1.3 s | Not measured | | |
-| A night's commit, against 0.3.0 | | 1.1× | | 1.02×: 0.243 (0.313) against 0.239 (0.371). Met | See below | 50 million rows on one core, seven nights in turns |
+| A night's commit, against 0.3.0 | | 1.1× | | 1.02×: 0.243 (0.313) against 0.239 (0.371). Met | Not recorded | 50 million rows on one core, seven nights in turns |
 | Any other documented case | | 1.1× | | **Missed**; see below | | |
 
 Against glum at 119bda7, Python took 0.254 (0.289) s cold and 0.185 (0.232) loaded, and the command 0.226 (0.294) loaded. glum took 1.01 (1.30)
@@ -61,26 +61,24 @@ to load and 8.36 (8.64) to fit in `float32`, and 1.25 (1.37) and 12.62 (13.16) i
 With seed 7 and pyarrow's defaults, monthly files gave 1.58× cold, 4.18× in loaded core-seconds, 1.97× restarted, and 2.08× and 4.97× streaming
 (B, two runs, all checked). A series on Polars' files ended before its answers were checked, so it is not reported.
 
-These cases are slower than in 0.3.0. Separate clusters of the same code vary by up to 25%, so most ratios above 1.1 in the series of
-`features.py` (325412a) were timed again at 2adb741, with both releases' clusters taking turns. Those runs checked no answers.
+Separate clusters of the same code vary by up to 25%, and a series of `features.py` at 325412a had ratios to 0.3.0 of up to 1.36.
+So at 119bda7 both releases' clusters ran at once on B, and took turns at each job; those runs checked no answers. None of 22 cases was then above 1.1. The
+highest were `recompute` through the command, 1.06, and clustered errors from Python, 1.05. At 2adb741 and 45eef95, that method had given
+up to 1.18 for `recompute`, 1.15 for clustered errors and 500 parameters, 1.13 for `evaluate` and 1.11 for `severity`. These cases remain slower:
 
 | Case | Times 0.3.0's | Note |
 |---|---|---|
-| A restarted worker's start and first fit together | 3.4, 3.0 and 3.3 s against 3.0, 2.4 and 2.9 | Its warm-up precedes the connection: 2.9 to 3.0 s against 1.7 to 2.3 |
-| A first commit of 24 million `small-integers` rows | 1.5 to 1.6 | One series. It keeps the columns; with the cold fit, the time is equal |
-| A first commit that streams | 0.82 to 1.18 | |
-| Clustered errors, Python | 1.15 | A new exchange of 20 ms |
-| `severity`, Python | 1.11 | 7 ms |
-| `schema` and `recompute`, command | 1.36; 1.11 | Not timed again; 1.00 and 1.01 through Python |
-| `sorted`, `elastic_net` and `500_parameters`, Python | 1.16; 1.14; 1.10 | Not timed again; 0.86, 0.80 and 0.95 through the command |
-| Loaded one-core workers in `cores.py` | 1.13 | One series |
+| A first commit of 24 million `small-integers` rows | **1.45**: 1.26 (1.38) against 0.87 (0.95) | Ten alternating runs. The kernel clears pages for the kept columns; with the cold fit, the ratio is 0.93 |
+| A first commit of Gzip files | **1.22 and 1.53** | That of other `synth` files was 0.55 to 0.75 |
+| A first commit that streams | 0.82 to **1.18** | |
+| A restarted worker's start and first fit together | **3.4, 3.0 and 3.3 s** against 3.0, 2.4 and 2.9 | Its warm-up precedes the connection: 2.9 to 3.0 s against 1.7 to 2.3 |
 
 ### Faults, peak load and long links
 
 | Case | 0.3.0 | Required | Goal | Measured | Commit | Caveats |
 |---|---|---|---|---|---|---|
 | Added by a paused worker, 100 machines | 1.1 to 1.4 s | 0.7 s | 0.3 s | 0.32 (**0.73**); uneven workers 0.19 (0.32). Required met in the median, **missed by the worst fit** | 45eef95 | 96 workers, seven fits each. Another allocation gave 0.10 (0.35), and 0.47 (0.89) before 091a3f8 |
-| The same on one machine | 0.5 s | 0.35 s | 0.15 s | 0.11 (0.34), 0.13 (0.25), 0.12 (0.17). Required met; the goal in the median | 47793d7 | Not repeated on later code. A pause before the fit added up to 0.18 (**0.37**) |
+| The same on one machine | 0.5 s | 0.35 s | 0.15 s | 0.14 (0.19), 0.14 (0.17), 0.13 (0.29). Required met; the goal in the median | da0d1c8 | A, three series. A pause before the fit added 0.16 to 0.17 (0.24); at 47793d7, up to 0.37 |
 | 20 clients with a fault every 6 s: throughput; 95th percentile | 0.81×; 1.47× | 0.9×; 1.2× | 0.97×; 1.05× | 0.96×; 0.91×. Uneven workers: **0.88×**; 1.19×. **The throughput is missed** in that series | 45eef95 | 96 workers; victims that were down together shared no file. Two other pairs were faster with faults than without, which shows how much series vary. Before 091a3f8: 0.82×; 1.39× |
 | Added by an 80 ms round trip and 0.5% loss: median; worst | 1.7 s; 5.2 s | 0.8 s; 2 s | 0.4 s; 1 s | 0.33; 0.68. Uneven workers: 0.13; 0.26. Goal met in these series | 45eef95 | 96 workers. Slower machines gave 0.48; 0.80. One machine with 2% loss gave 0.76; 1.98 at 47793d7, and 1.00; 1.45 before that |
 | A refit among 20 clients | 4.6 s | 0.8 s | 0.25 s | 0.63 (0.80). Required met | 1a42ac3 | B, three runs, not repeated on later code. `refit --commit` took 0.65 (**1.20**) |
