@@ -29,6 +29,10 @@ from fewround.store.repository import Repository
 
 OnCandidate = Callable[[Snapshot], None]
 
+# With more changed blocks, a job's plan would compete with the commit's threads for the interpreter
+# lock and for memory, which makes each of its steps a long stall.
+_MAXIMUM_CANDIDATE_CHANGE_COUNT = 2**13
+
 
 class Leader(Protocol):
     """What a commit needs of the leader, whose jobs commit too."""
@@ -56,7 +60,8 @@ async def run_commit(
 ) -> CommitOutcome:
     """Wait for briefly silent workers only if the commit would be refused without them.
 
-    `on_candidate` gets the snapshot that the commit would make, whenever new files are being read.
+    `on_candidate` gets the snapshot that the commit would make, whenever new files are being read,
+    unless the commit changes many committed blocks.
     """
     commit_inventories = partial(
         _commit_inventories, leader, name, request, submitter, on_candidate
@@ -116,13 +121,17 @@ async def _commit_inventories(
     leader.check_serving()  # a worker that connected during the scan may know a later store
 
     async def compare_rows(difference: Difference, change: SchemaChange) -> RowComparison:
+        def report_candidate() -> None:
+            if len(difference.previous) <= _MAXIMUM_CANDIDATE_CHANGE_COUNT:
+                on_candidate(_create_candidate(difference, change))
+
         store_id = leader.repository.store_revision.store_id
         comparison = await leader.hash_samples.compare_rows(
             leader.driver,
             store_id,
             difference,
             change,
-            lambda: on_candidate(_create_candidate(difference, change)),
+            report_candidate,
         )
         leader.check_serving()
         return comparison

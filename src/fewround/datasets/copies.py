@@ -201,7 +201,7 @@ class HeldCopies:
         for key in resolved:
             self.contested.difference_update(map(bytes.hex, remaining.find_values(key)))
         self._by_path = remaining.add_records(added)
-        for key in self._by_path.find_repeated_keys(removed + added if removed else added):
+        for key in chain(*map(self._by_path.find_repeated_keys, filter(None, (removed, added)))):
             self.contested.update(map(bytes.hex, self._by_path.find_values(key)))
 
 
