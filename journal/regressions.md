@@ -36,3 +36,41 @@ The cached block list of a snapshot removed the rest of the manifest's cost. `ev
 
 With replicas, a commit and a fit can give a worker different small files. The kept columns are then unused as before.
 That case was not timed.
+
+## A second series
+
+Both clusters again took turns on 4 cores, each turn ending when its cluster was idle, with 28 to 48 jobs from Python
+and 14 to 24 through the command. Most ratios above 1.1 in single series were noise: Tweedie, 4,000 files, sorted
+rows, gzip, penalties, credibility and splines of integers take 0.62 to 0.91 times as long as in 0.3.0.
+
+| Case | Cause | Change | Times 0.3.0's |
+|---|---|---|---|
+| `verify --recompute`, command | One constant and one function imported the rating tables, and so `scipy.sparse`: 90 ms | Move both to `protocol.results` | 1.18 to 1.06 |
+| 500 parameters, Python | The score's plan decomposed the events' matrix twice, as `replace` drops a cached property: 8 ms | Decompose at most once. Multiply by the transform as a nearly diagonal matrix | 1.15 to 1.04, with the next row |
+| A severity fit of 50 ms, Python | The formula is now parsed before the scan, not during it | Cache the expansion of the placeholder text, which is half of the parse | 1.10 to 0.99 |
+| Clustered errors, Python | Counting the clusters hashed every row in every fit | Workers cache the registers. A recomputation counts again | The exchange: 23 to 10 ms. The fit: 0.85 to 1.05 |
+
+The changes were timed together, and the figures before them come from one pair of clusters. A model's first clustered
+fit still counts. Idle time lets 0.4.0 build layouts; without any, four pairs of 7 fits from Python gave `plain` 1.09, `logit` 1.00, `probit` 1.02, `cloglog` 1.00, `cluster` 1.13.
+
+### The first commit
+
+In ten alternating runs of `cores.py --layouts small-integers` with 24 million rows, the commit takes 1.26 s against
+0.87, and the cold fit 0.47 against 1.00. A slower hash of `float64` was the wrong guess: hashing takes 1 to 2.5 ns a
+value, against 3 to 4.5. `perf` has 6,300 samples in the kernel's clearing of pages against 800, which is the whole
+difference. Those pages hold the kept columns, so the cost can only move back to the cold fit. It stays in the commit.
+
+### A refit among 20 clients on 24 workers
+
+`busy_cluster.py short` had met its 0.8 s on 4 workers. On 24, with 100 million rows, a refit took 2.3 and 3.8 s, of which
+its exchanges took 0.1 to 0.2. The coordinator was saturated, so jobs queued at its locks for submitting, saving and
+rendering, in order of arrival, and admission had no queue to reorder. Other kinds of job now take an outer lock first,
+so a refit waits behind at most one of them.
+
+| Seconds | Before | After |
+|---|---|---|
+| 16 workers, 30 million rows | 1.66, 1.91, 1.58, 1.53 | 1.12, 0.82, 0.54 |
+| 24 workers, 100 million rows: the medians of series | 3.84, 2.27 | 1.29, 0.81, 0.65 |
+
+The median of those nine refits is 0.81 s and the worst 1.56, which still misses the limit. With `--commit` it is 1.5 s.
+The refit's threads still share the interpreter lock with those of 20 jobs.
