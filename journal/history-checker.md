@@ -505,8 +505,10 @@ The options are those of *caches* above, but seed 208 had 120 files of 90,000 ro
 |---|---|---|---|---|---|---|---|---|---|
 | etcd, 207; key | b69c372 | 900 | 90 | 21 | 1,087 | 591 | 25 | 2,447 | 0 |
 | SQLite, 208; nightly, identifier | d866776 | 600 | 91 | 12 | 1,961 | 1,315 | 38 | 4,715 | 0 |
+| etcd, 209 | 866b906 | 300 | 32 | 8 | 390 | 224 | 14 | 866 | 0 |
 
-The largest drift was 0.0059. At b69c372, 60,000 simulated schedules had 171,078 faults and no violation.
+The largest drift was 0.0059. At b69c372, 60,000 simulated schedules had 171,078 faults and no violation, and at 866b906
+the first 15,000 had none.
 
 | Later change of a test | As strict? | Action |
 |---|---|---|
