@@ -38,11 +38,24 @@ the silent workers are `commit_dataset` alone, which usually takes 0.15 s.
 The prefix search of `--remove` replaces a text search of 0.2 s, and was not timed alone. The compaction search with sorted orders
 was not timed at this size.
 
+## Large moves
+
+A move of a fifth of the files changes every bucket, so it copies the block table as often as a move of all.
+Single runs with 800 emulated workers and SQLite on a busy machine, of 1.5 million files unless stated.
+
+| Change | Before | After |
+|---|---|---|
+| A scan reply with over 16 changes waits in the backlog. Only its bytes counted, so 800 short deltas ran in one iteration of the event loop | A stall of 1.03 s for 80,000 of 400,000 files | Not measured at that size |
+| `key_sets.py`: beyond 65,536 keys, the sets of `Difference` are packed or are views. A refit lists no renamed blocks, and `SettledBlocks` shares buckets with the workers' table | 2.20 GiB for 300,000 files | 1.74 GiB; 2.07 for all files |
+| The check for uncommitted files releases an inventory of which most files have changed | 2.07 GiB | 2.05 GiB. Before the plan, 1.90 against 1.93 to 2.00 |
+| No job starts early on a commit of over 8,192 changed blocks, and the path index does not concatenate its records | 2.05 GiB and a stall of 0.54 s | 1.80 GiB and 0.44 s, in the same 410 s |
+
 ## What remains
 
 - A worker that falls silent or returns costs that night 0.1 ms for each of its files, which is 0.4 s after five years.
-- A commit that changes hundreds of thousands of committed blocks, such as a move of all, keeps them as objects: about 1 GiB
-  for 1.5 million, with stalls of 0.4 s or more. `Difference` would need packed sets.
+- A moved block stays different in the workers' table and the snapshot, which keeps 0.2 GiB after a large move. A second large
+  move peaked at 2.2 GiB, and was not measured after the last row above. With `--files`, the changed blocks are still objects.
+- A move takes 0.3 ms for each file, and makes a new plan although no holder changes.
 - The night after a large removal settles its tombstones, in 0.1 ms each. Idle time could.
 - A glob without a selective prefix, such as `*/month=01/*`, still searches the table's text. With few distinct rows, a commit
   still makes one NumPy pass over each order: adjacent blocks with a given sum cannot be indexed.
