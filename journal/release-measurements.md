@@ -15,12 +15,12 @@ commit, so each row names its own. [full-size-run.md](full-size-run.md#the-runs-
 |---|---|---|---|---|---|---|
 | A night with 800 emulated workers, 1.5 million files against 40,000: etcd | Fails | 1.3× | 1.1× | 1.19×: 0.93 (1.40) against 0.78 (0.90). Required met | 5825f48 | B, seven nights in turns. At a94cb33, two separate runs on A gave **1.38×** |
 | The same on SQLite | Fails | 1.3× | 1.1× | 1.21×: 1.08 (1.38) against 0.89 (1.20). Required met | a94cb33 | A, five nights in turns; 1.07× at 685bf11 |
-| The leader's memory there | 6 GiB | 2 GiB | 1 GiB | 1.61 GiB. Required met | 5825f48 | 1.87 GiB in a removal of 240,000 files. A move of all files was not measured, and is estimated at over 2 GiB |
-| Its longest stall | 16 s | 0.5 s | 0.2 s | 0.38 s at 1.5 million files, but **0.55 s** at 40,000. **Not shown to be met** | 5825f48 | The 0.55 was in `dataset create`, beside a test run on the same cores. At a94cb33: 0.80 after a restart, since fixed, and **0.52** in the removal of a month, not measured again |
-| The first commit of 1.5 million files | Fails | Completes | 60 s | 119 on SQLite, 123 on etcd. Required met | a94cb33 | After 51 to 53 s of `dataset create`. On B: 95 and 192 |
-| A loaded fit of them | 7.5 s | 2 s | 1 s | 0.64 (0.86) on etcd. Goal met there | 5825f48 | 1.07 (1.22) on SQLite at a94cb33 |
+| The leader's memory there | 6 GiB | 2 GiB | 1 GiB | 1.40 GiB in usual operations, and 1.82 in a move of all files. **Missed by two large moves in a row: 2.2** | 6184a87; the 1.82 at 2d2ef65 | B, one run each. The two moves were not repeated at 2d2ef65, which saves 0.23 GiB in one. Earlier: 1.61, and 1.87 in a removal of 240,000 files. A large move with `--files` was not measured |
+| Its longest stall | 16 s | 0.5 s | 0.2 s | 0.46 s. Required met, narrowly | 6184a87; the move at 2d2ef65 | B, one run each. A move of all files stalled for 0.44 s, and up to 0.54 before 2d2ef65. Earlier commits had 0.55 in `dataset create` beside a test run and 0.52 in the removal of a month, which did not recur, and 0.80 after a restart, which was fixed |
+| The first commit of 1.5 million files | Fails | Completes | 60 s | 101 on SQLite, 113 on etcd. Required met | 6184a87 | After 42 and 50 s of `dataset create`. The worst run, on busier cores at 5825f48: 95 and 192 |
+| A loaded fit of them | 7.5 s | 2 s | 1 s | 0.49 (0.53) on SQLite, 0.55 (0.56) on etcd. Goal met | 6184a87 | The worst series: 1.07 (1.22) on SQLite at a94cb33 |
 | A night with 16 real workers, 40,000 files against 1,000 | 15× | 3× | 1.5× | 2.9×: 0.89 against 0.31. Required met, narrowly | a94cb33 | A, compact manifests, eight nights in turns; 2.7× at 685bf11 |
-| The first night after a failover, against a usual one | 10× | 2× | 1.2× | 1.4× and 1.6× at 1.5 million files. Required met | 5825f48 | Two runs on B; 1.0× on A at a94cb33. After a restart of all coordinators it takes 73 to 112 s |
+| The first night after a failover, against a usual one | 10× | 2× | 1.2× | 1.2× and 1.3×: 1.05 and 1.12 against 0.85. Required met | 6184a87 | 1.5 million files, on B. Other series gave 1.0× to 1.7×. After a restart of all coordinators it takes 63 to 112 s |
 | Nights of the simulated year with a full pass | 28 | 5 | 0 | 2 and 3, by seed. Required met | 685bf11 | 40 billion rows. An earlier run with 20 million had 13 |
 | Worker time for a small night after a restart, against a cold fit | 0.26 | 0.2 | 0.1 | 0.10: 0.11 against 1.06 core-seconds. Required met; at the goal | a94cb33 | 0.12 at 685bf11 |
 | A night on 800 machines | 2.89 s | 2.0 s | 1.2 s | Not measured | | |
@@ -39,9 +39,9 @@ fits against dense fits. A cell has the ratio on A, then on B.
 |---|---|---|---|---|---|---|
 | Streaming, first fit | 1.5× | 2× | 2.87; 2.82 | 2.93 | 2.21; 2.26 | Goal met |
 | Streaming, later fits | 2× | 3× | 2.83; 3.48 | 10.6 | 7.56; 6.80 | Required met; the goal on months |
-| Streaming, 10 clients | 3× | 6× | 3.06; 3.72 | 10.7 | 6.69; 8.42 | Required met, narrowly on independent rows; the goal on months |
+| Streaming, 10 clients | 3× | 6× | 3.06; 3.72 | 10.7 | 6.69; 8.42 | Required met here, narrowly on independent rows; the goal on months. See below |
 | Loaded, core-seconds, independent rows | 1.5× | 2.5× | 1.72; 1.69 | | | Required met |
-| The same, policy-months | 4× | 10× | | 6.24 | **3.98; 3.77** | **Missed on monthly files**; 5.72 with 100 million rows |
+| The same, policy-months | 4× | 10× | | 6.24 | **3.98; 3.77** | Monthly files missed it here. At d866776, seven runs on B gave 4.06, which is **within noise of the limit**; 5.72 with 100 million rows |
 | 20 clients, policy-months | 2× | 5× | 1.55; 1.49, without a target | 6.06 | 3.31; 2.99 | Required met; the goal on adjacent months |
 | Cold | 1.2× | 1.6× | 2.36; 2.15 | 2.40 | 1.63; 2.01 | Goal met |
 | Restarted | 1.5× | 5× | 2.36; 1.65 | 6.22 | 2.19; 1.84 | Required met, from the workers' connection |
@@ -54,6 +54,10 @@ fits against dense fits. A cell has the ratio on A, then on B.
 | The same, loaded | 2.9 s | 2.2 s | 1.3 s | Not measured | | |
 | A night's commit, against 0.3.0 | | 1.1× | | 1.02×: 0.243 (0.313) against 0.239 (0.371). Met | Not recorded | 50 million rows on one core, seven nights in turns |
 | Any other documented case | | 1.1× | | **Missed**; see below | | |
+
+At d866776, five runs of independent rows on B gave 1.73× in loaded core-seconds, and streaming gave 2.77× for the first fit, 2.44× for later ones, and
+**2.92× and 2.55× with 10 clients, which misses 3×**. A layout on disk was then loaded twice in each pass. With a fix that is not yet in the release, two runs gave 4.56×,
+3.57× and 4.64×; 0.3.0's times varied widely in them, and the ratios of core-seconds were 2.67, 3.79 and 3.90.
 
 Against glum at 119bda7, Python took 0.254 (0.289) s cold and 0.185 (0.232) loaded, and the command 0.226 (0.294) loaded. glum took 1.01 (1.30)
 to load and 8.36 (8.64) to fit in `float32`, and 1.25 (1.37) and 12.62 (13.16) in `float64`.
@@ -68,9 +72,9 @@ up to 1.18 for `recompute`, 1.15 for clustered errors and 500 parameters, 1.13 f
 
 | Case | Times 0.3.0's | Note |
 |---|---|---|
-| A first commit of 24 million `small-integers` rows | **1.45**: 1.26 (1.38) against 0.87 (0.95) | Ten alternating runs. The kernel clears pages for the kept columns; with the cold fit, the ratio is 0.93 |
-| A first commit of Gzip files | **1.22 and 1.53** | That of other `synth` files was 0.55 to 0.75 |
-| A first commit that streams | 0.82 to **1.18** | |
+| A first commit of 24 million `small-integers` rows | **1.45**: 1.26 (1.38) against 0.87 (0.95) | Ten alternating runs. The kernel clears pages for the kept columns; with the cold fit, the ratio is 0.93. Commits of `synth` files were faster than in 0.3.0 |
+| Clustered errors from Python, without idle time between fits | **1.13** | Four pairs, from 0.97 to 1.29 |
+| A first commit that streams | 0.82 to **1.25**, by series | |
 | A restarted worker's start and first fit together | **3.4, 3.0 and 3.3 s** against 3.0, 2.4 and 2.9 | Its warm-up precedes the connection: 2.9 to 3.0 s against 1.7 to 2.3 |
 
 ### Faults, peak load and long links
@@ -81,7 +85,7 @@ up to 1.18 for `recompute`, 1.15 for clustered errors and 500 parameters, 1.13 f
 | The same on one machine | 0.5 s | 0.35 s | 0.15 s | 0.14 (0.19), 0.14 (0.17), 0.13 (0.29). Required met; the goal in the median | da0d1c8 | A, three series. A pause before the fit added 0.16 to 0.17 (0.24); at 47793d7, up to 0.37 |
 | 20 clients with a fault every 6 s: throughput; 95th percentile | 0.81×; 1.47× | 0.9×; 1.2× | 0.97×; 1.05× | 0.96×; 0.91×. Uneven workers: **0.88×**; 1.19×. **The throughput is missed** in that series | 45eef95 | 96 workers; victims that were down together shared no file. Two other pairs were faster with faults than without, which shows how much series vary. Before 091a3f8: 0.82×; 1.39× |
 | Added by an 80 ms round trip and 0.5% loss: median; worst | 1.7 s; 5.2 s | 0.8 s; 2 s | 0.4 s; 1 s | 0.33; 0.68. Uneven workers: 0.13; 0.26. Goal met in these series | 45eef95 | 96 workers. Slower machines gave 0.48; 0.80. One machine with 2% loss gave 0.76; 1.98 at 47793d7, and 1.00; 1.45 before that |
-| A refit among 20 clients | 4.6 s | 0.8 s | 0.25 s | 0.63 (0.80). Required met | 1a42ac3 | B, three runs, not repeated on later code. `refit --commit` took 0.65 (**1.20**) |
+| A refit among 20 clients | 4.6 s | 0.8 s | 0.25 s | **0.81 (1.56). Missed** | 6adf5b0 | A, 24 workers; three series gave **1.29**, 0.81 and 0.65. `refit --commit` took 1.53 to 1.83 (2.42). At da0d1c8: 3.84 and 2.27. Four workers on B gave 0.63 (0.80) at 1a42ac3. The saturated coordinator shares the workers' cores |
 | 800 machines with 1% failing: 95th percentile | 6.7 s | 4 s | 2.5 s | Not measured | | |
 | A leader's failure at peak load | 32 s | The failover and one fit | | A failover of 2.5 s, and 3.4 more for the slowest fit. Met against a fit at that load (13 s); **missed** against an idle one (1.2 s) | 45eef95 | 96 workers, one run. On one machine at 1ee6a15: 2.6 to 2.7 s, and up to 1.66 more, against fits of 3 and 0.31 s |
 | Exchanges of a loaded fit; of a night | 5 | 3; 2 | | 3, or 2 from 20 billion rows; 2 | | [Exceptions](three-exchanges.md) |
