@@ -63,9 +63,14 @@ class _LoadedParts:
 class StoredLayout(RowLayout):
     files: _PartFiles
     row_count: int
+    cost: float
 
     def count_rows(self) -> int:
         return self.row_count
+
+    def estimate_cost(self) -> float:
+        """An iteration over `parts` would load them all."""
+        return self.cost
 
     def has_all_parts(self) -> bool:
         """A load deletes a damaged part."""
@@ -102,5 +107,10 @@ def save_layout(
             return None
     parts = cast(Any, _LoadedParts(files, layout.sources))
     return StoredLayout(
-        layout.source_row_count, parts, layout.sources, files=files, row_count=layout.count_rows()
+        layout.source_row_count,
+        parts,
+        layout.sources,
+        files=files,
+        row_count=layout.count_rows(),
+        cost=layout.estimate_cost(),
     )
