@@ -81,4 +81,25 @@ Later, releases were turned on and off between the fits of one cluster. Seconds 
 They gain nothing on even workers, and 12% to 24% on uneven ones, so they stay. The series are noisy: three earlier pairs of
 separate clusters with a slow worker gave 0.77, 0.74 and 0.78 with releases, and 0.82, 0.68 and 0.81 without.
 In a simulation of 100 workers and 20 clients they added 2% to 8% of throughput, and had 7% of the dataset decoded again per
-10 fits, so they are off while several jobs have an exchange. [probes.md](probes.md) has the later design of detection and hedges.
+10 fits, so they were turned off while several jobs had an exchange. [probes.md](probes.md) has the later design of detection and hedges.
+
+## Releases at peak load
+
+The simulation was wrong about that. Real machines differ more, and the slowest sets the throughput: it has no idle time
+in which to rebuild its layouts for fewer files, while the others are idle a third of the time. On 96 machines with
+15 to 60 files each and 20 clients, releases were turned on and off on one cluster. The bursts are in their order:
+
+| Releases | Faults every 6 s | Seconds | Fits per hour | 95th percentile, s | The slowest worker's mean round, s |
+|---|---|---|---|---|---|
+| Off | No | 30 | 2,796 | 26.2 | 0.97 |
+| On | No | 30 | 3,819 | 19.9 | 0.70 |
+| Off, and speeds in rows instead of work | No | 30 | 3,623 | 21.9 | 0.72 |
+| On | No | 45 | 3,628 | 22.1 | 0.70 |
+| On | Yes | 45 | 3,233 | 23.1 | 0.81 |
+| Off | No | 45 | 3,159 | 25.7 | 0.85 |
+| Off | Yes | 45 | 2,509 | 29.4 | 1.09 |
+
+So they are on again. The third row is one burst, and may owe its gain to rebuilds between bursts. The bytes that releases decode were not counted.
+
+Faults still cost 11% of the throughput, against a limit of 10%, and 21% without releases. The slowest worker alone holds some of
+each victim's files, and only a task that is running can release ranges. The next step is to let the tasks in its queue release theirs.

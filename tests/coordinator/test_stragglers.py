@@ -156,13 +156,13 @@ def test_replicas_that_compute_for_another_job_take_nothing(cluster):
     assert cluster.sent == []
 
 
-def test_idle_replicas_take_nothing_while_another_job_has_an_exchange(cluster):
+def test_idle_replicas_take_rows_while_another_job_has_an_exchange(cluster):
     task = leave_slow_task(cluster)
     tasks = cluster.start_exchange("second")
     for worker in WORKERS[:2]:
         cluster.complete_task(worker, tasks[worker])
     cluster.report_progress(task, 0.2, 5 * ROW_COUNT)
-    assert cluster.sent == []
+    assert [worker for worker, _ in cluster.take_messages(ReleaseRequest)] == ["slow"]
 
 
 def test_returning_worker_gets_its_rows_back(cluster):

@@ -84,11 +84,7 @@ class Core:
                 self._prepare_plans()
                 for scan in self._scans.values():
                     instructions += scan.check_timeouts()
-                # Among several jobs, an idle worker soon has a task, so it takes no released rows.
-                is_shared = sum(run.exchange is not None for run in self.jobs.values()) > 1
-                busy_workers = set(
-                    self.registry.list_workers(Liveness.READY) if is_shared else self.count_tasks()
-                )
+                busy_workers = set(self.count_tasks())
                 for run, _ in self._admission.iterate_jobs():
                     instructions += run.check_timeouts(seconds, busy_workers)
                 probe = HeartbeatRequest(self.registry.now)
