@@ -37,6 +37,19 @@ async def test_a_layout_that_does_not_fit_is_read_from_disk(tmp_path, monkeypatc
     assert row_count == (TOTAL - 2 * ROW_COUNT if month_count == 1 else 0)
 
 
+@run_in_event_loop
+async def test_a_pass_loads_each_part_once(tmp_path, monkeypatch):
+    site, loads, load_value = await create_site(tmp_path, monkeypatch), [], DiskCache.load_value
+
+    def count_load(*arguments, **options):
+        loads.append(arguments)
+        return load_value(*arguments, **options)
+
+    monkeypatch.setattr(DiskCache, "load_value", count_load)
+    await site.engine.run_task(site.create_task(site.create_request()))
+    assert len(loads) == len(list_parts(tmp_path)) > 0
+
+
 @pytest.mark.parametrize("damage", ["flip", "remove"])
 @run_in_event_loop
 async def test_a_lost_part_costs_the_layout_and_no_row(tmp_path, monkeypatch, damage):
