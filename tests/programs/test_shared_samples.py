@@ -126,6 +126,7 @@ def load_registers(frame, shared, formula, fields, row_count=ROW_COUNT, is_recom
     request = ClusterRegistersRequest(design, is_recomputation)
     reply = run_request(request, source, RowCache(shared))
     assert reply.labels
+    assert request.uses_column_cache is not is_recomputation
     return reply, bool(source._columns)
 
 

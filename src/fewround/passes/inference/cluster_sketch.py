@@ -56,7 +56,6 @@ class SketchRequest(ClusterRequest[Sketch], frozen=True):
     bucket_count: int
     cluster_hashes: tuple[int, ...]  # ascending; if not empty, each cluster has its own bucket
     is_small: bool  # a task can hold the scores of all clusters
-    is_dense: bool  # a recomputation has no kernels, and an independent hash function
 
     def create_result(self) -> Sketch:
         size = len(self.estimate)
@@ -73,7 +72,7 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
     key: SketchKey
 
     def _get_functions(self) -> tuple[Callable[..., FloatArray], Callable[..., None]]:
-        if self.is_dense:
+        if self.is_recomputation:
             return compute_dense_scores, add_dense_group_scores
         from fewround.kernels.scores import add_group_scores, compute_scores
 
@@ -85,7 +84,9 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
         compute_scores, add_group_scores = self._get_functions()
         known_hashes = np.array(self.cluster_hashes, np.uint64)
         # The salt is independent of `estimate`, so that a repeated fit has the same collisions.
-        salt = int.from_bytes(self.key.derive_bytes(b"salt %d" % self.is_dense, 7), "little")
+        salt = int.from_bytes(
+            self.key.derive_bytes(b"salt %d" % self.is_recomputation, 7), "little"
+        )
         section_size = min(self.bucket_count, SECTION_BUCKET_COUNT)
         sums = np.zeros((len(self.estimate) + 1, self.bucket_count))
         retained: list[tuple[EncodedBatch, FloatArray, Hashes]] = []
@@ -108,7 +109,12 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
 
         yield add_batch
         result.key_fingerprints.add(self.key.fingerprint)
-        settings = (design.specification, self.bucket_count, self.is_dense, self.estimate.tolist())
+        settings = (
+            design.specification,
+            self.bucket_count,
+            self.is_recomputation,
+            self.estimate.tolist(),
+        )
         context = msgspec.msgpack.encode(settings, order="deterministic")
         result.buckets = rotate_buckets(sums[:-1], self.key, context)
         result.buckets *= (section_size / self.bucket_count) ** 0.5

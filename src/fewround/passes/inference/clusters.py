@@ -27,6 +27,11 @@ class ClusterRequest(ColumnRequest[Result], frozen=True):
     """A pass over the rows of `design` and its cluster column."""
 
     design: Design
+    is_recomputation: bool  # it reads the files, and has no kernels and another hash function
+
+    @property
+    def uses_column_cache(self) -> bool:
+        return not self.is_recomputation
 
     def list_columns(self) -> Sequence[str]:
         names = [*Encoder(self.design).column_names, self.design.specification.cluster]
@@ -53,8 +58,6 @@ class ClusterRequest(ColumnRequest[Result], frozen=True):
 
 class ClusterRegistersRequest(ClusterRequest[set[Label]], frozen=True):
     """The HyperLogLog registers that are not empty, each as `index * RANK_LIMIT + rank`."""
-
-    is_recomputation: bool = False
 
     def create_result(self) -> set[Label]:
         return set()

@@ -54,7 +54,7 @@ def sketch_covariance(
         is_small = row_count <= min(_SMALL_ROW_COUNT, _SMALL_VALUE_LIMIT // len(estimate))
     else:
         bucket_count, is_small = MINIMUM_BUCKET_COUNT, False
-    request = SketchRequest(design, estimate, bucket_count, hashes, is_small, is_dense)
+    request = SketchRequest(design, is_dense, estimate, bucket_count, hashes, is_small)
     sketch = yield from run_exchange("covariance", request)
     if len(sketch.key_fingerprints) > 1:
         fingerprints = abbreviate_names(sorted(map(str, sketch.key_fingerprints)))
@@ -84,5 +84,5 @@ def _count_clusters(design: Design, is_dense: bool) -> Steps[tuple[int, tuple[in
         count = size * math.log(size / empty_count)  # the estimate above is biased for so few
     if count > 1.1 * EXACT_CLUSTER_COUNT:
         return int(float(f"{count:.3g}")), ()
-    hashes = yield from run_exchange("clusters", ClusterHashesRequest(design))
+    hashes = yield from run_exchange("clusters", ClusterHashesRequest(design, is_dense))
     return len(hashes), tuple(sorted(cast(set[int], hashes)))
