@@ -81,7 +81,7 @@ the rows. The leader's resident memory was about 1.1 GiB.
 
 One-core workers with 4 GiB, two replicas and `synth` files of a million rows; three four-core coordinators, with etcd and TLS.
 The machines are shared: a core's speed differs by up to a factor of two between machines and between allocations, and the traffic
-passes tunnels that use the workers' cores. Single fits are timed by `deployment.py time --unseen`, through the command, and 20 clients by
+passes tunnels that use the workers' cores. This release did not run on 800 machines. Single fits are timed by `deployment.py time --unseen`, through the command, and 20 clients by
 `busy_cluster.py burst --config --model-skew 1.2 --seconds 45`. Seconds, as median (worst).
 
 ### 96 workers
@@ -109,6 +109,11 @@ shared no file. Series 1 also had these runs:
   The new leader repeats the 8 running jobs.
 - The recomputation took 21 s. The other 27 single fits were within 0.0005 standard errors of it, and every client's fit within 0.001 of an idle one.
 
+Series 3 ran on another, slower allocation with the uneven files of series 2, at 6184a87 with the releases at peak load of 21d437a. A cold fit took
+3.39, and five loaded ones 1.69 (2.00). Twenty clients had 3,628 fits per hour and a 95th percentile of 22.1 s, and 3,233 and 23.1 s with faults. Without
+those releases, as in series 1 and 2, they had 3,159 and 2,509; [stragglers.md](stragglers.md#releases-at-peak-load) has every burst. Its answers
+were compared only with idle fits, and that comparison's output was not kept.
+
 ### 400 million rows per core
 
 Eight two-core machines with 8 GiB hold 3.2 billion rows without replicas. Each worker is pinned to one core, and has a cache of 2 GB.
@@ -120,4 +125,5 @@ Eight two-core machines with 8 GiB hold 3.2 billion rows without replicas. Each 
 | Later fits | 29.3, 25.9 | 40.4 |
 
 The first fit's levels took 1.6 s, its summary 2.1, its partial score 2.2 and its round 25.8, of which 75% is decoding. A recomputation
-took 153 s, and measured a drift of 0.0002 standard errors. The slower allocation's fits were not recomputed.
+took 153 s, and measured a drift of 0.0002 standard errors. The slower allocation's fits were not recomputed. Both runs precede 5e61e0b,
+which stopped loading a layout on disk twice in each pass.

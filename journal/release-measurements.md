@@ -7,7 +7,7 @@ runs and the earlier releases. Times are seconds, as median (worst).
 
 Most one-machine figures are from two 32-core AMD EPYC virtual machines, and neither was quiet. A is a fresh machine that ran several
 series at once, on separate cores. B is the development machine, at load averages of 6 to 40. No series ran on the release's last
-commit, so each row names its own. [full-size-run.md](full-size-run.md#the-runs-of-040) has the runs on separate machines.
+commit, so each row names its own. **Nothing ran on 800 machines**, so those targets are not shown to be met. [full-size-run.md](full-size-run.md#the-runs-of-040) has the runs on separate machines.
 
 ### The cost of a night
 
@@ -49,14 +49,14 @@ fits against dense fits. A cell has the ratio on A, then on B.
 | Case | 0.3.0 | Required | Goal | Measured | Commit | Caveats |
 |---|---|---|---|---|---|---|
 | Cold command against glum | 17.7× | 20× | 30× | 35×: 0.273 (**0.788**) against 9.65. Required met; the goal in this series | 119bda7 | Six cold runs on A; the next worst took 0.309. With the commit, 12×. Alone on A, one cold run at 8daac66 gave **28.6×**: 0.271 against 7.77 |
-| A fit of 400 million rows per core | 117 s | 45 s | 10 s | 31.9 first; 29.3 and 25.9 later. Required met | 2adb741 | Eight machines. Slower ones took 44.1 and 40.4 at 6568cc7, not recomputed |
+| A fit of 400 million rows per core | 117 s | 45 s | 10 s | 31.9 first; 29.3 and 25.9 later. Required met | 2adb741 | Eight machines. Slower ones took 44.1 and 40.4 at 6568cc7, not recomputed. Both precede 5e61e0b |
 | 40 billion rows on 800 machines, cold | 8.4 s | 7 s | 4 s | Not measured | | |
 | The same, loaded | 2.9 s | 2.2 s | 1.3 s | Not measured | | |
 | A night's commit, against 0.3.0 | | 1.1× | | 1.02×: 0.243 (0.313) against 0.239 (0.371). Met | Not recorded | 50 million rows on one core, seven nights in turns |
 | Any other documented case | | 1.1× | | **Missed**; see below | | |
 
 At d866776, five runs of independent rows on B gave 1.73× in loaded core-seconds, and streaming gave 2.77× for the first fit, 2.44× for later ones, and
-**2.92× and 2.55× with 10 clients, which misses 3×**. A layout on disk was then loaded twice in each pass. With a fix that is not yet in the release, two runs gave 4.56×,
+**2.92× and 2.55× with 10 clients, which misses 3×**. A layout on disk was then loaded twice in each pass. With the fix, 5e61e0b, two runs gave 4.56×,
 3.57× and 4.64×; 0.3.0's times varied widely in them, and the ratios of core-seconds were 2.67, 3.79 and 3.90.
 
 Against glum at 119bda7, Python took 0.254 (0.289) s cold and 0.185 (0.232) loaded, and the command 0.226 (0.294) loaded. glum took 1.01 (1.30)
@@ -83,13 +83,13 @@ up to 1.18 for `recompute`, 1.15 for clustered errors and 500 parameters, 1.13 f
 |---|---|---|---|---|---|---|
 | Added by a paused worker, 100 machines | 1.1 to 1.4 s | 0.7 s | 0.3 s | 0.32 (**0.73**); uneven workers 0.19 (0.32). Required met in the median, **missed by the worst fit** | 45eef95 | 96 workers, seven fits each. Another allocation gave 0.10 (0.35), and 0.47 (0.89) before 091a3f8 |
 | The same on one machine | 0.5 s | 0.35 s | 0.15 s | 0.14 (0.19), 0.14 (0.17), 0.13 (0.29). Required met; the goal in the median | da0d1c8 | A, three series. A pause before the fit added 0.16 to 0.17 (0.24); at 47793d7, up to 0.37 |
-| 20 clients with a fault every 6 s: throughput; 95th percentile | 0.81×; 1.47× | 0.9×; 1.2× | 0.97×; 1.05× | 0.96×; 0.91×. Uneven workers: **0.88×**; 1.19×. **The throughput is missed** in that series | 45eef95 | 96 workers; victims that were down together shared no file. Two other pairs were faster with faults than without, which shows how much series vary. Before 091a3f8: 0.82×; 1.39× |
+| 20 clients with a fault every 6 s: throughput; 95th percentile | 0.81×; 1.47× | 0.9×; 1.2× | 0.97×; 1.05× | 0.96×; 0.91×. Uneven workers: **0.88×**; 1.19×, and **0.89×**; 1.05×. **The throughput is missed** in two of three series | 45eef95; the third is 6184a87 with 21d437a | 96 workers; victims that were down together shared no file. Without 21d437a, the third series gave 0.79×. Two other pairs were faster with faults than without, which shows how much series vary. Before 091a3f8: 0.82×; 1.39× |
 | Added by an 80 ms round trip and 0.5% loss: median; worst | 1.7 s; 5.2 s | 0.8 s; 2 s | 0.4 s; 1 s | 0.33; 0.68. Uneven workers: 0.13; 0.26. Goal met in these series | 45eef95 | 96 workers. Slower machines gave 0.48; 0.80. One machine with 2% loss gave 0.76; 1.98 at 47793d7, and 1.00; 1.45 before that |
 | A refit among 20 clients | 4.6 s | 0.8 s | 0.25 s | **0.81 (1.56). Missed** | 6adf5b0 | A, 24 workers; three series gave **1.29**, 0.81 and 0.65. `refit --commit` took 1.53 to 1.83 (2.42). At da0d1c8: 3.84 and 2.27. Four workers on B gave 0.63 (0.80) at 1a42ac3. The saturated coordinator shares the workers' cores |
 | 800 machines with 1% failing: 95th percentile | 6.7 s | 4 s | 2.5 s | Not measured | | |
 | A leader's failure at peak load | 32 s | The failover and one fit | | A failover of 2.5 s, and 3.4 more for the slowest fit. Met against a fit at that load (13 s); **missed** against an idle one (1.2 s) | 45eef95 | 96 workers, one run. On one machine at 1ee6a15: 2.6 to 2.7 s, and up to 1.66 more, against fits of 3 and 0.31 s |
 | Exchanges of a loaded fit; of a night | 5 | 3; 2 | | 3, or 2 from 20 billion rows; 2 | | [Exceptions](three-exchanges.md) |
-| Releases alone; balancing of new files alone | | 10% each | | 12% to 24% on uneven workers; 0.32 (0.45) s against 0.41 (0.64) | | Both are kept. Releases gain nothing on even workers |
+| Releases alone; balancing of new files alone | | 10% each | | 12% to 24% on uneven workers; 0.32 (0.45) s against 0.41 (0.64) | | Both are kept. Releases gain nothing on even workers, and 15% to 37% on uneven machines at peak load |
 
 ## Release 0.4.0: series during development
 
