@@ -92,7 +92,7 @@ def _find_measured_coefficients(
     ratio = np.linalg.eigvalsh(root.T @ sandwich @ root)[0]
     if ratio > _SUSPECT_VARIANCE_RATIO + solution.drift_bound**2:
         return np.ones(len(sandwich), np.bool_)
-    request = RandomInformationRequest(objective.design, solution.estimate)
+    request = RandomInformationRequest(objective.design, False, solution.estimate)
     information, *weighted = map(unpack_triangle, (yield from run_exchange("leverage", request)))
     decomposition = Decomposition(information)
     root = decomposition.inverse_root
