@@ -518,3 +518,14 @@ the first 15,000 had none.
 | `test_inventory.py` no longer refuses a Delta table at the root | Yes: that is now a feature, and nested tables stay refused | Accepted |
 | `test_delta_tables.py` copies a replica without `--delete` | Yes: that is the manual's command | Accepted |
 | The other changes in `coordinator/`, `compatibility/`, `store/`, `worker/` and `protocol/` | Yes: they add cases or follow new interfaces | Accepted |
+
+### On separate machines, with deliveries
+
+`observe` and `deliver` on virtual machines, with TLS, etcd and policy-month rows. These power losses drop unsynced writes.
+
+| Commit | Machines | Job clients | Faults | Deliveries | Fits checked | Of them across leaders | Largest drift | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 45eef95 | 8 of 96 workers, beside 20 clients of another dataset | 3 | 2 pauses and a power loss among the 8 | 16 | 1,155 | 0 | 0.0043 | 0 |
+| 2297b99 | 6 workers with a cache of 12 MB, and 3 coordinators | 20 | 11 partitions, 12 pauses and 4 power losses | 20 | 1,811 | 30 | 0.0016 | 0 |
+
+Neither run had a full disk, or a power loss that was aimed at a write.
