@@ -185,6 +185,21 @@ async def test_file_that_changes_before_the_build_costs_no_other_rows(tmp_path, 
 
 
 @run_in_event_loop
+async def test_file_that_changes_after_its_read_costs_no_other_rows(tmp_path, monkeypatch):
+    site, keep_layout = Site(tmp_path, monkeypatch), layout_cache.LayoutCache._keep_layout
+    request = site.create_request()
+
+    def change_file(*arguments):
+        site.data.write_file("0", site.tables[1].slice(1).to_pydict())
+        return keep_layout(*arguments)
+
+    monkeypatch.setattr(layout_cache.LayoutCache, "_keep_layout", change_file)
+    await site.service.run_task(site.create_task(request))
+    await site.wait_for_builds()
+    assert await site.count_layout_rows(request, site.ranges[1:]) == 7 * ROW_COUNT
+
+
+@run_in_event_loop
 async def test_steps_keep_groups_whole_and_ranges_can_be_released(tmp_path, monkeypatch):
     monkeypatch.setattr(layout_cache, "_MAXIMUM_PART_BYTES", 11 * ROW_COUNT)
     site = Site(tmp_path, monkeypatch, month_count=4)

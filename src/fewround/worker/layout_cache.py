@@ -33,7 +33,7 @@ from fewround.protocol.messages import RowRange, count_rows
 from fewround.protocol.rows import RowSource
 from fewround.resources import read_memory_limit
 from fewround.storage.cache import CacheKey
-from fewround.storage.reader import BlockReader
+from fewround.storage.reader import BlockReader, BlockUnavailableError
 from fewround.worker.stored_layouts import MissingPartError, StoredLayout, save_layout
 
 _MAXIMUM_PART_BYTES = 2**28
@@ -251,7 +251,11 @@ class LayoutCache:
                 for x, y in self._entries.items()
                 if x in self._stored or _get_cache_key(x) in cache
             }
-        return self._get_layout(dataset, entry) is not None
+        is_kept = self._get_layout(dataset, entry) is not None
+        for rows in () if is_kept else entry.ranges:
+            if not self._reader.has_unchanged_rows(dataset, *rows):
+                raise BlockUnavailableError(rows[0], "Its file changed during a layout's build.")
+        return is_kept
 
     def _cache_layout(self, entry: _Entry, layout: RowLayout, share: float) -> None:
         cache, entries = self._reader.cache, [other for other, _ in self._list_entries()]
