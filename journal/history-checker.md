@@ -528,4 +528,7 @@ the first 15,000 had none.
 | 45eef95 | 8 of 96 workers, beside 20 clients of another dataset | 3 | 2 pauses and a power loss among the 8 | 16 | 1,155 | 0 | 0.0043 | 0 |
 | 2297b99 | 6 workers with a cache of 12 MB, and 3 coordinators | 20 | 11 partitions, 12 pauses and 4 power losses | 20 | 1,811 | 30 | 0.0016 | 0 |
 
-Neither run had a full disk, or a power loss that was aimed at a write.
+Neither run had a full disk, or a power loss that was aimed at a write. Their check of refusals was too lax: without a record
+of the disks, it also accepted a path of an earlier delivery as the cause of `uncommitted_changes` or `unreadable_block`. That is
+corrected, but these histories were not kept, so they show only that the answers were right. A local history at 2297b99 passed with
+966 fits and 37 faults, and so did 44,886 simulated schedules.

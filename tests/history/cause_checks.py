@@ -88,11 +88,12 @@ def list_reinstated_paths(history, job, snapshot):
 
 
 def list_unobserved_changes(history, job, snapshot):
-    """Without a record of the disks, any delivery that has begun may be on some of them."""
+    """Without a record of the disks, any later delivery that has begun may be on some of them."""
+    later = history.deliveries[history.snapshot_indices[snapshot] + 1 :]
     ids = {block["id"] for block in history.get_descriptions(snapshot)}
     return {
         block["path"]
-        for delivery in ([] if history.list_workers() else history.deliveries)
+        for delivery in ([] if history.list_workers() else later)
         for block in delivery["blocks"]
         if delivery["start"] < job.finished_at and block["id"] not in ids
     }

@@ -63,3 +63,21 @@ def test_early_refusal_needs_a_commit_and_no_copy(commit_start, files, is_allowe
     job = create_refused_job("unreachable_blocks", ["a"], finished_at=20, observed_at=20)
     job.submission["delay_timeout"] = 1800
     assert (explain_false_refusal(history, job) is None) == is_allowed
+
+
+@pytest.mark.parametrize(("path", "is_allowed"), [("a", False), ("removed", False), ("b", True)])
+def test_without_disks_only_a_later_delivery_is_a_cause(path, is_allowed):
+    versions = {
+        "first": {"a": "old", "removed": "other"},
+        "second": {"a": "new"},
+        "third": {"a": "new", "b": "added"},
+    }
+    history = History(
+        [
+            {"type": "delivery", "snapshot": name, "start": start, "end": start + 1}
+            | {"blocks": [{"path": path, "id": block_id} for path, block_id in files.items()]}
+            for start, (name, files) in enumerate(versions.items())
+        ]
+    )
+    job = create_refused_job("uncommitted_changes", [path], finished_at=20, observed_at=20)
+    assert (explain_false_refusal(history, job) is None) == is_allowed
