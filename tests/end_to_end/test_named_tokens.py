@@ -123,6 +123,7 @@ def test_invalid_request_changes_no_file(root, options, exit_code):
         ('name = "alice", role = "read", token = "other"', "'alice' has two roles"),
         ('name = "bob", role = "read", token = "TOKEN"', "has another entry"),
         ('name = "bob", role = "root", token = "other"', "role must be one of read, submit"),
+        ('name = "bob", role = "TOKEN", token = "other"', "role must be one of"),
     ],
 )
 def test_ambiguous_named_token_is_rejected(root, entry, expected):
