@@ -11,6 +11,7 @@ import numpy as np
 
 from fewround.columns.memory import POOL
 from fewround.errors import RefusalError
+from fewround.model.design.design import Design
 from fewround.passes.contract import DesignRequest
 from fewround.passes.layouts.builder import (
     LayoutBuilder,
@@ -123,21 +124,16 @@ class LayoutCache:
         Several jobs draw their samples before the first round, and so offer each column again.
         """
         design = request.design if isinstance(request, DesignRequest) else None
-        for entry, _ in self._list_entries():
-            if design is None or (
-                entry.key == compute_layout_key(design)
-                and entry.names >= list_predictor_columns(design)
-            ):
-                self._reader.cache.get_value(_get_cache_key(entry))
+        for entry, _ in self._list_entries(design):
+            self._reader.cache.get_value(_get_cache_key(entry))
 
     def _choose_layouts(
         self, request: SumsRequest, dataset: str, ranges: Sequence[RowRange]
     ) -> tuple[list[RowLayout], tuple[RowRange, ...]]:
         """Return disjoint layouts, and the other ranges."""
-        key, names = compute_layout_key(request.design), list_predictor_columns(request.design)
         remaining, layouts = set(ranges), []
-        for entry, share in self._list_entries():
-            if entry.key != key or not entry.names >= names or entry.ranges.isdisjoint(remaining):
+        for entry, share in self._list_entries(request.design):
+            if entry.ranges.isdisjoint(remaining):
                 continue
             excluded = entry.ranges - remaining
             if count_rows(excluded) > (1 - _MINIMUM_SELECTED_SHARE) * count_rows(entry.ranges):
@@ -275,10 +271,14 @@ class LayoutCache:
             kept = {key for key in self._replaced_keys if key[0] in block_ids}
             self._replaced_keys = kept.union(keys or ())
 
-    def _list_entries(self) -> list[tuple[_Entry, float]]:
-        """Return the entries with their shares, the most compact first."""
+    def _list_entries(self, design: Design | None = None) -> list[tuple[_Entry, float]]:
+        """Return all entries, or those that serve `design`, with their shares, the lowest first."""
         with self._lock:
-            return sorted(self._entries.items(), key=lambda item: item[1])
+            items = sorted(self._entries.items(), key=lambda item: item[1])
+        if design is None or not items:
+            return items
+        key, names = compute_layout_key(design), list_predictor_columns(design)
+        return [(x, share) for x, share in items if x.key == key and x.names >= names]
 
     def _get_layout(self, dataset: str, entry: _Entry) -> RowLayout | None:
         if entry not in self._entries:
