@@ -87,15 +87,7 @@ def streaming_cluster(cluster, tmp_path):
     """Its worker has no column cache."""
     cluster.kill("w0")
     wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] != "ready")
-    settings = {
-        "name": "w0",
-        "coordinators": cluster.local.layout.coordinator_urls,
-        "token": cluster.local.layout.worker_token,
-        "data_directory": str(cluster.data_root / "w0"),
-        "state_directory": str(cluster.get_node("w0").state_directory),
-        "cache_bytes": 0,
-        "thread_count": 2,
-    }
+    settings = cluster.create_worker_settings("w0", cache_bytes=0, thread_count=2)
     (tmp_path / "worker.toml").write_bytes(format_toml(settings))
     command = [sys.executable, "-m", "fewround", "worker", "--config", tmp_path / "worker.toml"]
     with subprocess.Popen(command) as process:

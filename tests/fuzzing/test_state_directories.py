@@ -50,15 +50,7 @@ def damage_files(paths, first_contents, generator):
 @contextlib.contextmanager
 def run_worker(cluster, cache_bytes):
     wait_until(lambda: get_worker_states(cluster)["w0"] != "ready")
-    settings = {
-        "name": "w0",
-        "coordinators": cluster.local.layout.coordinator_urls,
-        "token": cluster.local.layout.worker_token,
-        "data_directory": str(cluster.data_root / "w0"),
-        "state_directory": str(cluster.get_node("w0").state_directory),
-        "cache_bytes": cache_bytes,
-        "thread_count": 1,
-    }
+    settings = cluster.create_worker_settings("w0", cache_bytes=cache_bytes, thread_count=1)
     (path := cluster.state_directory / "fuzzed.toml").write_bytes(format_toml(settings))
     with subprocess.Popen([*COMMAND, "worker", "--config", path]) as process:
         try:

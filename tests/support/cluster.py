@@ -64,6 +64,16 @@ class RunningCluster:
             text=True,
         )
 
+    def create_worker_settings(self, name, **options):
+        """Return the configuration with which another process replaces the worker `name`."""
+        return {
+            "name": name,
+            "coordinators": self.local.layout.coordinator_urls,
+            "token": self.local.layout.worker_token,
+            "data_directory": str(self.data_root / name),
+            "state_directory": str(self.get_node(name).state_directory),
+        } | options
+
     def get_node(self, name):
         """Return an object with `state_directory`, `log_path`, `read_pid()` and `is_running()`."""
         return next(node for node in self.local.list_nodes() if node.name == name)
