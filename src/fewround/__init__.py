@@ -18,7 +18,7 @@ __all__ = [
     "fit",
     "terms",
 ]
-__version__ = "0.4.0"
+__version__ = "0.5.0"
 
 # Modules that a command imports before its first request use this, since `typing` takes 5 ms.
 TYPE_CHECKING = False

@@ -16,7 +16,7 @@ from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.specification import ModelSpecification
 from fewround.protocol.spline_notes import describe_splines
 
-FORMAT_VERSION = 3  # earlier versions lack only fields that have a default
+FORMAT_VERSION = 4  # earlier versions lack only fields that have a default
 FRAME_BLOCK_ID = "frame"
 EXACT_CLUSTER_COUNT = 1000  # a larger `cluster_count` may be an estimate
 NORMAL_QUANTILE = 1.959963984540054  # of the results' two-sided 95% intervals

@@ -10,7 +10,7 @@ from fewround.protocol.block_table import Block
 from fewround.protocol.commit import SnapshotSummary
 from fewround.protocol.schema import Schema
 
-STORE_FORMAT_VERSION = 3  # earlier versions lack only fields that have a default
+STORE_FORMAT_VERSION = 4  # earlier versions lack only fields that have a default
 
 HEAD_KEY = "head"
 LEADERSHIP_PREFIX = "terms/"  # + `Head.term_id`: the last revision of a leadership that has ended
